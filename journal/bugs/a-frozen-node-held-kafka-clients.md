@@ -5,6 +5,8 @@
 **Fix.** For four seconds after it loses a peer, a node [refuses one batch or slot](../../crates/kafka/src/departures.rs) each half second with `NOT_LEADER_OR_FOLLOWER`,
 to clients that had the peer as an entry node, until they ask. Producers without an id are not prompted: they would send again what the frozen node may have stored.
 
+The first try prompted KafkaJS too, which then joined its group afresh and repeated records. The short day caught that. Requests in versions as old as its are now left alone.
+
 **Test.** `test_idempotent_librdkafka_leaves_a_frozen_node_long_before_its_requests_time_out`.
 
 **Cost.** A prompted batch waits for its client's backoff, which is 100 ms by default.

@@ -1,9 +1,17 @@
 # An idempotent batch was stored twice, and Java was told that a saved one had failed
 
-**Found by** a review, in two ways.
+**Found by** a review, in three ways.
 
 **With `--key-expiry`,** rows expired with keys. A paused node woke, and its old request was stored again. Now that setting only lengthens a row's day. Where the topic has keys
 too, that takes a new log entry, from cluster version 3. The test is `a_slot_remembers_a_producer_for_longer_than_its_topics_keys`. The cost is that the setting no longer frees rows' memory.
+
+A pause can outlast a day too. So for a second after one of 15 s or more, a node refuses every Produce request, which also spares producers without an id
+(`test_a_write_that_has_waited_through_a_long_pause_is_refused`).
+
+**When a batch is refused for good,** librdkafka raises its epoch and sends all its open batches again from zero. One that had timed out, but was stored, was stored again.
+Now the gateway that timed it out knows it by its records and their times, and tells the slot from which batch on the producer has heard nothing. Those only take their new numbers.
+The slot alone could not tell them from new batches with the same records. So this still doubles, as it does in Kafka, if the batch comes again through another node, or its node has died.
+The test is `a_batch_that_is_in_doubt_when_its_producer_raises_its_epoch_is_stored_once`.
 
 **Java** moves on to another node while a frozen one owes it an answer. Its retry was then older than the five batches that a slot remembers, and was called out of order.
 Now a row counts how many numbers it has had without a gap, and a batch among those gets `DUPLICATE_SEQUENCE_NUMBER`, which clients take for success, with no offset.

@@ -16,4 +16,4 @@ Times are left out of the checksum, since KafkaJS sets them at each try.
 
 **What is left.** If a request that KafkaJS gave up arrives *after* the batch that took its numbers, and has as many records, it is stored twice. The next batch is then
 the same bytes as a deliberate repeat, and to drop that would be worse. For the same reason, a record that is the same as a displaced one, and comes within the two minutes,
-is taken for its retry.
+is taken for its retry, even if its time differs.

@@ -10,7 +10,8 @@ A flag in the map was rejected: native writes would have waited for the metadata
 **Tests.** `test_a_key_that_librdkafka_has_placed_is_found_and_not_put_in_a_second_slot` and `test_librdkafka_is_refused_where_it_would_put_a_native_producers_key_in_a_second_slot`.
 The review's script stops at the native write, which is now refused.
 
-**Cost.** `--key` reads the whole topic. Native producers and such Kafka producers can no longer share a topic, even with different keys. A node's first batch with a key from
+**Cost.** `--key` reads the whole topic. Native producers and such Kafka producers can no longer share a topic, even with different keys: to know each key would take memory without a bound.
+The short day did just that, so its librdkafka writers now choose by murmur2, and one more keeps the default in a topic of its own. A node's first batch with a key from
 another slot waits for that slot's partition. The refusal fails all of a native producer's open records, and those that were sent are reported as unknown.
 
 **What is left.** Keys that were misplaced before version 3, or before a forced seal or a restore, are not known to the slot. A checkpoint that an earlier build gave for `--key`

@@ -21,14 +21,18 @@ from cluster import PROGRAM
 TOPIC, SLOTS, VANS = "readings", 64, 500
 # Records a second from each writer, and what one partition is to carry.
 NIGHT, PEAK, PARTITION_RATE = 20, 400, 300
+# A topic that native producers write refuses keys that librdkafka places as it does by default.
+SHARING = {"partitioner": "murmur2_random"}
+# So one more writer, which keeps that default, has a topic of its own.
+OWN_TOPIC = "own"
 WRITERS = {
     "java": ("java", {}),
     "franz": ("franz", {}),
     "kafkajs": ("kafkajs", {}),
-    "confluent": ("confluent", {"enable.idempotence": True}),
-    "wide": ("confluent", {"enable.idempotence": True, "client.id": "gateway-wide"}),
+    "confluent": ("confluent", SHARING | {"enable.idempotence": True}),
+    "wide": ("confluent", SHARING | {"enable.idempotence": True, "client.id": "gateway-wide"}),
     # By default librdkafka is not idempotent, so a dying broker can double its records, as in Kafka.
-    "plain": ("confluent", {}),
+    "plain": ("confluent", SHARING),
 }
 
 
@@ -39,6 +43,8 @@ class Day:
         site.create(TOPIC, SLOTS, *scaling)
         self.writers = {name: site.client(it, "write", TOPIC, more) for name, (it, more) in WRITERS.items()}
         self.writers["native"] = site.start("native", PROGRAM, "produce", TOPIC, "--json")
+        site.create(OWN_TOPIC, SLOTS, *scaling)
+        self.writers["crc32"] = site.client("confluent", "write", OWN_TOPIC, {"enable.idempotence": True})
         self.readers = {it: site.client(it, "read", TOPIC, {"group.id": it}) for it in CLIENTS}
         self.rate, self.sent = NIGHT, Counter()
         self.commits = defaultdict(list)
@@ -148,6 +154,12 @@ def test_every_record_is_acknowledged_with_the_offset_that_it_is_read_at(day, lo
     acknowledged = day.writers[writer].records()
     assert by_key(sorted((it.key, int(it.value)) for it in acknowledged)) == sent_by(day, writer)
     assert not set(acknowledged) - set(log)
+
+
+def test_the_same_for_a_writer_that_places_keys_in_its_own_way(day):
+    stored = sorted(read(day.site.client("java", "read", OWN_TOPIC), day.sent["crc32"]))
+    assert by_key((it.key, it.value) for it in stored) == sent_by(day, "crc32")
+    assert sorted(day.writers["crc32"].records()) == stored
 
 
 @pytest.mark.parametrize("reader", CLIENTS)

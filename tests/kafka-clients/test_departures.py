@@ -71,3 +71,18 @@ def test_the_earliest_offset_of_a_whole_topic_takes_no_search(site):
     topic = site.create("whole", 6, "--replicas", 1, partitions=6)
     with paused(site.nodes.nodes[1]):
         assert Connection(site.nodes).offsets(topic, range(6), -2) == [(0, 0)] * 6
+
+
+def test_a_write_that_has_waited_through_a_long_pause_is_refused(site):
+    """Its client has given it up, and sent the records to another node."""
+    topic, connection = site.create("stale", 1), Connection(site.nodes)
+    assert connection.produce(topic, batch("before")) == (0, 0)
+    with paused(site.nodes.nodes[0]):
+        time.sleep(1)
+        connection.begin_produce(topic, batch("stale"))
+        time.sleep(16)
+    with contextlib.suppress(ConnectionError):
+        assert connection.produced()[0] == NOT_LEADER_OR_FOLLOWER
+    assert [it["value"] for it in site.nodes.json("consume", topic, "--until-end") if "key" in it] == [
+        "before"
+    ]

@@ -19,6 +19,10 @@ use crate::lock;
 /// A client may well put its question to the frozen node, so it is prompted more than once.
 const NEWS_FOR: Duration = Duration::from_secs(4);
 
+/// KafkaJS would join its group afresh, and repeat what it had not committed. It has a single entry node anyway.
+pub(crate) const FIRST_FETCH_TO_PROMPT: i16 = 12;
+pub(crate) const FIRST_PRODUCE_TO_PROMPT: i16 = 8;
+
 /// What a node has lately seen of the brokers.
 #[derive(Default)]
 pub(crate) struct Departures(Mutex<Seen>);
@@ -50,7 +54,10 @@ impl Seen {
 }
 
 /// Whether this request should be refused, so that its client asks again who leads.
-pub(crate) fn should_prompt(cx: &Context) -> bool {
+pub(crate) fn should_prompt(cx: &Context, first_version: i16) -> bool {
+    if cx.version < first_version {
+        return false;
+    }
     let mut seen = lock(&cx.session.departures.0);
     if seen.looked_at.is_none_or(|at| at.elapsed() >= ACK_TIMEOUT) {
         seen.looked_at = Some(Instant::now());

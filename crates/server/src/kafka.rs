@@ -7,7 +7,6 @@
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::Result;
 use tidelog_node::Node;
@@ -22,6 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use crate::kafka_writes::Writes;
 use crate::{NodeHandle, net, spare_descriptors};
 
 /// What its threads are called. They hold nothing of the node's, so a panic on one ends only that connection.
@@ -55,20 +55,6 @@ pub struct KafkaNode {
     writes: Writes,
 }
 
-/// Counts the Produce requests that are under way. Its top bit says that no more may begin.
-#[derive(Clone, Debug, Default)]
-struct Writes(Arc<AtomicUsize>);
-
-const NO_MORE: usize = 1 << (usize::BITS - 1);
-
-struct Write(Writes);
-
-impl Drop for Write {
-    fn drop(&mut self) {
-        self.0.0.fetch_sub(1, Ordering::SeqCst);
-    }
-}
-
 impl KafkaNode {
     /// The cluster's Kafka listeners, unless the node has yet to join or is stuck.
     pub async fn brokers(self) -> Option<Brokers> {
@@ -94,9 +80,7 @@ impl KafkaNode {
     /// Keeps a stopping node running until the result is dropped, unless it is too late to begin a write. A client that
     /// gets no answer must send its records again, and without a producer id they are then stored twice.
     pub fn begin_write(&self) -> Option<impl Send + use<>> {
-        let one_more = |count| (count & NO_MORE == 0).then_some(count + 1);
-        self.writes.0.fetch_update(Ordering::SeqCst, Ordering::SeqCst, one_more).ok()?;
-        Some(Write(self.writes.clone()))
+        self.writes.begin(std::time::Instant::now())
     }
 }
 
@@ -117,11 +101,12 @@ enum Standing {
 impl Port {
     /// Lets no more writes begin, and says whether all have ended.
     pub fn drain(&self) -> bool {
-        self.writes.0.fetch_or(NO_MORE, Ordering::SeqCst) & !NO_MORE == 0
+        self.writes.drain()
     }
 
     /// Tells it how the node is.
     pub fn follow(&self, is_stopping: bool, is_isolated: bool) {
+        self.writes.on_turn(std::time::Instant::now());
         let standing = match (is_stopping, is_isolated) {
             (true, _) => Standing::Stopping,
             (_, true) => Standing::Isolated,

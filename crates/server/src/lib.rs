@@ -22,6 +22,7 @@ mod handle;
 mod http;
 mod identity_file;
 mod kafka;
+mod kafka_writes;
 mod lanes;
 mod mailbox;
 mod net;

@@ -16,7 +16,7 @@ use tidelog_protocol::wire::Refusal;
 use crate::PATIENCE;
 use crate::arrival::{Answer, Arrival, Pending};
 use crate::context::Context;
-use crate::departures::should_prompt;
+use crate::departures::{FIRST_PRODUCE_TO_PROMPT, should_prompt};
 use crate::error::{Error, Result};
 use crate::gaps::Gaps;
 use crate::records::Batch;
@@ -79,7 +79,9 @@ async fn queue(
     let (slot, theirs) = (data.index as u32, Batch::decode(data.records.as_deref().unwrap_or_default()));
     let (session, is_idempotent) = (&cx.session, theirs.as_ref().is_ok_and(|it| it.sequence.is_some()));
     let queued = match topic {
-        Ok(_) if is_idempotent && should_prompt(cx) => Err(ResponseError::NotLeaderOrFollower.into()),
+        Ok(_) if is_idempotent && should_prompt(cx, FIRST_PRODUCE_TO_PROMPT) => {
+            Err(ResponseError::NotLeaderOrFollower.into())
+        }
         Ok(topic) => append(session, topic, slot, &theirs).await,
         Err(error) => Err(error.clone()),
     };

@@ -60,11 +60,12 @@ impl Sequence {
     }
 }
 
-/// A batch for a slot says more in the bits of its producer that the id and the epoch leave. Builds that do not know of
+/// A batch for a slot says more in the bits that its sequence leaves. Builds that do not know of
 /// these ignore them.
 impl Batch<'_> {
     const NEEDS_NO_OFFSET: u128 = 1 << 80;
     const CLAIMS: u128 = 1 << 81;
+    const EPOCHS_BACK_AT: u32 = 82;
     const OWNER_AT: u32 = 96;
 
     /// Stands for its sender's credential. It is zero unless the cluster is secured.
@@ -88,6 +89,22 @@ impl Batch<'_> {
     #[must_use]
     pub fn needing_no_offset(self) -> Self {
         Self { producer: ProducerId(self.producer.0 | Self::NEEDS_NO_OFFSET), ..self }
+    }
+
+    /// The epoch and the first number under which it was sent before, with no answer, if its producer has raised its
+    /// epoch since. The producer has heard nothing of its later batches either.
+    pub fn sent_before_as(&self) -> Option<(u16, u32)> {
+        let back = u16::from((self.producer.0 >> Self::EPOCHS_BACK_AT) as u8);
+        let epoch = Sequence::of(self).epoch.checked_sub(back).filter(|_| back > 0)?;
+        Some((epoch, (self.first_seq >> 32) as u32))
+    }
+
+    /// The same batch, saying so.
+    #[must_use]
+    pub fn having_been(self, former: Sequence) -> Self {
+        let back = u8::try_from(Sequence::of(&self).epoch.saturating_sub(former.epoch)).unwrap_or(0);
+        let producer = ProducerId(self.producer.0 | u128::from(back) << Self::EPOCHS_BACK_AT);
+        Self { producer, first_seq: self.first_seq | u64::from(former.first) << 32, ..self }
     }
 
     /// The slot whose keys this probe asks to put in other slots. An ack that covers a number grants that, and

@@ -3,6 +3,7 @@
 //! Anybody can send under any producer id, so each credential has rows of its own. And when a request fails, KafkaJS
 //! gives its numbers to the next batch, and sends the failed one again under later ones. So a repeat must have the same
 //! records as the original, and a stored batch whose numbers are taken is remembered a little longer, as *displaced*.
+//! So are those that librdkafka has had no answer for when it raises its epoch, since it sends them again from zero.
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::REMEMBERED_BATCHES;
@@ -41,6 +42,8 @@ pub(super) struct Check {
     pub second: u32,
     /// It is a displaced batch, which only takes new numbers.
     pub is_renumbered: bool,
+    /// See [`Batch::sent_before_as`](tidelog_protocol::wire::Batch::sent_before_as).
+    pub sent_before_as: Option<(u16, u32)>,
 }
 
 /// A row's part. It is all zeros in a row from before the cluster had its safeguards.

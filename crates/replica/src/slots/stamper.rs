@@ -91,7 +91,8 @@ impl Stamper {
         let known = row(batch.owner()).or_else(|| row(0)).cloned();
         let forgotten = || table.slot(slot).forgotten.max(spec.forgotten_producers.lowest(slots.range(slot)));
         let Drafting { number: draft, second, .. } = drafting;
-        let claim = Claim { sequence, count, follows: batch.unsettled > 0, contents, second };
+        let sent_before_as = batch.sent_before_as();
+        let claim = Claim { sequence, count, follows: batch.unsettled > 0, contents, second, sent_before_as };
         let next = sequence.after(count).first;
         let decision = claim.judge(known.as_ref(), if known.is_none() { forgotten() } else { 0 })?;
         let slot_offset = match decision {
@@ -108,7 +109,7 @@ impl Stamper {
         // An earlier leader may have heard of the version before this node has.
         let may_check = drafting.has_safeguards || known.as_ref().is_some_and(|row| row.checks.run > 0);
         let is_new = decision == Decision::Append;
-        let check = Check { owner: batch.owner(), contents, second, is_renumbered: !is_new };
+        let check = Check { owner: batch.owner(), contents, second, is_renumbered: !is_new, sent_before_as };
         let check = (may_check && sequence.is_issued()).then_some(check);
         let key = (slot as u16, sequence.producer);
         let placed = Placed { key, epoch: sequence.epoch, first: sequence.first, next, slot_offset };

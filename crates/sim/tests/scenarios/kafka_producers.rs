@@ -68,3 +68,25 @@ fn a_slot_remembers_a_producer_for_longer_than_its_topics_keys() {
         }
     });
 }
+
+#[test]
+fn a_batch_that_is_in_doubt_when_its_producer_raises_its_epoch_is_stored_once() {
+    Scenario::of(3, 1).with_slots(2).reaches("slot recognised a batch under a new epoch").play(|s| {
+        let id = s.issue_producer_id();
+        s.add_slot_producer(Sending {
+            id,
+            timeout: ms(100),
+            habits: Habits::LibrdkafkaWithRefusals,
+            ..STEADY
+        });
+        for _ in 0..3 {
+            s.save_in_every_slot();
+            let leader = s.leader(P1);
+            let followers = s.members::<3>(P1).into_iter().filter(|node| *node != leader).collect::<Vec<_>>();
+            followers.iter().for_each(|node| s.pause(Host::Node(*node)));
+            s.wait(ms(250));
+            followers.iter().for_each(|node| s.resume(Host::Node(*node)));
+        }
+        s.save_in_every_slot();
+    });
+}

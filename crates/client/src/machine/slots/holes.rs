@@ -3,6 +3,9 @@
 //! A slot takes any first number from a producer that it may have forgotten. If that producer's previous batch has just
 //! failed here, the slot would be left without it, and librdkafka takes a later batch's ack for an earlier one's too.
 //! So the later batch still says that it follows another, and such a slot refuses it.
+//!
+//! When one of its batches is refused for good, librdkafka raises its epoch, and sends all that are open again from
+//! zero. Some of those may be stored. Only here is it known which it had no answer for, so the slot is told.
 
 use std::time::Duration;
 
@@ -28,28 +31,43 @@ impl Place {
 
 #[derive(Debug, Default)]
 pub(super) struct Holes {
-    /// Each producer's first failed batch in each place, and the age in which it last failed.
-    firsts: FastMap<(Place, u64), (Sequence, u64)>,
+    /// Each producer's first failed batch in each place.
+    firsts: FastMap<(Place, u64), Hole>,
     /// Counts lives.
     age: u64,
     /// The last age in which there were too many to remember.
     overflowed_in: Option<u64>,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Hole {
+    sequence: Sequence,
+    /// The age in which it last failed.
+    failed_in: u64,
+    /// If it may be stored: the checksum of its records with their times, and the first sequence that they had.
+    doubt: Option<(u32, Sequence)>,
+}
+
 impl Holes {
     pub fn set_time(&mut self, now: Instant) {
         let age = (now - Instant(0)).as_secs() / LIFE.as_secs();
         if std::mem::replace(&mut self.age, age) != age {
-            self.firsts.retain(|_, (_, failed_in)| *failed_in + 1 >= age);
+            self.firsts.retain(|_, hole| hole.failed_in + 1 >= age);
             self.overflowed_in.take_if(|it| *it + 1 < age);
         }
     }
 
-    pub fn on_failed(&mut self, place: Place, sequence: Sequence) {
+    /// Its records are given if it may be stored.
+    pub fn on_failed(&mut self, place: Place, sequence: Sequence, in_doubt: Option<&[u8]>) {
         if self.firsts.len() >= MAX_HOLES {
             self.overflowed_in = Some(self.age);
         } else if !self.has_one_below(place, sequence) {
-            self.firsts.insert((place, sequence.producer), (sequence, self.age));
+            let (key, sum) = ((place, sequence.producer), in_doubt.map(codec::checksum));
+            let before = self.firsts.get(&key).and_then(|hole| hole.doubt);
+            let doubt = before
+                .filter(|(was, _)| sum.is_none_or(|sum| sum == *was))
+                .or(sum.map(|sum| (sum, sequence)));
+            self.firsts.insert(key, Hole { sequence, failed_in: self.age, doubt });
         }
     }
 
@@ -57,7 +75,7 @@ impl Holes {
     pub fn on_stored(&mut self, place: Place, sequence: Sequence) {
         let key = (place, sequence.producer);
         let is_later = |hole: &Sequence| (hole.epoch, hole.is_past(sequence.first)) > (sequence.epoch, false);
-        if self.firsts.get(&key).is_some_and(|(hole, _)| !is_later(hole)) {
+        if self.firsts.get(&key).is_some_and(|hole| !is_later(&hole.sequence)) {
             self.firsts.remove(&key);
         }
     }
@@ -66,9 +84,16 @@ impl Holes {
         sequence.is_issued() && (self.overflowed_in.is_some() || self.has_one_below(place, sequence))
     }
 
+    /// The sequence under which these very records had no answer, if this is their producer's first batch in a later epoch.
+    pub fn former(&self, place: Place, sequence: Sequence, records: &[u8]) -> Option<Sequence> {
+        let (sum, former) = self.firsts.get(&(place, sequence.producer))?.doubt?;
+        (former.epoch < sequence.epoch && sequence.first == 0 && sum == codec::checksum(records))
+            .then_some(former)
+    }
+
     fn has_one_below(&self, place: Place, sequence: Sequence) -> bool {
-        let hole = self.firsts.get(&(place, sequence.producer));
-        hole.is_some_and(|(hole, _)| hole.epoch == sequence.epoch && sequence.is_past(hole.first))
+        let hole = self.firsts.get(&(place, sequence.producer)).map(|hole| hole.sequence);
+        hole.is_some_and(|hole| hole.epoch == sequence.epoch && sequence.is_past(hole.first))
     }
 }
 
@@ -83,14 +108,14 @@ mod tests {
     #[test]
     fn a_hole_lasts_until_it_is_filled_or_the_epoch_rises_or_long_after() {
         let (mut holes, place) = (Holes::default(), Place::new("readings", 3));
-        [10, 20].into_iter().for_each(|first| holes.on_failed(place, at(0, first)));
+        [10, 20].into_iter().for_each(|first| holes.on_failed(place, at(0, first), None));
         let follow =
             |holes: &Holes| [at(0, 10), at(0, 20), at(1, 20)].map(|it| holes.may_be_below(place, it));
         holes.set_time(Instant(0) + LIFE);
         assert_eq!(follow(&holes), [false, true, false]);
         holes.on_stored(place, at(0, 10));
         assert_eq!(follow(&holes), [false; 3]);
-        holes.on_failed(place, at(0, 10));
+        holes.on_failed(place, at(0, 10), None);
         holes.set_time(Instant(0) + 3 * LIFE);
         assert_eq!(follow(&holes), [false; 3]);
     }

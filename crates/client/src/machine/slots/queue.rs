@@ -84,7 +84,8 @@ impl<T> Outcomes<T> {
             Ok(_) | Err(AppendError::AlreadyStored) => self.holes.on_stored(place, batch.sequence),
             // The slot is past it.
             Err(AppendError::Behind | AppendError::StaleEpoch) => {}
-            Err(_) => self.holes.on_failed(place, batch.sequence),
+            Err(AppendError::TimedOut) => self.holes.on_failed(place, batch.sequence, Some(&batch.records)),
+            Err(_) => self.holes.on_failed(place, batch.sequence, None),
         }
         self.held_bytes -= batch.bytes();
         self.answers.push_back((batch.token, answer.clone()));

@@ -155,7 +155,7 @@ impl<T> SlotWriter<T> {
     /// The caller has refused a batch itself, and must say so before it submits that producer's next.
     pub fn on_refused(&mut self, now: Instant, (topic, slot): (&str, u32), sequence: Sequence) {
         self.outcomes.holes.set_time(now);
-        self.outcomes.holes.on_failed(Place::new(topic, slot), sequence);
+        self.outcomes.holes.on_failed(Place::new(topic, slot), sequence, None);
     }
 
     fn enqueue(
@@ -356,6 +356,8 @@ impl<T> SlotWriter<T> {
                     (Subject { queue: id, round, serial: Some(serial) }.tag(), &pending.records);
                 let unsettled = (follows || self.outcomes.holes.may_be_below(place, pending.sequence)).into();
                 let batch = Batch { tag, producer, first_seq, unsettled, records, ..empty };
+                let former = self.outcomes.holes.former(place, pending.sequence, records);
+                let batch = former.map_or(batch, |former| batch.having_been(former));
                 let batch =
                     if batch.is_probe() { batch.claiming(place.slot) } else { batch.needing_no_offset() };
                 frames.add(conn, &batch, net);

@@ -67,6 +67,7 @@ pub(super) struct Claim {
     pub follows: bool,
     pub contents: Contents,
     pub second: u32,
+    pub sent_before_as: Option<(u16, u32)>,
 }
 
 impl Row {
@@ -90,29 +91,51 @@ impl Row {
                 run: run.saturating_add(Sequence::between(first, next)),
                 sums: [check.contents.all, a, b, c, d],
                 first_record: check.contents.first_record,
-                reuse: known.filter(|it| it.epoch == epoch).and_then(|it| it.reuse_after(batch, check)),
+                reuse: known.and_then(|it| it.reuse_after(batch, check)),
             };
         }
         row
     }
 
     fn reuse_after(&self, batch: Placed, check: Check) -> Option<Box<Reuse>> {
-        let was_acked = |it: &Displaced| batch.first != self.next && self.is_rival(it, batch.first);
-        let is_settled = |it: &Displaced| it.slot_offset == batch.slot_offset || was_acked(it);
-        let mut displaced: Vec<_> =
-            self.checks.displaced(check.second).filter(|it| !is_settled(it)).copied().collect();
-        if batch.first == self.firsts[0] || self.checks.displaced(check.second).any(was_acked) {
-            let (first, next, sum) = (self.firsts[0], self.next, self.checks.sums[0]);
-            displaced.push(Displaced {
-                first,
-                next,
-                sum,
-                slot_offset: self.slot_offset,
-                second: check.second,
-            });
-        }
+        let mut displaced = match batch.epoch == self.epoch {
+            true => self.displaced_by(batch.first, check.second),
+            false => self.unheard(check.sent_before_as, check.second),
+        };
+        displaced.retain(|it| it.slot_offset != batch.slot_offset);
         let rank = (self.rank().0, self.rank().1 + 1);
         (check.is_renumbered || !displaced.is_empty()).then(|| Box::new(Reuse { rank, displaced }))
+    }
+
+    /// The batches that it remembers, the latest first, as they would be if they were displaced now.
+    fn batches(&self, second: u32) -> impl Iterator<Item = Displaced> {
+        let count = 1 + self.steps.iter().take_while(|step| **step > 0).count();
+        (0..count).map(move |place| Displaced {
+            first: self.firsts[place],
+            next: place.checked_sub(1).map_or(self.next, |later| self.firsts[later]),
+            sum: self.checks.sums[place],
+            slot_offset: self.steps[..place].iter().fold(self.slot_offset, |it, step| it - u64::from(*step)),
+            second,
+        })
+    }
+
+    /// Those that are displaced once it has a batch of this epoch that begins at `first`.
+    fn displaced_by(&self, first: u32, second: u32) -> Vec<Displaced> {
+        let was_acked = |it: &Displaced| first != self.next && self.is_rival(it, first);
+        let loses_latest = first == self.firsts[0] || self.checks.displaced(second).any(was_acked);
+        let kept = self.checks.displaced(second).filter(|it| !was_acked(it)).copied();
+        kept.chain(self.batches(second).take(loses_latest.into())).collect()
+    }
+
+    /// Those that its producer has had no answer for, the oldest first, if that is so from this epoch and number on.
+    fn unheard(&self, from: Option<(u16, u32)>, second: u32) -> Vec<Displaced> {
+        let Some((epoch, first)) = from.filter(|(epoch, _)| *epoch <= self.epoch) else { return Vec::new() };
+        let from = Sequence { producer: self.producer, epoch, first };
+        let mut unheard: Vec<_> =
+            self.batches(second).filter(|it| epoch < self.epoch || !from.is_past(it.first)).collect();
+        unheard.extend(self.checks.displaced(second));
+        unheard.sort_by_key(|it| it.slot_offset);
+        unheard
     }
 
     /// Whether `other` began at the same number as the latest batch, and ends just below `first`. If the producer goes
@@ -153,7 +176,14 @@ impl Claim {
         let Self { sequence, count, follows, contents, .. } = self;
         let expected = match known {
             Some(row) if sequence.epoch < row.epoch => return Err(AckStatus::StaleEpoch),
-            Some(row) if sequence.epoch > row.epoch => 0,
+            Some(row) if sequence.epoch > row.epoch => {
+                let unheard = row.unheard(self.sent_before_as, self.second);
+                if let Some(same) = unheard.iter().find(|it| sequence.first == 0 && self.is_same_as(it)) {
+                    marks::reached("slot recognised a batch under a new epoch");
+                    return Ok(Decision::Renumber(same.slot_offset));
+                }
+                0
+            }
             Some(row) => {
                 let next = sequence.after(count).first;
                 if let Some(slot_offset) = row.find(sequence.first, next, contents.all) {
@@ -199,13 +229,15 @@ impl Claim {
         has_other_records || row.checks.displaced(self.second).any(|it| row.is_rival(it, first))
     }
 
+    fn is_same_as(self, other: &Displaced) -> bool {
+        (other.sum, Sequence::between(other.first, other.next)) == (self.contents.all, self.count)
+    }
+
     /// Where it is, if it was stored and then lost its numbers.
     fn among_displaced(self, row: &Row) -> Option<u64> {
         let first = self.sequence.first;
-        let is_same = |it: &&Displaced| {
-            (it.sum, Sequence::between(it.first, it.next)) == (self.contents.all, self.count)
-                && (first == row.next || !row.is_rival(it, first))
-        };
+        let is_same =
+            |it: &&Displaced| self.is_same_as(it) && (first == row.next || !row.is_rival(it, first));
         let found = row.checks.displaced(self.second).find(is_same)?;
         marks::reached("slot recognised a batch under other numbers");
         Some(found.slot_offset)

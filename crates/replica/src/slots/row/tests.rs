@@ -5,8 +5,15 @@ use super::*;
 const APPEND: Result<Decision, AckStatus> = Ok(Decision::Append);
 
 fn claim(epoch: u16, first: u32, count: u32) -> Claim {
-    let (contents, second) = Default::default();
-    Claim { sequence: Sequence { producer: 7, epoch, first }, count, follows: false, contents, second }
+    let (contents, second, sent_before_as) = Default::default();
+    Claim {
+        sequence: Sequence { producer: 7, epoch, first },
+        count,
+        follows: false,
+        contents,
+        second,
+        sent_before_as,
+    }
 }
 
 fn gap(expected_seq: u64) -> Result<Decision, AckStatus> {
@@ -65,21 +72,24 @@ struct Slot {
     row: Option<Row>,
     log: String,
     second: u32,
+    epoch: u16,
+    sent_before_as: Option<(u16, u32)>,
 }
 
 impl Slot {
     fn send(&mut self, first: u32, letters: &str) -> Result<Decision, AckStatus> {
-        let (mut claim, second) = (claim(0, first, letters.len() as u32), self.second);
+        let (second, epoch, sent_before_as) = (self.second, self.epoch, self.sent_before_as.take());
+        let mut claim = claim(epoch, first, letters.len() as u32);
         letters.bytes().for_each(|it| claim.contents.add(&Record::new(KeyHash(0), b"van", &[it])));
-        let decision = Claim { second, ..claim }.judge(self.row.as_ref(), 7)?;
+        let decision = Claim { second, sent_before_as, ..claim }.judge(self.row.as_ref(), 7)?;
         let (slot_offset, is_renumbered) = match decision {
             Decision::Append => (self.log.len() as u64, false),
             Decision::Renumber(slot_offset) => (slot_offset, true),
             Decision::Repeat(_) | Decision::OldRepeat => return Ok(decision),
         };
         self.log += if is_renumbered { "" } else { letters };
-        let placed = Placed { key: (0, 7), epoch: 0, first, next: first + claim.count, slot_offset };
-        let check = Check { owner: 1, contents: claim.contents, second, is_renumbered };
+        let placed = Placed { key: (0, 7), epoch, first, next: first + claim.count, slot_offset };
+        let check = Check { owner: 1, contents: claim.contents, second, is_renumbered, sent_before_as };
         let row = Row::with(self.row.as_ref(), placed, Some(check));
         assert!(self.row.as_ref().is_none_or(|before| before.rank() < row.rank()));
         self.row = Some(codec::decode(&codec::encode(&row)).unwrap());
@@ -125,4 +135,21 @@ fn a_batch_from_before_the_last_five_is_called_stored_only_if_it_is() {
     (1..9).for_each(|first| assert_eq!(slot.send(first, "a"), APPEND));
     assert_eq!([slot.send(1, "a"), slot.send(3, "a")], [Ok(Decision::OldRepeat), Ok(Decision::OldRepeat)]);
     assert_eq!([slot.send(0, "a"), slot.send(3, "aa")], [Err(AckStatus::Behind), Err(AckStatus::Behind)]);
+}
+
+#[test]
+fn batches_that_had_no_answer_are_not_stored_again_under_a_new_epoch() {
+    let mut slot = Slot::default();
+    assert_eq!([slot.send(0, "a"), slot.send(1, "a"), slot.send(2, "bc")], [APPEND; 3]);
+    (slot.epoch, slot.sent_before_as) = (1, Some((0, 1)));
+    assert_eq!(slot.send(0, "a"), Ok(Decision::Renumber(1)));
+    // That answer is lost too.
+    (slot.epoch, slot.sent_before_as) = (2, Some((0, 1)));
+    assert_eq!(
+        [slot.send(0, "a"), slot.send(1, "bc")],
+        [Ok(Decision::Renumber(1)), Ok(Decision::Renumber(2))]
+    );
+    assert_eq!(slot.send(3, "a"), APPEND);
+    slot.epoch = 3;
+    assert_eq!((slot.send(0, "a"), slot.log.as_str()), (APPEND, "aabcaa"));
 }

@@ -51,6 +51,8 @@ pub enum Habits {
     Librdkafka,
     /// It gives a failed batch's numbers to the next.
     KafkaJs,
+    /// As librdkafka, when it has a batch refused elsewhere whenever one of these times out: it raises its epoch.
+    LibrdkafkaWithRefusals,
 }
 
 pub(crate) struct SlotProducer {
@@ -68,6 +70,7 @@ struct SlotQueue {
     next: Option<Sequence>,
     /// From the oldest that has no final answer. The others may have one.
     window: VecDeque<Open>,
+    has_had_refusal: bool,
 }
 
 struct Open {
@@ -83,8 +86,9 @@ struct Open {
 impl SlotProducer {
     pub fn start(host: Host, mut endpoints: Endpoints, topic: &Stream, sending: Sending) -> Self {
         let next = sending.id.map(|(producer, first)| Sequence { producer, epoch: 0, first });
-        let queues =
-            (0..topic.hash.max_partitions()).map(|_| SlotQueue { next, window: VecDeque::new() }).collect();
+        let queues = (0..topic.hash.max_partitions())
+            .map(|_| SlotQueue { next, window: VecDeque::new(), has_had_refusal: false })
+            .collect();
         let (random, writer) = (endpoints.random().fork(), SlotWriter::new(endpoints, usize::MAX));
         Self { host, topic: topic.clone(), sending, writer, queues, next_at: Instant(0), random }
     }
@@ -92,7 +96,7 @@ impl SlotProducer {
     fn make_batch(&mut self, moment: Moment, checker: &mut Checker) {
         let (slot, count) =
             (self.random.random_range(0..self.queues.len()), self.random.magnitude(1, 40) as u32);
-        let SlotQueue { next, window } = &mut self.queues[slot];
+        let SlotQueue { next, window, .. } = &mut self.queues[slot];
         if window.len() >= if next.is_some() { REMEMBERED_BATCHES } else { MAX_UNNUMBERED } {
             return;
         }
@@ -110,7 +114,7 @@ impl SlotProducer {
             // Like Kafka's clients, it lets what is in flight drain before it begins a new epoch.
             let is_draining = queue.is_stuck(now, checker) && queue.has_batch_in_flight();
             for place in 0..queue.window.len() {
-                let is_held = self.sending.habits == Habits::Librdkafka && !queue.is_next_in_order(place);
+                let is_held = self.sending.habits != Habits::Java && !queue.is_next_in_order(place);
                 let Some(open) = queue.window.get_mut(place).filter(|open| open.send_at <= now) else {
                     continue;
                 };
@@ -148,6 +152,8 @@ impl SlotProducer {
         let place =
             queue.window.iter().position(|open| open.id == id).expect("a batch has one request at a time");
         let (open, is_lost) = (&mut queue.window[place], self.random.chance(self.sending.loss));
+        queue.has_had_refusal |=
+            self.sending.habits == Habits::LibrdkafkaWithRefusals && answer == Err(AppendError::TimedOut);
         let is_saved = matches!(answer, Ok(_) | Err(AppendError::AlreadyStored));
         open.is_settled = match (answer, open.sequence) {
             (Ok(base), sequence) => {
@@ -178,7 +184,7 @@ impl SlotProducer {
             (Err(error), _) => broken!(Saved, "batch {id} of slot {slot} failed without cause: {error}"),
         };
         open.send_at = if open.is_settled { Instant::NEVER } else { now + RETRY_BACKOFF };
-        if self.sending.habits == Habits::Librdkafka && is_saved && open.is_settled {
+        if self.sending.habits != Habits::Java && is_saved && open.is_settled {
             for earlier in queue.window.range_mut(..place).filter(|open| !open.is_settled) {
                 checker.topic.on_implied(earlier.id);
                 (earlier.is_settled, earlier.send_at) = (true, Instant::NEVER);
@@ -194,10 +200,11 @@ impl SlotProducer {
 
 impl SlotQueue {
     fn is_stuck(&self, now: Instant, checker: &Checker) -> bool {
-        self.window.front().is_some_and(|oldest| {
-            oldest.first_gap_at.is_some_and(|since| now - since >= DELIVERY_TIMEOUT)
-                && checker.may_have_forgotten_sender(oldest.id)
-        })
+        self.has_had_refusal
+            || self.window.front().is_some_and(|oldest| {
+                oldest.first_gap_at.is_some_and(|since| now - since >= DELIVERY_TIMEOUT)
+                    && checker.may_have_forgotten_sender(oldest.id)
+            })
     }
 
     /// Whether all the earlier batches are on their way, and none of the later ones is.
@@ -214,7 +221,7 @@ impl SlotQueue {
     fn begin_epoch(&mut self) {
         if !self.has_batch_in_flight() {
             marks::reached("sim: a stuck producer began a new epoch");
-            self.next = self.next.map(next_epoch);
+            (self.next, self.has_had_refusal) = (self.next.map(next_epoch), false);
             for open in self.window.iter_mut().filter(|open| !open.is_settled) {
                 (open.sequence, open.first_gap_at) = (self.next, None);
                 self.next = self.next.map(|it| it.after(open.count));

@@ -1,0 +1,71 @@
+//! When a Produce request must not begin, because its client would never hear what came of it.
+//!
+//! That is so when the node is about to stop. And it is so when the request has lain in a socket while the node was
+//! paused: its client has sent the records elsewhere by now, and they would be stored a second time, out of order.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
+
+/// Less than any of Kafka's clients waits by default.
+const LONG_PAUSE: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Writes(Arc<Mutex<State>>);
+
+#[derive(Debug, Default)]
+struct State {
+    under_way: usize,
+    is_stopping: bool,
+    /// The node's loop turns at least once a second.
+    turned_at: Option<Instant>,
+    /// When it did so after a long pause. To refuse what was waiting takes far less than a second.
+    woke_at: Option<Instant>,
+}
+
+/// One that is under way.
+pub(crate) struct Write(Writes);
+
+impl Writes {
+    pub fn begin(&self, now: Instant) -> Option<Write> {
+        let mut state = self.lock();
+        let has_just_woken = state.woke_at.is_some_and(|at| now - at < REQUEST_TIMEOUT);
+        if state.is_stopping || state.is_paused(now) || has_just_woken {
+            return None;
+        }
+        state.under_way += 1;
+        Some(Write(self.clone()))
+    }
+
+    pub fn on_turn(&self, now: Instant) {
+        let mut state = self.lock();
+        if state.is_paused(now) {
+            state.woke_at = Some(now);
+        }
+        state.turned_at = Some(now);
+    }
+
+    /// Lets no more begin, and says whether all have ended.
+    pub fn drain(&self) -> bool {
+        let mut state = self.lock();
+        state.is_stopping = true;
+        state.under_way == 0
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl State {
+    fn is_paused(&self, now: Instant) -> bool {
+        self.turned_at.is_some_and(|at| now - at >= LONG_PAUSE)
+    }
+}
+
+impl Drop for Write {
+    fn drop(&mut self) {
+        self.0.lock().under_way -= 1;
+    }
+}
