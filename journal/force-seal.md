@@ -43,8 +43,8 @@ we saw that only because the test insists on both branches.
 - If the lost nodes are in fact running, cut off together with a producer, they go on acknowledging writes that will be
   thrown away. No protocol can reach them. The command says to switch them off.
 - It needs the metadata group. A cluster of three that loses two nodes has lost that too, and has no remedy.
-- It does nothing for a *sealed* partition that has lost every holder. The chosen survivor is the only holder until the
-  file has been copied.
+- The chosen survivor is the only holder until the file has been copied.
+- Taking the whole of the best log [proved wrong](bugs/a-forced-seal-moved-hid-and-dropped-records.md) without a majority.
 
 ## No force for the metadata group
 

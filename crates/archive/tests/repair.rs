@@ -122,7 +122,11 @@ impl Cluster {
                 Event::Sealed(partition) => archive.on_sealed(partition),
                 Event::Damaged(partition) => archive.on_damaged(partition),
                 Event::Upkeep(upkeep) => archive.on_upkeep(self.now, upkeep),
-                Event::Read { .. } | Event::Counted { .. } | Event::Fetched(_) | Event::Disowned(_) => {
+                Event::Read { .. }
+                | Event::Counted { .. }
+                | Event::Fetched(_)
+                | Event::Disowned(_)
+                | Event::SetAside(_) => {
                     unreachable!("nobody has asked")
                 }
             }

@@ -165,6 +165,8 @@ pub enum Edit {
     IssueProducerIds(u16),
     /// Raises the cluster version, if every node speaks the new one.
     Upgrade(Version),
+    /// Empties a sealed partition that has lost every copy, and gives it these holders.
+    GiveUpHistory(PartitionId, Vec<NodeId>),
     /// Replaces a stream's settings, if they are still those that were read. From [`Version::SAFEGUARDS`] on.
     AmendStream(Box<tidelog_protocol::wire::Amendment>),
 }

@@ -13,6 +13,7 @@ mod controller;
 mod map;
 mod policy;
 mod report;
+mod tails;
 
 pub use change::{Applied, Archival, Change, Edit, ForcedSeal, NewStream, Plan, Registration};
 pub use controller::{Controller, Order, answer_from_map};
@@ -21,4 +22,6 @@ pub use map::{
 };
 pub use map::{COORDINATOR_SHARDS, Map, NodeInfo, Safeguards, Standing};
 pub use policy::Policy;
-pub use report::{Capacity, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY, PartitionReport, Remains, Report};
+pub use report::{
+    Capacity, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY, PartitionReport, Remains, Report, Survivor,
+};

@@ -115,6 +115,31 @@ pub struct Remains {
     pub ending: Ending,
 }
 
+/// A condemned replica's [`Remains`], with what it takes to judge them. It is sent beside each report, from
+/// [`Version::SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS) on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survivor {
+    /// All of its log.
+    pub whole: Remains,
+    /// The part that it knows to be committed.
+    pub committed: Remains,
+    /// How its parents ended, if they opened it.
+    pub parents_endings: Vec<Ending>,
+    /// Whether there is no sign that it has lost anything.
+    pub is_sound: bool,
+}
+
+impl Remains {
+    /// The same log, cut where it reached `prefix`. Committed or not, an entry that opens it shows that its parents are sealed.
+    #[must_use]
+    pub fn cut_to(self, prefix: Self) -> Self {
+        match (self.start, prefix.start) {
+            (Some(start), None) => Self { start: Some(start), ending: Ending::empty_at(start), ..prefix },
+            _ => prefix,
+        }
+    }
+}
+
 /// How an open partition is, by its leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PartitionReport {

@@ -170,6 +170,8 @@ pub(crate) enum ControllerRequest {
     Commits(u32, u64, Commits),
     /// A call that only the latest map can answer.
     Call(Call, Request),
+    /// What a run of a node has of the partitions that are being sealed by force.
+    Survivors(NodeId, BootId, Vec<tidelog_control::Survivor>),
 }
 
 /// A step in the transfer of one message, which is about the map or about a group's log.

@@ -7,12 +7,13 @@ use std::sync::Arc;
 
 use rand::Rng;
 use tidelog_control::{Attempt, Folder, Map, Remains, Salvaged, Standing};
-use tidelog_protocol::{ClusterId, LogId, Partition, PartitionId, Random};
+use tidelog_protocol::{ClusterId, Ending, LogId, Partition, PartitionId, Random};
 use tidelog_replica::{Spec, SurvivingLog};
-use tidelog_storage::{Disk, Export, FileName, OpenError, Store};
+use tidelog_storage::{Disk, Export, FileName, OpenError, Store, WriteError};
 use tidelog_tiering::{Bucket, Catalogue, salvage};
 
 use crate::map_copy::MapCopy;
+use crate::partitions::remains_of;
 use crate::salvage_marker::Marker;
 use crate::{Config, suspicion};
 
@@ -26,6 +27,8 @@ pub struct Salvage {
     chunk_bytes: usize,
     marker: Marker,
     may_claim: bool,
+    /// The operator says that the folder may have gone back in time.
+    is_old: bool,
 }
 
 /// Why a folder cannot be salvaged.
@@ -58,7 +61,17 @@ impl Salvage {
         };
         let marker = Marker::read(&*disk)?;
         let (attempt, chunk_bytes) = (salvage::attempt(&map, random.random()), config.tiering.chunk_bytes);
-        Ok(Self { disk, store, map, cluster, attempt, chunk_bytes, marker, may_claim: false })
+        Ok(Self {
+            disk,
+            store,
+            map,
+            cluster,
+            attempt,
+            chunk_bytes,
+            marker,
+            may_claim: false,
+            is_old: config.suspect_disk,
+        })
     }
 
     /// Settles which store it is for. Only a store that the operator has `named` may be an empty one.
@@ -93,10 +106,23 @@ impl Salvage {
     /// Uploads whatever the store lacks, and then the list of it. This blocks between its requests.
     pub async fn upload(mut self, bucket: &dyn Bucket) -> Result<Folder, SalvageError> {
         self.check_store(bucket).await?;
-        let is_intact = !self.store.was_damaged() && !suspicion::is_suspect(&self.store);
+        let is_intact = !self.is_old && !self.store.was_damaged() && !suspicion::is_suspect(&self.store);
         let mut folder = Folder { is_intact, ..self.empty_folder() };
+        // Without a majority, a restore keeps only what is known to be committed. That is listed as a second, older folder.
+        let (mut without_tails, second_attempt) = (self.empty_folder(), Attempt(self.attempt.0 + 1));
         for id in self.map.placed_on(folder.node).collect::<Vec<_>>() {
-            let Some((mut log, export)) = self.read(id) else { continue };
+            let Some((mut log, export)) = self.read(id, u64::MAX) else { continue };
+            if log.tail_records() > 0
+                && let Some((cut, export)) = self.read(id, log.committed.position.index)
+            {
+                self.set_tail_aside(id, log.committed)?;
+                let mut object = None;
+                if let Some(export) = export {
+                    object =
+                        salvage::upload(bucket, (id, second_attempt), cut.remains.ending, export).await?;
+                }
+                without_tails.logs.insert(id, Salvaged { is_intact: false, object, ..cut });
+            }
             if let Some(export) = export {
                 log.object = salvage::upload(bucket, (id, self.attempt), log.remains.ending, export).await?;
             }
@@ -105,7 +131,22 @@ impl Salvage {
         }
         self.marker.boots.push(self.store.boot());
         self.marker.write(&*self.disk)?;
+        if !without_tails.logs.is_empty() {
+            let list = salvage::List { map: self.map.clone(), folder: without_tails };
+            salvage::publish(bucket, (self.cluster, second_attempt), &list).await?;
+        }
         self.publish(bucket, folder).await
+    }
+
+    /// On a full disk the records are left where they are, which is in the folder too.
+    fn set_tail_aside(&self, id: PartitionId, kept: Ending) -> Result<(), OpenError> {
+        match self.store.plan_setting_aside(id, kept).map_or(Ok(()), |write| write()) {
+            Err(WriteError::Full) => {
+                tracing::warn!(partition = %id, "there is no room to set its last records aside")
+            }
+            result => result?,
+        }
+        Ok(())
     }
 
     /// Tells the store that the node may save more than was salvaged. It publishes a later list with nothing in it,
@@ -150,8 +191,8 @@ impl Salvage {
         Ok(list.folder)
     }
 
-    /// What the folder has of a partition that the store lacks.
-    fn read(&mut self, id: PartitionId) -> Option<(Salvaged, Option<Export>)> {
+    /// What the folder has of a partition that the store lacks, with its log cut at `last_index`.
+    fn read(&mut self, id: PartitionId, last_index: u64) -> Option<(Salvaged, Option<Export>)> {
         let (map, store) = (&self.map, &mut self.store);
         let (partition, opens_at) = match map.standing(id) {
             Standing::Reserved(intent, _) => (intent.offspring(0).find(|child| child.id == id)?, None),
@@ -178,12 +219,15 @@ impl Salvage {
         let (hash, (replicas, forgotten_producers)) = (map.stream(stream)?.hash, Default::default());
         let spec = Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers };
         let survivor = SurvivingLog::read(&spec, u64::MAX, store);
-        let (start, ending) = (survivor.start(), survivor.ending());
-        let committed = SurvivingLog::read(&spec, log.committed(), store).ending();
-        let remains = Remains { partition: id, start, is_sealed: survivor.is_sealed(), ending };
+        let mut remains = remains_of(id, &survivor);
+        if last_index < log.last_index() {
+            remains = remains.cut_to(remains_of(id, &SurvivingLog::read(&spec, last_index, store)));
+        }
+        let Remains { start, ending, .. } = remains;
+        let committed = SurvivingLog::read(&spec, SurvivingLog::committed_index(&log), store).ending();
         let export = start
             .and_then(|start| store.export_log(&Partition { start, ..partition }, ending, self.chunk_bytes));
-        let is_intact = !log.is_demoted() && ending.position.index == log.last_index();
+        let is_intact = !self.is_old && !log.is_demoted() && ending.position.index == log.last_index();
         let (stopped_for, parents_endings) = (survivor.stopped_for(), survivor.parents_endings().to_vec());
         Some((Salvaged { remains, committed, stopped_for, parents_endings, is_intact, object: None }, export))
     }

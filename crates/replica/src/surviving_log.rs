@@ -1,11 +1,11 @@
 //! What is left of a partition that is being sealed by force.
 //!
 //! No majority can say any more which entries were committed. One that the lost replicas acknowledged may
-//! look uncommitted here, so the whole log counts.
+//! look uncommitted here, so the whole log is read, and the controller says how much of it is kept.
 
 use tidelog_consensus::replay_uncommitted;
 use tidelog_protocol::{Ending, IntentId, LogId, LogPosition, Offset, Partition};
-use tidelog_storage::Store;
+use tidelog_storage::{Log, Store};
 
 use crate::Spec;
 use crate::state::{Phase, State};
@@ -22,6 +22,14 @@ impl SurvivingLog {
         let (mut state, log) = (State::new(spec), store.log(LogId::Partition(spec.id)));
         let position = replay_uncommitted(&log, last_index, |entry| state.take_in(entry));
         Self { state, position }
+    }
+
+    /// How much of a log is known to be committed.
+    pub fn committed_index(log: &Log) -> u64 {
+        // Entries that damage has cut off speak for those before them, if they are from the same leader.
+        let (lost, last) = (log.lost(), log.last_index());
+        let is_same_leader = log.term(last) == Some(lost.last.term);
+        log.committed().max(if is_same_leader { lost.committed.min(last) } else { 0 })
     }
 
     /// The offset at which it opened, if it did.

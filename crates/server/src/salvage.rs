@@ -13,17 +13,17 @@ use tidelog_tiering::Bucket;
 
 /// Uploads what the folder has and its cluster's object store lacks. It gives the store's URL and what went there.
 /// `url` names a store for a cluster that had none.
-pub fn salvage(dir: &Path, url: Option<&str>) -> Result<(String, Folder)> {
+pub fn salvage(dir: &Path, url: Option<&str>, is_old: bool) -> Result<(String, Folder)> {
     ensure!(dir.is_dir(), "{} is not a folder: give the --dir that the node ran with", dir.display());
     let blame = |error: anyhow::Error| anyhow!("{}: {error}", dir.display());
     let disk = RealDisk::open(dir).map_err(|error| blame(error.into()))?;
-    run(Arc::new(disk), url, async |salvage, bucket| salvage.upload(bucket).await).map_err(blame)
+    run(Arc::new(disk), url, is_old, async |salvage, bucket| salvage.upload(bucket).await).map_err(blame)
 }
 
 /// Readies a folder for a node, if it has been salvaged.
 pub(crate) fn withdraw(dir: &Path, disk: Arc<dyn Disk>) -> Result<()> {
     if Salvage::is_marked(&*disk)? {
-        let (url, ()) = run(disk, None, async |salvage, bucket| salvage.withdraw(bucket).await).map_err(|error| {
+        let (url, ()) = run(disk, None, false, async |salvage, bucket| salvage.withdraw(bucket).await).map_err(|error| {
             anyhow!(
                 "this folder has been salvaged, and a restore must not trust that once the node has run again. \
                  Withdrawing it failed: {error}. Correct that, or delete {} if nothing will be restored from the store",
@@ -38,9 +38,11 @@ pub(crate) fn withdraw(dir: &Path, disk: Arc<dyn Disk>) -> Result<()> {
 fn run<T>(
     disk: Arc<dyn Disk>,
     url: Option<&str>,
+    suspect_disk: bool,
     work: impl AsyncFnOnce(Salvage, &dyn Bucket) -> Result<T, SalvageError>,
 ) -> Result<(String, T)> {
-    let salvage = Salvage::open(disk, &Config::new("".into(), Vec::new()), &mut Random::from_os_rng())?;
+    let config = Config { suspect_disk, ..Config::new("".into(), Vec::new()) };
+    let salvage = Salvage::open(disk, &config, &mut Random::from_os_rng())?;
     let salvage = salvage.aimed_at(url)?;
     let url = salvage.url().to_owned();
     let bucket = tidelog_bucket::open(&url, Arc::default());

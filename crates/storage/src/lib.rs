@@ -25,6 +25,7 @@ mod error;
 #[cfg(test)]
 mod golden;
 mod lane;
+mod lines;
 mod log;
 mod object;
 mod options;

@@ -55,9 +55,9 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
             }
             placer.plan(survey, named(name)?.id, reshard).map(Edit::Reshard)
         }
-        AdminChange::ForceSeal(name, id) => force_seal::assess(survey, &name, id).map(|_| Edit::Condemn(id)),
         AdminChange::Drain(address) => set_draining(survey, &address, true),
         AdminChange::Undrain(address) => set_draining(survey, &address, false),
+        AdminChange::ForceSeal(name, id) => force_seal::edit(survey, placer, &name, id),
         AdminChange::RemoveNode(address) => remove_node(survey, &address),
         AdminChange::Issue(credential) => Ok(Edit::Issue(credential)),
         AdminChange::Revoke(id) => Ok(Edit::Revoke(id)),

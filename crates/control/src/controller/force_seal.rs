@@ -1,17 +1,37 @@
 //! The controller's part in a forced seal: saying what is at risk, and choosing the best surviving logs.
 
 use tidelog_protocol::wire::{Refusal, Risk};
-use tidelog_protocol::{HashRange, NodeId, PartitionId};
+use tidelog_protocol::{HashRange, LogId, NodeId, Partition, PartitionId};
 
 use super::liveness::Fitness;
 use super::placement::{IDLE_WEIGHT, Placer};
 use super::survey::Survey;
-use crate::{Change, ForcedSeal, Map, Remains, Standing};
+use super::survivors::{self, Survivors};
+use crate::{Change, Edit, ForcedSeal, Map, Standing};
+
+/// What an operator's request to force the seal of `id` comes to.
+pub(super) fn edit(
+    survey: &Survey,
+    placer: &mut Placer,
+    stream: &str,
+    id: PartitionId,
+) -> Result<Edit, Refusal> {
+    assess(survey, stream, id)?;
+    Ok(match survey.map.entry(id).filter(|entry| entry.partition.ending.is_some()) {
+        Some(sealed) => Edit::GiveUpHistory(id, placer.place(survey, sealed.copies.into(), 0.0)),
+        None => Edit::Condemn(id),
+    })
+}
 
 /// What forcing the seal of `id` would put at risk. It is refused unless the partition is really stuck.
 pub(super) fn assess(survey: &Survey, stream: &str, id: PartitionId) -> Result<Vec<Risk>, Refusal> {
     let Survey { now, map, liveness, policy, .. } = *survey;
     let stream = map.stream_named(stream).ok_or_else(|| Refusal::UnknownStream(stream.into()))?;
+    if let Standing::Sealed(sealed) = map.standing(id)
+        && sealed.stream == stream.id
+    {
+        return assess_sealed(survey, sealed);
+    }
     map.open_partition(stream.id, id)?;
     let risks: Vec<_> = map.entangled(id).into_iter().filter_map(|id| risk(survey, id)).collect();
 
@@ -19,16 +39,43 @@ pub(super) fn assess(survey: &Survey, stream: &str, id: PartitionId) -> Result<V
         let silence = survey.loads.get(id).map_or(liveness.age(now), |load| now - load.heard_at);
         matches!(map.standing(id), Standing::Open(_)) && silence.min(liveness.age(now)) >= policy.gone_after
     };
-    if risks.iter().any(|risk| is_leaderless(risk.partition))
-        && risks.iter().any(|risk| !risk.lost.is_empty())
-    {
+    // With every node up, it is stuck if damage has taken saved entries from them all.
+    let is_recovering = |id| {
+        let mut heard =
+            group_of(map, id).into_iter().flat_map(|it| it.1).filter_map(|it| liveness.latest(now, map, *it));
+        heard.any(|it| it.report.recovering.contains(&LogId::Partition(id)))
+    };
+    let has_cause =
+        |risk: &Risk| !risk.lost.is_empty() || map.has_safeguards() && is_recovering(risk.partition);
+    if risks.iter().any(|risk| is_leaderless(risk.partition)) && risks.iter().any(has_cause) {
         return Ok(risks);
     }
     let seconds = (policy.gone_after + liveness.patience(map)).as_secs();
     Err(Refusal::Invalid(format!(
         "partition {id} may yet recover by itself: a seal can be forced only once it has had no leader, \
-         and one of its nodes has been down, for {seconds} s"
+         and one of its nodes has been down or cannot catch up, for {seconds} s"
     )))
+}
+
+/// A sealed partition can be given up once a holder is gone, and every other says that it lacks the file.
+fn assess_sealed(survey: &Survey, sealed: &Partition) -> Result<Vec<Risk>, Refusal> {
+    let (&Survey { now, map, liveness, .. }, id) = (survey, sealed.id);
+    let lacks = |node| liveness.latest(now, map, node).is_some_and(|it| it.report.lacking.contains(&id));
+    let lost = Vec::from_iter(sealed.replicas.iter().filter(|node| is_lost(survey, **node)));
+    let has_no_copy = sealed.replicas.iter().all(|node| lost.contains(&node) || lacks(*node));
+    if lost.is_empty() || !has_no_copy || map.object(id).is_some() {
+        return Err(Refusal::Invalid(format!(
+            "partition {id} is sealed already. It can be given up only once every copy of it is gone"
+        )));
+    }
+    if !map.has_safeguards() {
+        return Err(Refusal::Invalid(
+            "giving up a sealed partition needs cluster version 3: run `tidelog upgrade`".into(),
+        ));
+    }
+    let lost = lost.into_iter().filter_map(|node| Some(map.member(*node)?.address.clone())).collect();
+    let reported = sealed.ending.map(|ending| sealed.start..ending.offset);
+    Ok(vec![Risk { partition: id, range: sealed.range, lost, survivors: Vec::new(), reported }])
 }
 
 fn risk(survey: &Survey, id: PartitionId) -> Option<Risk> {
@@ -44,27 +91,40 @@ fn risk(survey: &Survey, id: PartitionId) -> Option<Risk> {
 }
 
 /// Ends each forced seal for which every surviving replica has reported its remains.
-pub(super) fn changes(survey: &Survey, placer: &mut Placer) -> Vec<Change> {
-    survey.map.forcing().filter_map(|id| best_remains(survey, placer, id)).map(Change::ForcedSeal).collect()
+pub(super) fn changes(survey: &Survey, survivors: &mut Survivors, placer: &mut Placer) -> Vec<Change> {
+    if survey.map.forcing().next().is_none() {
+        survivors.clear();
+    }
+    let seals = survey.map.forcing().filter_map(|id| best_remains(survey, survivors, placer, id));
+    seals.map(Change::ForcedSeal).collect()
 }
 
-fn best_remains(survey: &Survey, placer: &mut Placer, partition: PartitionId) -> Option<ForcedSeal> {
-    let mut remains = Vec::new();
+fn best_remains(
+    survey: &Survey,
+    survivors: &Survivors,
+    placer: &mut Placer,
+    partition: PartitionId,
+) -> Option<ForcedSeal> {
+    let mut groups = Vec::new();
     for id in survey.map.entangled(partition) {
-        let survivors = group_of(survey.map, id)?.1.iter().filter(|node| !is_lost(survey, **node));
-        let logs: Vec<_> = survivors.map(|node| remains_on(survey, *node, id)).collect::<Option<_>>()?;
-        // By Raft's order, this one holds everything that any of the others knows to be committed.
-        remains.extend(logs.into_iter().max_by_key(|log| log.ending.position));
+        let replicas = group_of(survey.map, id)?.1;
+        let nodes = replicas.iter().filter(|node| !is_lost(survey, **node));
+        let logs: Vec<_> = nodes.map(|node| survivors.get(survey, *node, id)).collect::<Option<_>>()?;
+        groups.push((id, replicas.len(), logs));
     }
+    let ending_by_a_child = |id| {
+        let intent = survey.map.intent_of(id)?;
+        let place = intent.parents().position(|parent| parent == id)?;
+        let children = groups.iter().filter(|(id, ..)| intent.children.iter().any(|child| child.id == *id));
+        children.flat_map(|(.., logs)| logs).find_map(|log| log.parents_endings.get(place).copied())
+    };
+    let best =
+        |(id, replicas, logs): &(_, _, Vec<_>)| survivors::best(logs, *replicas, ending_by_a_child(*id));
+    let remains: Vec<_> = groups.iter().filter_map(best).collect();
     tracing::warn!(%partition, ?remains, "sealing by force");
     let count = survey.map.stream(survey.map.entry(partition)?.partition.stream)?.settings.replicas;
     let replicas = [(); 2].map(|()| placer.place(survey, count.into(), IDLE_WEIGHT));
     Some(ForcedSeal { partition, remains, replicas, at: survey.time.latest })
-}
-
-fn remains_on(survey: &Survey, node: NodeId, id: PartitionId) -> Option<Remains> {
-    let heard = survey.liveness.latest(survey.now, survey.map, node)?;
-    heard.report.remains.iter().find(|remains| remains.partition == id).copied()
 }
 
 fn is_lost(survey: &Survey, node: NodeId) -> bool {

@@ -47,6 +47,7 @@ mod spread;
 mod status;
 mod stopping;
 mod survey;
+mod survivors;
 mod voters;
 
 use std::time::Duration;
@@ -68,6 +69,7 @@ pub use questions::answer_from_map;
 use requests::Requests;
 use sizing::Sizer;
 use survey::Survey;
+use survivors::Survivors;
 
 /// Something for the controller's host to do.
 #[derive(Clone, Debug, PartialEq)]
@@ -104,6 +106,7 @@ pub struct Controller {
     copier: Copier,
     sizer: Sizer,
     steady_clock: SteadyClock,
+    survivors: Survivors,
     /// Kept for a tick, so that a burst of requests pays for one.
     placer: Option<Placer>,
     last_tick: Instant,
@@ -123,6 +126,7 @@ impl Controller {
             copier: Copier::default(),
             sizer: Sizer::default(),
             steady_clock: SteadyClock::default(),
+            survivors: Survivors::default(),
             placer: None,
             last_tick: now.instant,
             policy,
@@ -283,7 +287,7 @@ impl Controller {
         changes.extend(deletions::changes(&survey));
         if self.liveness.clock.is_set() {
             let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
-            changes.extend(force_seal::changes(&survey, placer));
+            changes.extend(force_seal::changes(&survey, &mut self.survivors, placer));
             changes.extend(retention::changes(&survey));
             changes.extend(archiving::changes(&survey));
         }

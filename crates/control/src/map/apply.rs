@@ -122,6 +122,10 @@ impl Map {
             Ok(Edit::Upgrade(version)) => self.upgrade(*version),
             Ok(Edit::Kinesis(id, change, at)) => self.change_kinesis(*id, change, *at),
             Ok(Edit::Condemn(id)) => self.condemn(*id, nonce, applied),
+            Ok(Edit::GiveUpHistory(id, holders)) => {
+                response = AdminResponse::Resharded(tidelog_protocol::wire::ReshardOutcome::Done(Vec::new()));
+                self.give_up_history(*id, holders, applied)
+            }
             Ok(Edit::IssueProducerIds(count)) => {
                 response = self.issue_producer_ids(*count);
                 Ok(())

@@ -91,6 +91,29 @@ impl Map {
         Ok(())
     }
 
+    /// A sealed partition keeps its place in the lineage and loses its records, so that readers can get past it.
+    pub(super) fn give_up_history(
+        &mut self,
+        id: PartitionId,
+        holders: &[NodeId],
+        applied: &mut Applied,
+    ) -> Result<(), Refusal> {
+        let entry = self.partitions.get_mut(&id).ok_or_else(just_deleted)?;
+        let Partition { stream, start, ending, .. } = &mut entry.partition;
+        let Some(ending) = ending.as_mut().filter(|_| entry.object.is_none()) else {
+            return Err(Refusal::Invalid(format!("partition {id} is not lost after all")));
+        };
+        let was = std::mem::replace(ending, Ending::empty_at(*start));
+        self.streams.entry(*stream).and_modify(|lineage| lineage.shorten(id, was, *ending));
+        // Nobody's word that it has the old file counts for the new one.
+        entry.holders_since = self.index;
+        self.archive.uploads.remove(&id);
+        self.forcing.condemn(id);
+        holders.iter().for_each(|node| self.add_holder(id, *node, applied));
+        applied.touched.push(id);
+        Ok(())
+    }
+
     pub(super) fn seal_by_force(&mut self, seal: &ForcedSeal, applied: &mut Applied) {
         let ForcedSeal { partition, remains, replicas, at } = seal;
         if !replicas.iter().all(|group| self.roster.is_group(group)) {

@@ -1,12 +1,13 @@
 //! What stopped nodes' folders held, and how far that can be trusted to be all that was saved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{BootId, Ending, Intent, IntentId, NodeId, PartitionId};
+use tidelog_protocol::{BootId, Ending, Intent, IntentId, NodeId, Offset, PartitionId};
 
 use super::{Map, Object};
 use crate::Remains;
+use crate::tails::{leads_to, meet_every_majority};
 
 /// What one stopped node held, and has put in the store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +52,25 @@ pub(super) struct Salvage<'a> {
     all: &'a [Folder],
     /// Those whose nodes cannot have saved anything since.
     current: Vec<&'a Folder>,
+    /// The unsealed partitions of which too few logs are intact to say that none of the best one has been replaced.
+    in_doubt: BTreeSet<PartitionId>,
+    /// How parents really ended, by the word of their children.
+    real_endings: BTreeMap<PartitionId, Ending>,
+}
+
+impl Salvaged {
+    /// How many of its records are not known to be committed.
+    pub fn tail_records(&self) -> u64 {
+        self.remains.ending.offset.saturating_sub(self.sure_offset())
+    }
+
+    fn has_tail(&self) -> bool {
+        self.tail_records() > 0
+    }
+
+    fn sure_offset(&self) -> Offset {
+        self.committed.offset.max(self.remains.start.unwrap_or(0))
+    }
 }
 
 impl Folder {
@@ -65,7 +85,18 @@ impl Folder {
 
 impl<'a> Salvage<'a> {
     pub fn new(map: &Map, all: &'a [Folder]) -> Self {
-        Self { all, current: all.iter().filter(|folder| !folder.is_outdated(map, all)).collect() }
+        let current = all.iter().filter(|folder| !folder.is_outdated(map, all)).collect();
+        let mut salvage = Self { all, current, in_doubt: BTreeSet::new(), real_endings: BTreeMap::new() };
+        let parents = map.intents().flat_map(|intent| intent.parents().map(move |id| (id, intent)));
+        salvage.real_endings =
+            parents.filter_map(|(id, intent)| Some((id, salvage.ending_by_a_child(id, intent)?))).collect();
+        let open = map.all_open().map(|it| (it.partition.id, &it.partition.replicas));
+        let reserved = map.intents().flat_map(|it| &it.children).map(|child| (child.id, &child.replicas));
+        let is_in_doubt = |(id, replicas): &(_, &Vec<_>)| {
+            !meet_every_majority(salvage.intact(*id, replicas), replicas.len())
+        };
+        salvage.in_doubt = open.chain(reserved).filter(is_in_doubt).map(|(id, _)| id).collect();
+        salvage
     }
 
     /// The logs of one partition that could be read, the best last. By Raft's order, that has all that any other
@@ -74,6 +105,15 @@ impl<'a> Salvage<'a> {
         let mut logs: Vec<_> = self.all.iter().filter_map(|folder| folder.logs.get(&id)).collect();
         logs.retain(|log| log.object.is_some() || log.remains.start.is_none());
         logs.sort_by_key(|log| log.remains.ending.position);
+        let real = self.real_endings.get(&id);
+        if real.is_some() || self.in_doubt.contains(&id) {
+            let is_sure =
+                |log: &Salvaged| !log.has_tail() || real.is_some_and(|real| leads_to(&log.remains, real));
+            let sure_to = logs.iter().filter(|log| is_sure(log)).map(|log| log.remains.ending.offset).max();
+            // A salvage lists such a log twice, once without its tail. That of an earlier build did not.
+            logs.retain(|log| is_sure(log) || Some(log.sure_offset()) > sure_to);
+            logs.sort_by_key(|log| log.remains.ending.offset);
+        }
         logs
     }
 
@@ -104,12 +144,17 @@ impl<'a> Salvage<'a> {
         logs.find_map(|log| log.parents_endings.get(place).copied())
     }
 
-    /// Goes by how many replicas seem to have all that they acknowledged. A node's copies count once.
-    fn by_count(&self, id: PartitionId, map: &Map) -> Completeness {
-        let replicas = map.entry(id).map_or(&[][..], |entry| &entry.partition.replicas);
+    /// How many replicas seem to have all that they acknowledged. A node's copies count once.
+    fn intact(&self, id: PartitionId, replicas: &[NodeId]) -> usize {
         let is_intact = |it: &Folder| it.logs.get(&id).map_or(it.is_intact, |log| log.is_intact);
         let is_salvaged = |node: &&NodeId| self.current.iter().any(|it| it.node == **node && is_intact(it));
-        let (intact, replicas) = (replicas.iter().filter(is_salvaged).count(), replicas.len());
+        replicas.iter().filter(is_salvaged).count()
+    }
+
+    /// Goes by that.
+    fn by_count(&self, id: PartitionId, map: &Map) -> Completeness {
+        let replicas = map.entry(id).map_or(&[][..], |entry| &entry.partition.replicas);
+        let (intact, replicas) = (self.intact(id, replicas), replicas.len());
         // Each saved record is in a majority, so the best log of any majority has them all. But a folder from an
         // old snapshot looks intact. Only a majority that holds without any one of them cannot be fooled.
         if 2 * intact <= replicas {

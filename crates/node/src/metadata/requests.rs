@@ -76,6 +76,9 @@ impl MetadataHost {
             ControllerRequest::Outcome(intent, decision) => {
                 office.controller.on_outcome(now, map, intent, decision, orders)
             }
+            ControllerRequest::Survivors(node, boot, logs) => {
+                office.controller.on_survivors(node, boot, logs)
+            }
             ControllerRequest::Commits(shard, index, commits) => cx.tiering.on_commits(shard, index, commits),
             ControllerRequest::Call(call, request) if office.confirming.len() < MAX_WAITING => {
                 if still_leads {

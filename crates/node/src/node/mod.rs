@@ -273,6 +273,7 @@ impl Node {
         if let Some(interval) = self.reporter.turn(self.map.map(), &mut self.cx, net) {
             // What it lacks must be as of the index that it gives.
             self.follow_map();
+            self.partitions.report_survivors(&mut self.cx);
             let report = self.report(interval);
             self.cx.ask_controller(ControllerRequest::Report(report));
         }

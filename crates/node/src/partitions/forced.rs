@@ -1,15 +1,16 @@
 //! This node's part in a forced seal.
 //!
 //! A condemned partition has no replica here, ever again. Its log is only read: first to tell the
-//! controller what it holds, and then, if the chosen ending is in it, to make the sealed file.
+//! controller what it holds, and then, if the chosen ending is in it, to make the sealed file. Whatever else it holds is set aside first.
 
-use tidelog_control::{Map, Remains, Standing};
-use tidelog_protocol::{LogId, PartitionId};
+use tidelog_control::{Map, Remains, Standing, Survivor};
+use tidelog_protocol::{Ending, LogId, PartitionId, Retention, Version};
 use tidelog_replica::SurvivingLog;
 use tidelog_storage::Store;
 
 use super::Partitions;
 use crate::context::Context;
+use crate::message::ControllerRequest;
 
 impl Partitions {
     /// Acts on the map for a condemned partition that is placed here, and has no file here yet.
@@ -18,10 +19,16 @@ impl Partitions {
         let Some((spec, _)) = self.spec_of(id, map, cx) else { return };
         let store = &mut cx.store;
         let Standing::Sealed(partition) = map.standing(id) else {
-            let survivor = SurvivingLog::read(&spec, u64::MAX, store);
-            let (start, is_sealed, ending) = (survivor.start(), survivor.is_sealed(), survivor.ending());
-            let remains = Remains { partition: id, start, is_sealed, ending };
-            self.remains.insert(id, (store.written(), remains));
+            let log = store.log(LogId::Partition(id));
+            let [all, committed] = [u64::MAX, SurvivingLog::committed_index(&log)]
+                .map(|last| SurvivingLog::read(&spec, last, store));
+            let survivor = Survivor {
+                whole: remains_of(id, &all),
+                committed: remains_of(id, &committed),
+                parents_endings: all.parents_endings().to_vec(),
+                is_sound: all.ending().position.index == log.last_index(),
+            };
+            self.remains.insert(id, (store.written(), survivor));
             return;
         };
         let last_index = partition.ending.map_or(0, |ending| ending.position.index);
@@ -37,6 +44,52 @@ impl Partitions {
     /// What to tell the controller. It waits until a restart could neither lose nor change it.
     pub fn durable_remains(&self, store: &Store) -> Vec<Remains> {
         let durable = self.remains.values().filter(|(write, _)| *write <= store.durable());
-        durable.map(|(_, remains)| *remains).collect()
+        durable.map(|(_, survivor)| survivor.whole).collect()
     }
+
+    /// Tells it the rest. A disk may turn out to be old at any time.
+    pub fn report_survivors(&self, cx: &mut Context) {
+        let mut logs = Vec::new();
+        for (id, (write, survivor)) in &self.remains {
+            let is_sound = survivor.is_sound && !cx.store.log(LogId::Partition(*id)).is_demoted();
+            logs.extend((*write <= cx.store.durable()).then(|| Survivor { is_sound, ..survivor.clone() }));
+        }
+        if !logs.is_empty() && cx.store.version() >= Version::SAFEGUARDS {
+            cx.ask_controller(ControllerRequest::Survivors(cx.me, cx.store.boot(), logs));
+        }
+    }
+
+    /// Whether the partition must be left as it is here, until the records that the map has given up are in a file of their own.
+    pub(super) fn sets_aside_first(&mut self, id: PartitionId, map: &Map, cx: &mut Context) -> bool {
+        // A forced seal drops a child that no survivor knew to have opened. Nothing else takes records from such a stream.
+        let keeps_everything = || {
+            let stream = map.stream(self.replicas.get(id)?.spec().stream)?;
+            (stream.settings.retention == Retention::default()).then_some(Ending::empty_at(0))
+        };
+        let kept = match map.standing(id) {
+            Standing::Sealed(partition) if map.is_condemned(id) => partition.ending,
+            Standing::Gone => keeps_everything(),
+            _ => None,
+        };
+        if let Some(kept) = kept
+            && !self.setting_aside.contains(&id)
+            && self.have_been_set_aside.get(&id) != Some(&kept)
+            && cx.store.set_aside(id, kept)
+        {
+            self.unhost(id, cx);
+            self.setting_aside.insert(id);
+            self.have_been_set_aside.insert(id, kept);
+        }
+        self.setting_aside.contains(&id)
+    }
+
+    pub(super) fn on_set_aside(&mut self, id: PartitionId, map: &Map, cx: &mut Context) {
+        self.setting_aside.remove(&id);
+        self.reconcile(id, map, cx);
+    }
+}
+
+/// How the partition ends if this is all of it.
+pub(crate) fn remains_of(partition: PartitionId, log: &SurvivingLog) -> Remains {
+    Remains { partition, start: log.start(), is_sealed: log.is_sealed(), ending: log.ending() }
 }

@@ -12,19 +12,21 @@ mod replicas;
 mod supply;
 mod tables;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidelog_archive::Archive;
 use tidelog_consensus::Group;
-use tidelog_control::{Map, PartitionReport, Remains};
+use tidelog_control::{Map, PartitionReport, Survivor};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::Push;
-use tidelog_protocol::{FastMap, Instant, NodeId, PartitionId};
+use tidelog_protocol::{Ending, FastMap, Instant, NodeId, PartitionId};
 use tidelog_replica::{Feeds, PartitionRequest, Phase, Replica, Tuning};
 use tidelog_storage::Event;
 
 use self::commit_waits::CommitWaits;
 pub(crate) use self::files::Files;
+pub(crate) use self::forced::remains_of;
 use self::redirects::Redirects;
 use self::replicas::Replicas;
 use self::tables::Tables;
@@ -43,7 +45,10 @@ pub(crate) struct Partitions {
     /// What the replicas have asked for. It is kept only for its memory.
     effects: Vec<tidelog_replica::Effect>,
     /// What is left of those that are being sealed by force, and the write that makes each durable.
-    remains: FastMap<PartitionId, (u64, Remains)>,
+    remains: FastMap<PartitionId, (u64, Survivor)>,
+    /// The partitions whose records are being set aside, and those for which that has been done, with the ending that was kept.
+    setting_aside: BTreeSet<PartitionId>,
+    have_been_set_aside: BTreeMap<PartitionId, Ending>,
     /// Sealed files that the map has no place for here, kept until the map is known to be recent.
     spared: Vec<PartitionId>,
     /// The last write that the store was seen to have synced.
@@ -67,6 +72,8 @@ impl Partitions {
             commit_waits,
             effects,
             remains,
+            setting_aside: BTreeSet::new(),
+            have_been_set_aside: BTreeMap::new(),
             spared,
             synced,
             last_ticket,
@@ -143,6 +150,7 @@ impl Partitions {
                     self.unhost(id, cx);
                     self.reconcile(id, map, cx);
                 }
+                Event::SetAside(id) => self.on_set_aside(id, map, cx),
                 Event::Disowned(id) => self.on_disowned(id, map, cx),
                 Event::Damaged(id) => self.files.archive.on_damaged(id),
                 Event::Upkeep(upkeep) => self.files.archive.on_upkeep(cx.now.instant, upkeep),
@@ -191,6 +199,10 @@ impl Partitions {
     /// The partitions whose records this node should hold and does not. The controller takes any other to be safe here,
     /// and may let another holder delete it.
     pub fn lacking(&self) -> impl Iterator<Item = PartitionId> {
-        self.files.archive.lacking().chain(self.replicas.short_of_their_seals())
+        self.files
+            .archive
+            .lacking()
+            .chain(self.replicas.short_of_their_seals())
+            .chain(self.setting_aside.iter().copied())
     }
 }

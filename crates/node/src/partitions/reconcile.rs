@@ -40,6 +40,7 @@ impl Partitions {
         self.remains.remove(&id);
         match map.standing(id) {
             Standing::Unborn => {}
+            _ if self.sets_aside_first(id, map, cx) => {}
             _ if is_placed_here && !has_file && map.is_condemned(id) => self.reconcile_condemned(id, map, cx),
             Standing::Open(_) | Standing::Reserved(..) if is_placed_here && !has_file => {
                 self.host(id, map, cx)

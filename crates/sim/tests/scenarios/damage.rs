@@ -221,7 +221,7 @@ fn a_segment_rots_just_before_it_is_sealed() {
 }
 
 /// Two replicas save records that the third never gets, and then lose the write that holds the first of them.
-fn lose_the_only_copies(s: &mut Stage) -> usize {
+pub fn lose_the_only_copies(s: &mut Stage) -> usize {
     let [a, b, laggard] = s.members(P1);
     s.save(Van(1));
     s.kill(laggard);

@@ -20,6 +20,7 @@ mod deletions;
 mod far_zones;
 mod first_readings;
 mod floods;
+mod forced_seals;
 mod foreign_files;
 mod forks;
 mod full_disks;

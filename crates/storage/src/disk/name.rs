@@ -26,6 +26,8 @@ pub enum FileName {
     Orphan(PartitionId),
     /// A shared file that was found with them.
     OrphanShared(u64),
+    /// Records that a forced seal or a restore may not keep, as lines that `tidelog produce` reads.
+    SetAside(PartitionId),
     /// Holds room for a start on a full disk, and nothing else.
     Spare,
     /// Empty. It says that the object store may have a list of what the folder held.
@@ -52,6 +54,7 @@ impl FileName {
             "sealed" => Self::Sealed(PartitionId(number)),
             "incoming" => Self::Incoming(PartitionId(number)),
             "orphan" => Self::Orphan(PartitionId(number)),
+            "set-aside" => Self::SetAside(PartitionId(number)),
             _ => return None,
         };
         (name.to_string() == text).then_some(name)
@@ -70,6 +73,7 @@ impl fmt::Display for FileName {
             Self::Sealed(partition) => write!(f, "sealed-{partition}"),
             Self::Incoming(partition) => write!(f, "incoming-{partition}"),
             Self::Orphan(partition) => write!(f, "orphan-{partition}"),
+            Self::SetAside(partition) => write!(f, "set-aside-{partition}"),
             Self::Spare => write!(f, "spare"),
             Self::Salvaged => write!(f, "salvaged"),
         }

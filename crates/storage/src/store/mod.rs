@@ -20,13 +20,14 @@ mod salvage;
 mod scrub;
 mod sealing;
 mod segments;
+mod setting_aside;
 mod sharing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use tidelog_protocol::{BootId, LogId, NodeId, Page, PartitionId, Version};
+use tidelog_protocol::{BootId, Ending, LogId, NodeId, Page, PartitionId, Version};
 
 use self::compaction::Compaction;
 use self::endings::Endings;
@@ -67,6 +68,8 @@ pub enum Event {
     Fetched(PartitionId),
     /// The partition's sealed file is durable, whether made here or copied, and its log is gone.
     Sealed(PartitionId),
+    /// The answer to [`Store::set_aside`].
+    SetAside(PartitionId),
     /// The partition's sealed file was not this cluster's, and is now an orphan.
     Disowned(PartitionId),
     /// Part of the partition's file cannot be read, and should be repaired from another replica.
@@ -110,6 +113,8 @@ pub struct Store {
     sealed: BTreeSet<PartitionId>,
     /// The partitions with a step of a copy under way.
     copying: BTreeSet<PartitionId>,
+    /// What was to be set aside, and found no room.
+    without_room: Vec<(PartitionId, Ending)>,
     endings: Endings,
     watch: Watch,
     shelf: Shelf,

@@ -43,6 +43,7 @@ impl Store {
             held_removals: Default::default(),
             sealed: salvage.sealed,
             copying: Default::default(),
+            without_room: Default::default(),
             endings: Default::default(),
             watch: Watch::new(writer.files.growth()),
             version: salvage.manifest.version,
@@ -81,6 +82,7 @@ impl Store {
                 | FileName::Sealed(_)
                 | FileName::Orphan(_)
                 | FileName::OrphanShared(_)
+                | FileName::SetAside(_)
                 | FileName::Spare
                 | FileName::Salvaged => true,
                 // Those that are not go once the store is running.

@@ -91,6 +91,7 @@ impl Store {
             store.on_searched(found?);
             (store.room.refused, store.room.wal_refused) = (false, false);
             store.compaction.is_stuck = false;
+            store.retry_setting_aside();
             let waiting = store.logs.values().map(|log| log.state());
             waiting.filter(|state| state.has_work()).for_each(|state| {
                 state.ask_for_attention(&store.shared);

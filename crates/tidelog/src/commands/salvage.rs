@@ -20,26 +20,42 @@ pub struct Args {
     /// Where to put it, if the cluster had no object store. The restored cluster keeps its history there
     #[arg(long, value_name = "URL", value_parser = units::store_url)]
     object_store: Option<String>,
+    /// The folders are from a backup or a snapshot, so they may lack saved records and count towards no majority
+    #[arg(long)]
+    restored: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
 }
 
-pub fn run(Args { dirs, object_store, json }: Args) -> Result<()> {
+pub fn run(Args { dirs, object_store, restored, json }: Args) -> Result<()> {
     for dir in dirs {
-        let (url, folder) = tidelog_server::salvage(&dir, object_store.as_deref())?;
+        let (url, folder) = tidelog_server::salvage(&dir, object_store.as_deref(), restored)?;
         let objects = || folder.logs.values().filter_map(|log| log.object);
         let (partitions, bytes) = (objects().count(), objects().map(|object| object.bytes).sum::<u64>());
         let damaged: Vec<_> =
             folder.logs.iter().filter(|(_, log)| !log.is_intact).map(|(id, _)| id).collect();
+        let tails = folder.logs.iter().filter(|(_, log)| log.tail_records() > 0);
+        let tails =
+            Vec::from_iter(tails.map(|(id, log)| (dir.join(format!("set-aside-{id}")), log.tail_records())));
         if json {
-            output::line(
-                json!({"dir": dir, "url": url, "partitions": partitions, "bytes": bytes, "damaged": damaged}),
-            )?;
+            let set_aside =
+                Vec::from_iter(tails.iter().map(|(file, records)| json!({"file": file, "records": records})));
+            output::line(json!({
+                "dir": dir, "url": url, "partitions": partitions, "bytes": bytes, "damaged": damaged,
+                "set_aside": set_aside,
+            }))?;
             continue;
         }
         let (dir, size) = (dir.display(), bytesize::ByteSize(bytes));
         output::line(format_args!("Uploaded {partitions} partition(s), {size}, from {dir} to {url}."))?;
+        for (file, records) in tails {
+            output::line(format_args!(
+                "{} has {records} record(s) that a restore keeps only with a majority of the partition's folders. \
+                 `tidelog produce --json` reads it, but replaying it can double and reorder them.",
+                file.display()
+            ))?;
+        }
         if !damaged.is_empty() {
             output::line(format_args!(
                 "These may lack records, and count towards no majority: {}",

@@ -13,6 +13,10 @@ Records that only the lost replicas hold will be gone for good, even if they wer
 Producers will be told \"unknown\" for their records in doubt, and the range will forget its keys' key_seq.
 Make sure that the lost nodes are switched off. If they can be started again instead, nothing is lost.";
 
+const SET_ASIDE: &str = "\
+A node that has records which were not kept, now or when it returns, puts them in the file set-aside-PARTITION of its folder,
+one on each line, and logs how many. `tidelog produce --json` reads that file, but replaying it can double and reorder them.";
+
 pub async fn run(session: &Session, stream: &str, id: PartitionId, accept_loss: bool) -> Result<()> {
     let admin = session.admin()?;
     let risks = admin.assess_force_seal(stream, id).await?;
@@ -26,10 +30,11 @@ pub async fn run(session: &Session, stream: &str, id: PartitionId, accept_loss: 
         bail!("nothing has changed: to go ahead, give --accept-loss");
     }
     let children = admin.force_seal(stream, id).await?;
-    let for_people = format!(
-        "Done. Now open: {}. `tidelog stream describe {stream} --lineage` shows what was kept.",
-        output::list(&children)
-    );
+    let opened =
+        if children.is_empty() { String::new() } else { format!(" Now open: {}.", output::list(&children)) };
+    let for_people =
+        format!("Done.{opened} `tidelog stream describe {stream} --lineage` shows what was kept.");
+    output::note(SET_ASIDE);
     session.answer(json!({"outcome": "done", "children": children, "at_risk": at_risk}), for_people)
 }
 
@@ -37,9 +42,9 @@ fn explain(Risk { partition, range, lost, survivors, reported }: &Risk) -> Strin
     let stake = if survivors.is_empty() {
         "ALL its records will be lost."
     } else if survivors.len() > lost.len() {
-        "It is in the same unfinished reshard, and loses nothing."
+        "Most of its nodes are up, but saved records are lost if their disks are old or damaged."
     } else {
-        "It will end where the longest surviving log does."
+        "It will end with the last record that a survivor knows to be saved. Later ones may be lost."
     };
     let last_word = reported.as_ref().map_or(String::new(), |offsets| {
         format!(
@@ -61,4 +66,12 @@ fn to_json(Risk { partition, range, lost, survivors, reported }: &Risk) -> Value
         "survivors": survivors,
         "reported_end_offset": reported.as_ref().map(|offsets| offsets.end),
     })
+}
+
+#[test]
+fn a_majority_that_is_up_is_not_said_to_lose_nothing() {
+    let (lost, survivors) = (vec!["a:1".into()], vec!["b:1".into(), "c:1".into()]);
+    let range = tidelog_protocol::HashRange::ALL;
+    let said = explain(&Risk { partition: PartitionId(1), range, lost, survivors, reported: None });
+    assert!(said.contains("saved records are lost if") && !said.contains("nothing"), "{said}");
 }

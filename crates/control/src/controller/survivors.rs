@@ -1,0 +1,57 @@
+//! Which surviving log a forced seal keeps, and how much of it, by the rules for [tails](crate::tails).
+
+use std::collections::BTreeMap;
+
+use tidelog_protocol::{BootId, Ending, NodeId, PartitionId, marks};
+
+use super::Controller;
+use super::survey::Survey;
+use crate::tails::{leads_to, meet_every_majority};
+use crate::{Remains, Survivor};
+
+/// What each run of a node last said of its condemned logs.
+#[derive(Debug, Default)]
+pub(super) struct Survivors(BTreeMap<(NodeId, BootId), Vec<Survivor>>);
+
+impl Controller {
+    /// Takes what a node has of the partitions that are being sealed by force.
+    pub fn on_survivors(&mut self, node: NodeId, boot: BootId, logs: Vec<Survivor>) {
+        self.survivors.0.insert((node, boot), logs);
+    }
+}
+
+impl Survivors {
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    /// A node's log, if it is up and has told of it.
+    pub fn get(
+        &self,
+        &Survey { now, map, liveness, .. }: &Survey,
+        node: NodeId,
+        id: PartitionId,
+    ) -> Option<Survivor> {
+        let report = &liveness.latest(now, map, node)?.report;
+        if map.has_safeguards() {
+            return self.0.get(&(node, report.boot))?.iter().find(|log| log.whole.partition == id).cloned();
+        }
+        // An older node says too little to cut by.
+        let whole = *report.remains.iter().find(|remains| remains.partition == id)?;
+        Some(Survivor { whole, committed: whole, parents_endings: Vec::new(), is_sound: true })
+    }
+}
+
+/// What to keep of a partition that had so many `replicas`. A child that has opened knows its `real` ending.
+pub(super) fn best(logs: &[Survivor], replicas: usize, real: Option<Ending>) -> Option<Remains> {
+    let has_all = meet_every_majority(logs.iter().filter(|log| log.is_sound).count(), replicas);
+    let kept = |log: &Survivor| match real.map_or(has_all, |real| leads_to(&log.whole, &real)) {
+        true => log.whole,
+        false => log.whole.cut_to(log.committed),
+    };
+    let best = logs.iter().map(kept).max_by_key(|it| (it.ending.position, it.start));
+    if logs.iter().any(|log| Some(log.whole.ending.offset) > best.map(|it| it.ending.offset)) {
+        marks::reached("forced seal left a tail out");
+    }
+    best
+}

@@ -1,0 +1,164 @@
+//! What a forced seal keeps in the log, and what it sets aside.
+
+use tidelog_control::Standing;
+use tidelog_protocol::wire::AdminChange;
+use tidelog_protocol::{Offset, PartitionId};
+use tidelog_sim::Progress;
+use tidelog_storage::{Disk, FileName};
+
+use crate::damage::lose_the_only_copies;
+use crate::object_store::archiving;
+use crate::script::*;
+
+fn force(s: &mut Stage, id: PartitionId) {
+    s.wait(secs(14));
+    s.administer(AdminChange::ForceSeal(STREAM.into(), id));
+    s.wait(secs(1));
+}
+
+#[track_caller]
+fn expect_end(s: &Stage, id: PartitionId, offset: Offset) {
+    let ending = if let Standing::Sealed(it) = s.map().standing(id) { it.ending } else { None };
+    s.expect(
+        Promise::Saved,
+        ending.is_some_and(|it| it.offset == offset),
+        format_args!("p{id} ends at {ending:?}"),
+    );
+}
+
+#[track_caller]
+fn expect_set_aside(s: &Stage, node: usize, id: PartitionId, records: usize) {
+    let file = s.back_up(node).read(FileName::SetAside(id), 0, usize::MAX).unwrap();
+    let lines = file.iter().filter(|byte| **byte == b'\n').count();
+    s.expect(Promise::Saved, lines == records, format_args!("n{node} has set aside {lines} records"));
+}
+
+/// The partition's members, of which the metadata group can spare the two followers.
+fn members(s: &mut Stage) -> [usize; 3] {
+    let ([a, b, c], voters) = (s.members(P1), s.members::<3>(METADATA));
+    s.assume([a, b, c].iter().filter(|node| voters.contains(node)).count() <= 1);
+    [a, b, c]
+}
+
+/// The leader dies with records that nobody else has, and their producer is not heard from again.
+fn die_with_a_tail(s: &mut Stage, leader: usize, records: u32) {
+    s.write_through(leader);
+    s.save(Van(1));
+    s.wait(secs(1));
+    s.hold(appends(P1).from(leader));
+    (0..records).for_each(|_| _ = s.send(Van(1)));
+    s.wait(ms(100));
+    s.cut_power(leader);
+    let (gateway, nodes): (_, Vec<_>) = (s.gateway(), s.nodes().map(Host::Node).collect());
+    s.cut(&[gateway], &nodes);
+    let successor = s.successor(P1, leader);
+    s.write_through(successor);
+}
+
+#[test]
+fn a_deposed_leaders_tail_is_set_aside_and_so_is_what_the_lost_nodes_bring_back() {
+    Scenario::of(7, 1).losing_records().reaches("forced seal left a tail out").play(|s| {
+        let [a, b, c] = members(s);
+        die_with_a_tail(s, a, 3);
+        (0..2).for_each(|_| _ = s.save(Van(2)));
+        [b, c].into_iter().for_each(|node| s.cut_power(node));
+        s.start(a);
+        force(s, P1);
+        expect_end(s, P1, 1);
+        expect_set_aside(s, a, P1, 3);
+
+        s.start(b);
+        s.wait(secs(40));
+        s.start(c);
+        s.until_healthy();
+        [b, c].into_iter().for_each(|node| expect_set_aside(s, node, P1, 2));
+    });
+}
+
+#[test]
+fn a_deposed_leaders_tail_does_not_hide_the_records_of_a_child() {
+    Scenario::of(9, 1).losing_records().play(|s| {
+        let [a, b, c] = members(s);
+        die_with_a_tail(s, a, 20);
+        s.hold(outcomes());
+        s.wait(secs(3));
+        let roll = s.roll(P1);
+        s.reach(&roll, Step::Opened);
+        let heirs = s.nodes_of(&roll.0.children[0].replicas);
+        s.assume(![b, c].iter().any(|node| heirs.contains(node)) && s.map().intent_of(P1).is_some());
+        let write = s.send(Van(1));
+        s.saved(write);
+        s.assume(s.map().intent_of(P1).is_some());
+        [b, c].into_iter().for_each(|node| s.cut_power(node));
+        s.start(a);
+        force(s, P1);
+        expect_end(s, P1, 1);
+        let reader = s.read(ReaderOptions::default());
+        s.delivered(reader, write);
+    });
+}
+
+#[test]
+fn a_partition_that_is_damaged_everywhere_keeps_what_is_intact() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        lose_the_only_copies(s);
+        force(s, P1);
+        expect_end(s, P1, 1);
+        s.write_through(0);
+        s.save(Van(1));
+        s.until_healthy();
+    });
+}
+
+#[test]
+fn a_sealed_partition_that_has_lost_its_holders_is_given_up() {
+    Scenario::of(5, 1).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
+        let [holder] = s.members(P1);
+        (0..5).for_each(|_| _ = s.save(Van(1)));
+        let child = s.rolled(P1);
+        let [heir] = s.members(child);
+        s.assume(heir != holder);
+        s.finalized(P1);
+        let later = s.send(Van(1));
+        s.saved(later);
+        s.cut_power(holder);
+        let waiting = s.read(ReaderOptions::default());
+        force(s, P1);
+        s.delivered(waiting, later);
+        let reader = s.read(ReaderOptions { until_end: true, ..ReaderOptions::default() });
+        let end = s.stopped(reader);
+        s.expect(Promise::Recovery, end == Progress::Finished, format_args!("the reader ends with {end:?}"));
+
+        s.start(holder);
+        s.until_healthy();
+        expect_set_aside(s, holder, P1, 5);
+    });
+}
+
+/// In the second case the other folder is from before the next leader, and the operator says so.
+#[test]
+fn a_restore_leaves_out_a_deposed_leaders_tail() {
+    for has_an_old_folder in [false, true] {
+        archiving(3, 1).losing_records().play(|s| {
+            let [a, b, _] = s.members(P1);
+            let backup = s.back_up(b);
+            die_with_a_tail(s, a, 3);
+            s.save(Van(2));
+            s.nodes().for_each(|node| s.cut_power(node));
+            s.salvage(a).unwrap();
+            if has_an_old_folder {
+                s.restore(b, &backup, Restoration::DeclaredBlocks);
+                s.salvage(b).unwrap();
+            }
+            s.restore_beside(3);
+            s.review_restore(|_| false);
+            expect_end(s, P1, 1);
+            let file = s.old().back_up(a).read(FileName::SetAside(P1), 0, usize::MAX).unwrap();
+            s.expect(
+                Promise::Saved,
+                file.split(|byte| *byte == b'\n').count() == 4,
+                "its tail is not set aside",
+            );
+        });
+    }
+}

@@ -1,0 +1,50 @@
+//! Records as the lines of JSON that `tidelog produce` reads.
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use tidelog_protocol::{Block, Header, PartitionId};
+
+/// Adds a line for each of the block's records, and says how many.
+pub fn append_lines(partition: PartitionId, block: &[u8], out: &mut Vec<u8>) -> u64 {
+    let Ok(block) = Block::parse(block) else { return 0 };
+    for (offset, record, _) in block.iter() {
+        let origin =
+            format!(r#""partition":{partition},"offset":{offset},"saved_at_ms":{}"#, block.saved_at.0);
+        let mut fields = vec![origin, field("key", record.key), field("value", record.value)];
+        fields.extend(record.key_seq.map(|number| format!(r#""key_seq":{number}"#)));
+        let headers = Vec::from_iter(record.headers.iter().map(header));
+        fields.extend((!headers.is_empty()).then(|| format!(r#""headers":[{}]"#, headers.join(","))));
+        out.extend_from_slice(format!("{{{}}}\n", fields.join(",")).as_bytes());
+    }
+    block.count.into()
+}
+
+fn header(Header { name, value }: Header<'_>) -> String {
+    let value = value.map_or(String::new(), |value| format!(",{}", field("value", value)));
+    format!(r#"{{"name":{}{value}}}"#, quoted(&String::from_utf8_lossy(name)))
+}
+
+fn field(name: &str, bytes: &[u8]) -> String {
+    match str::from_utf8(bytes) {
+        Ok(text) => format!(r#""{name}":{}"#, quoted(text)),
+        Err(_) => format!(r#""{name}_base64":"{}""#, STANDARD.encode(bytes)),
+    }
+}
+
+fn quoted(text: &str) -> String {
+    let mut quoted = String::from('"');
+    for character in text.chars() {
+        match character {
+            '"' | '\\' => quoted.extend(['\\', character]),
+            ..' ' => quoted += &format!("\\u{:04x}", u32::from(character)),
+            _ => quoted.push(character),
+        }
+    }
+    quoted + "\""
+}
+
+#[test]
+fn any_bytes_make_a_field() {
+    assert_eq!(field("key", "a \"b\" \\ é\n".as_bytes()), r#""key":"a \"b\" \\ é\u000a""#);
+    assert_eq!(field("value", &[0xff]), r#""value_base64":"/w==""#);
+}

@@ -1,0 +1,19 @@
+# A forced seal moved, hid and dropped records
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A record was acknowledged at 3. After a forced seal it was at 2, and a checkpoint skipped it. | The survivor was a deposed leader, and its whole log was kept. | A tail is kept only if sound logs meet every majority. Otherwise the partition ends at the highest commit index that a survivor knows. | `a_deposed_leaders_tail_is_set_aside_and_so_is_what_the_lost_nodes_bring_back` |
+| The same after a salvage. | The same. | The same rule. A salvage uploads such a log twice, once without its tail, and `--restored` says that a folder is old. | `a_restore_leaves_out_a_deposed_leaders_tail` |
+| Readers skipped all 50 records of a healthy child, and got 200 that were never saved. | Such a tail took the parent's end past the child's start. | A child that has opened says how its parents ended. Only a log that leads there is kept whole. | `a_deposed_leaders_tail_does_not_hide_the_records_of_a_child` |
+| With one replica and one damaged write, all 1,000 intact records were lost. | The seal was refused while the node was up. Once it was down its log did not count, and it deleted that on its return. | It is allowed when a replica cannot catch up. A node sets aside whatever the chosen ending leaves out, before it drops anything. | `a_partition_that_is_damaged_everywhere_keeps_what_is_intact` |
+| The command said "loses nothing", and 100 records were lost. | It counted nodes that were up, whatever their disks held. | It never says so. | `a_majority_that_is_up_is_not_said_to_lose_nothing` |
+| A sealed partition with no holder stopped readers, and health, for good. | Nothing could give it up. | A forced seal empties it. A holder that returns sets its records aside. | `a_sealed_partition_that_has_lost_its_holders_is_given_up` |
+
+The same surviving bytes come from two histories: the tail was saved as it is, or it was replaced. Left in place it can be skipped, and moved to new offsets it can be
+repeated. So only the operator can decide, and it goes to a file.
+
+**Cost.** Without a majority, the last moments of saved records now leave the log, where they were usually kept. A survivor tells the controller more, in a message of cluster
+version 3, and reads its log twice. A salvage uploads a log with a tail twice. Objects and lists keep their formats.
+
+**Left.** An old folder that shows no sign, and is not declared, can make a false majority. A node that returns after its partition has been paged out of the map, or with a child
+that the forced seal dropped from a stream that has retention, deletes its log. The count of records that were set aside is in the node's log, and not in `status`.
