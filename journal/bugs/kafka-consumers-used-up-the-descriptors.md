@@ -5,9 +5,9 @@ The ports had limits on what they accept, but nothing counted those sockets, and
 
 Counting one more kind would have left the next kind uncounted. The kernel always gives out the lowest free number, so each socket is now held to a ceiling on that number
 (`server/src/descriptors.rs`). The highest 600 stay for files, whoever has the rest. Below them are shares for nodes and health checks, and for native clients. Kafka's connections and all that the
-services dial come last. A consumer whose reader would find none gets `KAFKA_STORAGE_ERROR`, which it retries, and the log says once to raise the limit.
+services dial come last. A consumer whose reader would find none gets `KAFKA_STORAGE_ERROR`, which it retries. Older readers make way for it, and the log says once to raise the limit.
 
 Test: `kafka_consumers_leave_descriptors_for_files`.
 
-It costs two system calls for each connection. Readers still do not share connections, so a node needs about consumers x topics x nodes descriptors to serve them all. And if the whole
+It costs two system calls for each connection. Readers still do not share connections, so a node needs about consumers x topics x nodes descriptors to serve them all at once. And if the whole
 machine runs out (`ENFILE`), a failed open still ends the node.

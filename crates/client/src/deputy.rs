@@ -18,34 +18,49 @@ type Caller = Option<CredentialId>;
 ///
 /// A service built on it needs no rules of its own: the nodes hold it to the credential, as they would hold
 /// the caller. It holds nothing until the first session is asked for.
-#[derive(Debug)]
 pub struct Deputy<S> {
+    make: Box<dyn Fn(Client) -> S + Send + Sync>,
     client: Client,
     identity: Option<NodeIdentity>,
     /// The most recently used first.
     sessions: Mutex<VecDeque<(Caller, Arc<S>)>>,
 }
 
-impl<S: From<Client>> Deputy<S> {
+impl<S> std::fmt::Debug for Deputy<S> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Deputy").finish_non_exhaustive()
+    }
+}
+
+impl<S> Deputy<S> {
     /// Acts through `client`. In a secured cluster it needs a node's identity.
-    pub fn new(client: Client, identity: Option<NodeIdentity>) -> Self {
-        Self { client, identity, sessions: Mutex::default() }
+    pub fn new(client: Client, identity: Option<NodeIdentity>) -> Self
+    where
+        S: From<Client> + 'static,
+    {
+        Self::with(client, identity, S::from)
+    }
+
+    /// The same, for sessions that share something.
+    pub fn with(
+        client: Client,
+        identity: Option<NodeIdentity>,
+        make: impl Fn(Client) -> S + Send + Sync + 'static,
+    ) -> Self {
+        Self { make: Box::new(make), client, identity, sessions: Mutex::default() }
     }
 
     /// The session of a caller **who has proved who it is**.
     pub fn session(&self, caller: Caller) -> Arc<S> {
         let mut sessions = self.sessions.lock().unwrap_or_else(PoisonError::into_inner);
         let known = sessions.iter().position(|(id, _)| *id == caller).and_then(|at| sessions.remove(at));
-        let session = known.map_or_else(|| Arc::new(self.client_of(caller).into()), |(_, session)| session);
+        let session =
+            known.map_or_else(|| Arc::new((self.make)(self.client_of(caller))), |(_, session)| session);
         sessions.push_front((caller, session.clone()));
-        sessions.truncate(MAX_SESSIONS);
+        // One that is in use stays, or its caller would have two, each with the whole of its limits.
+        let mut places = 0..MAX_SESSIONS;
+        sessions.retain(|(_, session)| places.next().is_some() || Arc::strong_count(session) > 1);
         session
-    }
-
-    /// The session of a caller who has had one lately.
-    pub fn existing_session(&self, caller: Caller) -> Option<Arc<S>> {
-        let sessions = self.sessions.lock().unwrap_or_else(PoisonError::into_inner);
-        sessions.iter().find(|(id, _)| *id == caller).map(|(_, session)| session.clone())
     }
 
     /// A client that ends up without credentials is one that a secured cluster lets do nothing.

@@ -7,13 +7,13 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tidelog_protocol::Stream;
 use tidelog_protocol::wire::{AdminChange, AdminResponse, Sequence};
+use tidelog_protocol::{PartitionId, Stream, StreamId};
 use tokio::sync::{Mutex, oneshot};
 
 use crate::dispatcher::{Dispatch, Dispatcher};
 use crate::machine::{self, AppendError, SlotBatch};
-use crate::{Admin, Client, Driver, Error};
+use crate::{Admin, Client, Driver, Error, Share, Shares};
 
 /// Appends batches to the slots of any topics, for any number of producers. Clones share one connection.
 ///
@@ -38,6 +38,7 @@ use crate::{Admin, Client, Driver, Error};
 pub struct SlotWriter {
     driver: Driver<Dispatcher<Machine>>,
     ids: Arc<ProducerIds>,
+    shares: Arc<Shares<Target>>,
 }
 
 /// The slot offset of a batch's first record, once it is saved. The batch goes ahead whether or not this is polled.
@@ -55,7 +56,13 @@ pub enum SlotClaim {
     NotKept,
 }
 
-type Machine = machine::SlotWriter<oneshot::Sender<Result<u64, AppendError>>>;
+type Machine = machine::SlotWriter<(oneshot::Sender<Result<u64, AppendError>>, Option<Share<Target>>)>;
+
+/// Where a batch goes. The partition is unknown until the topic has been looked up.
+type Target = (StreamId, Option<PartitionId>);
+
+/// What a batch holds beside its records.
+const BATCH_BYTES: usize = 256;
 
 /// Those who ask while one request is under way share the next.
 #[derive(Debug)]
@@ -73,7 +80,11 @@ impl Client {
     pub fn slot_writer(&self) -> SlotWriter {
         let writer = machine::SlotWriter::new(self.endpoints(), self.options().pool.buffer_bytes);
         let ids = ProducerIds { admin: self.admin(), waiting: AtomicUsize::new(0), issued: Mutex::new(0..0) };
-        SlotWriter { driver: Driver::spawn(self, Dispatcher(writer)), ids: Arc::new(ids) }
+        SlotWriter {
+            driver: Driver::spawn(self, Dispatcher(writer)),
+            ids: Arc::new(ids),
+            shares: Shares::of(self.options().pool.buffer_bytes),
+        }
     }
 }
 
@@ -105,8 +116,11 @@ impl SlotWriter {
         timeout: Duration,
     ) -> Appending {
         let (sender, receiver) = oneshot::channel();
-        self.driver
-            .with(|Dispatcher(it), now| it.submit(sender, topic, (batch, sequence), now.instant + timeout));
+        self.driver.with(|Dispatcher(it), now| {
+            let target = (topic.id, it.partition_of(topic.id, batch.slot));
+            let share = self.shares.take(target, BATCH_BYTES + batch.encoded.len());
+            it.submit((sender, Some(share)), topic, (batch, sequence), now.instant + timeout)
+        });
         Appending(receiver)
     }
 
@@ -124,7 +138,7 @@ impl SlotWriter {
         timeout: Duration,
     ) -> Result<SlotClaim, AppendError> {
         let (sender, receiver) = oneshot::channel();
-        self.driver.with(|Dispatcher(it), now| it.claim(sender, topic, slot, now.instant + timeout));
+        self.driver.with(|Dispatcher(it), now| it.claim((sender, None), topic, slot, now.instant + timeout));
         match Appending(receiver).await {
             Ok(_) => Ok(SlotClaim::Granted),
             Err(AppendError::Behind) => Ok(SlotClaim::Refused),
@@ -133,12 +147,11 @@ impl SlotWriter {
         }
     }
 
-    /// Waits until the batches that have no answer yet leave room for more.
-    pub async fn room(&self) {
-        let has_room = |Dispatcher(it): &mut Dispatcher<Machine>, _| {
-            if it.is_full() { Poll::Pending } else { Poll::Ready(()) }
-        };
-        self.driver.poll(has_room, |_, _| false).await
+    /// Waits until the slot's partition may have more of the buffer. It says `false` if that holds its share and is not
+    /// answering, so that the caller can refuse the batch and go on to those for other partitions.
+    pub async fn room_for(&self, topic: &Stream, slot: u32) -> bool {
+        let partition = self.driver.peek(|Dispatcher(it)| it.partition_of(topic.id, slot));
+        self.shares.room_for(&(topic.id, partition)).await
     }
 }
 
@@ -153,7 +166,7 @@ impl Future for Appending {
 
 impl Dispatch for Machine {
     fn dispatch(&mut self) {
-        while let Some((sender, answer)) = self.next_answer() {
+        while let Some(((sender, _), answer)) = self.next_answer() {
             _ = sender.send(answer);
         }
     }

@@ -41,18 +41,18 @@ impl Arrival {
         let Self { label, frame, space, connection, session } = self;
         let mut decoded = label.decode::<R>(&frame)?;
         let bytes = decoded.fields * FIELD_BYTES;
-        let more_space = match session.decoded.try_reserve(bytes) {
+        let more_space = match session.rooms.decoded.try_reserve_or(bytes, &connection.room) {
             Some(space) => space,
             None => {
                 drop(decoded);
-                let space = session.decoded.reserve(bytes).await;
+                let space = session.rooms.decoded.reserve(bytes, &connection.room).await;
                 decoded = label.decode(&frame)?;
                 space
             }
         };
         let (Decoded { client_id, request, .. }, spaces) = (decoded, Mutex::new(vec![more_space]));
         Ok((
-            Context { version: label.version, client_id, connection, session, _frame: space, spaces },
+            Context { version: label.version, client_id, connection, session, frame: space, spaces },
             request,
         ))
     }

@@ -7,20 +7,18 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use futures_util::FutureExt;
-use tidelog_protocol::timing::IDLE_TIMEOUT;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
 
 use crate::arrival::{Answer, Arrival, Pending};
 use crate::context::Connection;
 use crate::requests;
+use crate::room::Rooms;
 use crate::session::Session;
-use crate::wire::{self, Label, MAX_REQUEST_BYTES, send};
+use crate::transfer::{receive, send};
+use crate::wire::{self, Label, MAX_REQUEST_BYTES};
 
 const MAX_REQUESTS_AT_ONCE: usize = 1024;
-/// What a request takes beside its frame and its fields.
-const REQUEST_BYTES: usize = 1 << 10;
 /// Answers that are ready together are sent together, up to about this much.
 const WRITE_BYTES: usize = 8 << 10;
 
@@ -34,8 +32,8 @@ pub(crate) async fn serve(
     let (connection, (begun, pending)) = (Arc::new(connection), mpsc::channel(MAX_REQUESTS_AT_ONCE));
     tokio::select! {
         biased;
-        ending = answer(pending, output) => ending,
-        ending = read(&connection, session, input, begun) => ending,
+        ending = answer(pending, output, &session.rooms) => ending,
+        ending = read(&connection, session.clone(), input, begun) => ending,
         never = connection.readers.close_unused() => match never {},
     }
 }
@@ -48,9 +46,17 @@ async fn read(
 ) -> Result<()> {
     while !input.fill_buf().await?.is_empty() {
         let place = begun.reserve().await?;
-        let length = wire::read_length(&mut input, MAX_REQUEST_BYTES).await?;
-        let space = session.frames.reserve(REQUEST_BYTES + length).await;
-        let frame = timeout(IDLE_TIMEOUT, wire::read_body(&mut input, length)).await??;
+        // One that is larger than its room is still held whole, so it may have no more than a quarter of `--memory`.
+        let length =
+            wire::read_length(&mut input, MAX_REQUEST_BYTES.min(4 * session.rooms.frames.bytes())).await?;
+        let (frame, space) = match receive(&mut input, length, &session.rooms, &connection.room).await {
+            Ok(received) => received,
+            Err(error) => {
+                // Earlier requests are answered first, or their records would be sent again.
+                place.send(Box::pin(async { Err(error) }));
+                return std::future::pending().await;
+            }
+        };
         let (connection, session) = (connection.clone(), session.clone());
         let arrival = Arrival { label: Label::of(&frame)?, frame, space, connection, session };
         place.send(requests::begin(arrival).await?);
@@ -58,13 +64,18 @@ async fn read(
     Ok(())
 }
 
-async fn answer(mut pending: mpsc::Receiver<Pending>, mut output: impl AsyncWrite + Unpin) -> Result<()> {
+async fn answer(
+    mut pending: mpsc::Receiver<Pending>,
+    mut output: impl AsyncWrite + Unpin,
+    rooms: &Rooms,
+) -> Result<()> {
     let mut unsent = Vec::new();
     while let Some(mut next) = pending.recv().await {
         let Answer { frame, context } = match (&mut next).now_or_never() {
-            Some(answer) => answer?,
+            Some(Ok(answer)) => answer,
+            Some(Err(error)) => return send(&mut output, unsent, rooms).await.and(Err(error)),
             None => {
-                send(&mut output, std::mem::take(&mut unsent)).await?;
+                send(&mut output, std::mem::take(&mut unsent), rooms).await?;
                 next.await?
             }
         };
@@ -74,7 +85,7 @@ async fn answer(mut pending: mpsc::Receiver<Pending>, mut output: impl AsyncWrit
             unsent.extend(frame);
         }
         if pending.is_empty() || unsent.len() >= WRITE_BYTES {
-            send(&mut output, std::mem::take(&mut unsent)).await?;
+            send(&mut output, std::mem::take(&mut unsent), rooms).await?;
         }
         drop(context);
     }

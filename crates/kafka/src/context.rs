@@ -24,6 +24,8 @@ pub(crate) struct Connection {
     pub prompts: Mutex<Prompts>,
     pub groups: Mutex<GroupState>,
     pub readers: Readers,
+    /// For what is small, when its credential's rooms are full.
+    pub room: Room,
 }
 
 /// It lives until the answer has been sent.
@@ -32,7 +34,7 @@ pub(crate) struct Context {
     pub client_id: StrBytes,
     pub connection: Arc<Connection>,
     pub session: Arc<Session>,
-    pub _frame: Space,
+    pub frame: Space,
     /// For the decoded request, and for the answer.
     pub spaces: Mutex<Vec<Space>>,
 }
@@ -63,12 +65,14 @@ impl Context {
     }
 
     pub fn try_reserve(&self, room: &Room, bytes: usize) -> bool {
-        room.try_reserve(bytes).map(|space| lock(&self.spaces).push(space)).is_some()
+        room.try_reserve_or(bytes, &self.connection.room)
+            .map(|space| lock(&self.spaces).push(space))
+            .is_some()
     }
 
     /// Waits for room for an answer that may be much larger than its request. Call it once, before making that.
     pub async fn reserve(&self, room: &Room, bytes: usize) {
-        let space = room.reserve(bytes).await;
+        let space = room.reserve(bytes, &self.connection.room).await;
         lock(&self.spaces).push(space);
     }
 }

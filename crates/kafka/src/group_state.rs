@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kafka_protocol::protocol::StrBytes;
+use tidelog_protocol::wire::MAX_NAME_BYTES;
 use tidelog_protocol::wire::kafka_group::Ticket;
 use tokio::sync::OnceCell;
 
@@ -31,7 +32,10 @@ impl Stamps {
         if self.tickets.len() >= MAX_GROUPS {
             self.tickets.retain(|_, ticket| Arc::strong_count(ticket) > 1);
         }
-        self.tickets.insert(group.into(), OnceCell::new_with(ticket).into());
+        // No group has a longer name, and it would take memory for as long as the connection lasts.
+        if group.len() <= MAX_NAME_BYTES {
+            self.tickets.insert(group.into(), OnceCell::new_with(ticket).into());
+        }
     }
 
     pub fn next(&mut self, group: &str) -> (Arc<OnceCell<Ticket>>, u64) {
@@ -39,12 +43,24 @@ impl Stamps {
             self.renew(group, None);
         }
         self.last_seq += 1;
-        (self.tickets[group].clone(), self.last_seq)
+        (self.tickets.get(group).cloned().unwrap_or_default(), self.last_seq)
     }
 
     pub fn discard(&mut self, group: &str, ticket: &Arc<OnceCell<Ticket>>) {
         if ticket.initialized() && self.tickets.get(group).is_some_and(|it| Arc::ptr_eq(it, ticket)) {
             self.renew(group, None);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_that_no_group_could_have_is_not_kept() {
+        let mut stamps = Stamps::default();
+        stamps.next(&"x".repeat(MAX_NAME_BYTES + 1));
+        assert!(stamps.tickets.is_empty());
     }
 }

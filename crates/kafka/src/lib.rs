@@ -5,7 +5,7 @@
 //!
 //! | module | knows |
 //! |---|---|
-//! | `connection`, `arrival`, `wire` | how requests arrive and answers leave |
+//! | `connection`, `transfer`, `arrival`, `wire` | how requests arrive and answers leave |
 //! | `records` | how records are batched and compressed |
 //! | `sasl` | who is asking |
 //! | `requests` | what each request means |
@@ -36,6 +36,7 @@ mod sasl;
 mod session;
 mod settings;
 mod topic;
+mod transfer;
 mod wire;
 
 use std::net::IpAddr;
@@ -44,7 +45,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use tidelog_client::{Client, ClientOptions, Deputy};
+use tidelog_client::{Client, ClientOptions, Deputy, PoolOptions};
 use tidelog_protocol::wire::GREETING_TIME;
 use tidelog_protocol::{Brokers, CredentialId};
 use tidelog_security::{ClusterKey, NodeIdentity};
@@ -52,6 +53,8 @@ use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::time::timeout;
 
 use context::Connection;
+use readers::ReaderRooms;
+use room::Rooms;
 use session::Session;
 
 /// How long a request waits for the cluster. It outlasts a failover, and is within the clients' own timeouts.
@@ -74,11 +77,15 @@ pub struct Service {
 
 impl Service {
     /// Acts through `client`. Given a node's identity, it asks each client for a credential.
-    pub fn new(client: &Client, identity: Option<&NodeIdentity>) -> Self {
-        let options = ClientOptions { call_timeout: PATIENCE, ..ClientOptions::default() };
+    /// Its limits follow from the node's `memory_bytes`.
+    pub fn new(client: &Client, identity: Option<&NodeIdentity>, memory_bytes: usize) -> Self {
+        let pool = PoolOptions { buffer_bytes: memory_bytes / 16, ..PoolOptions::default() };
+        let options = ClientOptions { call_timeout: PATIENCE, pool, ..ClientOptions::default() };
+        let (rooms, readers) = (Rooms::of_node(memory_bytes), Arc::new(ReaderRooms::of_node(memory_bytes)));
+        let session = move |client| Session::new(client, rooms.for_credential(), readers.clone());
         Self {
             // Clients are spread over the nodes already, so another entry node would only add a hop.
-            deputy: Deputy::new(client.with(options).pinned(), identity.cloned()),
+            deputy: Deputy::with(client.with(options).pinned(), identity.cloned(), session),
             key: identity.map(|identity| identity.cluster_key().clone()),
         }
     }
@@ -104,7 +111,15 @@ impl Service {
                 None => (None, self.deputy.session(None)),
             };
             let (groups, readers, prompts) = Default::default();
-            let connection = Connection { peer, find_brokers, begin_write, groups, readers, prompts };
+            let connection = Connection {
+                peer,
+                find_brokers,
+                begin_write,
+                groups,
+                readers,
+                prompts,
+                room: session.rooms.for_connection(),
+            };
             let refused = async { until_refused(caller?).map(Some).await };
             tokio::select! {
                 ending = connection::serve(connection, session, input, output) => ending,

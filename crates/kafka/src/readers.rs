@@ -1,94 +1,202 @@
 //! The readers that serve fetches. Each reads ahead for one connection, in one topic.
+//!
+//! They take memory and descriptors even when idle. If there are more consumers than fit, they take turns: the oldest
+//! reader is closed, and its consumer gets a new one when it next fetches.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
-use std::sync::{Mutex, Once};
+use std::ops::Deref;
+use std::sync::{Arc, Mutex, Once, Weak};
 use std::time::Instant;
 
 use kafka_protocol::ResponseError;
 use tidelog_client::{Client, ReaderMemory, SlotReader};
 use tidelog_protocol::StreamId;
-use tidelog_protocol::timing::IDLE_TIMEOUT;
+use tidelog_protocol::timing::{IDLE_TIMEOUT, RECENT};
 
 use crate::error::Result;
 use crate::lock;
 use crate::room::{Room, Space};
 use crate::topic::Topic;
 
-const READ_AHEAD_BYTES: usize = 128 << 20;
-/// A new reader gets this share of what is left above half, so a few read far ahead and a thousand still fit.
+/// What any reader may read ahead, and what it takes with that.
+const LEAST_BYTES: usize = 32 << 10;
+const READER_BYTES: usize = 48 << 10;
+/// What it takes for each slot that it has been asked for, and for each that its topic has.
+const CURSOR_BYTES: usize = 700;
+const SLOT_BYTES: usize = 32;
+/// A new reader may also read ahead this share of what is left for that. So a few read far ahead.
 const SHARE: usize = 16;
-const LEAST_BYTES: usize = 64 << 10;
 const SPARE_DESCRIPTORS: usize = 32;
+/// A reader is left alone for this long, which is enough to find its places and give some records.
+const TURN: std::time::Duration = RECENT;
 
-static SHORT_OF_DESCRIPTORS: Once = Once::new();
+static WARNING: Once = Once::new();
+
+/// What all of a node's readers share.
+pub(crate) struct ReaderRooms {
+    readers: Room,
+    searches: Room,
+    /// What they are meant to read ahead, beyond the least.
+    read_ahead: Room,
+    /// What they do hold.
+    memory: ReaderMemory,
+    /// The oldest first.
+    open: Mutex<VecDeque<(Instant, Weak<Place>)>>,
+}
 
 /// Makes one caller's readers.
 pub(crate) struct ReaderSupply {
     client: Client,
-    /// What readers are meant to hold.
-    room: Room,
-    /// What they do hold.
-    memory: ReaderMemory,
+    rooms: Arc<ReaderRooms>,
+    searches: Room,
 }
 
-/// One connection's.
+/// One connection's, and when each was last used.
 #[derive(Default)]
-pub(crate) struct Readers(Mutex<BTreeMap<StreamId, OpenReader>>);
+pub(crate) struct Readers(Mutex<BTreeMap<StreamId, (Arc<Place>, Instant)>>);
+
+/// It is emptied when the reader's turn is over. A fetch that is under way keeps the reader until it ends.
+type Place = Mutex<Option<Arc<OpenReader>>>;
 
 pub(crate) struct OpenReader {
-    pub reader: SlotReader,
-    used_at: Instant,
-    _space: Space,
+    reader: SlotReader,
+    /// Which slots have been paid for, and with what.
+    paid: Mutex<(Vec<bool>, Vec<Space>)>,
+}
+
+impl ReaderRooms {
+    pub fn of_node(memory_bytes: usize) -> Self {
+        let [readers, searches, read_ahead] = [4, 16, 8].map(|part| Room::of(memory_bytes / part));
+        Self {
+            readers,
+            searches,
+            read_ahead,
+            memory: ReaderMemory::shared(memory_bytes / 4),
+            open: Mutex::default(),
+        }
+    }
+
+    /// Closes readers that have had their turn, until `take` succeeds. The error is one that consumers retry.
+    fn make_way<T>(&self, take: impl Fn() -> Option<T>) -> Result<T> {
+        loop {
+            if let Some(taken) = take() {
+                return Ok(taken);
+            }
+            WARNING.call_once(|| {
+                tracing::warn!(
+                    "Kafka's consumers are taking turns: raise --memory, and `ulimit -n` or LimitNOFILE"
+                );
+            });
+            let oldest = lock(&self.open).pop_front_if(|(opened_at, _)| opened_at.elapsed() >= TURN);
+            let (_, place) = oldest.ok_or(ResponseError::KafkaStorageError)?;
+            // One that is in use frees its room in a moment, and to close more meanwhile would be too many.
+            let closed = place.upgrade().and_then(|place| lock(&place).take());
+            if closed.is_some_and(|reader| Arc::into_inner(reader).is_none() || !has_descriptors()) {
+                return Err(ResponseError::KafkaStorageError.into());
+            }
+        }
+    }
+
+    fn remember(&self, place: &Arc<Place>) {
+        let mut open = lock(&self.open);
+        if open.len() == open.capacity() {
+            open.retain(|(_, place)| place.strong_count() > 0);
+        }
+        open.push_back((Instant::now(), Arc::downgrade(place)));
+    }
+}
+
+/// A reader dials each node that it reads from. Those that there are must be able to.
+fn has_descriptors() -> bool {
+    tidelog_client::spare_descriptors() >= SPARE_DESCRIPTORS
 }
 
 impl ReaderSupply {
-    pub fn new(client: Client) -> Self {
-        Self { client, room: Room::of(READ_AHEAD_BYTES), memory: ReaderMemory::shared(READ_AHEAD_BYTES) }
+    pub fn new(client: Client, rooms: Arc<ReaderRooms>) -> Self {
+        Self { client, searches: rooms.searches.part(rooms.searches.bytes() / 2), rooms }
     }
 
-    /// One that is only to look for offsets.
-    pub fn for_searches(&self, topic: &Topic) -> Result<OpenReader> {
-        self.reader(topic, LEAST_BYTES)
+    /// One that is only to look for offsets, in so many slots. These have room of their own.
+    pub fn for_searches(&self, topic: &Topic, slots: usize) -> Result<OpenReader> {
+        self.rooms.make_way(|| has_descriptors().then_some(()))?;
+        let space = self.searches.try_reserve(bytes_of(topic) + slots * CURSOR_BYTES);
+        self.reader(topic, 0, vec![space.ok_or(ResponseError::KafkaStorageError)?])
     }
 
-    fn reader(&self, topic: &Topic, bytes: usize) -> Result<OpenReader> {
-        // It dials each node that it reads from. Those that there are must be able to.
-        if tidelog_client::spare_descriptors() < SPARE_DESCRIPTORS {
-            SHORT_OF_DESCRIPTORS.call_once(|| {
-                tracing::warn!("Kafka's consumers are being turned away: raise `ulimit -n` or LimitNOFILE");
-            });
-            return Err(ResponseError::KafkaStorageError.into());
+    fn for_fetches(&self, topic: &Topic) -> Result<OpenReader> {
+        let ReaderRooms { readers, read_ahead, .. } = &*self.rooms;
+        let space =
+            self.rooms.make_way(|| readers.try_reserve(bytes_of(topic)).filter(|_| has_descriptors()))?;
+        let bytes = read_ahead.free_bytes() / SHARE;
+        match read_ahead.try_reserve(bytes) {
+            Some(more) => self.reader(topic, bytes, vec![space, more]),
+            None => self.reader(topic, 0, vec![space]),
         }
-        let space = self.room.try_reserve(bytes).ok_or(ResponseError::KafkaStorageError)?;
+    }
+
+    fn reader(&self, topic: &Topic, more_bytes: usize, spaces: Vec<Space>) -> Result<OpenReader> {
         Ok(OpenReader {
-            reader: self.client.slot_reader(&topic.stream, self.memory.part(bytes))?,
-            used_at: Instant::now(),
-            _space: space,
+            reader: self
+                .client
+                .slot_reader(&topic.stream, self.rooms.memory.part(LEAST_BYTES + more_bytes))?,
+            paid: Mutex::new((vec![false; topic.slots.count() as usize], spaces)),
         })
     }
 }
 
+fn bytes_of(topic: &Topic) -> usize {
+    READER_BYTES + topic.slots.count() as usize * SLOT_BYTES
+}
+
 impl Readers {
-    pub fn of(&self, topic: &Topic, supply: &ReaderSupply) -> Result<SlotReader> {
-        let mut readers = lock(&self.0);
-        let open = match readers.entry(topic.stream.id) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(place) => {
-                let bytes = supply.room.free_bytes().saturating_sub(READ_AHEAD_BYTES / 2) / SHARE;
-                place.insert(supply.reader(topic, bytes.max(LEAST_BYTES))?)
-            }
-        };
-        open.used_at = Instant::now();
-        Ok(open.reader.clone())
+    /// The reader for a fetch of these `slots`, some of which the topic may not have.
+    pub fn of(
+        &self,
+        topic: &Topic,
+        slots: impl Iterator<Item = usize> + Clone,
+        supply: &ReaderSupply,
+    ) -> Result<Arc<OpenReader>> {
+        let known = lock(&self.0).get_mut(&topic.stream.id).and_then(|(place, used_at)| {
+            *used_at = Instant::now();
+            lock(place).clone()
+        });
+        let is_new = known.is_none();
+        let open = known.map_or_else(|| supply.for_fetches(topic).map(Arc::new), Ok)?;
+        open.pay_for(slots, &supply.rooms)?;
+        if is_new {
+            let place = Arc::new(Mutex::new(Some(open.clone())));
+            supply.rooms.remember(&place);
+            lock(&self.0).insert(topic.stream.id, (place, Instant::now()));
+        }
+        Ok(open)
     }
 
     /// It never returns.
     pub async fn close_unused(&self) -> Infallible {
         loop {
             tokio::time::sleep(IDLE_TIMEOUT).await;
-            lock(&self.0).retain(|_, open| open.used_at.elapsed() < IDLE_TIMEOUT);
+            lock(&self.0).retain(|_, (_, used_at)| used_at.elapsed() < IDLE_TIMEOUT);
         }
+    }
+}
+
+impl OpenReader {
+    fn pay_for(&self, slots: impl Iterator<Item = usize> + Clone, rooms: &ReaderRooms) -> Result<()> {
+        let (is_paid, spaces) = &mut *lock(&self.paid);
+        let new = slots.clone().filter(|slot| is_paid.get(*slot) == Some(&false)).count().min(is_paid.len());
+        if new > 0 {
+            spaces.push(rooms.make_way(|| rooms.readers.try_reserve(new * CURSOR_BYTES))?);
+            slots.for_each(|slot| is_paid.get_mut(slot).into_iter().for_each(|it| *it = true));
+        }
+        Ok(())
+    }
+}
+
+impl Deref for OpenReader {
+    type Target = SlotReader;
+
+    fn deref(&self) -> &SlotReader {
+        &self.reader
     }
 }

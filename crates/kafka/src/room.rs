@@ -1,41 +1,136 @@
-//! The memory that requests and answers may hold. Each caller has its own, so one that sends or reads slowly holds
-//! up only itself.
+//! The memory that requests and answers may hold.
+//!
+//! A node's rooms are sized by `--memory`, and one credential may have half of each. But a whole fleet may share a
+//! credential, so a slow connection must not hold up the others either:
+//!
+//! - A request is charged as its bytes arrive, for as long as there is room to do that.
+//! - Each connection has a little room of its own, so what is small never queues behind what is large.
+//! - While anyone waits for room, a connection that holds some and has stopped moving is closed.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-const USUAL_BYTES: usize = 32 << 20;
+/// The most that fits in a connection's own room.
+pub(crate) const SMALL_BYTES: usize = OWN_BYTES / 4 * 3;
+const OWN_BYTES: usize = 64 << 10;
+
+/// A request takes from them in the order that they are listed, so no two can wait for each other.
+pub(crate) struct Rooms {
+    /// For the part of a request that has come. Nobody waits for this one.
+    pub arriving: Room,
+    pub frames: Room,
+    pub decoded: Room,
+    pub answers: Room,
+    /// Nobody waits for this one, and fetches cannot keep a rebalance out of it.
+    pub group_answers: Room,
+    /// For answers that hold records.
+    pub fetches: Room,
+    /// What connections' own rooms are part of.
+    small: Room,
+}
 
 pub(crate) struct Room {
-    free: Arc<Semaphore>,
     bytes: usize,
+    /// Its own, and then those of the rooms that it is part of.
+    pools: Vec<Arc<Pool>>,
+}
+
+struct Pool {
+    free: Arc<Semaphore>,
+    waiting: AtomicUsize,
 }
 
 /// Some of a room, until it is dropped.
-pub(crate) type Space = OwnedSemaphorePermit;
+#[derive(Default)]
+pub(crate) struct Space(#[expect(dead_code, reason = "it is only dropped")] Vec<OwnedSemaphorePermit>);
 
-impl Default for Room {
-    fn default() -> Self {
-        Self::of(USUAL_BYTES)
+impl Rooms {
+    pub fn of_node(memory_bytes: usize) -> Self {
+        let [frames, decoded, answers, group_answers, fetches] = [memory_bytes / 8; 5].map(Room::of);
+        let [arriving, small] = [memory_bytes / 16; 2].map(Room::of);
+        Self { arriving, frames, decoded, answers, group_answers, fetches, small }
+    }
+
+    pub fn for_credential(&self) -> Self {
+        let Self { arriving, frames, decoded, answers, group_answers, fetches, small } = self;
+        let [arriving, frames, decoded, answers, group_answers, fetches, small] =
+            [arriving, frames, decoded, answers, group_answers, fetches, small]
+                .map(|it| it.part(it.bytes / 2));
+        Self { arriving, frames, decoded, answers, group_answers, fetches, small }
+    }
+
+    pub fn for_connection(&self) -> Room {
+        self.small.part(OWN_BYTES)
+    }
+
+    /// Whether anyone waits for room that this credential's connections could give back.
+    pub fn are_short(&self) -> bool {
+        let pools = [&self.frames, &self.decoded, &self.answers, &self.fetches].map(|room| &room.pools);
+        pools.into_iter().flatten().any(|pool| pool.waiting.load(Relaxed) > 0)
     }
 }
 
 impl Room {
     pub fn of(bytes: usize) -> Self {
-        Self { free: Arc::new(Semaphore::new(bytes)), bytes }
+        let pool = Pool { free: Arc::new(Semaphore::new(bytes)), waiting: AtomicUsize::new(0) };
+        Self { bytes, pools: vec![Arc::new(pool)] }
+    }
+
+    /// A smaller room, whose space is taken from this one too.
+    pub fn part(&self, bytes: usize) -> Self {
+        let mut part = Self::of(bytes);
+        part.pools.extend_from_slice(&self.pools);
+        part
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub fn free_bytes(&self) -> usize {
-        self.free.available_permits()
+        self.pools.iter().map(|pool| pool.free.available_permits()).min().unwrap_or(0)
     }
 
-    pub async fn reserve(&self, bytes: usize) -> Space {
-        self.free.clone().acquire_many_owned(self.charge(bytes)).await.expect("it is never closed")
+    /// From this room, or if it is small from the connection's `own`, whichever has space first.
+    pub async fn reserve(&self, bytes: usize, own: &Room) -> Space {
+        if let Some(space) = self.try_reserve_or(bytes, own) {
+            return space;
+        }
+        let waiting = async {
+            tokio::select! {
+                space = self.wait_for(bytes) => space,
+                space = own.wait_for(bytes), if bytes <= SMALL_BYTES => space,
+            }
+        };
+        Box::pin(waiting).await
+    }
+
+    pub fn try_reserve_or(&self, bytes: usize, own: &Room) -> Option<Space> {
+        self.try_reserve(bytes).or_else(|| (bytes <= SMALL_BYTES).then(|| own.try_reserve(bytes))?)
     }
 
     pub fn try_reserve(&self, bytes: usize) -> Option<Space> {
-        self.free.clone().try_acquire_many_owned(self.charge(bytes)).ok()
+        let take = |pool: &Arc<Pool>| pool.free.clone().try_acquire_many_owned(self.charge(bytes)).ok();
+        self.pools.iter().map(take).collect::<Option<_>>().map(Space)
+    }
+
+    async fn wait_for(&self, bytes: usize) -> Space {
+        struct Waiting<'a>(&'a AtomicUsize);
+        impl Drop for Waiting<'_> {
+            fn drop(&mut self) {
+                self.0.fetch_sub(1, Relaxed);
+            }
+        }
+        let mut permits = Vec::new();
+        for Pool { free, waiting } in self.pools.iter().map(Arc::as_ref) {
+            waiting.fetch_add(1, Relaxed);
+            let _waiting = Waiting(waiting);
+            permits
+                .push(free.clone().acquire_many_owned(self.charge(bytes)).await.expect("it is never closed"));
+        }
+        Space(permits)
     }
 
     /// What is larger than the room goes in alone, but leaves a quarter. A member that waits to join its group holds a

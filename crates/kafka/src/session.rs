@@ -1,7 +1,7 @@
 //! One caller's connections and memory, which all of that caller's Kafka connections share.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use kafka_protocol::ResponseError;
@@ -14,14 +14,13 @@ use crate::departures::Departures;
 use crate::error::{Error, Result};
 use crate::gaps::Gaps;
 use crate::lock;
-use crate::readers::ReaderSupply;
-use crate::room::Room;
+use crate::readers::{ReaderRooms, ReaderSupply};
+use crate::room::Rooms;
 use crate::topic::{Topic, check_name};
 
 /// With more topics than this in use, some are looked up again.
 const MAX_TOPICS: usize = 4096;
 
-/// A request takes from the rooms in the order that they are listed, so no two can wait for each other.
 pub(crate) struct Session {
     pub admin: Admin,
     pub writer: SlotWriter,
@@ -29,41 +28,29 @@ pub(crate) struct Session {
     pub claims: Claims,
     pub departures: Departures,
     pub readers: ReaderSupply,
-    pub frames: Room,
-    pub decoded: Room,
-    pub answers: Room,
-    /// Nobody waits for this one, and fetches cannot keep a rebalance out of it.
-    pub group_answers: Room,
-    /// For answers that hold records.
-    pub fetches: Room,
+    pub rooms: Rooms,
     /// The topics for which the log has a warning about partitioners.
     warned: Mutex<BTreeSet<StreamId>>,
     /// Each as it was last heard of, and when it was last asked for.
     topics: Mutex<BTreeMap<String, (Topic, Instant)>>,
 }
 
-impl From<Client> for Session {
-    fn from(client: Client) -> Self {
-        let (frames, decoded, answers, group_answers, fetches, warned, topics) = Default::default();
+impl Session {
+    pub fn new(client: Client, rooms: Rooms, readers: Arc<ReaderRooms>) -> Self {
+        let (warned, topics) = Default::default();
         Self {
             admin: client.admin(),
             writer: client.slot_writer(),
             gaps: Gaps::default(),
             claims: Claims::default(),
             departures: Departures::default(),
-            readers: ReaderSupply::new(client),
-            frames,
-            decoded,
-            answers,
-            group_answers,
-            fetches,
+            readers: ReaderSupply::new(client, readers),
+            rooms,
             warned,
             topics,
         }
     }
-}
 
-impl Session {
     /// The topic as it was about a second ago. One request then looks it up again, and the others do not wait for that.
     pub async fn topic(&self, name: &str) -> Result<Topic> {
         if let Some((topic, asked_at)) = lock(&self.topics).get_mut(name) {

@@ -89,13 +89,20 @@ pub(crate) struct Call {
 }
 
 impl Call {
+    /// Whether an earlier attempt may have stored any record.
+    pub fn has_begun(&self) -> bool {
+        !self.outcomes.is_empty()
+    }
+
     /// Sends those of `writes` that are not saved, and gives the outcomes of all.
     pub async fn attempt(&mut self, writes: &[Write<'_>], producer: &Producer) -> Vec<Outcome> {
         self.outcomes.resize(writes.len(), Outcome::Refused(Reason::Deadline));
         if self.settle().await {
             self.wanted = (0..writes.len()).filter(|at| !self.outcomes[*at].is_saved()).collect();
             let writes: Vec<_> = self.wanted.iter().map(|at| writes[*at]).collect();
-            producer.send_rest(&writes, &mut self.on_their_way).await;
+            // Those that the buffer has had no room for by then are not stored.
+            _ = timeout_at(Instant::now() + PATIENCE, producer.send_rest(&writes, &mut self.on_their_way))
+                .await;
             self.settle().await;
         }
         self.outcomes.clone()

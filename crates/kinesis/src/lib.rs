@@ -6,7 +6,7 @@
 //!
 //! | module | knows |
 //! |---|---|
-//! | `signature` | who is asking |
+//! | `arrivals`, `signature` | how a request comes in, and who is asking |
 //! | `encoding`, `events`, `names`, `token`, `error` | how Kinesis spells things |
 //! | `layout` | which partition and hashes a shard is |
 //! | `kpl` | what the Kinesis Producer Library is shown instead |
@@ -16,6 +16,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "this is a shell, and requests are dated by the real clock")]
 
+mod arrivals;
 mod calls;
 mod encoding;
 mod error;
@@ -44,11 +45,11 @@ use axum::routing::post;
 use tidelog_client::{Client, ClientOptions, Deputy, PoolOptions};
 use tidelog_security::{ClusterKey, NodeIdentity};
 
+use arrivals::{Arrival, Arrivals};
 use calls::CallId;
 use encoding::Encoding;
 use error::{Error, Kind, Result};
 use operations::{Context, Operation, Subject};
-use room::{MAX_BODY_BYTES, Room};
 use session::Session;
 use signature::Signature;
 
@@ -61,18 +62,17 @@ struct Service {
     deputy: Deputy<Session>,
     /// With it, requests must be signed.
     key: Option<ClusterKey>,
-    /// For the requests of anyone who has no session, since who they are is known only once the body is in.
-    strangers: Room,
+    arrivals: Arrivals,
 }
 
 /// Serves `POST /` through `client`. Given a node's identity, it checks each request's signature.
-pub fn routes(client: &Client, identity: Option<&NodeIdentity>) -> Router {
-    let pool = PoolOptions { buffer_bytes: MAX_BODY_BYTES, ..PoolOptions::default() };
+pub fn routes(client: &Client, identity: Option<&NodeIdentity>, memory_bytes: usize) -> Router {
+    let pool = PoolOptions { buffer_bytes: session::BUFFER_BYTES, ..PoolOptions::default() };
     let client = client.with(ClientOptions { call_timeout: PATIENCE, pool, credentials: None });
     let service = Service {
         deputy: Deputy::new(client, identity.cloned()),
         key: identity.map(|identity| identity.cluster_key().clone()),
-        strangers: Room::default(),
+        arrivals: Arrivals::within(memory_bytes),
     };
     Router::new().route("/", post(serve)).with_state(Arc::new(service))
 }
@@ -95,16 +95,18 @@ impl Service {
     async fn answer(&self, encoding: Encoding, request: Request) -> Result<Response> {
         let (head, body) = request.into_parts();
         let signature = Signature::parse(&head.headers);
-        let claimed = self.key.as_ref().and(signature.as_ref().ok().and_then(Signature::claimed_by));
-        let known = self.deputy.existing_session(claimed);
-        let (body, _space) =
-            known.as_ref().map_or(&self.strangers, |it| &it.requests).receive(&head, body).await?;
-        Kind::Validation
-            .unless(head.uri.query().is_none_or(str::is_empty), "a request has no query string")?;
-        let caller = match &self.key {
-            Some(key) => Some(signature.clone()?.verify(&head.headers, &body, key, SystemTime::now())?),
-            None => None,
+        let admit = async |mut arrival: Arrival<'_>| {
+            let body = arrival.receive(&head, body).await?;
+            Kind::Validation
+                .unless(head.uri.query().is_none_or(str::is_empty), "a request has no query string")?;
+            let caller = match &self.key {
+                Some(key) => Some(signature.clone()?.verify(&head.headers, &body, key, SystemTime::now())?),
+                None => None,
+            };
+            let session = self.deputy.session(caller);
+            Ok((session.requests.reserve(arrival.bytes).await?, session, body))
         };
+        let (_space, session, body) = self.arrivals.run(admit).await?;
         let target = text(&head.headers, "x-amz-target").unwrap_or_default();
         let operation = Operation::decode(target, encoding, &body)?;
         let subject: Subject = encoding.decode(&body)?;
@@ -112,9 +114,7 @@ impl Service {
         let is_from_kpl = text(&head.headers, header::USER_AGENT.as_str()).is_some_and(kpl::is_named_in);
         drop(body);
         let region = signature.map_or(DEFAULT_REGION, |signature| signature.region);
-        operation
-            .run(Context::new(self.deputy.session(caller), subject, region, call, is_from_kpl), encoding)
-            .await
+        operation.run(Context::new(session, subject, region, call, is_from_kpl), encoding).await
     }
 }
 

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
-use tidelog_client::{Admin, Client, Producer};
-use tidelog_protocol::Stream;
+use tidelog_client::{Admin, Client, Producer, Shares};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tidelog_protocol::{Stream, StreamId};
 
 use crate::calls::Calls;
 use crate::error::Result;
@@ -15,12 +15,18 @@ use crate::room::Room;
 
 /// With more streams than this in use, some are looked up again.
 const MAX_WRITERS: usize = 1024;
+/// Their requests fit a caller's room even as base64, and they leave some of the producers' buffer for the records of
+/// requests that have ended.
+const WRITING_BYTES: usize = 20 << 20;
+pub(crate) const BUFFER_BYTES: usize = 32 << 20;
 
 pub(crate) struct Session {
     pub admin: Admin,
     pub pages: Pages,
     pub calls: Calls,
     pub requests: Room,
+    /// The records that are on their way, by stream and by whether their request is small.
+    pub writing: Arc<Shares<(StreamId, bool)>>,
     pub answers: Room,
     pub subscriptions: Room,
     client: Client,
@@ -42,6 +48,7 @@ impl From<Client> for Session {
             pages: Pages::new(&client),
             calls: Calls::default(),
             requests,
+            writing: Shares::of(WRITING_BYTES),
             answers,
             subscriptions,
             client,

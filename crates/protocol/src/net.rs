@@ -41,8 +41,39 @@ pub trait Network {
     /// The bytes written to the connection that the network has not taken yet.
     fn backlog(&self, conn: ConnId) -> usize;
 
+    /// How much all clients together have yet to take.
+    fn pressure(&self) -> Pressure {
+        Pressure::Low
+    }
+
     /// Sends what can be sent without waiting, and closes. Nothing more is heard of `conn`.
     fn close(&mut self, conn: ConnId);
+}
+
+/// How near the outboxes of all a node's clients are to the memory that it has for them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pressure {
+    /// Each may have megabytes.
+    #[default]
+    Low,
+    /// Each should have little, so that thousands fit.
+    High,
+    /// Nothing more should be begun for them.
+    Full,
+    /// Nor should what was begun be finished.
+    Overfull,
+}
+
+impl Pressure {
+    /// When they hold `bytes`, and should hold at most `limit`.
+    pub fn of(bytes: usize, limit: usize) -> Self {
+        match bytes / limit.div_ceil(4).max(1) {
+            0..2 => Self::Low,
+            2..4 => Self::High,
+            4 => Self::Full,
+            _ => Self::Overfull,
+        }
+    }
 }
 
 impl dyn Network + '_ {

@@ -241,8 +241,7 @@ impl Greeter {
         socket.set_nodelay(true)?;
         let connection = if let Some(identity) = identity {
             let tls = TlsAcceptor::from(identity.kafka_acceptor());
-            let (input, output) =
-                tokio::io::split(Box::pin(timeout(GREETING_TIME, tls.accept(socket))).await??);
+            let (input, output) = tokio::io::split(crate::handshake::accept(tls, socket).await?);
             KafkaConnection { input: Box::new(input), output: Box::new(output), peer, node }
         } else {
             let (input, output) = socket.into_split();

@@ -19,6 +19,7 @@ mod clock;
 mod descriptors;
 mod gate;
 mod handle;
+mod handshake;
 mod http;
 mod identity_file;
 mod kafka;

@@ -25,6 +25,9 @@ use crate::{
     IdentityFile, KafkaService, NodeHandle, Options, Routes, Security, http, kafka, process, salvage,
 };
 
+/// One connection may be shaking hands for each so much of `--memory`. It holds a quarter of that at worst.
+const BYTES_PER_STRANGER: usize = 128 << 10;
+
 /// Runs a node on this thread until SIGTERM, SIGINT or a failure of its disk. It takes the process
 /// over: a panic on any thread but HTTP's and Kafka's aborts it.
 pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Result<()> {
@@ -108,6 +111,7 @@ fn limits(descriptors: usize, for_other_ports: usize, memory_bytes: usize) -> Li
         connections,
         connections_for_clients: connections - FOR_NODES.min(connections / 4),
         client_bytes: memory_bytes / 4,
+        strangers: memory_bytes / BYTES_PER_STRANGER,
         greeting_time: GREETING_TIME,
     }
 }

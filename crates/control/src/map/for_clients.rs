@@ -81,6 +81,16 @@ impl Map {
         Ok(Some(Succession { end: ending.offset, children }))
     }
 
+    /// The stream that has this partition, or is about to.
+    pub fn stream_of(&self, id: PartitionId) -> Option<StreamId> {
+        match self.standing(id) {
+            Standing::Open(partition) | Standing::Sealed(partition) => Some(partition.stream),
+            Standing::Reserved(intent, _) => Some(intent.stream),
+            Standing::Paged => self.stream_of_paged(id),
+            Standing::Unborn | Standing::Gone => None,
+        }
+    }
+
     /// Up to `limit` of the partitions above `after` that a reader at `from` has yet to finish.
     pub fn lineage(
         &self,

@@ -90,7 +90,8 @@ async fn ask(cx: &Context, group: &str, action: Action) -> Result<Answer> {
 
 fn hold(cx: &Context, encoded_bytes: usize) -> Result<()> {
     if encoded_bytes > SMALL_ANSWER_BYTES {
-        let space = cx.session.group_answers.try_reserve(encoded_bytes * ANSWER_GROWTH).ok_or(TRY_AGAIN)?;
+        let space =
+            cx.session.rooms.group_answers.try_reserve(encoded_bytes * ANSWER_GROWTH).ok_or(TRY_AGAIN)?;
         lock(&cx.spaces).push(space);
     }
     Ok(())

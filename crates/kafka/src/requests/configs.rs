@@ -21,7 +21,7 @@ const SET: i8 = 0;
 const DELETE: i8 = 1;
 
 pub(super) async fn describe(cx: &Context, request: DescribeConfigsRequest) -> DescribeConfigsResponse {
-    cx.reserve(&cx.session.answers, request.resources.len() * DESCRIPTION_BYTES).await;
+    cx.reserve(&cx.session.rooms.answers, request.resources.len() * DESCRIPTION_BYTES).await;
     let mut response = DescribeConfigsResponse::default();
     for resource in request.resources {
         let result = DescribeConfigsResult::default().with_resource_type(resource.resource_type);

@@ -1,5 +1,6 @@
 //! Reading records. No fetch session is ever granted, so each request names all its slots.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -9,7 +10,7 @@ use kafka_protocol::ResponseError::{self, UnknownTopicOrPartition};
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{FetchRequest, FetchResponse, TopicName};
-use tidelog_client::{Fetch, FetchError, Fetched, Mark, SlotReader};
+use tidelog_client::{Fetch, FetchError, Fetched, Mark};
 use tidelog_protocol::timing::{BACKOFF, RETRY};
 use tidelog_protocol::{FastSet, Slots, StreamId};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -17,6 +18,8 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::context::Context;
 use crate::departures::{FIRST_FETCH_TO_PROMPT, should_prompt};
 use crate::error::Error;
+use crate::readers::OpenReader;
+use crate::room::SMALL_BYTES;
 use crate::{PATIENCE, records};
 
 /// Clients ask for 50 MiB, and take less without complaint.
@@ -25,7 +28,7 @@ const MAX_ANSWER_BYTES: usize = 4 << 20;
 /// What is asked of one topic.
 struct Wanted {
     name: TopicName,
-    reader: Option<SlotReader>,
+    reader: Option<Arc<OpenReader>>,
     fetches: Vec<Fetch>,
     refused: Vec<PartitionData>,
 }
@@ -55,7 +58,8 @@ pub(super) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
         cx.release();
     }
 
-    let max_bytes = size(request.max_bytes).clamp(1, MAX_ANSWER_BYTES);
+    let room = &cx.session.rooms.fetches;
+    let max_bytes = size(request.max_bytes).clamp(1, MAX_ANSWER_BYTES.min(room.bytes() / 8));
     let min_bytes = size(request.min_bytes).min(max_bytes);
     let may_wait = min_bytes > 0 && is_all_served;
     if may_wait {
@@ -80,11 +84,18 @@ pub(super) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
 
     // Records are held once as batches, and once in the frame.
     let slots: usize = topics.iter().map(|topic| topic.fetches.len()).sum();
-    let needed = 2 * bytes + slots * size_of::<PartitionData>();
-    if !cx.try_reserve(&cx.session.fetches, needed) {
+    let room_for = |bytes| 2 * bytes + slots * size_of::<PartitionData>();
+    let mut has_room = cx.try_reserve(room, room_for(bytes));
+    if !has_room && found.iter().flatten().all(Result::is_ok) {
+        // A few records fit the connection's own room, and need not wait for other consumers to read theirs.
+        let few_bytes;
+        (found, few_bytes) = take(&topics, SMALL_BYTES / 4).await;
+        has_room = cx.try_reserve(room, room_for(few_bytes));
+    }
+    if !has_room {
         // Meanwhile the readers keep the records, or shed them.
         found.iter_mut().flatten().flatten().for_each(|it| *it = Fetched::default());
-        cx.reserve(&cx.session.fetches, needed).await;
+        cx.reserve(room, room_for(bytes)).await;
         if found.iter().flatten().all(Result::is_ok) {
             found = take(&topics, bytes).await.0;
         }
@@ -117,8 +128,9 @@ impl Wanted {
         seen: &mut FastSet<(StreamId, u32)>,
     ) -> Self {
         let topic = cx.session.topic(&name).await;
-        let opened =
-            topic.and_then(|topic| Ok((cx.connection.readers.of(&topic, &cx.session.readers)?, topic)));
+        let slots = partitions.iter().map(|it| it.partition as usize);
+        let opened = topic
+            .and_then(|topic| Ok((cx.connection.readers.of(&topic, slots, &cx.session.readers)?, topic)));
         let (mut fetches, mut refused) = (Vec::with_capacity(partitions.len()), Vec::new());
         for partition in partitions {
             let fetch = opened.as_ref().map_err(for_consumer).and_then(|(_, topic)| {

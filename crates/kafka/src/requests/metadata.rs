@@ -42,7 +42,7 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
         None => all(cx).await.into_iter().map(Ok).collect(),
     };
     let slots: usize = found.iter().flatten().map(|topic| topic.slots.count() as usize).sum();
-    cx.reserve(&cx.session.answers, slots * SLOT_BYTES).await;
+    cx.reserve(&cx.session.rooms.answers, slots * SLOT_BYTES).await;
     let topics =
         found.into_iter().map(|it| it.map_or_else(|refusal| refusal, |topic| describe(&cluster, &topic)));
     let broker = |Broker { id, host, port, rack }| {

@@ -38,7 +38,7 @@ async fn search(
     if partitions.len() > topic.slots.count() as usize {
         return Err(UnknownTopicOrPartition.into());
     }
-    let open = cx.session.readers.for_searches(&topic)?;
+    let open = cx.session.readers.for_searches(&topic, partitions.len())?;
     let marks = partitions.iter().map(|it| (it.partition_index as u32, mark(it.timestamp)));
     // To look for a quiet slot's first record takes a read in every partition before it.
     let is_whole =
@@ -47,7 +47,7 @@ async fn search(
         |&(slot, mark): &(u32, Mark)| is_whole && mark == Mark::Earliest && slot < topic.slots.count();
     let places: Vec<_> = marks.clone().filter(|it| !is_known(it)).collect();
     // Clients ask again only for the slots that have failed, so one that is slow or down holds up no other for long.
-    let mut found = open.reader.offsets_within(&places, PATIENCE).await.into_iter();
+    let mut found = open.offsets_within(&places, PATIENCE).await.into_iter();
     let answer = |place| match is_known(&place) {
         true => Ok(Found { offset: 0, saved_at: None }),
         false => Ok(found.next().flatten().ok_or(ResponseError::RequestTimedOut)??),

@@ -7,11 +7,11 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{
-    InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse, ProducerId,
+    InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse, ProducerId, TopicName,
 };
 use tidelog_client::{AppendError, Appending, SlotBatch};
-use tidelog_protocol::MAX_KEY_BYTES;
 use tidelog_protocol::wire::Refusal;
+use tidelog_protocol::{MAX_KEY_BYTES, Stream};
 
 use crate::PATIENCE;
 use crate::arrival::{Answer, Arrival, Pending};
@@ -29,7 +29,7 @@ const LONG_BATCH: Duration = Duration::from_micros(200);
 /// Queues the request's batches, so that they are stored before those of the connection's next request.
 pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     let label = arrival.label;
-    let (cx, request) = arrival.decode::<ProduceRequest>().await?;
+    let (mut cx, request) = arrival.decode::<ProduceRequest>().await?;
     let (write, mut topics) = ((cx.connection.begin_write)(), Vec::with_capacity(request.topic_data.len()));
     for data in request.topic_data {
         let topic = match (&request.transactional_id, request.acks) {
@@ -40,15 +40,27 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         };
         let mut slots = Vec::with_capacity(data.partition_data.len());
         for slot in data.partition_data {
-            cx.session.writer.room().await;
+            let has_room = match &topic {
+                Ok(topic) => cx.session.writer.room_for(&topic.stream, slot.index as u32).await,
+                Err(_) => true,
+            };
+            let stuck = Err(ResponseError::NotEnoughReplicas.into());
             let began = Instant::now();
-            slots.push((slot.index, queue(&cx, (&data.name, &topic), &slot).await));
+            slots.push((
+                slot.index,
+                queue(&cx, (&data.name, if has_room { &topic } else { &stuck }), &slot).await,
+            ));
             // A request may hold thousands of batches that each take milliseconds to decompress.
             if began.elapsed() > LONG_BATCH {
                 tokio::task::yield_now().await;
             }
         }
-        topics.push((data.name, slots));
+        topics.push((TopicName(data.name.to_string().into()), slots));
+    }
+    // The writer has the records now, and nothing else may point into the frame. So a wait for a partition that is
+    // down keeps no other request out.
+    if topics.iter().all(|(name, _)| Stream::check_name(name).is_ok()) {
+        (cx.client_id, cx.frame) = Default::default();
     }
 
     Ok(Box::pin(async move {

@@ -23,7 +23,7 @@ const DEFAULT_SLOTS: u32 = 64;
 const FIRST_PARTITIONS: u32 = 6;
 
 pub(super) async fn create(cx: &Context, request: CreateTopicsRequest) -> CreateTopicsResponse {
-    cx.reserve(&cx.session.answers, request.topics.len() * settings::DESCRIPTION_BYTES).await;
+    cx.reserve(&cx.session.rooms.answers, request.topics.len() * settings::DESCRIPTION_BYTES).await;
     let mut response = CreateTopicsResponse::default();
     for topic in request.topics {
         let result = create_one(cx, &topic, request.validate_only).await.unwrap_or_else(|error| {

@@ -20,6 +20,10 @@ use crate::{PATIENCE, kpl};
 
 const MAX_RECORDS: usize = 500;
 const MAX_TOTAL_BYTES: usize = 5 << 20;
+/// What a record that is on its way takes beside its key and its data.
+const RECORD_BYTES: usize = 128;
+/// Requests up to this size have a share of their own, so large ones for a shard that is down do not keep them out.
+const SMALL_BYTES: usize = 64 << 10;
 /// A full request has fewer, unless they take under 20 bytes each.
 const MAX_UNPACKED_RECORDS: usize = 1 << 18;
 /// An SDK retries a `PutRecord` that is in doubt, so its record is not given up until the SDK has had its tries.
@@ -198,6 +202,16 @@ async fn send(
     // Taken together, they all go to the same stream, even if it turns out to have been deleted.
     let writes: Vec<_> =
         records.iter().map(|record| record.write(Layout::of(&stream), grace_seconds)).collect();
+    let bytes = records.iter().map(|it| RECORD_BYTES + it.key.len() + it.data.len()).sum();
+    let (writing, kind) = (&context.session.writing, (stream.id, bytes <= SMALL_BYTES));
+    if !writing.room_for(&kind).await {
+        let why = "too many records are waiting for a shard of this stream";
+        return Err(match call.has_begun() {
+            true => Kind::InternalFailure.because(format!("perhaps stored by an earlier attempt: {why}")),
+            false => Kind::ProvisionedThroughputExceeded.because(format!("not stored: {why}")),
+        });
+    }
+    let _share = writing.take(kind, bytes);
     let outcomes = call.attempt(&writes, &writer.producer).await;
     Ok((stream, outcomes))
 }

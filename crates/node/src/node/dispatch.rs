@@ -48,7 +48,10 @@ impl Node {
             Ok(ClientFrame::Call(id, request)) => {
                 self.clients.on_call(Call { caller, id }, request, self.map.map(), &mut self.cx)
             }
-            Ok(ClientFrame::Subscribe(subscription)) => feeds.subscribe(now, conn, &subscription, net),
+            Ok(ClientFrame::Subscribe(subscription)) => {
+                let stream = self.map.map().stream_of(subscription.partition);
+                feeds.subscribe(now, conn, (&subscription, stream), net)
+            }
             Ok(ClientFrame::Credit(id, bytes)) => feeds.credit(now, conn, id, bytes),
             Ok(ClientFrame::Unsubscribe(id)) => feeds.unsubscribe(conn, id),
             Ok(ClientFrame::Forwarded(bytes)) => {

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_protocol::net::Network;
+use tidelog_protocol::net::{Network, Pressure};
 use tidelog_protocol::wire::Push;
-use tidelog_protocol::{HashRange, Instant, Offset};
+use tidelog_protocol::{HashRange, Instant, Offset, StreamId};
 
 use super::Supply;
 use super::fresh::Fresh;
@@ -16,7 +16,7 @@ use super::subscriber::{Key, Subscriber};
 /// How long readers wait here for a partition to open, or to find a leader, before they are sent away.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// How often a clogged connection is looked at again.
-const UNCLOG_TIME: Duration = Duration::from_millis(10);
+pub(super) const UNCLOG_TIME: Duration = Duration::from_millis(10);
 /// What one push may queue for all its readers together. Those that it does not reach catch up in turn.
 const MAX_PUSH_BYTES: usize = 32 << 20;
 
@@ -32,12 +32,22 @@ pub(super) struct Feed {
     /// Where the partition ends, if it is read from the object store.
     released_end: Option<Offset>,
     pub due_at: Instant,
+    /// Whose share its subscriptions count towards, if the map knew its partition.
+    pub stream: Option<StreamId>,
 }
 
 impl Feed {
-    pub fn new() -> Self {
+    pub fn new(stream: Option<StreamId>) -> Self {
         let (subscribers, fresh, stuck_since) = Default::default();
-        Self { subscribers, fresh, stuck_since, is_live: false, released_end: None, due_at: Instant::NEVER }
+        Self {
+            subscribers,
+            fresh,
+            stuck_since,
+            is_live: false,
+            released_end: None,
+            due_at: Instant::NEVER,
+            stream,
+        }
     }
 
     pub fn add(&mut self, subscriber: Subscriber) {
@@ -159,14 +169,18 @@ impl Feed {
         // A page is copied to its connection at once, so the next can be made in the same memory while that is in the cache.
         let (mut pushed_bytes, mut scratch) = (0, Vec::new());
         for subscriber in self.subscribers.values_mut() {
+            // The rest queue for reads, and so get the room that comes free in turn.
+            if net.pressure() >= Pressure::Full {
+                return;
+            }
             let is_ready = fresh.offsets.contains(&subscriber.next)
                 && !subscriber.reading
-                && subscriber.allowance() > 0
+                && subscriber.allowance(net.pressure()) > 0
                 && !subscriber.is_clogged(net);
             if !is_ready {
                 continue;
             }
-            match fresh.page_for(subscriber, &mut scratch) {
+            match fresh.page_for(subscriber, net.pressure(), &mut scratch) {
                 None => subscriber.next = fresh.offsets.end,
                 Some(page) => {
                     pushed_bytes += page.bytes.len();
@@ -190,7 +204,7 @@ fn catch_up(
     if subscriber.is_clogged(net) {
         return now + UNCLOG_TIME;
     }
-    if subscriber.allowance() > 0 {
+    if subscriber.allowance(net.pressure()) > 0 {
         // The page that is read will begin at `next`, so the last one must end there.
         subscriber.tell_progress(now, net);
         subscriber.reading = true;
@@ -229,7 +243,7 @@ mod tests {
 
     /// The reads that a subscriber from offset 0 leads to, when its partition goes through `supplies`.
     fn reads_after(supplies: &[Supply]) -> Reads {
-        let (mut feed, mut reads, now) = (Feed::new(), Reads::default(), Instant(0));
+        let (mut feed, mut reads, now) = (Feed::new(None), Reads::default(), Instant(0));
         let (id, partition, range) = (SubscriptionId(1), PartitionId(1), HashRange::ALL);
         feed.add(Subscriber::new(now, ConnId(1), &Subscription { id, partition, range, from: 0, credit: 1 }));
         supplies.iter().for_each(|supply| _ = feed.serve(now, supply, &mut reads, &mut Deaf::default()));
@@ -245,7 +259,7 @@ mod tests {
 
     /// How much is queued for 20,000 subscriptions with nested ranges, when one record of 1 MiB is committed.
     fn bytes_queued_on(connections: u64) -> usize {
-        let (mut feed, mut net, now) = (Feed::new(), Deaf::default(), Instant(0));
+        let (mut feed, mut net, now) = (Feed::new(None), Deaf::default(), Instant(0));
         for n in 0..20_000 {
             let range = HashRange::new(KeyHash(n), KeyHash(u64::MAX - n)).unwrap();
             let (id, partition) = (SubscriptionId(n), PartitionId(1));

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
+use tidelog_protocol::net::Pressure;
 use tidelog_protocol::{Block, HashRange, KeyHash, Offset, Page, Timestamp, marks};
 
 use super::subscriber::Subscriber;
@@ -43,9 +44,14 @@ impl<'a> Fresh<'a> {
     }
 
     /// The next page of a subscriber that has reached these records, if any of them are for it. It is made in `scratch`.
-    pub fn page_for(&self, subscriber: &Subscriber, scratch: &mut Vec<u8>) -> Option<Page> {
+    pub fn page_for(
+        &self,
+        subscriber: &Subscriber,
+        pressure: Pressure,
+        scratch: &mut Vec<u8>,
+    ) -> Option<Page> {
         if subscriber.range.covers(self.hashes) {
-            return self.page_of(subscriber.next..self.offsets.end, subscriber, scratch);
+            return self.page_of(subscriber.next..self.offsets.end, subscriber, pressure, scratch);
         }
         let by_hash = self.by_hash.get_or_init(|| {
             let mut all: Vec<_> =
@@ -58,13 +64,14 @@ impl<'a> Fresh<'a> {
         let mut wanted: SmallVec<[_; USUAL_RECORDS]> =
             inside.map(|(_, offset)| *offset).filter(|it| *it >= subscriber.next).collect();
         wanted.sort_unstable();
-        self.page_of(wanted.iter().copied(), subscriber, scratch)
+        self.page_of(wanted.iter().copied(), subscriber, pressure, scratch)
     }
 
     fn page_of(
         &self,
         wanted: impl Iterator<Item = Offset>,
         subscriber: &Subscriber,
+        pressure: Pressure,
         scratch: &mut Vec<u8>,
     ) -> Option<Page> {
         let (mut page, mut next) = (None, self.offsets.end);
@@ -72,7 +79,7 @@ impl<'a> Fresh<'a> {
             let (_, saved_at, encoded) = self.records[(offset - self.offsets.start) as usize];
             let page = page.get_or_insert_with(|| subscriber.begin_page(std::mem::take(scratch)));
             page.push(offset, saved_at, encoded);
-            if page.bytes() >= subscriber.allowance() {
+            if page.bytes() >= subscriber.allowance(pressure) {
                 marks::reached("reader ran out of credit");
                 next = offset + 1;
                 break;

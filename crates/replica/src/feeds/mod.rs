@@ -8,20 +8,24 @@ mod feed;
 mod fresh;
 mod reads;
 mod subscriber;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::net::{ConnId, Network, Pressure};
 use tidelog_protocol::wire::{NodeFrame, Push, Subscription, SubscriptionId, Succession};
-use tidelog_protocol::{FastMap, HashRange, Instant, NodeId, Offset, Page, PartitionId};
+use tidelog_protocol::{FastMap, HashRange, Instant, NodeId, Offset, Page, PartitionId, StreamId};
 
-use self::feed::Feed;
+use self::feed::{Feed, UNCLOG_TIME};
 use self::reads::Reads;
 use self::subscriber::{Key, Subscriber};
 
-const MAX_SUBSCRIPTIONS: usize = 200_000;
+const MAX_SUBSCRIPTIONS: usize = 250_000;
+/// One stream may have this many times what is left. Rights go by stream, so one's readers cannot shut out another's.
+const SHARE_OF_WHAT_IS_LEFT: usize = 4;
 
 /// What this node has of a partition.
 #[derive(Clone, Debug)]
@@ -65,6 +69,7 @@ pub trait Source {
 pub struct Feeds {
     feeds: FastMap<PartitionId, Feed>,
     partition_of: BTreeMap<Key, PartitionId>,
+    count_by_stream: BTreeMap<Option<StreamId>, usize>,
     /// When each feed that has work must be looked at.
     due: BTreeSet<(Instant, PartitionId)>,
     /// The partitions whose supply was [`Supply::Fetching`].
@@ -78,16 +83,25 @@ pub struct Feeds {
 }
 
 impl Feeds {
-    /// Begins a subscription.
-    pub fn subscribe(&mut self, now: Instant, conn: ConnId, request: &Subscription, net: &mut dyn Network) {
+    /// Begins a subscription to a partition of `stream`.
+    pub fn subscribe(
+        &mut self,
+        now: Instant,
+        conn: ConnId,
+        (request, stream): (&Subscription, Option<StreamId>),
+        net: &mut dyn Network,
+    ) {
         self.unsubscribe(conn, request.id);
-        if self.partition_of.len() >= MAX_SUBSCRIPTIONS {
+        let stream = self.feeds.get(&request.partition).map_or(stream, |feed| feed.stream);
+        let count = self.count_by_stream.get(&stream).copied().unwrap_or(0);
+        if count >= SHARE_OF_WHAT_IS_LEFT * (MAX_SUBSCRIPTIONS - self.partition_of.len()) {
             return net.send(conn, &NodeFrame::Push(request.id, Push::Elsewhere));
         }
+        self.count_by_stream.insert(stream, count + 1);
         self.partition_of.insert((conn, request.id), request.partition);
         self.feeds
             .entry(request.partition)
-            .or_insert_with(Feed::new)
+            .or_insert_with(|| Feed::new(stream))
             .add(Subscriber::new(now, conn, request));
         self.look_at(request.partition, now);
     }
@@ -107,6 +121,10 @@ impl Feeds {
         let Some(feed) = self.feeds.get_mut(&partition) else { return };
         self.has_lost_subscribers |= feed.find((conn, id)).is_some_and(|subscriber| subscriber.reading);
         self.left.extend(feed.unfinished_object_read((conn, id)).map(|range| (partition, range)));
+        match self.count_by_stream.get_mut(&feed.stream) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = self.count_by_stream.remove(&feed.stream),
+        }
         if feed.remove((conn, id)) {
             self.feeds.remove(&partition);
         }
@@ -144,7 +162,9 @@ impl Feeds {
         let Some((partition, subscriber)) = self.find(key) else { return };
         match page {
             // Thousands of its connection's reads may have waited for the object store together.
-            Ok(_) if subscriber.is_clogged(net) => subscriber.reading = false,
+            Ok(_) if subscriber.is_clogged(net) || net.pressure() == Pressure::Overfull => {
+                subscriber.reading = false
+            }
             Ok(page) => self.catch_up_bytes += subscriber.on_read(now, page, net) as u64,
             Err(farewell) => {
                 subscriber.push(farewell, net);
@@ -173,6 +193,9 @@ impl Feeds {
         if std::mem::take(&mut self.has_lost_subscribers) {
             source.cancel(&self.reads.abandon(|key| !self.partition_of.contains_key(key)));
         }
+        if net.pressure() >= Pressure::Full {
+            return self.due.first().map_or(Instant::NEVER, |(at, _)| *at).min(now + UNCLOG_TIME);
+        }
         let mut clogged = BTreeSet::new();
         self.reads.start(|key| {
             let partition = *self.partition_of.get(&key)?;
@@ -183,7 +206,7 @@ impl Feeds {
                 clogged.insert(partition);
                 return None;
             }
-            let (range, from, max_bytes) = subscriber.wanted();
+            let (range, from, max_bytes) = subscriber.wanted(net.pressure());
             Some(source.read(partition, range, from, max_bytes))
         });
         clogged.into_iter().for_each(|partition| self.look_at(partition, now));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_protocol::frame_buffer::{FrameBuffer, SHARED_FROM_BYTES};
-use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::net::{ConnId, Network, Pressure};
 use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::{NodeFrame, Push, Subscription, SubscriptionId};
 use tidelog_protocol::{HashRange, Instant, NodeId, Offset, Page, PageWriter};
@@ -14,6 +14,8 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(250);
 const MAX_PAGE_BYTES: usize = 256 << 10;
 /// Credit is the reader's word. This is the limit on what a reader that does not read can make us hold.
 const MAX_BACKLOG_BYTES: usize = 4 << 20;
+/// Both limits while the node's outboxes are filling. Its link is then full, or many readers are cut off.
+const BYTES_UNDER_PRESSURE: usize = 16 << 10;
 
 pub(super) type Key = (ConnId, SubscriptionId);
 
@@ -85,17 +87,19 @@ impl Subscriber {
     }
 
     /// How large its next page may be.
-    pub fn allowance(&self) -> usize {
-        self.credit.clamp(0, MAX_PAGE_BYTES as i64) as usize
+    pub fn allowance(&self, pressure: Pressure) -> usize {
+        let limit = if pressure == Pressure::Low { MAX_PAGE_BYTES } else { BYTES_UNDER_PRESSURE };
+        self.credit.clamp(0, limit as i64) as usize
     }
 
     pub fn is_clogged(&self, net: &dyn Network) -> bool {
-        net.backlog(self.key.0) > MAX_BACKLOG_BYTES
+        let limit = if net.pressure() == Pressure::Low { MAX_BACKLOG_BYTES } else { BYTES_UNDER_PRESSURE };
+        net.backlog(self.key.0) > limit
     }
 
     /// What to read for it.
-    pub fn wanted(&self) -> (HashRange, Offset, usize) {
-        (self.range, self.next, self.allowance())
+    pub fn wanted(&self, pressure: Pressure) -> (HashRange, Offset, usize) {
+        (self.range, self.next, self.allowance(pressure))
     }
 
     /// Returns how much it has sent.

@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use tidelog_control::Map;
+use tidelog_control::{Map, Standing};
 use tidelog_protocol::wire::{AdminRequest, Batch, Request};
-use tidelog_protocol::{Instant, codec};
+use tidelog_protocol::{Instant, PartitionId, codec};
 
 /// At each node. Making this much takes about a tenth of a core.
 const BYTES_PER_MICROSECOND: u64 = 64;
@@ -15,6 +15,7 @@ const BURST_BYTES: u64 = 8 << 20;
 
 const CALL_BYTES: usize = 256;
 const ROUTE_BYTES: usize = 20;
+const SLOT_BYTES: usize = 8;
 /// Of a partition, a node or a credential.
 const DESCRIPTION_BYTES: usize = 200;
 /// A change is synced by the metadata group, and sent to every node.
@@ -45,6 +46,7 @@ pub(super) fn answer_bytes(map: &Map, request: &Request) -> usize {
             map.stream_named(stream).map_or(0, codec::encoded_bytes)
                 + ROUTE_BYTES * map.count_partitions(stream, false)
         }
+        Request::SlotEnds(partition) => SLOT_BYTES * slots_in(map, *partition).unwrap_or(0),
         Request::Members => DESCRIPTION_BYTES * 4 + map.nodes().len(),
         Request::Admin(AdminRequest::Describe { stream, lineage }) => {
             DESCRIPTION_BYTES * map.count_partitions(stream, *lineage)
@@ -59,6 +61,14 @@ pub(super) fn answer_bytes(map: &Map, request: &Request) -> usize {
         _ => 0,
     };
     CALL_BYTES + codec::encoded_bytes(request) + beyond_any_call
+}
+
+fn slots_in(map: &Map, id: PartitionId) -> Option<usize> {
+    let slots = map.stream(map.stream_of(id)?)?.hash.slots()?;
+    Some(match map.standing(id) {
+        Standing::Open(partition) | Standing::Sealed(partition) => slots.within(partition.range).len(),
+        _ => slots.count() as usize,
+    })
 }
 
 /// About how long the redirect of a batch is.

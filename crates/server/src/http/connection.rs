@@ -16,12 +16,13 @@ use tidelog_protocol::wire::GREETING_TIME;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::io::InspectWriter;
 
 const MAX_HEADER_BYTES: u32 = 32 << 10;
-const MAX_REQUESTS_AT_ONCE: u32 = 100;
+/// Each holds about 2 KiB until its answer has been read. Clients open more connections if they need more.
+const MAX_REQUESTS_AT_ONCE: u32 = 24;
 
 pub(super) struct Connection {
     pub routes: Router,
@@ -33,7 +34,7 @@ impl Connection {
     pub async fn serve(self, socket: TcpStream, tls: Option<TlsAcceptor>) -> Result<()> {
         socket.set_nodelay(true)?;
         match tls {
-            Some(tls) => self.speak(timeout(GREETING_TIME, tls.accept(socket)).await??).await,
+            Some(tls) => self.speak(crate::handshake::accept(tls, socket).await?).await,
             None => self.speak(socket).await,
         }
     }

@@ -28,7 +28,7 @@ pub(super) async fn refuse_other_sites(request: Request, next: Next) -> Response
 
 /// A site can point its own name at any address, and so become the same origin as a node without TLS.
 pub(super) async fn refuse_other_hosts(
-    State(names): State<Arc<[String]>>,
+    State((names, is_on_loopback)): State<(Arc<[String]>, bool)>,
     request: Request,
     next: Next,
 ) -> Response {
@@ -38,8 +38,9 @@ pub(super) async fn refuse_other_hosts(
         let mut ours = names.iter().map(String::as_str).chain(["localhost"]);
         ours.any(|it| it.eq_ignore_ascii_case(name)) || name.parse::<IpAddr>().is_ok()
     };
-    // A browser gives the origin of every POST. So Kinesis's clients may call the node what they like.
-    let may_be_a_page = request.method() != Method::POST || request.headers().contains_key(header::ORIGIN);
+    // A browser gives the origin of every POST. So Kinesis's clients on other machines may call the node what they like.
+    let may_be_a_page =
+        is_on_loopback || request.method() != Method::POST || request.headers().contains_key(header::ORIGIN);
     if may_be_a_page
         && request.headers().contains_key(header::HOST)
         && !text(&request, header::HOST).is_some_and(is_ours)

@@ -72,7 +72,8 @@ pub(crate) fn start(
     routes =
         checks.clone().merge(extra.self_guarding).merge(routes).layer(from_fn(guard::refuse_other_sites));
     if identity.is_none() {
-        routes = routes.layer(from_fn_with_state(extra.names.into(), guard::refuse_other_hosts));
+        let state = (extra.names.into(), socket.local_addr()?.ip().is_loopback());
+        routes = routes.layer(from_fn_with_state(state, guard::refuse_other_hosts));
     }
     let full = (StatusCode::SERVICE_UNAVAILABLE, "this node has too many HTTP connections\n");
     let overflow_routes = checks.fallback(async move || full);

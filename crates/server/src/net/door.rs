@@ -7,7 +7,7 @@ use std::time::Duration;
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
 use tidelog_protocol::Instant;
-use tidelog_protocol::net::ConnId;
+use tidelog_protocol::net::{ConnId, Network, Pressure};
 use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::NodeFrame;
 
@@ -18,6 +18,7 @@ use crate::descriptors::{Purpose, spare_for};
 pub(super) const DOOR: Token = Token(0);
 
 const ACCEPTS_PER_TURN: usize = 128;
+const NOT_KEEPING_UP: &str = "the node is short of memory, and this connection is not keeping up";
 
 /// What connections may take up.
 #[derive(Clone, Copy, Debug)]
@@ -26,8 +27,10 @@ pub(crate) struct Limits {
     pub connections: usize,
     /// At this many connections no more clients are served, which leaves room for nodes.
     pub connections_for_clients: usize,
-    /// What all clients together may hold in unfinished frames and unread answers.
+    /// What all clients together may hold in unfinished frames and unread answers. Readers are fed up to half of it.
     pub client_bytes: usize,
+    /// At this many that have yet to greet, nobody more is accepted.
+    pub strangers: usize,
     /// How long a connection may take over its handshake and greeting.
     pub greeting_time: Duration,
 }
@@ -41,7 +44,7 @@ pub(super) struct Door {
     /// By deadline. Those that have greeted are skipped when they reach the front.
     strangers: VecDeque<(Instant, ConnId)>,
     swept_at: Instant,
-    /// The traffic up to the last sweep. Buffers cannot have grown by more than has moved since.
+    /// The traffic up to the last sweep. Inboxes cannot have grown by more than has moved since.
     swept_bytes: u64,
 }
 
@@ -77,7 +80,10 @@ impl Door {
             if self.accept_at > now {
                 return;
             }
-            if table.open.len() >= self.limits.connections || spare_for(Purpose::Caller) == 0 {
+            if self.is_crowded_by_strangers(table)
+                || table.open.len() >= self.limits.connections
+                || spare_for(Purpose::Caller) == 0
+            {
                 self.accept_at = now + RETRY;
                 return self.hurry_strangers(now, table);
             }
@@ -103,10 +109,23 @@ impl Door {
         self.expire_strangers(now, table);
         let moved_bytes = table.traffic.received_bytes + table.traffic.sent_bytes;
         let may_have_grown = moved_bytes - self.swept_bytes > self.limits.client_bytes as u64 / 4;
-        if may_have_grown && now - self.swept_at >= RETRY {
+        let is_full = table.pressure() >= Pressure::Full;
+        if (may_have_grown || is_full) && now - self.swept_at >= RETRY {
             (self.swept_at, self.swept_bytes) = (now, moved_bytes);
+            for conn in if is_full { table.backlogs.to_shed() } else { Vec::new() } {
+                table.turn_away(conn, &NodeFrame::Goodbye(NOT_KEEPING_UP.into()));
+            }
             self.shed_hoarders(table);
         }
+    }
+
+    /// Those that have greeted or gone are weeded out only when the queue is long, and then make it much shorter.
+    fn is_crowded_by_strangers(&mut self, table: &Table) -> bool {
+        if self.strangers.len() < self.limits.strangers {
+            return false;
+        }
+        self.strangers.retain(|(_, conn)| table.is_stranger(*conn));
+        self.strangers.len() > self.limits.strangers / 8 * 7
     }
 
     /// With every place taken, silent connections get a tenth of their time, so they cannot keep nodes out.
@@ -116,8 +135,7 @@ impl Door {
 
     fn expire_strangers(&mut self, until: Instant, table: &mut Table) {
         while let Some(&(deadline, conn)) = self.strangers.front() {
-            if table.open.get(&conn).is_some_and(|connection| matches!(connection.party, Party::Stranger(_)))
-            {
+            if table.is_stranger(conn) {
                 if deadline > until {
                     return;
                 }
@@ -139,8 +157,7 @@ impl Door {
         for &(_, conn, held_bytes) in hoarders.iter().rev() {
             total_bytes += held_bytes;
             if total_bytes > self.limits.client_bytes && total_bytes > held_bytes {
-                let reason = "the node is short of memory, and this connection is not keeping up";
-                table.turn_away(conn, &NodeFrame::Goodbye(reason.into()));
+                table.turn_away(conn, &NodeFrame::Goodbye(NOT_KEEPING_UP.into()));
             }
         }
     }

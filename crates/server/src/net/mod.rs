@@ -5,6 +5,7 @@
 //!
 //! The node says how much a turn may read, and when its clients are read at all.
 
+mod backlogs;
 mod congestion;
 mod connection;
 mod crowd;
@@ -93,7 +94,13 @@ impl Sockets {
         let crowd = Crowd::new()?;
         Ok(Self {
             door: Door::new(listener, poll.registry(), limits)?,
-            table: Table::new(poll.registry().try_clone()?, crowd.registry().try_clone()?, resolver, keys),
+            table: Table::new(
+                poll.registry().try_clone()?,
+                crowd.registry().try_clone()?,
+                resolver,
+                keys,
+                limits.client_bytes / 2,
+            ),
             poll,
             crowd,
             writer_threads,

@@ -26,6 +26,7 @@ const MAX_CLIENT_SLICE_BYTES: usize = 256 << 10;
 impl Sockets {
     /// Hands the service this turn's share of what has arrived.
     pub fn receive(&mut self, now: Now, budget: ReadBudget, service: &mut impl Service) {
+        self.table.backlogs.now = now.instant;
         self.table.connect_resolved();
         self.take_back_write_jobs();
         if drill::is_deaf() {

@@ -37,6 +37,7 @@ impl Sockets {
     }
 
     fn write(&mut self, conn: ConnId) {
+        self.table.recount(conn);
         let Some(connection) = self.table.open.get_mut(&conn) else { return };
         match connection.write() {
             Ok(bytes) => {
@@ -45,6 +46,7 @@ impl Sockets {
                 if connection.readable {
                     self.table.queue_read(conn);
                 }
+                self.table.recount(conn);
             }
             Err(error) => self.table.fail(conn, &error),
         }
@@ -57,7 +59,10 @@ impl Sockets {
             let Some(connection) = self.table.open.get_mut(&conn) else { continue };
 
             match if use_writer_threads { connection.lend(conn) } else { Ok(None) } {
-                Ok(Some(write_job)) => write_jobs.push(write_job),
+                Ok(Some(write_job)) => {
+                    self.table.recount(conn);
+                    write_jobs.push(write_job)
+                }
                 Ok(None) => self.write(conn),
                 Err(error) => self.table.fail(conn, &error),
             }

@@ -8,13 +8,15 @@ use bytes::Bytes;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
-use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::net::{ConnId, Network, Pressure};
 use tidelog_protocol::wire::NodeFrame;
 use tidelog_protocol::{Address, FastMap, Instant, frame};
 
 use super::Traffic;
+use super::backlogs::Backlogs;
 use super::congestion::avoid_bbr;
 use super::connection::{Connection, Party, Trust};
+use super::outbox::Outbox;
 use super::resolver::Resolver;
 use super::tls::Keys;
 use super::transport::Transport;
@@ -36,10 +38,19 @@ pub(super) struct Table {
     /// Gone, and the endpoint has yet to be told.
     pub failed: BTreeSet<ConnId>,
     pub traffic: Traffic,
+    pub backlogs: Backlogs,
+    /// The client whose outbox was handed out last, and may have grown since.
+    latest: Option<ConnId>,
 }
 
 impl Table {
-    pub fn new(registry: Registry, crowd_registry: Registry, resolver: Resolver, keys: Option<Keys>) -> Self {
+    pub fn new(
+        registry: Registry,
+        crowd_registry: Registry,
+        resolver: Resolver,
+        keys: Option<Keys>,
+        backlog_bytes: usize,
+    ) -> Self {
         Self {
             registry,
             crowd_registry,
@@ -53,6 +64,8 @@ impl Table {
             to_write: Vec::new(),
             failed: BTreeSet::new(),
             traffic: Traffic::default(),
+            backlogs: Backlogs::new(backlog_bytes),
+            latest: None,
         }
     }
 
@@ -96,6 +109,10 @@ impl Table {
         }
     }
 
+    pub fn is_stranger(&self, conn: ConnId) -> bool {
+        self.open.get(&conn).is_some_and(|connection| matches!(connection.party, Party::Stranger(_)))
+    }
+
     /// Whether anything is left over for the next turn.
     pub fn has_work(&self) -> bool {
         let queues = [&self.readable_nodes, &self.readable_clients, &self.handshakes];
@@ -121,6 +138,22 @@ impl Table {
         Some(connection)
     }
 
+    /// Call this when a connection's outbox may have changed, or has gone.
+    pub fn recount(&mut self, conn: ConnId) {
+        self.backlogs.set(conn, self.client_backlog(conn));
+    }
+
+    fn client_backlog(&self, conn: ConnId) -> usize {
+        self.open.get(&conn).filter(|it| it.party == Party::Client).map_or(0, Connection::backlog)
+    }
+
+    fn outbox_to_fill(&mut self, conn: ConnId) -> Option<&mut Outbox> {
+        if let Some(earlier) = self.latest.replace(conn).filter(|earlier| *earlier != conn) {
+            self.recount(earlier);
+        }
+        self.queue_write(conn).map(|connection| &mut connection.outbox)
+    }
+
     /// Closes a connection of our own accord, telling a client why.
     pub fn turn_away(&mut self, conn: ConnId, farewell: &NodeFrame) {
         let Some(connection) = self.open.get_mut(&conn) else { return };
@@ -139,6 +172,7 @@ impl Table {
         if self.open.remove(&conn).is_some() {
             tracing::debug!(conn = conn.0, %error, "a connection has ended");
             self.failed.insert(conn);
+            self.recount(conn);
         }
     }
 
@@ -174,12 +208,12 @@ impl Network for Table {
     }
 
     fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>> {
-        self.queue_write(conn).map(|connection| connection.outbox.buffer())
+        self.outbox_to_fill(conn).map(Outbox::buffer)
     }
 
     fn send_bytes(&mut self, conn: ConnId, bytes: Bytes) {
-        if let Some(connection) = self.queue_write(conn) {
-            connection.outbox.push(bytes);
+        if let Some(outbox) = self.outbox_to_fill(conn) {
+            outbox.push(bytes);
         }
     }
 
@@ -187,10 +221,15 @@ impl Network for Table {
         self.open.get(&conn).map_or(0, Connection::backlog)
     }
 
+    fn pressure(&self) -> Pressure {
+        self.backlogs.pressure(self.latest.map(|conn| (conn, self.client_backlog(conn))))
+    }
+
     fn close(&mut self, conn: ConnId) {
         self.failed.remove(&conn);
         if let Some(mut connection) = self.open.remove(&conn) {
             self.traffic.sent_bytes += connection.write().unwrap_or(0) as u64;
+            self.recount(conn);
         }
     }
 }

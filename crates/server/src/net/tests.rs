@@ -18,6 +18,7 @@ const ROOMY: Limits = Limits {
     connections: 100,
     connections_for_clients: 100,
     client_bytes: 64 << 20,
+    strangers: 1000,
     greeting_time: Duration::from_secs(60),
 };
 
@@ -285,6 +286,14 @@ fn a_node_gets_in_past_a_crowd_of_clients_and_silent_strangers() {
     let mut strangers = [(); 2].map(|()| TcpStream::connect(address).unwrap());
     assert_eq!(Greeting::accept(&greet(address, Role::Node).1), Ok(Role::Node));
     assert!(goodbye(&read_frame(&mut strangers[0])).contains("no greeting"));
+}
+
+#[test]
+fn only_so_many_strangers_are_kept_and_others_get_in_past_them() {
+    let (address, closures) = serve(Limits { strangers: 8, greeting_time: Duration::from_secs(10), ..ROOMY });
+    let _silent: Vec<_> = (0..8).map(|_| TcpStream::connect(address).unwrap()).collect();
+    greet(address, Role::Client);
+    assert_eq!(closures.try_recv(), Ok(false), "it got in before any stranger was shown out");
 }
 
 #[test]

@@ -8,6 +8,7 @@ use tidelog_protocol::wire::NodeFrame;
 use tidelog_security::{ClusterKey, NodeIdentity, node_name};
 
 use super::nonblocking::{Sent, zero_if_blocked};
+use crate::handshake;
 
 /// What is encrypted ahead of the socket. The rest waits in the outbox, where it counts as backlog.
 const SEND_AHEAD_BYTES: usize = 256 << 10;
@@ -35,13 +36,14 @@ impl Keys {
 pub(super) struct Session {
     tls: rustls::Connection,
     heard: bool,
+    handshake_bytes: usize,
 }
 
 impl Session {
     fn new(tls: impl Into<rustls::Connection>) -> Self {
         let mut tls = tls.into();
         tls.set_buffer_limit(Some(SEND_AHEAD_BYTES));
-        Self { tls, heard: false }
+        Self { tls, heard: false, handshake_bytes: 0 }
     }
 
     pub fn is_handshaking(&self) -> bool {
@@ -72,10 +74,16 @@ impl Session {
             return Err(refuse_plain_text(socket));
         }
         out.clear();
-        while !wire.is_empty() && self.tls.read_tls(&mut wire)? > 0 {
+        while !wire.is_empty()
+            && let count @ 1.. = self.tls.read_tls(&mut wire)?
+        {
             if let Err(error) = self.tls.process_new_packets() {
                 let _ = self.tls.write_tls(socket);
                 return Err(io::Error::other(error));
+            }
+            if self.is_handshaking() {
+                self.handshake_bytes += count;
+                handshake::check_length(self.handshake_bytes)?;
             }
             let mut reader = self.tls.reader();
             while let Ok(chunk @ [_, ..]) = reader.fill_buf() {

@@ -12,10 +12,10 @@ const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES - (512 << 10);
 #[derive(Clone, Debug)]
 pub struct SlotBatch {
     slots: Slots,
-    pub(super) slot: u32,
+    pub(crate) slot: u32,
     pub(super) count: u32,
     misplaced: BTreeSet<u32>,
-    pub(super) encoded: Vec<u8>,
+    pub(crate) encoded: Vec<u8>,
 }
 
 /// A record is over the limits, or would take its batch over them.

@@ -190,6 +190,12 @@ impl<T> SlotWriter<T> {
         self.outcomes.answers.pop_front()
     }
 
+    /// The partition that has `slot`, if it has written there and knows.
+    pub fn partition_of(&self, topic: StreamId, slot: u32) -> Option<tidelog_protocol::PartitionId> {
+        let topic = self.topics.get(&topic)?;
+        topic.routing.partition(self.queues.get(topic.queues.get(&slot)?)?.hash)
+    }
+
     /// Whether callers should wait before they submit more.
     pub fn is_full(&self) -> bool {
         self.outcomes.held_bytes >= self.buffer_bytes

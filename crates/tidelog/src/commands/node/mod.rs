@@ -120,12 +120,14 @@ pub fn run(mut args: Args) -> Result<()> {
     tidelog_client::ration_descriptors(tidelog_server::spare_descriptors);
     // The services on the other ports are clients of the cluster like any other, which find it through this node.
     let (client, identity) = (Client::new(options.listen.as_str())?, options.security.identity());
-    let (routes, kafka) = (routes(&client, identity, names), kafka(&client, identity));
+    let memory_bytes = options.node.memory_bytes;
+    let (routes, kafka) =
+        (routes(&client, identity, memory_bytes, names), kafka(&client, identity, memory_bytes));
     tidelog_server::run(options, routes, kafka)
 }
 
-fn kafka(client: &Client, identity: Option<&NodeIdentity>) -> KafkaService {
-    let service = Arc::new(tidelog_kafka::Service::new(client, identity));
+fn kafka(client: &Client, identity: Option<&NodeIdentity>, memory_bytes: usize) -> KafkaService {
+    let service = Arc::new(tidelog_kafka::Service::new(client, identity, memory_bytes));
     Arc::new(move |KafkaConnection { input, output, peer, node }| {
         let writing = node.clone();
         let begin_write = Box::new(move || writing.begin_write().map(|write| Box::new(write) as _));
@@ -139,12 +141,17 @@ fn kafka(client: &Client, identity: Option<&NodeIdentity>) -> KafkaService {
     })
 }
 
-fn routes(client: &Client, identity: Option<&NodeIdentity>, names: Vec<String>) -> Routes {
+fn routes(
+    client: &Client,
+    identity: Option<&NodeIdentity>,
+    memory_bytes: usize,
+    names: Vec<String>,
+) -> Routes {
     let metrics = tidelog_dashboard::StreamMetrics::new(client, identity);
     Routes {
         cluster_metrics: Some(Arc::new(move |caller| Box::pin(metrics.clone().text(caller)))),
         guarded: tidelog_dashboard::routes(client, identity),
-        self_guarding: tidelog_kinesis::routes(client, identity),
+        self_guarding: tidelog_kinesis::routes(client, identity, memory_bytes),
         names,
     }
 }

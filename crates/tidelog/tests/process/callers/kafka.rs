@@ -3,11 +3,12 @@
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 
+use bytes::Bytes;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::{
-    FetchRequest, RequestHeader, SaslAuthenticateRequest, SaslHandshakeRequest, TopicName,
+    FetchRequest, RequestHeader, ResponseHeader, SaslAuthenticateRequest, SaslHandshakeRequest, TopicName,
 };
-use kafka_protocol::protocol::{Encodable, Request};
+use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use tidelog_security::Credentials;
 
 use crate::support::secured::{Tls, connect_tls};
@@ -53,6 +54,12 @@ pub fn frame<R: Request>(request: &R, version: i16) -> Vec<u8> {
     header.encode(&mut rest, R::header_version(version)).unwrap();
     request.encode(&mut rest, version).unwrap();
     [&(rest.len() as u32).to_be_bytes(), &*rest].concat()
+}
+
+pub fn decode<R: Request>(answer: Vec<u8>, version: i16) -> R::Response {
+    let mut answer = Bytes::from(answer);
+    ResponseHeader::decode(&mut answer, R::Response::header_version(version)).unwrap();
+    R::Response::decode(&mut answer, version).unwrap()
 }
 
 /// For the first `slots` of each topic, from their start.

@@ -1,9 +1,11 @@
 //! What one caller can and cannot do to a node, and to the others.
 
+mod crowds;
 mod kafka;
 mod process;
 mod revocation;
 mod sizes;
+mod stalls;
 
 use tidelog_protocol::wire::{CallId, ClientFrame, NodeFrame, Refusal, Request, Response};
 use tidelog_security::Credentials;

@@ -1,0 +1,94 @@
+//! Reading a request and writing an answer, at the pace of a client that may be slow or gone.
+
+use std::io;
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use tidelog_protocol::timing::{BACKOFF, IDLE_TIMEOUT};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::{Instant, timeout};
+
+use crate::READ_BUFFER_BYTES;
+use crate::room::{Room, Rooms, Space};
+
+/// What a request takes beside its frame and its fields.
+const REQUEST_BYTES: usize = 1 << 10;
+/// For how long a connection may keep room without moving a byte, while others wait for that room.
+const STALLED_AFTER: Duration = Duration::from_secs(2);
+
+/// The rest of a request whose `length` has been read. That is only the client's word, so room for all of it is taken
+/// once it has come, unless there is no room to wait in.
+pub(crate) async fn receive(
+    input: &mut (impl AsyncRead + Unpin),
+    length: usize,
+    rooms: &Rooms,
+    own: &Room,
+) -> Result<(Bytes, Space)> {
+    let (mut body, mut arrived, mut pace) = (Vec::new(), Vec::new(), Pace::new(rooms));
+    while length > READ_BUFFER_BYTES && body.len() < length {
+        let step = body.len().max(READ_BUFFER_BYTES).min(length - body.len());
+        let Some(space) = rooms.arriving.try_reserve(step) else { break };
+        arrived.push(space);
+        pace.read(input, &mut body, step).await?;
+    }
+    let space = rooms.frames.reserve(REQUEST_BYTES + length, own).await;
+    drop(arrived);
+    let rest = length - body.len();
+    Pace::new(rooms).read(input, &mut body, rest).await?;
+    Ok((body.into(), space))
+}
+
+/// A client that does not read is shown out, which frees what it has not read.
+pub(crate) async fn send(
+    output: &mut (impl AsyncWrite + Unpin),
+    frames: Vec<u8>,
+    rooms: &Rooms,
+) -> Result<()> {
+    let (mut rest, mut pace) = (&frames[..], Pace::new(rooms));
+    while !rest.is_empty() {
+        let count = pace.step(output.write(rest)).await?;
+        ensure!(count > 0, "the connection takes no more");
+        rest = &rest[count..];
+    }
+    pace.step(output.flush()).await
+}
+
+struct Pace<'a> {
+    rooms: &'a Rooms,
+    deadline: Instant,
+}
+
+impl<'a> Pace<'a> {
+    fn new(rooms: &'a Rooms) -> Self {
+        Self { rooms, deadline: Instant::now() + IDLE_TIMEOUT }
+    }
+
+    async fn read(
+        &mut self,
+        input: &mut (impl AsyncRead + Unpin),
+        body: &mut Vec<u8>,
+        count: usize,
+    ) -> Result<()> {
+        body.reserve_exact(count);
+        let mut input = input.take(count as u64);
+        while input.limit() > 0 {
+            ensure!(self.step(input.read_buf(body)).await? > 0, "a request is cut short");
+        }
+        Ok(())
+    }
+
+    async fn step<T>(&mut self, moving: impl Future<Output = io::Result<T>>) -> Result<T> {
+        let (mut moving, mut patience) = (pin!(moving), STALLED_AFTER);
+        loop {
+            let moved = timeout(patience, &mut moving).await;
+            ensure!(Instant::now() < self.deadline, "the client is too slow");
+            if let Ok(moved) = moved {
+                return Ok(moved?);
+            }
+            ensure!(!self.rooms.are_short(), "the client has stalled, and others need its room");
+            patience = BACKOFF;
+        }
+    }
+}

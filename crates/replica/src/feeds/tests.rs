@@ -1,0 +1,109 @@
+//! What all of a node's readers can take from it together.
+
+use tidelog_protocol::{Address, BlockWriter, KeyHash, PageWriter, Record, Timestamp};
+
+use super::*;
+
+const LIMIT: usize = 8 << 20;
+const NOW: Instant = Instant(0);
+
+/// Connections that take nothing until they are emptied.
+#[derive(Default)]
+struct Narrow(BTreeMap<ConnId, Vec<u8>>);
+
+impl Narrow {
+    fn bytes(&self) -> usize {
+        self.0.values().map(Vec::len).sum()
+    }
+}
+
+impl Network for Narrow {
+    fn dial(&mut self, _: &Address) -> ConnId {
+        ConnId(0)
+    }
+
+    fn outbox(&mut self, conn: ConnId) -> Option<&mut Vec<u8>> {
+        Some(self.0.entry(conn).or_default())
+    }
+
+    fn backlog(&self, conn: ConnId) -> usize {
+        self.0.get(&conn).map_or(0, Vec::len)
+    }
+
+    fn pressure(&self) -> Pressure {
+        Pressure::of(self.bytes(), LIMIT)
+    }
+
+    fn close(&mut self, _: ConnId) {}
+}
+
+/// A partition that has so many records, and the offsets of the reads that have been begun.
+struct Partition(Offset, Vec<Offset>);
+
+impl Source for Partition {
+    fn supply(&mut self, _: PartitionId) -> Supply {
+        Supply::Open(0..self.0, None)
+    }
+
+    fn read(&mut self, _: PartitionId, _: HashRange, from: Offset, _: usize) -> u64 {
+        self.1.push(from);
+        self.1.len() as u64 - 1
+    }
+
+    fn cancel(&mut self, _: &BTreeSet<u64>) {}
+
+    fn abandon(&mut self, _: PartitionId, _: HashRange) {}
+}
+
+fn subscribe(feeds: &mut Feeds, (conn, id): (u64, u64), stream: u64, net: &mut Narrow) {
+    let (id, partition) = (SubscriptionId(id), PartitionId(stream));
+    let wanted = Subscription { id, partition, range: HashRange::ALL, from: 0, credit: u32::MAX };
+    feeds.subscribe(NOW, ConnId(conn), (&wanted, Some(StreamId(stream))), net);
+}
+
+#[test]
+fn readers_on_a_full_link_hold_little_between_them_and_are_served_in_turn() {
+    let (mut feeds, mut net, mut partition) =
+        (Feeds::default(), Narrow::default(), Partition(1000, Vec::new()));
+    (0..200).for_each(|conn| subscribe(&mut feeds, (conn, 0), 1, &mut net));
+    let (mut answered, mut served) = (0, BTreeSet::new());
+    for turn in 1..=400 {
+        let now = NOW + UNCLOG_TIME * turn;
+        feeds.turn(now, &mut partition, &mut net);
+        for &from in &partition.1[answered..] {
+            let page = Page { bytes: vec![0; 256 << 10].into(), ..PageWriter::new(from, 0).finish(from + 1) };
+            feeds.on_read(now, answered as u64, Ok(page), &mut net);
+            answered += 1;
+        }
+        assert!(net.bytes() < LIMIT * 3 / 2, "{} bytes are queued", net.bytes());
+        if turn % 20 == 0 {
+            served.extend(std::mem::take(&mut net.0).into_keys());
+        }
+    }
+    assert_eq!(served.len(), 200);
+}
+
+#[test]
+fn live_readers_that_are_cut_off_hold_little_between_them() {
+    let (mut feeds, mut net, mut record) = (Feeds::default(), Narrow::default(), Vec::new());
+    (0..200).for_each(|conn| subscribe(&mut feeds, (conn, 0), 1, &mut net));
+    Record::new(KeyHash(1), b"", &[0; 100_000]).encode_into(&mut record);
+    for offset in 0..10 {
+        let mut block = BlockWriter::new(offset, 0);
+        block.push(&record);
+        feeds.on_committed(NOW, PartitionId(1), block.finish(Timestamp(0)));
+        feeds.turn(NOW, &mut Partition(offset + 1, Vec::new()), &mut net);
+    }
+    assert!((LIMIT / 2..LIMIT * 3 / 2).contains(&net.bytes()), "{} bytes are queued", net.bytes());
+}
+
+#[test]
+fn one_streams_readers_leave_subscriptions_for_anothers() {
+    let (mut feeds, mut net) = (Feeds::default(), Narrow::default());
+    (0..300_000).for_each(|id| subscribe(&mut feeds, (1, id), 1, &mut net));
+    assert_eq!(feeds.subscriptions(), 200_000);
+    (0..1000).for_each(|id| subscribe(&mut feeds, (2, id), 2, &mut net));
+    assert_eq!(feeds.subscriptions(), 201_000);
+    [1, 2].into_iter().for_each(|conn| feeds.on_closed(ConnId(conn)));
+    assert!(feeds.count_by_stream.is_empty());
+}

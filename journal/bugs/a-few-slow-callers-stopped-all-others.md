@@ -1,0 +1,25 @@
+# A few slow callers stopped all the others
+
+**Kafka.** All of a credential's connections shared 32 MiB for requests, first come first served, and a request took its room before its bytes came. Two connections that sent four bytes each held everyone for 30 s.
+Forty consumers that stopped reading did so for 60 s. Now (`kafka/src/room.rs`, `transfer.rs`):
+
+- A request is charged as it arrives, in a room that nobody waits for. Only if that is full does it reserve its whole length first. Charging as bytes arrive with waiting would deadlock, with every request half read.
+- Each connection has 64 KiB of its own. A fetch that finds no room is answered with a few records from that.
+- While anyone waits for room, a connection that has not moved a byte for 2 s is closed. Its earlier requests are answered first, or their records would be sent again.
+
+Tests: `kafka_requests_that_are_announced_and_not_sent_hold_up_nobody`, `kafka_requests_that_fill_their_room_and_stall_make_way`.
+
+**Kinesis.** A request reserved its `Content-Length` from the credential that it claimed to be from, before its signature could be checked. Two dozen idle strangers stopped signed writes for 20 s. Bodies now arrive
+into one room for everybody, and are charged byte by byte. When it is full, the one that has been silent longest is throttled (`kinesis/src/arrivals.rs`). A credential's own room is used only once it has proved who it is.
+Tests: `kinesis_requests_that_are_announced_and_not_sent_hold_up_nobody`, `the_request_that_has_been_silent_longest_makes_way`.
+
+**Subscriptions.** One stream's reader took all of a node's 200,000, and no other stream could be read. There are now 250,000, and a stream may have four times what is left. Test: `one_streams_readers_leave_subscriptions_for_anothers`.
+
+**One partition that was down.** Its batches filled the buffer that all of a credential's writes share, for 8 s each in Kafka and 20 s in Kinesis. A healthy topic waited 6 s, and a healthy stream 57 s.
+A partition, or for Kinesis a stream, may now take more only while it holds less than is left (`client/src/shares.rs`). Beyond that a write waits if some of those are being answered, and otherwise is refused with an error that
+clients retry. A Kafka request gives up its frame's room once its batches are queued. Tests: `kafka_writes_for_a_partition_that_is_down_hold_up_no_others`, `kinesis_writes_for_a_shard_that_is_down_hold_up_no_other_stream`.
+
+Kinesis's shares go by stream and size, not by shard. So a shard that is down can still have requests for its stream's other shards throttled. And records whose requests have ended are in no share, so if they alone fill
+the 32 MiB, other streams' requests fail after 20 s.
+
+The cost: one partition has half of the buffer to itself, and a Kafka batch can be refused after a second without an answer where it used to wait. With over 64 MiB of Kinesis requests arriving or waiting at one node, some are throttled where they used to wait. A stranger who sends faster than the honest callers can still have their large requests throttled.
