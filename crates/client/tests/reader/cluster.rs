@@ -28,6 +28,8 @@ pub enum Ailment {
     Paused,
     /// It answers pings and calls, and sends no history.
     DiskStuck,
+    /// It answers pings and calls, and sends no pages at all.
+    Stranded,
 }
 
 struct Served {
@@ -229,7 +231,7 @@ impl Cluster {
         let part = &self.lineage.parts[&subscription.partition];
         let from = subscription.from.max(part.partition.start);
         match self.ailing.get(node) {
-            Some(Ailment::Dead | Ailment::Paused) => return None,
+            Some(Ailment::Dead | Ailment::Paused | Ailment::Stranded) => return None,
             Some(Ailment::DiskStuck) if part.partition.ending.is_some() => return None,
             _ if self.stream_deleted || part.deleted || !part.partition.replicas.contains(node) => {
                 return Some(Push::Elsewhere);

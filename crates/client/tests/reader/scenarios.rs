@@ -295,3 +295,15 @@ fn a_holder_whose_address_another_cluster_has_taken_is_not_read() {
     world.cluster.stranger = None;
     assert_eq!(world.ending(reader), Ok(()));
 }
+
+#[test]
+fn a_reader_leaves_a_holder_that_answers_pings_and_has_nothing_of_the_tail() {
+    let mut world = World::new(1, Lineage::new(1, 1, 16));
+    world.cluster.lineage.write(10);
+    let reader = world.read(ReaderOptions::default());
+    world.run_ms(10_000);
+    let holder = world.cluster.serving().next().unwrap();
+    world.cluster.ailing.insert(holder, Ailment::Stranded);
+    world.cluster.lineage.write(10);
+    world.run_until(5000, |world| world.has_read_all(reader, ALL));
+}

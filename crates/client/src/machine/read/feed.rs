@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::timing::{BACKOFF, CONNECT_TIMEOUT, HEARTBEAT, RECENT};
+use tidelog_protocol::timing::{BACKOFF, CONNECT_TIMEOUT, HEARTBEAT, RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::{ClientFrame, SubscriptionId};
 use tidelog_protocol::{Instant, Member, NodeId, Offset, Page, marks};
 
@@ -74,6 +74,11 @@ struct Subscribed {
     credit: i64,
     /// Since when the holder has had credit and sent nothing.
     quiet_since: Instant,
+    /// It reads a partition that was open when it began.
+    is_tail: bool,
+    asked_about_at: Instant,
+    /// When the partition's leader showed that there is more, if nothing has come since.
+    behind_since: Option<Instant>,
 }
 
 impl Subscribed {
@@ -160,7 +165,7 @@ impl Feed {
         }
         let (records, next) = (Records::check(self.leg.partition, self.leg.range, page)?, self.fetched_to);
         subscribed.credit -= records.bytes() as i64;
-        subscribed.quiet_since = now;
+        (subscribed.quiet_since, subscribed.behind_since) = (now, None);
         if records.span().end <= next {
             return Ok(());
         }
@@ -173,6 +178,36 @@ impl Feed {
         }
         self.recover();
         Ok(())
+    }
+
+    /// Since when it has waited at a tail with no word of whether there is more.
+    pub fn unheard_since(&self) -> Option<Instant> {
+        match self.source {
+            Source::Subscribed(Subscribed {
+                is_tail: true,
+                credit: 1..,
+                behind_since: None,
+                quiet_since,
+                asked_about_at,
+                ..
+            }) if self.ready => Some(quiet_since.max(asked_about_at)),
+            _ => None,
+        }
+    }
+
+    pub fn on_asked_about(&mut self, now: Instant) {
+        if let Source::Subscribed(subscribed) = &mut self.source {
+            subscribed.asked_about_at = now;
+        }
+    }
+
+    /// Its partition is open and ends at `end`, or else is sealed. This says whether its holder owes it something.
+    pub fn on_end(&mut self, now: Instant, end: Option<Offset>) -> bool {
+        let Source::Subscribed(subscribed @ Subscribed { credit: 1.., .. }) = &mut self.source else {
+            return false;
+        };
+        subscribed.behind_since = end.is_none_or(|end| end > self.fetched_to).then_some(now);
+        subscribed.behind_since.is_some()
     }
 
     pub fn on_leader(&mut self, leader: NodeId) {
@@ -232,7 +267,7 @@ impl Feed {
 
     fn try_next_holder(&mut self, known: &Known, supplies: &mut Supplies) -> Instant {
         if let Some(holder) = self.choose(known, supplies) {
-            self.subscribe(holder, supplies);
+            self.subscribe(holder, known, supplies);
             return self.tend(known, supplies);
         }
         marks::reached("reader ran out of holders");
@@ -259,13 +294,21 @@ impl Feed {
         (!is_early || best != Score::Good || score == Score::Good).then_some(holder)
     }
 
-    fn subscribe(&mut self, holder: &Member, supplies: &mut Supplies) {
+    fn subscribe(&mut self, holder: &Member, known: &Known, supplies: &mut Supplies) {
         let Supplies { now, endpoints, subscriptions, net, window, .. } = supplies;
         let credit = window.saturating_sub(self.buffered_bytes) as u32;
         let conn = endpoints.acquire(*now, &holder.address, *net);
         let id = subscriptions.open(conn, self.leg, self.fetched_to, credit, *net);
-        let subscribed =
-            Subscribed { id, holder: holder.clone(), conn, credit: credit.into(), quiet_since: *now };
+        let subscribed = Subscribed {
+            id,
+            holder: holder.clone(),
+            conn,
+            credit: credit.into(),
+            quiet_since: *now,
+            is_tail: !known.is_sealed(),
+            asked_about_at: *now,
+            behind_since: None,
+        };
         (self.source, self.hint) = (Source::Subscribed(subscribed), None);
         self.tried.push(holder.id);
     }
@@ -304,19 +347,32 @@ impl Feed {
         self.tend(known, supplies)
     }
 
-    /// A tail may be quiet for ever, so only pings can show that its holder is gone.
+    /// A tail may be quiet for ever, so only pings and [its leader](super::quiet) can show that its holder is no good.
     fn watch_tail(&mut self, known: &Known, supplies: &mut Supplies) -> Instant {
-        let Source::Subscribed(Subscribed { holder: Member { id: node, .. }, quiet_since, .. }) = self.source
-        else {
-            return Instant::NEVER;
-        };
+        let Source::Subscribed(subscribed) = &self.source else { return Instant::NEVER };
+        let Subscribed { holder: Member { id: node, .. }, quiet_since, behind_since, .. } = *subscribed;
+        // When all of them are slow the cluster is busy, and hopping about would only add to its work.
+        let has_better = known
+            .holders
+            .iter()
+            .any(|it| it.id != node && supplies.endpoints.score(supplies.now, &it.address) == Score::Good);
+        let patience = if has_better { REQUEST_TIMEOUT } else { RECENT };
+        let give_up_at = behind_since.map_or(Instant::NEVER, |since| {
+            subscribed.late_at(supplies.now, since - quiet_since + patience, supplies.endpoints)
+        });
+        if give_up_at <= supplies.now {
+            marks::reached("reader left a holder that had nothing of what was saved");
+            supplies.subscriptions.cancel(subscribed.id);
+            supplies.endpoints.suspect(supplies.now, &subscribed.holder.address);
+            return self.tend(known, supplies);
+        }
         // A subscription that has stood for as long as a dial may take is working.
         if quiet_since + CONNECT_TIMEOUT <= supplies.now {
             self.recover();
         }
         let settles_at =
             if self.failing_since.is_some() { quiet_since + CONNECT_TIMEOUT } else { Instant::NEVER };
-        settles_at.min(self.heed_hint(node, known, supplies))
+        settles_at.min(give_up_at).min(self.heed_hint(node, known, supplies))
     }
 
     /// Moves from `node` to the leader. A follower is only a little slower, so the leader must answer first.
@@ -334,7 +390,7 @@ impl Feed {
         // Two replicas may each think that the other leads, and pass the reader back and forth.
         self.heed_hints_from = now + BACKOFF;
         self.pause(supplies.subscriptions);
-        self.subscribe(leader, supplies);
+        self.subscribe(leader, known, supplies);
         Instant::NEVER
     }
 

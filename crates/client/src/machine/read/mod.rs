@@ -2,7 +2,7 @@
 //!
 //! - [`opening`] finds the stream and the bounds of the read.
 //! - [`position`] knows where each hash is in the lineage, and so what may be delivered.
-//! - [`feed`] gets one partition's pages, through [`subscriptions`].
+//! - [`feed`] gets one partition's pages, through [`subscriptions`]. [`quiet`] finds those that are given none.
 //! - [`walk`] keeps the right feeds going, within one buffer. A group's member has one too.
 
 #![allow(rustdoc::private_intra_doc_links, reason = "the module is private, and this is its map")]
@@ -12,6 +12,7 @@ mod lookups;
 mod opening;
 mod options;
 mod position;
+mod quiet;
 mod records;
 mod seek;
 mod spares;

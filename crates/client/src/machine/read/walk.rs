@@ -14,6 +14,7 @@ use tidelog_protocol::{HashRange, Instant, Offset, PartitionId, RangeMap, Stream
 use super::feed::{Feed, Supplies};
 use super::lookups::Lookups;
 use super::position::{Leg, Position};
+use super::quiet::QuietTails;
 use super::subscriptions::Subscriptions;
 use super::{Records, Waiting};
 use crate::Error;
@@ -42,6 +43,7 @@ pub(crate) struct Walk {
     /// Frames that came before their node had said which cluster it is of.
     early: Vec<(ConnId, NodeFrame)>,
     lookups: Lookups,
+    quiet: QuietTails,
     unlisted: Option<PartitionId>,
     buffer_bytes: usize,
     buffered_bytes: usize,
@@ -62,6 +64,7 @@ impl Walk {
             subscriptions: Subscriptions::default(),
             early: Vec::new(),
             lookups: Lookups::default(),
+            quiet: QuietTails::default(),
             unlisted: None,
             buffer_bytes,
             buffered_bytes: 0,
@@ -222,11 +225,18 @@ impl Walk {
         if self.must_replan {
             self.replan();
         }
+        if self.quiet.turn(now, &mut self.feeds, endpoints) {
+            self.sweep_at = AT_ONCE;
+        }
         if self.sweep_at <= now {
             self.sweep_at = self.sweep(now, endpoints, net);
         }
         self.subscriptions.flush(now, endpoints, net);
-        Ok(self.sweep_at)
+        Ok(if self.feeds.is_empty() && !self.quiet.is_asking() {
+            self.sweep_at
+        } else {
+            self.sweep_at.min(self.quiet.due())
+        })
     }
 
     fn on_push(
