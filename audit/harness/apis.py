@@ -34,7 +34,7 @@ def value_of(mark, size):
 class EveryApi:
     """A context: the load runs inside it, and every reader reaches the end as it is left."""
 
-    KIND, KAFKA_FLAGS = "mixed", ()
+    KIND = "mixed"
 
     def __init__(self, s, with_changes=False):
         """`with_changes` adds writers of what is not a record: streams, groups' places, and Kafka's commits."""
@@ -89,12 +89,13 @@ class EveryApi:
 
     def _spawn(self, api, recipe, on_line, *flags):
         if api == "kafka":
-            flags += (f"slots={SLOTS}", *self._kafka_settings(), *self.KAFKA_FLAGS)
+            flags += (f"slots={SLOTS}", *self._kafka_settings())
         return self._cli.spawn("bystander", recipe, STREAM, *flags, api=api, on_line=on_line, is_unrecorded=True)
 
     def _kafka_settings(self):
         nodes = self._s.cluster.nodes
         yield "bootstrap.servers=" + ",".join(f"{node.host}:{KAFKA_PORT}" for node in nodes)
+        yield "partitioner=murmur2_random"  # As the native clients choose. A topic takes no mixture.
         yield "reconnect.backoff.max.ms=1000"
         if secrets := nodes[0].secrets:
             yield from ("security.protocol=SASL_SSL", "sasl.mechanism=PLAIN", f"ssl.ca.location={secrets / 'ca.pem'}")

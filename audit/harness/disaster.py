@@ -11,8 +11,6 @@ from .traffic import drain
 
 class Disaster(EveryApi):
     KIND = "disaster"
-    # As the native clients do, so that a key's slot is known.
-    KAFKA_FLAGS = ("partitioner=murmur2_random",)
 
     def __enter__(self):
         super().__enter__()
