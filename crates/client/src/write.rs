@@ -142,7 +142,8 @@ pub enum Reason {
     NoRoomForKey,
     /// The answer to a record with a `key_seq` was lost, on a stream whose keys expire, and the key table does not
     /// show it as saved. Unless it waited for as long as a key lives, it is not stored, and can be sent again.
-    #[error("its answer was lost, and its key may have expired since")]
+    /// Or its number is below where its key went on from, after a forced seal or a restore that lost records.
+    #[error("its key may have expired since its answer was lost, or has gone past it after a loss")]
     KeyMayHaveExpired,
     /// The key is over the limit.
     #[error("the key is longer than {MAX_KEY_BYTES} bytes")]

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_consensus::{Group, Replicated, StateMachine, Transition};
+use tidelog_consensus::{Committed, Group, Replicated, StateMachine, Transition, replay_uncommitted};
 use tidelog_control::{COORDINATOR_SHARDS, Inheritance, Map};
 use tidelog_groups::{Command, Coordinator, CoordinatorShard, Effect, Order};
 use tidelog_protocol::wire::kafka_group::Action;
-use tidelog_protocol::wire::{Call, GroupRequest, NodeFrame, Refusal, Response, Shards};
-use tidelog_protocol::{Instant, LogId, NodeId, marks};
+use tidelog_protocol::wire::{Call, Commits, GroupRequest, NodeFrame, Refusal, Response, Shards};
+use tidelog_protocol::{Instant, LogId, NodeId, codec, marks};
+use tidelog_storage::Store;
 
 use crate::context::{self, Context};
 
@@ -30,6 +31,29 @@ impl StateMachine for ShardState {
     fn work_of(&self, command: &Command) -> u64 {
         self.0.work_of(command) as u64
     }
+}
+
+/// The commits in a stopped node's logs, each with its shard's number and how far that had got. One that was never
+/// acknowledged counts too, since its member had finished with those records.
+pub(crate) fn surviving_commits(store: &mut Store, map: &Map) -> Vec<(u32, (u64, Commits))> {
+    let mut found = Vec::new();
+    for number in 0..COORDINATOR_SHARDS {
+        let (id, mut state) = (LogId::CoordinatorShard(number), ShardState::default());
+        if !store.has_log(id) {
+            continue;
+        }
+        replay_uncommitted(&store.log(id), u64::MAX, |entry| match entry {
+            Committed::Snapshot(bytes) => state = codec::decode(bytes).unwrap_or_default(),
+            Committed::Entry { position, command, .. } => {
+                codec::decode(command).iter().for_each(|command| drop(state.apply(position.index, command)))
+            }
+        });
+        // A restored cluster's shard may have yet to take in its groups.
+        if state.0.first_fence() == map.inheritance().first_fence {
+            found.push((number, state.0.commits()));
+        }
+    }
+    found
 }
 
 /// This node's part in each shard. Most nodes have none, and only pass requests on.

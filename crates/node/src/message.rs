@@ -130,6 +130,8 @@ pub(crate) enum PeerMessage {
     DirectWrites(Writes),
     /// An `Answer` for the receiver's own clients. Since [`Version::DIRECT_WRITES`].
     DirectAcks(WriteAcks),
+    /// About the tables of an heir's ancestor. Since [`Version::SAFEGUARDS`].
+    Tables(crate::partitions::TableMessage),
 }
 
 impl PeerMessage {

@@ -15,7 +15,7 @@ use tidelog_tiering::{Bucket, Catalogue, salvage};
 use crate::map_copy::MapCopy;
 use crate::partitions::remains_of;
 use crate::salvage_marker::Marker;
-use crate::{Config, suspicion};
+use crate::{Config, groups, suspicion};
 
 /// A folder that is being salvaged.
 pub struct Salvage {
@@ -129,6 +129,8 @@ impl Salvage {
             log.is_intact &= log.object.is_some() || log.remains.start.is_none();
             folder.logs.insert(id, log);
         }
+        salvage::add_commits(bucket, self.cluster, &groups::surviving_commits(&mut self.store, &self.map))
+            .await?;
         self.marker.boots.push(self.store.boot());
         self.marker.write(&*self.disk)?;
         if !without_tails.logs.is_empty() {
@@ -217,7 +219,7 @@ impl Salvage {
         let log = store.has_log(LogId::Partition(id)).then(|| store.log(LogId::Partition(id)))?;
         let Partition { stream, range, .. } = partition;
         let (hash, (replicas, forgotten_producers)) = (map.stream(stream)?.hash, Default::default());
-        let spec = Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers };
+        let spec = Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers, heir: None };
         let survivor = SurvivingLog::read(&spec, u64::MAX, store);
         let mut remains = remains_of(id, &survivor);
         if last_index < log.last_index() {
@@ -229,6 +231,10 @@ impl Salvage {
             .and_then(|start| store.export_log(&Partition { start, ..partition }, ending, self.chunk_bytes));
         let is_intact = !self.is_old && !log.is_demoted() && ending.position.index == log.last_index();
         let (stopped_for, parents_endings) = (survivor.stopped_for(), survivor.parents_endings().to_vec());
+        // A record that is cut off must not be called saved when it is sent again.
+        let kept =
+            if survivor.ending() == ending { survivor } else { SurvivingLog::read(&spec, last_index, store) };
+        let export = export.map(|export| export.with_keys(kept.into_tables()));
         Some((Salvaged { remains, committed, stopped_for, parents_endings, is_intact, object: None }, export))
     }
 }

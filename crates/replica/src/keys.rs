@@ -4,14 +4,14 @@
 //! buffer and the index holds only their places. A key costs its own length and about 35 bytes.
 //!
 //! ```text
-//! first: 8 bytes | last: 8 bytes | second: 4 bytes | undated: 1 bit | length: 15 bits | key
+//! first: 8 bytes | last: 8 bytes | second: 4 bytes | undated: 1 bit | may jump: 1 bit | has jumped: 1 bit | length: 13 bits | key
 //! ```
 //!
 //! A row was last saved no later than its second. But it is saved *undated*, since its leader's clock may be wrong, and
 //! stays so until the next sweep. Meanwhile it cannot expire, and its second only ranks it among copies of itself.
 
 use std::hash::BuildHasher;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::{Buf, BufMut, Bytes};
 use hashbrown::HashTable;
@@ -21,23 +21,42 @@ use tidelog_protocol::{Block, KeyedHasher, Timestamp};
 
 const HEADER_BYTES: usize = 22;
 const UNDATED: u16 = 1 << 15;
+/// These two are set only since [`Version::SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS).
+const MAY_JUMP: u16 = 1 << 14;
+const HAS_JUMPED: u16 = 1 << 13;
 
 /// The numbers saved for one key. Every number from the first to the last has been.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Span {
     pub first: u64,
     pub last: u64,
+    /// Later ones may have been saved and lost, so the next may be any higher one.
+    pub may_jump: bool,
+    /// It began again after such a loss, so some numbers below the first are stored too.
+    pub has_jumped: bool,
 }
 
 impl Span {
     /// The span once `key_seq` is stored, or why it must not be. A key's first record may have any number.
     pub fn admit(known: Option<Self>, key_seq: u64) -> Result<Self, Skip> {
         match known {
-            None => Ok(Self { first: key_seq, last: key_seq }),
-            Some(span) if span.last.checked_add(1) == Some(key_seq) => Ok(Self { last: key_seq, ..span }),
+            None => Ok(Self::from(key_seq..=key_seq)),
+            Some(span) if span.last.checked_add(1) == Some(key_seq) => {
+                Ok(Self { last: key_seq, may_jump: false, ..span })
+            }
             Some(span) if (span.first..=span.last).contains(&key_seq) => Err(Skip::AlreadySaved),
+            Some(span) if span.may_jump && key_seq > span.last => {
+                Ok(Self { has_jumped: true, ..Self::from(key_seq..=key_seq) })
+            }
+            Some(span) if span.has_jumped && key_seq < span.first => Err(Skip::MayBeForgotten),
             Some(span) => Err(Skip::OutOfSequence { expected: span.last.saturating_add(1) }),
         }
+    }
+}
+
+impl From<RangeInclusive<u64>> for Span {
+    fn from(numbers: RangeInclusive<u64>) -> Self {
+        Self { first: *numbers.start(), last: *numbers.end(), may_jump: false, has_jumped: false }
     }
 }
 
@@ -50,11 +69,13 @@ pub(crate) struct Row<'a> {
 }
 
 impl<'a> Row<'a> {
-    fn parse(bytes: &'a [u8]) -> Option<Self> {
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
         let (mut header, rest) = bytes.split_at_checked(HEADER_BYTES)?;
-        let span = Span { first: header.get_u64_le(), last: header.get_u64_le() };
+        let (first, last) = (header.get_u64_le(), header.get_u64_le());
         let (saved_in_second, length) = (header.get_u32_le(), header.get_u16_le());
-        let key = rest.get(..(length & !UNDATED).into())?;
+        let span =
+            Span { first, last, may_jump: length & MAY_JUMP != 0, has_jumped: length & HAS_JUMPED != 0 };
+        let key = rest.get(..(length & !(UNDATED | MAY_JUMP | HAS_JUMPED)).into())?;
         Some(Self { key, span, saved_in_second, is_undated: length & UNDATED != 0 })
     }
 
@@ -62,8 +83,16 @@ impl<'a> Row<'a> {
         out.put_u64_le(self.span.first);
         out.put_u64_le(self.span.last);
         out.put_u32_le(self.saved_in_second);
-        out.put_u16_le(self.key.len() as u16 | if self.is_undated { UNDATED } else { 0 });
+        let flags = (UNDATED * u16::from(self.is_undated))
+            | (MAY_JUMP * u16::from(self.span.may_jump))
+            | (HAS_JUMPED * u16::from(self.span.has_jumped));
+        out.put_u16_le(self.key.len() as u16 | flags);
         out.put_slice(self.key);
+    }
+
+    /// The same, where later records of its key may have been lost.
+    pub fn after_a_loss(self) -> Self {
+        Self { span: Span { may_jump: true, ..self.span }, ..self }
     }
 
     pub fn bytes(&self) -> usize {
@@ -109,8 +138,10 @@ impl KeyTable {
         let (saved_in_second, is_undated) = (self.clock, true);
         for (key, key_seq) in block.iter().filter_map(|(_, record, _)| Some((record.key, record.key_seq?))) {
             debug_assert!(self.get(key).is_none_or(|known| known.last < key_seq), "a key_seq is stored once");
-            let first = self.get(key).map_or(key_seq, |known| known.first);
-            self.put(Row { key, span: Span { first, last: key_seq }, saved_in_second, is_undated });
+            let known = self.get(key);
+            let span = Span::admit(known, key_seq)
+                .unwrap_or(Span::from(known.map_or(key_seq, |it| it.first)..=key_seq));
+            self.put(Row { key, span, saved_in_second, is_undated });
             self.saved_count += 1;
         }
     }
@@ -263,11 +294,28 @@ mod tests {
 
     #[test]
     fn only_the_next_number_is_admitted() {
-        let span = Some(Span { first: 5, last: 7 });
-        assert_eq!(Span::admit(span, 8), Ok(Span { first: 5, last: 8 }));
+        let span = Some(Span::from(5..=7));
+        assert_eq!(Span::admit(span, 8), Ok(Span::from(5..=8)));
         assert_eq!(Span::admit(span, 5), Err(Skip::AlreadySaved));
         assert_eq!(Span::admit(span, 4), Err(Skip::OutOfSequence { expected: 8 }));
         assert_eq!(Span::admit(span, 9), Err(Skip::OutOfSequence { expected: 8 }));
+    }
+
+    #[test]
+    fn after_a_loss_a_key_jumps_once_and_the_gap_is_not_called_saved() {
+        let mut table = KeyTable::default();
+        save(&mut table, 0, "van-7", 5);
+        let (mut heir, mut row) = (KeyTable::default(), Vec::new());
+        table.row_at(0).after_a_loss().write(&mut row);
+        heir.inherit(&row);
+        assert_eq!(Span::admit(heir.get(b"van-7"), 5), Err(Skip::AlreadySaved));
+        save(&mut heir, 0, "van-7", 9);
+        let admit = |key_seq| Span::admit(heir.get(b"van-7"), key_seq).map(drop);
+        assert_eq!(
+            [admit(7), admit(9), admit(10)],
+            [Err(Skip::MayBeForgotten), Err(Skip::AlreadySaved), Ok(())]
+        );
+        assert_eq!(admit(11), Err(Skip::OutOfSequence { expected: 10 }));
     }
 
     #[test]
@@ -278,7 +326,7 @@ mod tests {
         save(&mut table, 3, "van-7", 6);
         table.inherit(&older);
         let restored: KeyTable = codec::decode(&codec::encode(&table)).unwrap();
-        assert_eq!(restored.get(b"van-7"), Some(Span { first: 5, last: 6 }));
+        assert_eq!(restored.get(b"van-7"), Some(Span::from(5..=6)));
     }
 
     #[test]
@@ -289,8 +337,8 @@ mod tests {
         save(&mut table, 20, "van-8", 1);
         table.sweep(Timestamp(20_000), Timestamp(15_000));
         save(&mut table, 21, "van-7", 3);
-        assert_eq!(table.get(b"van-7"), Some(Span { first: 3, last: 3 }));
-        assert_eq!(table.get(b"van-8"), Some(Span { first: 1, last: 1 }));
+        assert_eq!(table.get(b"van-7"), Some(Span::from(3..=3)));
+        assert_eq!(table.get(b"van-8"), Some(Span::from(1..=1)));
     }
 
     #[test]

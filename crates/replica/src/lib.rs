@@ -11,6 +11,7 @@ mod feeds;
 #[cfg(test)]
 mod golden;
 mod keys;
+mod legacy;
 mod load;
 mod piece;
 mod producers;
@@ -28,6 +29,6 @@ pub use load::Load;
 pub use replica::{Backlog, Replica};
 pub use request::{Answer, Effect, PartitionRequest, Question, Task};
 pub use signal::Signal;
-pub use spec::{Outlook, Spec, Tuning};
+pub use spec::{Heir, Outlook, Spec, Tuning};
 pub use state::Phase;
 pub use surviving_log::SurvivingLog;

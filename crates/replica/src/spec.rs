@@ -26,6 +26,15 @@ pub struct Spec {
     /// In a topic, the highest producer id whose rows were lost with some ancestor. Only a leader heeds it, so
     /// replicas need not agree on it.
     pub forgotten_producers: RangeMap<u64>,
+    /// Set if it must be [given](crate::Replica::adopt) its ancestors' tables. Only a leader heeds this too.
+    pub heir: Option<Heir>,
+}
+
+/// A partition that follows a forced seal or a restore.
+#[derive(Clone, Copy, Debug)]
+pub struct Heir {
+    /// Saved records may be missing before it, so each key's next number may be any higher one.
+    pub may_follow_a_loss: bool,
 }
 
 impl Spec {

@@ -18,6 +18,8 @@ use crate::producers::{Advances, ProducerTable};
 use crate::slots::{SlotAdvances, SlotChecks, SlotTable};
 
 pub(crate) const UNREADABLE: &str = "a committed entry was written by a newer version";
+/// Stands for all of an heir's ancestors. No partition has this id.
+const ANCESTORS: Source = Source(tidelog_protocol::PartitionId(0), 0);
 
 /// An entry of a partition's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +52,8 @@ pub(crate) enum Command {
     AppendWithChecks { advances: Advances, has_key_seqs: bool, slots: SlotAdvances, checks: SlotChecks },
     /// As `SweepKeys`, where the producers of slots are remembered for longer than keys.
     SweepApart { now: Timestamp, keys_silent_since: Timestamp, producers_silent_since: Timestamp },
+    /// An heir takes in some of its [ancestors' tables](crate::legacy). It takes no record until it has the last.
+    Adopt { rows: bytes::Bytes, slot_rows: crate::slots::SlotRows, is_last: bool },
 }
 
 /// Where a partition is in its life.
@@ -163,6 +167,11 @@ impl State {
                     self.phase = Phase::Sealed(intent.clone(), endings);
                 }
             }
+            Command::Adopt { rows, slot_rows, is_last } => {
+                self.keys.inherit(&rows);
+                self.slots.inherit(&slot_rows);
+                self.inherited.extend(is_last.then_some((ANCESTORS, Reach::default())));
+            }
             Command::Abort(id) => self.abort(id),
             Command::SweepKeys { now, silent_since } => {
                 self.keys.sweep(now, silent_since);
@@ -196,6 +205,11 @@ impl State {
 
     pub fn inherited(&self, source: Source) -> Reach {
         self.inherited.get(&source).copied().unwrap_or_default()
+    }
+
+    /// Whether it is an heir that lacks some of its tables.
+    pub fn is_adopting(&self, spec: &Spec) -> bool {
+        spec.heir.is_some() && !self.inherited.contains_key(&ANCESTORS)
     }
 
     pub fn may_inherit(&self, piece: &Piece) -> bool {

@@ -61,10 +61,19 @@ impl SurvivingLog {
     }
 
     /// Starts turning the log into the partition's sealed file, if this is the ending that was chosen.
-    pub fn finalize(mut self, partition: &Partition, store: &mut Store) -> bool {
+    pub fn finalize(mut self, partition: &Partition, has_heirs: bool, store: &mut Store) -> bool {
         // A lost replica that has come back may have put later records in its files for good.
         let goes_further = store.log(LogId::Partition(partition.id)).committed() > self.position.index;
         let is_chosen = partition.ending.is_some_and(|ending| ending.position == self.position);
-        is_chosen && !goes_further && self.state.finalize(partition, store)
+        if !is_chosen || goes_further || !has_heirs {
+            return is_chosen && !goes_further && self.state.finalize(partition, store);
+        }
+        let is_same = partition.ending.is_some_and(|ending| ending.digest == self.state.digest);
+        is_same && store.seal(partition, self.state.producers.iter().collect(), self.into_tables())
+    }
+
+    /// Its tables of keys and of slots, for an heir.
+    pub fn into_tables(self) -> bytes::Bytes {
+        self.state.into_legacy()
     }
 }

@@ -53,7 +53,8 @@ fn golden_formats() {
     let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
     let read = |name| disk.read(name, 0, usize::MAX).unwrap();
     let (footer, file) = (seal(&disk), SegmentFile::sealed(&disk, ID));
-    let object: Vec<_> = Export::of_file(file.clone(), 1 << 20).unwrap().flat_map(Result::unwrap).collect();
+    let object: Vec<_> =
+        Export::of_file(file.clone(), 1 << 20, false).unwrap().flat_map(Result::unwrap).collect();
     let location = Location { address: 5 << 32 | 600, bytes: 70 };
     let stub = Stub::new(&footer.chunks[1], footer.chunks.first(), vec![location]).encode(&file).unwrap();
 

@@ -99,3 +99,12 @@ pub(crate) fn none_found() -> Error {
             .into(),
     )
 }
+
+/// Keeps the later word of each shard.
+pub(crate) fn merge(ours: &mut Shards, theirs: Shards) {
+    for (shard, commits) in theirs {
+        if ours.get(&shard).is_none_or(|(index, _)| *index < commits.0) {
+            ours.insert(shard, commits);
+        }
+    }
+}

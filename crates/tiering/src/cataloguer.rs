@@ -13,7 +13,7 @@ use tidelog_control::{Archival, Attempt, Change, Map};
 use tidelog_protocol::wire::{Bootstrap, Restored};
 use tidelog_protocol::{BootId, ClusterId, Digest, Instant, Now, PartitionId, codec, marks};
 
-use crate::catalogue::{self, Shards};
+use crate::catalogue::{self, Shards, merge};
 use crate::job::Jobs;
 use crate::presence::{self, Presence};
 use crate::{Bucket, Catalogue, Error, Stored, sweep, write_page};
@@ -311,14 +311,5 @@ async fn first_map(bucket: &dyn Bucket, cluster: ClusterId) -> Result<Round, Err
     match Catalogue::newest(bucket).await?.ok_or_else(catalogue::none_found)? {
         (_, claim) if claim.cluster == cluster => Ok(Round::FirstMap(Box::new(claim.map()?))),
         (_, other) => Err(Error::Failed(format!("cluster {} has taken it over", other.cluster))),
-    }
-}
-
-/// Keeps the later word of each shard.
-fn merge(ours: &mut Shards, theirs: Shards) {
-    for (shard, commits) in theirs {
-        if ours.get(&shard).is_none_or(|(index, _)| *index < commits.0) {
-            ours.insert(shard, commits);
-        }
     }
 }

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidelog_control::{Attempt, Folder, JUMP, Map, Object};
+use tidelog_protocol::wire::Commits;
 use tidelog_protocol::{ClusterId, Ending, PartitionId, Timestamp};
 use tidelog_storage::Export;
 
@@ -64,6 +65,28 @@ pub async fn claim(bucket: &dyn Bucket, cluster: ClusterId) -> Result<(), Error>
     match Catalogue::new(cluster, Timestamp(0), &Map::default(), Shards::new()).append(bucket, 0).await {
         Ok(_) | Err(Error::Taken(_)) => Ok(()),
         Err(error) => Err(error),
+    }
+}
+
+/// Adds a catalogue with a folder's commits of consumer groups, if any of them are later than the newest one's.
+/// Each comes with its shard's number, and with how far that had got.
+pub async fn add_commits(
+    bucket: &dyn Bucket,
+    cluster: ClusterId,
+    shards: &[(u32, (u64, Commits))],
+) -> Result<(), Error> {
+    loop {
+        let newest = Catalogue::newest(bucket).await?.filter(|(_, newest)| newest.cluster == cluster);
+        let (number, mut draft) = newest.ok_or_else(catalogue::none_found)?;
+        let before = draft.shards.clone();
+        catalogue::merge(&mut draft.shards, shards.iter().cloned().collect());
+        if draft.shards == before {
+            return Ok(());
+        }
+        match draft.append(bucket, number).await {
+            Err(Error::Taken(_)) => {}
+            appended => return appended.map(drop),
+        }
     }
 }
 

@@ -14,9 +14,9 @@ use crate::bad_objects::{BadObjects, Failed};
 use crate::cataloguer::{self, Cataloguer};
 use crate::job::{Jobs, Work};
 use crate::pages::{Loaded, PageCache};
-use crate::reads::{Fetched, Key, Reads};
+use crate::reads::{Fetched, Key, Reads, Source};
 use crate::uploads::{Failure, Uploaded, Uploads};
-use crate::{Ask, Error, Lookup, Name, Pinned, Stored, claim};
+use crate::{Ask, Bucket, Error, Lookup, Name, Pinned, Stored, claim};
 
 /// Sizes. The simulator shrinks them.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +45,8 @@ pub enum Event {
     Read(u64, Result<Page, Error>),
     /// The answer to [`Ask::Count`], with its ticket.
     Counted(u64, Result<u64, Error>),
+    /// The answer to [`Tiering::fetch_keys`], with its ticket.
+    Keys(u64, Result<Vec<u8>, Error>),
     /// A page of the map has come, or has failed to. Whatever waited for it should be tried again in this turn.
     PageArrived(Attempt, Result<Arc<MapPage>, Error>),
     /// For the metadata group, which this node leads.
@@ -66,6 +68,7 @@ enum Outcome {
     Uploaded(Uploaded),
     Retried((Name, bool)),
     Fetched(Fetched),
+    Keys(u64, Result<Vec<u8>, Error>),
     PageLoaded(Loaded),
     /// Of the cataloguer of this term.
     Led(u64, cataloguer::Outcome),
@@ -127,6 +130,15 @@ impl Tiering {
         self.reads.ask(ticket, stored, ask);
     }
 
+    /// Fetches a partition's key table. [`Event::Keys`] answers.
+    pub fn fetch_keys(&mut self, ticket: u64, stored: Stored, url: &str) {
+        let fetch = async move |bucket: Arc<dyn Bucket>| {
+            let (source, mut keys) = (Source::open(&*bucket, stored, 0).await?, Vec::new());
+            source.read_keys(&*bucket, |run| keys.extend_from_slice(run)).await.map(|()| keys)
+        };
+        self.jobs.spawn(async move |bucket| Outcome::Keys(ticket, fetch(bucket).await)).aim_at(url);
+    }
+
     /// Takes a step that the controller wants, and proposes as much of it as the store shows to be safe.
     pub fn vet(&mut self, archival: Archival) {
         self.cataloguer.iter_mut().for_each(|cataloguer| cataloguer.vet(archival.clone()));
@@ -185,6 +197,7 @@ impl Tiering {
                     .inspect(|error| self.on_read_failed(now, Failed::Part(object, key), error));
                 self.reads.finish(now, key, result, &mut self.events);
             }
+            Outcome::Keys(ticket, keys) => self.events.push_back(Event::Keys(ticket, keys)),
             Outcome::PageLoaded((attempt, result)) => {
                 result.as_ref().err().inspect(|error| self.on_read_failed(now, Failed::Page(attempt), error));
                 self.pages.finish(attempt, result.clone());

@@ -125,6 +125,7 @@ pub async fn verify(
         digest = layout.digest(chunk, &bytes, digest).map_err(|_| source.damaged())?;
     }
     source.check_table(bucket).await?;
+    source.read_keys(bucket, |_| {}).await?;
     let is_right = digest == ending.digest && layout.ending().offset == ending.offset;
     if is_right { Ok(()) } else { Err(source.damaged()) }
 }

@@ -15,6 +15,7 @@ mod deletions;
 mod files;
 mod for_clients;
 mod force_seal;
+mod heirs;
 mod keyring;
 mod kinesis;
 mod lineage;

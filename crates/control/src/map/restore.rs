@@ -60,6 +60,13 @@ impl Map {
             nodes.next();
             self.succeed(id, &ending, (start, &replicas), at, applied);
         }
+        let is_lossless = |it: &&Entry| {
+            let name = self.stream(it.partition.stream).map(|stream| &stream.name);
+            let mut ours = losses.iter().filter(|loss| Some(&loss.stream) == name);
+            self.has_safeguards() && ours.all(|loss| loss.range.intersection(it.partition.range).is_none())
+        };
+        self.safeguards.heirs.lossless =
+            self.all_open().filter(is_lossless).map(|it| it.partition.id).collect();
         self.archive.unarchived.clear();
         self.partitions.values_mut().for_each(|it| it.is_archived = it.partition.ending.is_some());
         (self, losses)
@@ -140,7 +147,7 @@ impl Map {
             (bootstrap.restore_from.clone(), archive.last_attempt.0 + JUMP);
         (self.last_stream.0, self.last_partition.0) = (old.last_stream.0 + JUMP, old.last_partition.0 + JUMP);
         self.last_intent = old.last_intent;
-        self.safeguards.stamps = Default::default();
+        (self.safeguards.stamps, self.safeguards.heirs) = Default::default();
         // Its objects may be in the formats of that version.
         (self.version, self.safeguards) = (old.version, old.safeguards);
         self.last_producer = old.last_producer + JUMP;

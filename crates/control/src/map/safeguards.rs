@@ -8,6 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_protocol::Version;
 
 use super::Map;
+use super::heirs::Heirs;
 use super::stamps::Stamps;
 
 /// Below that version it must stay as it begins, since no snapshot would keep it.
@@ -16,6 +17,7 @@ pub struct Safeguards {
     pub(super) stamps: Stamps,
     pub(super) ages: super::ages::Ages,
     pub(super) deletions: std::collections::BTreeMap<tidelog_protocol::StreamId, super::Deletion>,
+    pub(super) heirs: Heirs,
 }
 
 impl Map {

@@ -23,6 +23,9 @@ impl Map {
                 "{address} speaks {versions}: restart it with a newer build first"
             )));
         }
+        if !self.has_safeguards() && version >= Version::SAFEGUARDS {
+            self.safeguards.heirs.first.0 = self.last_partition.0 + 1;
+        }
         self.version = version;
         Ok(())
     }

@@ -24,11 +24,25 @@ pub(crate) fn encode<'a>(records: impl Iterator<Item = SavedRecord<'a>>, capacit
         (count, max_timestamp) = (count + 1, max_timestamp.max(timestamp(&saved)));
     }
 
+    finish(batch, (base_offset, count), (base_timestamp, max_timestamp))
+}
+
+/// A batch without records, as compaction leaves them, which moves a consumer on to `next`.
+pub(crate) fn encode_gap(next: u64) -> Vec<u8> {
+    finish(vec![0; HEADER_BYTES], (next - 1, 0), (-1, -1))
+}
+
+/// Fills in the header.
+fn finish(
+    mut batch: Vec<u8>,
+    (base_offset, count): (u64, i32),
+    (base_timestamp, max_timestamp): (i64, i64),
+) -> Vec<u8> {
     let length = (batch.len() - LENGTH_END) as u32;
     let (mut unchecked, checked) = batch.split_at_mut(CHECKSUM_END);
     let mut header = &mut *checked;
     header.put_i16(0); // No codec, and the producer's timestamps.
-    header.put_i32(count - 1);
+    header.put_i32((count - 1).max(0));
     header.put_i64(base_timestamp);
     header.put_i64(max_timestamp);
     header.put_bytes(0xff, 8 + 2 + 4); // No producer id, epoch or sequence.

@@ -9,7 +9,7 @@ mod encode;
 mod tests;
 
 pub(crate) use decode::Batch;
-pub(crate) use encode::encode;
+pub(crate) use encode::{encode, encode_gap};
 
 const MAGIC: u8 = 2;
 /// The base offset, and then the length of all that follows.

@@ -182,11 +182,14 @@ fn describe(slot: i32, found: Result<Fetched, FetchError>) -> PartitionData {
     match found {
         Ok(fetched) => {
             let end = fetched.end.map_or(-1, |end| end as i64);
+            let batch = fetched
+                .gap_end
+                .map_or_else(|| records::encode(fetched.iter(), fetched.bytes()), records::encode_gap);
             PartitionData::default()
                 .with_partition_index(slot)
                 .with_high_watermark(end)
                 .with_last_stable_offset(end)
-                .with_records(Some(records::encode(fetched.iter(), fetched.bytes()).into()))
+                .with_records(Some(batch.into()))
         }
         Err(FetchError::OutOfRange) => refusal(slot, ResponseError::OffsetOutOfRange),
         Err(FetchError::Failed(error)) => refusal(slot, for_consumer(&error.into())),

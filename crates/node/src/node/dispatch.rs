@@ -186,6 +186,7 @@ impl Node {
             PeerMessage::Archive(message) => {
                 self.partitions.files_mut().on_message(from, message, &mut self.cx.store)
             }
+            PeerMessage::Tables(message) => self.partitions.on_table_message(from, message, &mut self.cx),
             PeerMessage::Shortage(shortage) => self.partitions.on_shortage(now, from, shortage),
             // The transport has expanded those that came in an envelope, and they mean nothing elsewhere.
             PeerMessage::DirectWrites(_) | PeerMessage::DirectAcks(_) => {}
@@ -200,6 +201,7 @@ impl Node {
                     self.partitions.on_object_read(cx.now.instant, ticket, page, net)
                 }
                 Event::Counted(ticket, count) => self.partitions.on_object_counted(ticket, count, map, cx),
+                Event::Keys(ticket, keys) => self.partitions.on_keys_fetched(cx.now.instant, ticket, keys),
                 Event::PageArrived(attempt, page) => {
                     self.partitions.feeds_mut().on_fetched(cx.now.instant);
                     self.clients.on_page_arrived(attempt, &page, cx);

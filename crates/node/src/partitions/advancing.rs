@@ -29,6 +29,7 @@ impl Partitions {
                 }
             }
         }
+        self.gather_tables(map, cx);
     }
 
     fn advance_replica(&mut self, id: PartitionId, map: &Map, cx: &mut Context) {
@@ -50,6 +51,9 @@ impl Partitions {
         self.tables.have_changed |= replica.table_bytes() != table_bytes;
         replicas.waiting_bytes += replica.waiting_bytes();
 
+        if replica.wants_tables() {
+            self.heirs.begin(now, id);
+        }
         let seen = Visible::of(replica);
         let (before, should_finalize) =
             (std::mem::replace(&mut hosted.seen, seen), now >= hosted.finalize_at);

@@ -36,7 +36,8 @@ impl Partitions {
             // No log survived, so there is no file to fetch: every holder makes an empty one.
             store.remove(LogId::Partition(id));
         }
-        if !SurvivingLog::read(&spec, last_index, store).finalize(partition, store) {
+        if !SurvivingLog::read(&spec, last_index, store).finalize(partition, map.has_heirs(partition), store)
+        {
             self.files.fetch(id, map);
         }
     }

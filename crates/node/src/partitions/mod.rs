@@ -5,6 +5,7 @@ mod advancing;
 mod commit_waits;
 mod files;
 mod forced;
+mod heirs;
 mod reconcile;
 mod redirects;
 mod released;
@@ -27,6 +28,8 @@ use tidelog_storage::Event;
 use self::commit_waits::CommitWaits;
 pub(crate) use self::files::Files;
 pub(crate) use self::forced::remains_of;
+use self::heirs::Heirs;
+pub(crate) use self::heirs::TableMessage;
 use self::redirects::Redirects;
 use self::replicas::Replicas;
 use self::tables::Tables;
@@ -40,6 +43,7 @@ pub(crate) struct Partitions {
     files: Files,
     feeds: Feeds,
     redirects: Redirects,
+    heirs: Heirs,
     tables: Tables,
     commit_waits: CommitWaits,
     /// What the replicas have asked for. It is kept only for its memory.
@@ -68,6 +72,7 @@ impl Partitions {
             files,
             feeds,
             redirects,
+            heirs: Heirs::default(),
             tables,
             commit_waits,
             effects,
@@ -106,7 +111,7 @@ impl Partitions {
 
     /// When a replica next has work.
     pub fn wake_at(&self, now: Instant) -> Instant {
-        self.replicas.wake_at(now)
+        self.replicas.wake_at(now).min(self.heirs.wake_at())
     }
 
     pub fn feeds(&self) -> &Feeds {
@@ -144,6 +149,7 @@ impl Partitions {
                     self.feeds.on_read(cx.now.instant, ticket, result.or(Err(Push::Elsewhere)), net)
                 }
                 Event::Counted { ticket, result } => self.on_counted(ticket, result.ok(), map, cx),
+                Event::Keys { ticket, result } => self.on_keys_read(ticket, result, cx),
                 Event::Fetched(id) => _ = self.replicas.touch(id),
                 Event::Sealed(id) => {
                     self.files.archive.on_sealed(id);

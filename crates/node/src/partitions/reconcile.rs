@@ -8,7 +8,7 @@ use tidelog_consensus::Trust;
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::timing::{CONNECT_TIMEOUT, RETRY};
 use tidelog_protocol::{Child, Instant, LogId, Partition, PartitionId, marks};
-use tidelog_replica::{Replica, Spec};
+use tidelog_replica::{Heir, Replica, Spec};
 
 use super::Partitions;
 use crate::context::{Context, Effect};
@@ -105,7 +105,10 @@ impl Partitions {
         let planned_at = if replicas.is_empty() { 0 } else { map.planned_at(id) };
         let trust = cx.suspicion.trust(LogId::Partition(id), planned_at, map, &mut cx.store);
         let (hash, forgotten_producers) = (map.stream(stream)?.hash, map.forgotten_producers(stream, range));
-        Some((Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers }, trust))
+        let is_heir =
+            matches!(map.standing(id), Standing::Open(it) | Standing::Sealed(it) if map.is_heir(it));
+        let heir = is_heir.then(|| Heir { may_follow_a_loss: map.may_follow_a_loss(id) });
+        Some((Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers, heir }, trust))
     }
 
     fn begin_finalizing(&mut self, id: PartitionId, map: &Map, cx: &mut Context) {

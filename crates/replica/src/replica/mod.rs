@@ -1,5 +1,6 @@
 //! A partition's Raft group, the state that it builds, and the requests that wait for it.
 
+mod adopting;
 mod ending;
 mod serving;
 
@@ -13,6 +14,7 @@ use tidelog_protocol::{Digest, Ending, Instant, IntentId, LogId, Offset, codec};
 
 pub use self::serving::Backlog;
 use crate::appender::Appender;
+use crate::legacy::Legacy;
 use crate::reshard::{Resharding, Turn};
 use crate::state::{Command, Phase, State, UNREADABLE};
 use crate::{Effect, Load, Outlook, PartitionRequest, Signal, Spec, Tuning};
@@ -26,6 +28,7 @@ struct Lead {
     term: u64,
     appender: Appender,
     resharding: Resharding,
+    legacy: Option<Legacy>,
     /// Questions that wait for a majority to confirm this leader.
     confirming: VecDeque<(Round, PartitionRequest)>,
 }
@@ -97,7 +100,10 @@ impl Replica {
         effects: &mut Vec<Effect>,
     ) {
         self.commit(around, effects);
-        if let Self { spec, tuning, state, group, lead: Some(lead), .. } = self {
+        // Its children would inherit only some of its tables.
+        if self.state.is_adopting(&self.spec) {
+            self.propose_tables();
+        } else if let Self { spec, tuning, state, group, lead: Some(lead), .. } = self {
             let now = around.now.instant;
             let mut turn = Turn { now, spec, tuning, term: lead.term, state, outlook, group, effects };
             lead.resharding.advance(&mut turn);
@@ -156,7 +162,7 @@ impl Replica {
         if let (None, Some(term)) = (&self.lead, term) {
             tracing::debug!(partition = %self.spec.id, term, "leading");
             let (appender, resharding, confirming) = Default::default();
-            self.lead = Some(Lead { term, appender, resharding, confirming });
+            self.lead = Some(Lead { term, appender, resharding, legacy: None, confirming });
         }
     }
 

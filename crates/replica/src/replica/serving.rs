@@ -72,6 +72,9 @@ impl Replica {
                 lead.confirming.pop_front_if(|(round, _)| self.group.is_confirmed(*round))
         {
             match &request.task {
+                Task::Ask(_, _, Question::LastKeySeq(_)) if self.state.is_adopting(&self.spec) => {
+                    effects.push(Effect::Answer(request.caller, request.unavailable()))
+                }
                 Task::Ask(id, _, question) if self.may_tell_end() => {
                     let response = match question {
                         Question::End => Response::End(End::Open(self.state.next_offset)),
@@ -104,6 +107,7 @@ impl Replica {
         self.lead.is_some()
             && !self.is_in_mid_step()
             && self.state.phase == Phase::Open
+            && !self.state.is_adopting(&self.spec)
             && self.group.can_propose()
     }
 

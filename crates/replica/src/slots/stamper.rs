@@ -9,6 +9,9 @@ use super::row::{Claim, Decision, Placed, Row, RowKey};
 use super::table::{SlotAdvances, SlotChecks, SlotTable};
 use crate::Spec;
 
+/// A forced seal or a restore makes a slot's offsets jump by more than this.
+const LEAST_JUMP: u64 = 1 << 31;
+
 /// Lives for one term of leadership.
 #[derive(Default)]
 pub(crate) struct Stamper {
@@ -94,7 +97,18 @@ impl Stamper {
         let sent_before_as = batch.sent_before_as();
         let claim = Claim { sequence, count, follows: batch.unsettled > 0, contents, second, sent_before_as };
         let next = sequence.after(count).first;
-        let decision = claim.judge(known.as_ref(), if known.is_none() { forgotten() } else { 0 })?;
+        let is_before_a_loss = |row: &Row| {
+            table.slot(slot).next.saturating_sub(row.rank().0) >= LEAST_JUMP
+                && spec.heir.is_none_or(|heir| heir.may_follow_a_loss)
+        };
+        let decision = match claim.judge(known.as_ref(), if known.is_none() { forgotten() } else { 0 }) {
+            // The batches between may have been acknowledged and lost, and will never come again.
+            Err(AckStatus::Gap { .. }) if !claim.follows && known.as_ref().is_some_and(is_before_a_loss) => {
+                marks::reached("a producer jumped over its lost batches");
+                Decision::Append
+            }
+            decision => decision?,
+        };
         let slot_offset = match decision {
             Decision::Repeat(slot_offset) => return said(committed(slot_offset, next)),
             Decision::OldRepeat if batch.needs_no_offset() => return said(committed(0, sequence.first)),

@@ -111,6 +111,12 @@ impl Topic {
         })
     }
 
+    /// Whether any record is known to be at two offsets.
+    pub fn has_a_batch_twice(&self) -> bool {
+        let mut seen = std::collections::BTreeSet::new();
+        !self.records.values().all(|record| seen.insert((record.batch, record.index)))
+    }
+
     /// What a cluster that is restored from this one starts with. It owes none of these batches.
     pub fn restored(&self) -> Self {
         let mut topic =
@@ -151,6 +157,12 @@ impl Checker {
         require!(Checkpoints, is_next, "a fetch of {wanted} in slot {slot} is given {offset}");
         self.place(Stored { batch, index, read: Some((saved.offset, saved.saved_at)) }, offset)?;
         Ok(offset)
+    }
+
+    /// A consumer has been told that a slot has no records at these offsets.
+    pub fn on_slot_gap(&self, slot: u32, gap: std::ops::Range<u64>) -> Checked {
+        require!(Checkpoints, self.is_jump(slot, gap.start, gap.end), "slot {slot} has no gap at {gap:?}");
+        Ok(())
     }
 
     fn place(&mut self, record: Stored, offset: u64) -> Checked {

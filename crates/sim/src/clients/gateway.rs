@@ -110,7 +110,10 @@ fn check_has_cause(id: WriteId, reason: Reason, checker: &Checker) -> Checked<Re
             let vans: FastSet<_> = numbered.map(|(_, other)| other.reading.van).collect();
             write.reading.key_seq.is_some() && vans.len() > KEYS_THAT_ALWAYS_FIT
         }
-        Reason::KeyMayHaveExpired => write.reading.key_seq.is_some() && checker.clocks.do_keys_expire(),
+        Reason::KeyMayHaveExpired => {
+            write.reading.key_seq.is_some()
+                && (checker.clocks.do_keys_expire() || checker.inherited.is_some())
+        }
         Reason::Expired => checker.lineage.has_forgotten(write.reading.van.hash()),
         Reason::StreamDeleted => checker.lineage.has_deleted_any(),
         Reason::Cluster(refusal) => {

@@ -95,6 +95,11 @@ impl World {
         self.wake(host);
     }
 
+    /// Whether some batch is stored twice, as the checks allow where its producer may have been forgotten.
+    pub fn has_a_batch_twice(&self) -> bool {
+        self.checker.topic.has_a_batch_twice()
+    }
+
     /// Whether every slot has a batch that was made `since` then, and is acknowledged.
     pub fn has_every_slot_saved(&self, since: Instant) -> bool {
         (0..self.checker.topic.slots().count()).all(|slot| self.checker.topic.has_saved(slot, None, since))
@@ -149,7 +154,7 @@ impl World {
         setup.conditions.bytes_per_ms < 1000 || setup.store.is_some() && setup.config.tiering.page_bytes < 128
     }
 
-    /// In a restored cluster, a producer that the old one knew carries on, and every offset keeps its meaning.
+    /// In a restored cluster, a producer that the old one may have known carries on, and every offset keeps its meaning.
     pub(super) fn review_restored_topic(&mut self) -> Checked {
         if self.checker.topic.stream.as_ref().is_none_or(|topic| self.map().stream(topic.id).is_none()) {
             self.checker.topic.stream = None;
@@ -157,7 +162,8 @@ impl World {
         }
         let since = self.now;
         self.add_slot_producer(Sending {
-            id: Some((1, 1000)),
+            // Not one of the workload's, whose rows may have been salvaged.
+            id: Some((1 << 20, 1000)),
             pause: ms(10),
             timeout: secs(2),
             loss: 0.0,

@@ -120,6 +120,23 @@ fn kafka_commits_and_joins_come_again_much_later() {
 }
 
 #[test]
+fn a_salvage_keeps_a_group_that_no_catalogue_has() {
+    Scenario::of(3, 1).with_store().losing_records().play(|s| {
+        s.hold_store_requests("catalogue/", secs(600));
+        start(s, 1, false);
+        s.dismiss_kafka_member(0);
+        s.wait(secs(2));
+        let offsets = ask(s, Action::Fetch(None));
+        s.expect(Promise::Scenario, offsets != Ok(Answer::Offsets([].into())), "nothing was committed");
+        s.nodes().for_each(|node| s.cut_power(node));
+        (0..2).for_each(|node| s.salvage(node).unwrap());
+        s.restore_beside(3);
+        let restored = ask(s, Action::Fetch(None));
+        s.expect(Promise::Checkpoints, restored == offsets, format_args!("it has {restored:?}"));
+    });
+}
+
+#[test]
 fn a_restored_cluster_has_its_kafka_groups_offsets() {
     Scenario::of(3, 1).with_store().losing_records().play(|s| {
         start(s, 1, false);

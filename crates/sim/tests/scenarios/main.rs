@@ -26,6 +26,7 @@ mod forks;
 mod full_disks;
 mod groups;
 mod health;
+mod heirs;
 mod kafka_groups;
 mod kafka_producers;
 mod key_tables;

@@ -11,11 +11,11 @@ use crate::crashes::{Crash, Kind, Parties, Victim};
 use crate::script::*;
 
 /// Five in flight, and a tenth of its requests and answers lost.
-const LOSSY: Sending =
+pub const LOSSY: Sending =
     Sending { id: None, pause: ms(4), timeout: ms(400), loss: 0.1, padding_bytes: 0, habits: Habits::Java };
 
 impl Stage {
-    fn add_idempotent_producer(&mut self, sending: Sending) -> Host {
+    pub fn add_idempotent_producer(&mut self, sending: Sending) -> Host {
         let call = self.change(AdminChange::IssueProducerIds(1));
         self.until("an id is issued", |world| world.producer_id(call).is_some());
         let id = self.producer_id(call).map(|id| (id, 0));

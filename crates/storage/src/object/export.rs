@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidelog_protocol::{Block, Ending, Partition, ProducerId};
 
-use crate::segment::{Chunk, Footer, Pieces, Region, SegmentFile};
+use crate::segment::{Chunk, Footer, KEY_BYTES_A_PIECE, Pieces, Region, SegmentFile};
 use crate::{Entry, Unavailable, piece};
 
 type Source<T> = Box<dyn Iterator<Item = Result<T, Unavailable>> + Send>;
@@ -15,6 +15,8 @@ pub struct Export {
     entries: Source<Vec<Entry>>,
     /// The pieces of the producer table, each with its first producer.
     producers: Source<(ProducerId, Vec<u8>)>,
+    /// The pieces of the key table.
+    keys: Source<Vec<u8>>,
     chunk_bytes: usize,
     /// Zero until the footer has been made.
     footer_bytes: u32,
@@ -22,10 +24,15 @@ pub struct Export {
 
 impl Export {
     /// A failure of the disk passes for damage here. The repair that follows meets it again, and stops the node.
-    pub(crate) fn of_file(file: SegmentFile, chunk_bytes: usize) -> Result<Self, Unavailable> {
+    pub(crate) fn of_file(
+        file: SegmentFile,
+        chunk_bytes: usize,
+        keeps_keys: bool,
+    ) -> Result<Self, Unavailable> {
         let mut footer = Footer::read(&file).or(Err(Unavailable))?;
-        footer.keys.clear();
-        let tables = file.clone();
+        let (tables, key_table) = (file.clone(), file.clone());
+        let keys = std::mem::take(&mut footer.keys).into_iter().filter(move |_| keeps_keys);
+        let keys = Box::new(keys.map(move |it| key_table.read_piece(it.at, it.bytes).or(Err(Unavailable))));
         let read_chunk = move |chunk: Chunk| {
             let entries = chunk.recover_entries(&file).or(Err(Unavailable));
             file.disk.evict(file.name, chunk.region.at..chunk.region.end());
@@ -36,7 +43,7 @@ impl Export {
         };
         let entries = Box::new(std::mem::take(&mut footer.chunks).into_iter().map(read_chunk));
         let producers = Box::new(std::mem::take(&mut footer.producers).into_iter().map(read_piece));
-        Ok(Self { footer, entries, producers, chunk_bytes, footer_bytes: 0 })
+        Ok(Self { footer, entries, producers, keys, chunk_bytes, footer_bytes: 0 })
     }
 
     /// The object of a log that was never sealed, up to where it is to end. It has no producer table.
@@ -55,7 +62,15 @@ impl Export {
         let Partition { id, stream, range, parents, start, .. } = partition.clone();
         let (chunks, producers, keys) = Default::default();
         let footer = Footer { id, stream, range, parents, start, ending, chunks, producers, keys };
-        Self { footer, entries, producers: Box::new(std::iter::empty()), chunk_bytes, footer_bytes: 0 }
+        let (producers, keys) = (Box::new(std::iter::empty()), Box::new(std::iter::empty()));
+        Self { footer, entries, producers, keys, chunk_bytes, footer_bytes: 0 }
+    }
+
+    /// Gives the object this key table.
+    pub fn with_keys(self, keys: Bytes) -> Self {
+        let starts = (0..keys.len()).step_by(KEY_BYTES_A_PIECE);
+        let piece = move |at: usize| Ok(keys[at..keys.len().min(at + KEY_BYTES_A_PIECE)].to_vec());
+        Self { keys: Box::new(starts.map(piece)), ..self }
     }
 
     /// The size of the object, and of the footer that it ends with, once all of it has been made.
@@ -91,6 +106,16 @@ impl Export {
             out.extend_from_slice(&body);
             piece::close(&mut out, start, id.seed(at));
             self.footer.producers.push((first, Region::of(at, &out[start..])));
+        }
+        for body in &mut self.keys {
+            let (at, start) = (self.footer.at(), out.len());
+            out.extend_from_slice(&body?);
+            piece::close(&mut out, start, id.seed(at));
+            self.footer.keys.push(Region::of(at, &out[start..]));
+            // The rest comes at the next call.
+            if out.len() >= self.chunk_bytes {
+                return Ok(out.into());
+            }
         }
         let start = out.len();
         self.footer.encode_into(&id, &mut out);

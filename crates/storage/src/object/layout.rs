@@ -13,6 +13,8 @@ use crate::store::count_in;
 
 /// Neighbours by offset lie anywhere in a chunk, so each is asked of memory this many records before it is copied.
 const PREFETCH_AHEAD: usize = 8;
+/// Four megabytes.
+const KEY_PIECES_A_RUN: usize = 64;
 
 /// An object's footer.
 #[derive(Debug)]
@@ -86,7 +88,22 @@ impl Layout {
 
     /// Where the producer table is.
     pub fn table_span(&self) -> Range<u64> {
-        self.0.chunks.last().map_or(0, |chunk| chunk.region.end())..self.0.at()
+        self.0.chunks.last().map_or(0, |chunk| chunk.region.end())
+            ..self.0.keys.first().map_or(self.0.at(), |it| it.at)
+    }
+
+    /// Where the key table is, in runs of whole pieces.
+    pub fn key_spans(&self) -> impl Iterator<Item = Range<u64>> {
+        self.0.keys.chunks(KEY_PIECES_A_RUN).map(|run| run[0].at..run[run.len() - 1].end())
+    }
+
+    /// Adds to `keys` what the bytes of one of those runs hold.
+    pub fn read_keys(&self, run: usize, mut bytes: &[u8], keys: &mut Vec<u8>) -> Result<(), Malformed> {
+        for region in self.0.keys.iter().skip(run * KEY_PIECES_A_RUN).take(KEY_PIECES_A_RUN) {
+            let piece = bytes.split_off(..region.bytes as usize).ok_or(Malformed)?;
+            keys.extend_from_slice(piece::open(piece, self.0.id.seed(region.at))?);
+        }
+        Ok(())
     }
 
     /// Checks every piece of the producer table.

@@ -33,4 +33,4 @@ pub use records::{MAX_CHUNKS_A_READ, Query, Scanned, read_page};
 pub use repair::{Part, Progress, Repair};
 pub use rewrite::{MAX_CHUNKS_A_REWRITE, Rewritten, rewrite};
 pub use stub::{Effort, Stub, fill_in};
-pub use write::{Appended, Appending, Closing, append, seal};
+pub use write::{Appended, Appending, Closing, KEY_BYTES_A_PIECE, append, seal};

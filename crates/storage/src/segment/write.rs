@@ -9,7 +9,7 @@ use crate::wal::Location;
 use crate::{Entry, FileName, Options, piece};
 
 const PRODUCERS_A_PIECE: usize = 256;
-const KEY_BYTES_A_PIECE: usize = 64 << 10;
+pub const KEY_BYTES_A_PIECE: usize = 64 << 10;
 /// The tables may be much of a node's memory, so they are not copied whole.
 const TABLE_BYTES_A_WRITE: usize = 1 << 20;
 /// Readers and followers that are only this far behind are served from the page cache. Everything older is

@@ -64,6 +64,13 @@ pub enum Event {
         /// How many of the producer's numbers the partition decided.
         result: Result<u64, Unavailable>,
     },
+    /// The answer to [`Store::read_keys`].
+    Keys {
+        /// As given.
+        ticket: u64,
+        /// Some of the table, and the piece that comes next, if any does.
+        result: Result<(bytes::Bytes, Option<usize>), Unavailable>,
+    },
     /// The partition's log has a new answer to [`Log::entries_at_hand`].
     Fetched(PartitionId),
     /// The partition's sealed file is durable, whether made here or copied, and its log is gone.

@@ -87,7 +87,9 @@ fn print_for_people(Restored { cluster, catalogued_at, salvaged_nodes, losses }:
         (_, 0) => format!("It is restored from cluster {cluster}'s catalogue of {at}."),
         _ => format!("It is restored from cluster {cluster}'s catalogue of {at}, and from {salvaged}."),
     })?;
-    output::line("Groups go on from their commits of that time, and every key's key_seq starts afresh.")?;
+    output::line(
+        "Groups go on from the last commits that those have, and key_seq from the records that are restored.",
+    )?;
     output::line(
         "A stream that was made later than all of that is lost with its records, and cannot be listed here.",
     )?;

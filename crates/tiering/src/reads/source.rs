@@ -115,6 +115,16 @@ impl Source {
             .map_err(|_| self.damaged())
     }
 
+    /// Reads the key table, and hands it to `take` a run at a time.
+    pub async fn read_keys(&self, bucket: &dyn Bucket, mut take: impl FnMut(&[u8])) -> Result<(), Error> {
+        for (run, span) in self.layout.key_spans().enumerate().collect::<Vec<_>>() {
+            let (bytes, mut keys) = (self.get(bucket, span).await?, Vec::new());
+            self.layout.read_keys(run, &bytes, &mut keys).map_err(|_| self.damaged())?;
+            take(&keys);
+        }
+        Ok(())
+    }
+
     pub fn damaged(&self) -> Error {
         self.name.damaged()
     }

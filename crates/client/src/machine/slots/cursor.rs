@@ -40,6 +40,10 @@ pub(super) struct Cursor {
     handed_to: u64,
     /// The size of the others.
     pub unread_bytes: usize,
+    /// The slot has no records from its offset up to this one, where it ended when it was searched.
+    pub gap_end: Option<u64>,
+    /// The native offset of its last record, or else about where the walk was when it was searched.
+    pub looked_at: Offset,
 }
 
 /// Records of one slot, with consecutive slot offsets.
@@ -47,6 +51,8 @@ pub(super) struct Cursor {
 pub struct Fetched {
     /// The slot had got at least this far. It is `None` until a leader has been heard from.
     pub end: Option<u64>,
+    /// If there are no records because a forced seal or a restore has left a gap, the slot offset to go on from.
+    pub gap_end: Option<u64>,
     from: u64,
     pages: Vec<Page>,
 }
@@ -82,6 +88,8 @@ impl Cursor {
             open,
             handed_to,
             unread_bytes,
+            gap_end: None,
+            looked_at: 0,
         }
     }
 
@@ -119,6 +127,7 @@ impl Cursor {
         {
             self.close_run();
         }
+        (self.gap_end, self.looked_at) = (None, saved.offset);
         scratch.clear();
         saved.record.encode_into(scratch);
         let (run, page, next) = self.open.get_or_insert_with(|| {
@@ -142,7 +151,12 @@ impl Cursor {
             pages.push(page.clone());
         }
         next.into_iter().for_each(|next| self.hand_out_to(next));
-        Fetched { end: end.map(|end| end.max(self.offsets.end)), from: self.offsets.start, pages }
+        Fetched {
+            end: end.map(|end| end.max(self.offsets.end)),
+            gap_end: self.gap_end,
+            from: self.offsets.start,
+            pages,
+        }
     }
 
     /// Drops its records. The walk that was reading for it had got to `next`.

@@ -19,6 +19,8 @@ use crate::machine::read::Walk;
 
 /// A fetch that has nothing yet may have the cursors of other slots take in this many times their usual share.
 const OVERDRAFT: usize = 4;
+/// A forced seal or a restore makes offsets jump by more than this.
+const LEAST_JUMP: u64 = 1 << 31;
 
 /// What is wanted of one slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,7 +106,9 @@ impl SlotReader {
         fetches.iter().for_each(|fetch| self.aim(now, fetch));
         let has_news = |this: &Self| {
             let mut cursors = fetches.iter().filter_map(|fetch| this.cursors.get(&fetch.slot));
-            cursors.any(|cursor| cursor.has_records() || matches!(cursor.source, Source::Failed(_)))
+            cursors.any(|cursor| {
+                cursor.has_records() || cursor.gap_end.is_some() || matches!(cursor.source, Source::Failed(_))
+            })
         };
         if self.deal(self.buffer_bytes) {
             return has_news(self);
@@ -183,7 +187,21 @@ impl SlotReader {
         if let Source::Searching(id) = cursor.source
             && let Some(place) = self.searches.take(id)
         {
+            let end = place.as_ref().ok().map(|it| it.found).filter(|found| found.saved_at.is_none());
             cursor.source = start_of(offset, place).map_or_else(Source::Failed, Source::Parked);
+            if let Source::Parked(from) = cursor.source {
+                cursor.gap_end = end.map(|end| end.offset).filter(|end| *end > offset);
+                cursor.looked_at = cursor.looked_at.max(from);
+            }
+        }
+        // The walk has come through a jump and found nothing, so the slot's end may have moved without a record.
+        if cursor.source == Source::Walk && !cursor.has_records() {
+            let range = self.slots.range(slot);
+            let next = self.walk.next().lowest(range);
+            if next.saturating_sub(cursor.looked_at) >= LEAST_JUMP {
+                (cursor.source, cursor.looked_at) = (Source::Unknown, next);
+                self.walk.abandon(range, &mut self.endpoints);
+            }
         }
         // The consumer has stopped asking meanwhile, and by now the slot may have got that far.
         if cursor.was_left_out && cursor.source == Source::Failed(FetchError::OutOfRange) {

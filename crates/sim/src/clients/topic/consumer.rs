@@ -147,7 +147,10 @@ impl SlotConsumer {
                         is_sound,
                         "a fetch of slot {slot} up to {next} is told {fetched:?}"
                     );
-                    if next > offset && !is_lost {
+                    if let Some(end) = fetched.gap_end {
+                        checker.on_slot_gap(slot, offset..end)?;
+                        (place.offset, place.is_a_guess) = (Some(end), false);
+                    } else if next > offset && !is_lost {
                         tracing::debug!("read {offset}..{next} of slot {slot}");
                         self.records_read += fetched.iter().count() as u64;
                         (place.offset, place.is_a_guess) = (Some(next), false);

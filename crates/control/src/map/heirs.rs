@@ -1,0 +1,64 @@
+//! Which partitions take over the tables of keys and of slots after a forced seal or a restore, and from whom.
+//!
+//! Such an *heir* has no parent to send it them. So before it takes a write, it reads them from the files or the
+//! objects of the nearest ancestors that have any.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::{Partition, PartitionId};
+
+use super::{Map, Object, Pages, Unloaded};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Heirs {
+    /// Partitions below this were planned before the cluster had its safeguards, and inherit nothing.
+    pub first: PartitionId,
+    /// Those that the last restore opened over hashes that lost nothing.
+    pub lossless: BTreeSet<PartitionId>,
+}
+
+impl Map {
+    /// Whether a partition is an heir.
+    pub fn is_heir(&self, partition: &Partition) -> bool {
+        !partition.parents.is_empty() && self.was_born_open(partition) && self.is_new(partition.id)
+    }
+
+    /// Whether saved records may be missing between an heir and its ancestors.
+    pub fn may_follow_a_loss(&self, heir: PartitionId) -> bool {
+        !self.safeguards.heirs.lossless.contains(&heir)
+    }
+
+    /// Whether the file of a partition that was sealed by force has its slots' table too. All its holders must agree.
+    pub fn has_heirs(&self, partition: &Partition) -> bool {
+        partition.children.iter().any(|child| self.is_new(*child))
+    }
+
+    /// The ancestors whose tables an heir needs, with their objects. Those that have expired are left out.
+    pub fn testators(
+        &self,
+        heir: &Partition,
+        pages: &mut dyn Pages,
+    ) -> Result<Vec<(Partition, Option<Object>)>, Unloaded> {
+        let (mut left, mut found) = (BTreeSet::from_iter(heir.parents.iter().copied()), Vec::new());
+        while let Some(id) = left.pop_last() {
+            let Some((partition, object)) = self.recall(id, pages)? else { continue };
+            let Some(ending) =
+                partition.ending.filter(|_| partition.range.intersection(heir.range).is_some())
+            else {
+                continue;
+            };
+            // Its log is lost, or it is an heir that may not have got all its tables.
+            let has_log = ending.position.index > 0;
+            if !has_log || self.was_born_open(&partition) && ending.offset == partition.start {
+                left.extend(&partition.parents);
+            }
+            found.extend(has_log.then_some((partition, object)));
+        }
+        Ok(found)
+    }
+
+    fn is_new(&self, id: PartitionId) -> bool {
+        self.has_safeguards() && id >= self.safeguards.heirs.first
+    }
+}

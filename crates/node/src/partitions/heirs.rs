@@ -1,0 +1,215 @@
+//! Fetching the tables of an heir's ancestors for its leader, from their holders or from the object store.
+//!
+//! The heir takes no writes meanwhile. It goes on without a table only if nobody is left who could give it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidelog_control::{Map, Standing};
+use tidelog_protocol::timing::{REQUEST_TIMEOUT, RETRY};
+use tidelog_protocol::{HashRange, Instant, NodeId, PartitionId, marks};
+use tidelog_storage::Unavailable;
+use tidelog_tiering::{Error, Stored};
+
+use super::Partitions;
+use crate::context::Context;
+use crate::message::PeerMessage;
+
+/// How long an heir waits for a table whose holders have all stopped reporting, and for one that none of them gives.
+const PATIENCE_WITH_THE_SILENT: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(60);
+const MAX_READING: usize = 256;
+
+/// Which piece of whose table is meant, and for whom.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TablePart {
+    heir: PartitionId,
+    ancestor: PartitionId,
+    piece: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum TableMessage {
+    Want(TablePart),
+    /// With the piece that follows these bytes, if any does.
+    Give(TablePart, Bytes, Option<usize>),
+}
+
+#[derive(Default)]
+pub(super) struct Heirs {
+    led: BTreeMap<PartitionId, Gathering>,
+    /// What this node is reading of its own files, and for whom, by ticket.
+    reading: BTreeMap<u64, (NodeId, TablePart)>,
+}
+
+#[derive(Default)]
+struct Gathering {
+    tables: BTreeMap<PartitionId, Bytes>,
+    /// What is being asked for, and all that comes before it.
+    wanted: Option<(TablePart, Vec<u8>)>,
+    /// That of the request to the object store, while there is one.
+    ticket: Option<u64>,
+    /// The holder that gave the last piece.
+    giver: Option<NodeId>,
+    tries: u32,
+    ask_at: Instant,
+    advanced_at: Instant,
+}
+
+impl Heirs {
+    pub fn wake_at(&self) -> Instant {
+        self.led.values().map(|it| it.ask_at).min().unwrap_or(Instant::NEVER)
+    }
+
+    pub fn begin(&mut self, now: Instant, heir: PartitionId) {
+        self.led.entry(heir).or_insert_with(|| Gathering { advanced_at: now, ..Gathering::default() });
+    }
+}
+
+impl Gathering {
+    fn on_bytes(&mut self, now: Instant, bytes: &[u8], next: Option<usize>) {
+        let Some((part, mut table)) = self.wanted.take() else { return };
+        table.extend_from_slice(bytes);
+        match next {
+            Some(piece) => self.wanted = Some((TablePart { piece, ..part }, table)),
+            None => _ = self.tables.insert(part.ancestor, table.into()),
+        }
+        (self.tries, self.ask_at, self.advanced_at) = (0, now, now);
+    }
+
+    fn give_up(&mut self, now: Instant) {
+        marks::reached("an heir went on without an ancestor's tables");
+        if let Some((TablePart { heir, ancestor, .. }, _)) = self.wanted {
+            tracing::error!(%heir, %ancestor, "going on without an ancestor's key_seq numbers, which nobody can give");
+        }
+        self.on_bytes(now, &[], None);
+    }
+
+    /// Asks for the next piece, or gives all the tables once it has them.
+    fn advance(
+        &mut self,
+        heir: PartitionId,
+        last_ticket: &mut u64,
+        map: &Map,
+        cx: &mut Context,
+    ) -> Option<Vec<(HashRange, Bytes)>> {
+        let now = cx.now.instant;
+        self.ask_at = now + REQUEST_TIMEOUT.min(RETRY * (2 << self.tries.min(8)));
+        let (Standing::Open(partition) | Standing::Sealed(partition)) = map.standing(heir) else {
+            return None;
+        };
+        let ancestors = map.testators(partition, &mut cx.tiering.pages()).ok()?;
+        let Some((ancestor, object)) = ancestors.iter().find(|(it, _)| !self.tables.contains_key(&it.id))
+        else {
+            return Some(
+                ancestors
+                    .iter()
+                    .filter_map(|(it, _)| Some((it.range, self.tables.remove(&it.id)?)))
+                    .collect(),
+            );
+        };
+        self.wanted.take_if(|(part, _)| part.ancestor != ancestor.id);
+        let first = TablePart { heir, ancestor: ancestor.id, piece: 0 };
+        let part = self.wanted.get_or_insert((first, Vec::new())).0;
+        let is_there =
+            |id: &NodeId| !map.silent().contains(id) && map.node(*id).is_some_and(|it| !it.superseded);
+        let holders: Vec<_> = ancestor.replicas.iter().copied().filter(is_there).collect();
+        let stored = object.zip(ancestor.ending).map(|(object, it)| Stored {
+            id: ancestor.id,
+            object,
+            digest: it.digest,
+        });
+        let waited = now - self.advanced_at;
+        match stored.zip(map.store_url()) {
+            Some((stored, url)) if holders.is_empty() || waited >= PATIENCE_WITH_THE_SILENT => {
+                *last_ticket += 1;
+                (self.wanted, self.ticket, self.ask_at) =
+                    (Some((first, Vec::new())), Some(*last_ticket), Instant::NEVER);
+                cx.tiering.fetch_keys(*last_ticket, stored, url);
+            }
+            _ if ancestor.replicas.is_empty() => self.give_up(now),
+            _ if waited >= if holders.is_empty() { PATIENCE_WITH_THE_SILENT } else { PATIENCE } => {
+                self.give_up(now)
+            }
+            // All are asked for the first piece, since most of them may be dead or lack the file.
+            _ => {
+                let asked = holders.iter().cycle().skip(self.tries as usize % holders.len().max(1));
+                let asked = self.giver.filter(|_| self.tries == 0).into_iter().chain(asked.copied());
+                let count = if self.giver.is_some() { 1 } else { holders.len() };
+                asked
+                    .take(count)
+                    .for_each(|node| cx.peers.post(node, PeerMessage::Tables(TableMessage::Want(part))));
+                self.tries += 1;
+            }
+        }
+        None
+    }
+}
+
+impl Partitions {
+    /// Moves on each heir that this node leads.
+    pub(super) fn gather_tables(&mut self, map: &Map, cx: &mut Context) {
+        let Self { heirs, replicas, last_ticket, .. } = self;
+        heirs.led.retain(|id, gathering| {
+            let is_wanted = replicas.get(*id).is_some_and(|replica| replica.wants_tables());
+            let is_due = is_wanted && gathering.ask_at <= cx.now.instant;
+            let Some(tables) = is_due.then(|| gathering.advance(*id, last_ticket, map, cx)).flatten() else {
+                return is_wanted;
+            };
+            replicas.touch(*id).into_iter().for_each(|replica| replica.adopt(tables.clone()));
+            false
+        });
+    }
+
+    pub fn on_table_message(&mut self, from: NodeId, message: TableMessage, cx: &mut Context) {
+        match message {
+            TableMessage::Want(part) => {
+                if cx.store.has_sealed(part.ancestor) && self.heirs.reading.len() < MAX_READING {
+                    self.last_ticket += 1;
+                    self.heirs.reading.insert(self.last_ticket, (from, part));
+                    cx.store.read_keys(self.last_ticket, part.ancestor, part.piece);
+                }
+            }
+            TableMessage::Give(part, bytes, next) => {
+                let is_wanted = |it: &&mut Gathering| {
+                    it.ticket.is_none() && it.wanted.as_ref().is_some_and(|it| it.0 == part)
+                };
+                if let Some(gathering) = self.heirs.led.get_mut(&part.heir).filter(is_wanted) {
+                    gathering.on_bytes(cx.now.instant, &bytes, next);
+                    gathering.giver = next.and(Some(from));
+                }
+            }
+        }
+    }
+
+    pub(super) fn on_keys_read(
+        &mut self,
+        ticket: u64,
+        read: Result<(Bytes, Option<usize>), Unavailable>,
+        cx: &mut Context,
+    ) {
+        if let (Some((node, part)), Ok((bytes, next))) = (self.heirs.reading.remove(&ticket), read) {
+            cx.peers.post(node, PeerMessage::Tables(TableMessage::Give(part, bytes, next)));
+        }
+    }
+
+    /// The object store has given a whole table, or has failed to.
+    pub fn on_keys_fetched(&mut self, now: Instant, ticket: u64, keys: Result<Vec<u8>, Error>) {
+        let Some(gathering) = self.heirs.led.values_mut().find(|it| it.ticket == Some(ticket)) else {
+            return;
+        };
+        gathering.ticket = None;
+        match keys {
+            Ok(keys) => gathering.on_bytes(now, &keys, None),
+            Err(error)
+                if error.bad_object().is_some()
+                    && now - gathering.advanced_at >= PATIENCE_WITH_THE_SILENT =>
+            {
+                gathering.give_up(now)
+            }
+            Err(_) => gathering.ask_at = now + RETRY * 4,
+        }
+    }
+}

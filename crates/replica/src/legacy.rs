@@ -1,0 +1,93 @@
+//! The tables that a partition leaves in its file, and how an heir takes them in after a forced seal or a restore.
+//!
+//! ```text
+//! the rows of the key table | in a topic that is sealed by force: 22 bytes of 0xff | the table of slots
+//! ```
+//!
+//! The heir's leader puts them in its own log, a piece at a time, before any record. A new leader begins again. Of two
+//! copies of a row the later wins, so that does no harm.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes};
+use tidelog_protocol::{HashRange, codec};
+
+use crate::Spec;
+use crate::keys::Row;
+use crate::slots::{SlotRows, SlotTable};
+use crate::state::{Command, State};
+
+/// No row begins like this, since no key is that long.
+const SLOTS_FOLLOW: [u8; 22] = [0xff; 22];
+
+/// What a leader has yet to put in its log.
+pub(crate) struct Legacy {
+    keys: VecDeque<Bytes>,
+    slots: Vec<SlotRows>,
+    may_follow_a_loss: bool,
+    is_done: bool,
+}
+
+impl State {
+    /// Its tables, as an heir reads them.
+    pub fn into_legacy(self) -> Bytes {
+        let (keys, slots) = (self.keys.into_encoded(), &self.slots);
+        if slots.ends(0).next.is_empty() {
+            return keys;
+        }
+        [&keys[..], &SLOTS_FOLLOW, &codec::encode(&slots.rows_for(0..u32::MAX, 0..slots.row_count()))]
+            .concat()
+            .into()
+    }
+}
+
+impl Legacy {
+    /// Each of `tables` comes with the hashes of the ancestor that left it.
+    pub fn new(spec: &Spec, tables: Vec<(HashRange, Bytes)>, piece_bytes: usize) -> Self {
+        let (mut keys, mut slots) = (VecDeque::new(), Vec::new());
+        for (range, mut bytes) in tables {
+            let mut rest = &bytes[..];
+            while let Some(row) = Row::parse(rest).filter(|_| !rest.starts_with(&SLOTS_FOLLOW)) {
+                rest = &rest[row.bytes()..];
+            }
+            if let Some(Ok(rows)) = rest.strip_prefix(&SLOTS_FOLLOW).map(codec::decode) {
+                let (mut table, step) =
+                    (SlotTable::new(spec.slots_within(range), 0), piece_bytes / SlotTable::ROW_BYTES + 1);
+                table.inherit(&rows);
+                let piece = |first| table.rows_for(spec.slots_within(spec.range), first..first + step);
+                slots.extend((0..=table.row_count()).step_by(step).map(piece));
+            }
+            bytes.truncate(bytes.len() - rest.len());
+            keys.push_back(bytes);
+        }
+        Self {
+            keys,
+            slots,
+            may_follow_a_loss: spec.heir.is_some_and(|it| it.may_follow_a_loss),
+            is_done: false,
+        }
+    }
+
+    /// The next entry, until the last has been given.
+    pub fn next(&mut self, spec: &Spec, piece_bytes: usize) -> Option<Command> {
+        if self.is_done {
+            return None;
+        }
+        let (mut rows, mut scanned_bytes) = (Vec::new(), 0);
+        while let Some(keys) = self.keys.front_mut().filter(|_| scanned_bytes < piece_bytes) {
+            let Some(row) = Row::parse(keys) else {
+                self.keys.pop_front();
+                continue;
+            };
+            if spec.range.contains(spec.hash.hash(row.key)) {
+                if self.may_follow_a_loss { row.after_a_loss() } else { row }.write(&mut rows);
+            }
+            let bytes = row.bytes();
+            scanned_bytes += bytes;
+            keys.advance(bytes);
+        }
+        let slot_rows = self.slots.pop().unwrap_or_default();
+        self.is_done = self.keys.is_empty() && self.slots.is_empty();
+        Some(Command::Adopt { rows: rows.into(), slot_rows, is_last: self.is_done })
+    }
+}

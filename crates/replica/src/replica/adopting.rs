@@ -1,0 +1,33 @@
+//! An heir's first duty: taking in the tables of its ancestors.
+
+use bytes::Bytes;
+use tidelog_protocol::{HashRange, codec};
+
+use super::Replica;
+use crate::legacy::Legacy;
+
+const PIECES_IN_FLIGHT: u64 = 4;
+
+impl Replica {
+    /// Whether it leads an heir, and waits to be given tables.
+    pub fn wants_tables(&self) -> bool {
+        self.state.is_adopting(&self.spec) && self.lead.as_ref().is_some_and(|lead| lead.legacy.is_none())
+    }
+
+    /// Gives it the tables from its ancestors' files, each with that ancestor's hashes.
+    pub fn adopt(&mut self, tables: Vec<(HashRange, Bytes)>) {
+        if let (true, Some(lead)) = (self.wants_tables(), &mut self.lead) {
+            lead.legacy = Some(Legacy::new(&self.spec, tables, self.tuning.piece_bytes));
+        }
+    }
+
+    pub(super) fn propose_tables(&mut self) {
+        while let Some(legacy) = self.lead.as_mut().and_then(|lead| lead.legacy.as_mut())
+            && self.group.can_propose()
+            && self.group.entries_in_flight() < PIECES_IN_FLIGHT
+            && let Some(command) = legacy.next(&self.spec, self.tuning.piece_bytes)
+        {
+            self.group.propose(&codec::encode(&command), Bytes::new());
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! After a forced seal or a restore, numbers go on from the log that is kept, and Kafka's consumers reach the end.
+
+use tidelog_protocol::wire::AdminChange;
+use tidelog_sim::{Answer, Sending};
+
+use crate::object_store::archiving;
+use crate::script::*;
+use crate::topics::LOSSY;
+
+const VANS: u32 = 20;
+
+fn numbered(van: u32, key_seq: u64) -> Reading {
+    Reading { key_seq: Some(key_seq), ..Van(van).into() }
+}
+
+fn in_small_pieces(scenario: Scenario) -> Scenario {
+    scenario.with_nodes(|node| node.tuning.piece_bytes = 64).losing_records()
+}
+
+fn save_numbers(s: &mut Stage, numbers: std::ops::Range<u64>) {
+    numbers.for_each(|key_seq| (0..VANS).for_each(|van| _ = s.save(numbered(van, key_seq))));
+}
+
+/// What became of a reading: `stored`, `repeat`, `refused` or `unknown`.
+#[track_caller]
+fn expect_outcome(s: &mut Stage, reading: Reading, expected: &str) {
+    let write = s.send(reading);
+    let outcome = match s.answer_to(write) {
+        Answer::Saved(_, Some(_)) => "stored",
+        Answer::Saved(_, None) => "repeat",
+        Answer::Refused(_) => "refused",
+        Answer::Unknown(_) => "unknown",
+    };
+    s.expect(
+        Promise::Resent,
+        outcome == expected,
+        format_args!("{reading:?} is {outcome}, and not {expected}"),
+    );
+}
+
+fn restore(s: &mut Stage, salvaged: usize) {
+    s.nodes().for_each(|node| s.cut_power(node));
+    (0..salvaged).for_each(|node| s.salvage(node).unwrap());
+    s.restore_beside(3);
+    s.write_through(0);
+}
+
+/// Gives the partition's leader, which is all that is left of it.
+fn lose_the_followers(s: &mut Stage, id: tidelog_protocol::PartitionId) -> usize {
+    let ([leader, a, b], voters) = (s.members(id), s.members::<3>(METADATA));
+    s.assume(!voters.contains(&a) || !voters.contains(&b));
+    [a, b].into_iter().for_each(|node| s.cut_power(node));
+    leader
+}
+
+#[test]
+fn a_salvage_that_loses_nothing_keeps_every_keys_numbers() {
+    in_small_pieces(archiving(3, 2)).play(|s| {
+        save_numbers(s, 0..3);
+        restore(s, 3);
+        for van in 0..VANS {
+            expect_outcome(s, numbered(van, 1), "repeat");
+            expect_outcome(s, numbered(van, 4), "refused");
+            expect_outcome(s, numbered(van, 3), "stored");
+        }
+    });
+}
+
+/// The numbers are in the object of a grandparent that was split, and perhaps in a page.
+#[test]
+fn after_a_restore_keys_go_on_from_the_archive_and_may_jump_once() {
+    in_small_pieces(archiving(3, 1)).play(|s| {
+        save_numbers(s, 0..3);
+        let split = s.split(P1);
+        s.succeeds(&split);
+        s.until("it is archived", |world| world.map().is_archived(P1));
+        save_numbers(s, 3..6);
+        restore(s, 0);
+        for van in 0..VANS {
+            expect_outcome(s, numbered(van, 2), "repeat");
+            expect_outcome(s, numbered(van, 6), "stored");
+            expect_outcome(s, numbered(van, 4), "unknown");
+            expect_outcome(s, numbered(van, 8), "refused");
+        }
+    });
+}
+
+#[test]
+fn a_forced_seal_keeps_every_keys_numbers_though_the_heir_loses_its_leader() {
+    in_small_pieces(Scenario::of(7, 1)).play(|s| {
+        save_numbers(s, 0..3);
+        s.wait(secs(1));
+        let survivor = lose_the_followers(s, P1);
+        s.wait(secs(14));
+        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        let leader = s.leader(P2);
+        s.wait(ms(5));
+        s.kill(leader);
+        s.start(leader);
+        s.write_through(survivor);
+        for van in 0..VANS {
+            expect_outcome(s, numbered(van, 2), "repeat");
+            expect_outcome(s, numbered(van, 3), "stored");
+        }
+    });
+}
+
+#[test]
+fn an_heir_takes_writes_though_no_ancestors_holder_is_left() {
+    in_small_pieces(Scenario::of(9, 1)).play(|s| {
+        save_numbers(s, 0..1);
+        let mut lost = s.members::<3>(P1).to_vec();
+        let child = s.rolled(P1);
+        lost.extend(s.members::<3>(child));
+        let voters = s.members::<3>(METADATA);
+        s.assume(voters.iter().filter(|voter| lost.contains(voter)).count() <= 1);
+        lost.iter().for_each(|node| s.cut_power(*node));
+        s.wait(secs(14));
+        s.administer(AdminChange::ForceSeal(STREAM.into(), child));
+        expect_outcome(s, numbered(0, 1), "stored");
+    });
+}
+
+/// No record follows the jump, so nothing else would move a consumer on.
+#[test]
+fn consumers_reach_the_end_of_a_topic_that_is_quiet_after_a_forced_seal() {
+    Scenario::of(7, 1).with_slots(2).losing_records().play(|s| {
+        s.add_idempotent_producer(Sending { loss: 0.0, ..LOSSY });
+        s.save_in_every_slot();
+        s.settle_slots();
+        s.add_slot_consumer(64 << 10, false);
+        s.wait(secs(1));
+        lose_the_followers(s, P1);
+        s.wait(secs(14));
+        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        s.settle_slots();
+    });
+}
+
+#[test]
+fn a_batch_that_was_stored_before_a_forced_seal_is_known_after_it() {
+    Scenario::of(7, 1).with_slots(2).losing_records().play(|s| {
+        let producer = s.add_idempotent_producer(Sending { loss: 0.0, timeout: secs(60), ..LOSSY });
+        s.save_in_every_slot();
+        let nodes: Vec<_> = s.nodes().map(Host::Node).collect();
+        s.cut_one_way(&nodes, &[producer]);
+        s.wait(ms(300));
+        s.pause(producer);
+        s.wait(secs(1));
+        lose_the_followers(s, P1);
+        s.wait(secs(14));
+        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        s.reconnect_all();
+        s.resume(producer);
+        s.save_in_every_slot();
+        s.settle_slots();
+        s.expect(Promise::Resent, !s.has_a_batch_twice(), "a batch is stored twice");
+    });
+}
+
+#[test]
+fn a_producer_jumps_over_the_batches_that_a_forced_seal_lost() {
+    Scenario::of(7, 1).with_slots(2).losing_records().play(|s| {
+        let ([a, b, c], voters) = (s.members(P1), s.members::<3>(METADATA));
+        s.assume(!voters.contains(&a) || !voters.contains(&b));
+        let producer = s.add_idempotent_producer(Sending { loss: 0.0, ..LOSSY });
+        s.save_in_every_slot();
+        s.wait(ms(100));
+        s.hold(appends(P1).to(c));
+        s.wait(ms(100));
+        s.pause(producer);
+        [a, b].into_iter().for_each(|node| s.cut_power(node));
+        s.wait(secs(14));
+        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        s.wait(secs(1));
+        s.resume(producer);
+        // After three seconds it would begin a new epoch, which real clients do not all do.
+        let since = s.now();
+        let has_saved = s.comes_true(ms(2900), |world| world.has_every_slot_saved(since));
+        s.expect(Promise::Majority, has_saved, "the producer is refused");
+    });
+}
+
+#[test]
+fn a_reading_that_is_cut_from_a_salvaged_log_is_stored_when_it_is_sent_again() {
+    in_small_pieces(archiving(3, 1)).play(|s| {
+        s.save(numbered(1, 0));
+        s.wait(secs(2));
+        let leader = s.leader(P1);
+        s.hold(appends(P1).from(leader));
+        s.send(numbered(1, 1));
+        s.wait(ms(100));
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.salvage(leader).unwrap();
+        s.restore_beside(3);
+        s.write_through(0);
+        expect_outcome(s, numbered(1, 0), "repeat");
+        expect_outcome(s, numbered(1, 1), "stored");
+    });
+}
