@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode};
@@ -50,6 +50,8 @@ struct Store {
     /// Set for a store in a folder.
     dir: Option<PathBuf>,
     counters: Arc<Counters>,
+    /// [`DEADLINE`], but in tests.
+    deadline: Duration,
 }
 
 impl Store {
@@ -63,7 +65,7 @@ impl Store {
         bytes: u64,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, Error> {
-        let deadline = DEADLINE + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S);
+        let deadline = self.deadline + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S);
         let error = match tokio::time::timeout(deadline, request).await {
             Ok(Ok(answer)) => return Ok(answer),
             Ok(Err(error)) => explain(name, &error),
@@ -71,6 +73,20 @@ impl Store {
         };
         self.counters.failures.fetch_add(matches!(error, Error::Failed(_)).into(), Ordering::Relaxed);
         Err(error)
+    }
+
+    /// Many answers may share a slow link, so one is given up only once nothing more comes of it.
+    async fn receive(
+        &self,
+        name: &str,
+        size: u64,
+        mut body: impl Stream<Item = object_store::Result<Bytes>> + Unpin,
+    ) -> Result<Bytes, Error> {
+        let mut bytes = Vec::with_capacity(size.min(2 * PART_BYTES as u64) as usize);
+        while let Some(more) = self.request(name, 0, body.try_next()).await? {
+            bytes.extend_from_slice(&more);
+        }
+        Ok(bytes.into())
     }
 
     async fn write(&self, name: &str, writer: &mut BufWriter, parts: Parts<'_>) -> Result<(), Error> {
@@ -116,7 +132,11 @@ impl Bucket for Store {
             }
             answer => answer?,
         };
-        let bytes = self.request(name, answer.range.end - answer.range.start, answer.bytes()).await?;
+        let size = answer.range.end - answer.range.start;
+        let bytes = match self.dir {
+            Some(_) => self.request(name, size, answer.bytes()).await?,
+            None => self.receive(name, size, answer.into_stream()).await?,
+        };
         self.counters.fetched_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         Ok(bytes)
     }
@@ -207,4 +227,24 @@ fn unwrap_io(error: std::io::Error) -> object_store::Error {
     error
         .downcast()
         .unwrap_or_else(|error| object_store::Error::Generic { store: "file", source: Box::new(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_answer_may_take_any_time_while_it_keeps_coming() {
+        let deadline = Duration::from_millis(80);
+        let store = Store { objects: Err(String::new()), dir: None, counters: Arc::default(), deadline };
+        let after = |millis| async move {
+            tokio::time::sleep(Duration::from_millis(millis)).await;
+            Ok(Bytes::from_static(b"x"))
+        };
+        assert_eq!(
+            store.receive("", 3, stream::iter([40, 40, 40]).then(after).boxed()).await.unwrap(),
+            "xxx"
+        );
+        assert!(store.receive("", 2, stream::iter([1, 600_000]).then(after).boxed()).await.is_err());
+    }
 }

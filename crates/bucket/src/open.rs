@@ -21,7 +21,7 @@ pub fn open(url: &str, counters: Arc<Counters>) -> Arc<dyn Bucket> {
         (_, Some(place)) if !place.is_empty() && !place.starts_with('/') => s3(place),
         _ => Err("its URL must be s3://BUCKET/PREFIX or file:///DIR".into()),
     };
-    Arc::new(Store { objects, dir, counters })
+    Arc::new(Store { objects, dir, counters, deadline: DEADLINE })
 }
 
 fn folder(dir: &Path) -> Result<Arc<dyn ObjectStore>, String> {

@@ -82,7 +82,9 @@ impl Failed {
         let source = Source::open(bucket, stored, 0).await?;
         match key {
             Key::Footer(_) => Ok(()),
-            Key::Run(_, chunk, range) => source.pages(bucket, (chunk, range), usize::MAX / 2).await.map(drop),
+            Key::Run(_, chunk, range) => {
+                source.pages(bucket, (chunk, range), (usize::MAX / 2, usize::MAX)).await.map(drop)
+            }
             Key::Producers(..) => source.check_table(bucket).await,
         }
     }

@@ -50,7 +50,18 @@ impl Catalogue {
     }
 
     pub(crate) async fn read(bucket: &dyn Bucket, number: u64) -> Result<Self, Error> {
-        record::read(bucket, Name::Catalogue(number)).await
+        let name = Name::Catalogue(number);
+        match record::read(bucket, name).await {
+            Err(Error::Damaged(_)) => marks::reached("a catalogue was damaged"),
+            read => return read,
+        }
+        let copy = bucket.get(&Name::CatalogueCopy(number).to_string(), None).await;
+        copy.and_then(|bytes| record::decode(name, &bytes)).map_err(|error| match error.bad_object() {
+            Some(_) => Error::Failed(format!(
+                "{name} is damaged, and has no good copy: put an earlier version of it back, or move it away to go by the one before"
+            )),
+            None => error,
+        })
     }
 
     /// Its map.
@@ -67,12 +78,15 @@ impl Catalogue {
     /// Adds it to the chain after the catalogue `newest`, or fails with [`Error::Taken`].
     pub async fn append(&self, bucket: &dyn Bucket, newest: u64) -> Result<u64, Error> {
         let (number, name) = (newest + 1, Name::Catalogue(newest + 1));
-        bucket.create(&name.to_string(), record::encode(name, self)).await?;
+        let bytes = record::encode(name, self);
+        bucket.create(&name.to_string(), bytes.clone()).await?;
         // Old catalogues are deleted, so a name may be free because the chain has long since passed it.
         if numbers(bucket).await?.last() != Some(&number) {
             marks::reached("a catalogue was written behind the newest");
             return Err(Error::Taken(name.to_string()));
         }
+        // It counts with or without its copy.
+        _ = bucket.upload(&Name::CatalogueCopy(number).to_string(), &mut std::iter::once(Ok(bytes))).await;
         Ok(number)
     }
 }

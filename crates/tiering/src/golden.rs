@@ -16,6 +16,7 @@ fn golden_formats() {
         .layout::<List>("a salvage list")
         .bytes("what each of those is wrapped in", &record::encode(Name::Catalogue(1), &"value"))
         .text("a catalogue's name", Name::Catalogue(1))
+        .text("its copy's name", Name::CatalogueCopy(1))
         .text("a partition's name", Name::Data(PartitionId(1), Attempt(2)))
         .text("a page's name", Name::Page(Attempt(1)))
         .text("a salvage list's name", Name::Salvage(ClusterId(1), NodeId(2), Attempt(3)))

@@ -8,6 +8,7 @@ use tidelog_protocol::{ClusterId, NodeId, PartitionId};
 use crate::Error;
 
 pub(crate) const CATALOGUES: &str = "catalogue";
+pub(crate) const CATALOGUE_COPIES: &str = "catalogue-copy";
 pub(crate) const DATA: &str = "data";
 pub(crate) const PAGES: &str = "pages";
 pub(crate) const SALVAGE: &str = "salvage";
@@ -23,6 +24,8 @@ pub enum Name {
     Page(Attempt),
     /// The list of what has been salvaged from one node's folder.
     Salvage(ClusterId, NodeId, Attempt),
+    /// The same bytes as that catalogue, in case it is damaged.
+    CatalogueCopy(u64),
 }
 
 impl Name {
@@ -33,6 +36,7 @@ impl Name {
         let hex = |digits| u64::from_str_radix(digits, 16).ok();
         let name = match (folder, rest.split_once('-')) {
             (CATALOGUES, None) => Self::Catalogue(rest.parse().ok()?),
+            (CATALOGUE_COPIES, None) => Self::CatalogueCopy(rest.parse().ok()?),
             (DATA, Some((id, attempt))) => {
                 Self::Data(PartitionId(id.parse().ok()?), Attempt(attempt.parse().ok()?))
             }
@@ -60,6 +64,7 @@ impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Catalogue(number) => write!(f, "{CATALOGUES}/{number:020}"),
+            Self::CatalogueCopy(number) => write!(f, "{CATALOGUE_COPIES}/{number:020}"),
             Self::Data(id, attempt) => write!(f, "{DATA}/{:020}-{}", id.0, attempt.0),
             Self::Page(attempt) => write!(f, "{PAGES}/{:020}", attempt.0),
             Self::Salvage(cluster, node, attempt) => write!(f, "{SALVAGE}/{cluster}-{node}-{}", attempt.0),

@@ -13,7 +13,7 @@ use tidelog_control::{Attempt, Map, MapPage, Standing};
 use tidelog_protocol::marks;
 
 use crate::bucket::LISTING_LENGTH;
-use crate::name::{CATALOGUES, DATA, PAGES, SALVAGE};
+use crate::name::{CATALOGUE_COPIES, CATALOGUES, DATA, PAGES, SALVAGE};
 use crate::{Bucket, Error, Name, record};
 
 /// A listing that is not atomic must not miss the newest catalogue because that was replaced as it went.
@@ -36,6 +36,7 @@ pub(crate) async fn sweep(
 ) -> Result<String, Error> {
     let mut sweep = Sweep { bucket, map, number, pages: BTreeMap::new() };
     sweep.delete_garbage_among(&bucket.list_all(CATALOGUES).await?).await?;
+    sweep.delete_garbage_among(&bucket.list_all(CATALOGUE_COPIES).await?).await?;
     loop {
         let mut names = bucket.list(DATA, &cursor, LISTING_LENGTH).await?;
         let has_deleted = sweep.delete_garbage_among(&names).await?;
@@ -75,7 +76,7 @@ impl Sweep<'_> {
     async fn is_garbage(&mut self, name: Name) -> Result<bool, Error> {
         let map = self.map;
         Ok(match name {
-            Name::Catalogue(number) => number + KEPT_CATALOGUES <= self.number,
+            Name::Catalogue(number) | Name::CatalogueCopy(number) => number + KEPT_CATALOGUES <= self.number,
             Name::Salvage(cluster, ..) => {
                 map.bootstrap().is_some_and(|ours| ours.cluster != cluster) && self.is_older(name).await?
             }

@@ -235,6 +235,9 @@ impl Tiering {
             self.jobs.url = url.into();
         }
         if self.cataloguer.as_ref().map(|it| it.term) != leading {
+            // It must not seem fit to lead again until it has reached the store.
+            let error = self.cataloguer.as_ref().and_then(Cataloguer::error).cloned();
+            error.into_iter().for_each(|error| self.doubt(now.instant, error));
             self.cataloguer =
                 leading.map(|term| Cataloguer::new((store.boot(), term), self.period, now.instant));
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidelog_protocol::{FastMap, NodeId, PartitionId, Retention};
+use tidelog_protocol::{FastMap, Instant, NodeId, PartitionId, Retention};
 
 use super::rolls::RETENTION_STEPS;
 use super::survey::Survey;
@@ -16,6 +16,8 @@ const PARTITIONS_PER_TICK: usize = 4096;
 const SPREAD_OVER_CATALOGUES: u32 = 3;
 /// Or over a second for each this much of their size, if that is less.
 const BYTES_A_SECOND_OF_SPREAD: f64 = 1e6;
+/// A leader that has failed to write this many catalogues hands over.
+const HAND_OVER_AFTER_CATALOGUES: u32 = 6;
 /// Archiving is late once a sealed partition has waited for this many catalogues.
 const LATE_AFTER_CATALOGUES: u32 = 24;
 
@@ -24,6 +26,16 @@ pub(super) fn changes(survey: &Survey) -> Vec<Change> {
         return Vec::new();
     }
     [uploads(survey), releases(survey), page(survey)].into_iter().flatten().map(Change::Archive).collect()
+}
+
+/// A voter that can use the store, if this leader has long been unable to. Only the leader writes catalogues.
+pub(super) fn successor(survey: &Survey, failing_since: &mut Option<Instant>) -> Option<NodeId> {
+    let is_failing = report_of(survey, survey.liveness.me).is_some_and(|report| report.store_error.is_some());
+    *failing_since = is_failing.then(|| failing_since.unwrap_or(survey.now));
+    let patience = survey.policy.catalogue_every * HAND_OVER_AFTER_CATALOGUES;
+    failing_since.take_if(|since| survey.now - *since >= patience.max(survey.policy.down_after))?;
+    let is_able = |node: &NodeId| survey.is_up(*node) && can_use_store(survey, *node);
+    survey.map.voters().iter().copied().filter(|_| survey.map.is_archiving()).find(is_able)
 }
 
 /// What has become of history that only the store has.

@@ -110,6 +110,8 @@ pub struct Controller {
     /// Kept for a tick, so that a burst of requests pays for one.
     placer: Option<Placer>,
     last_tick: Instant,
+    /// Since when its own node has been unable to use the object store.
+    store_failing_since: Option<Instant>,
 }
 
 impl Controller {
@@ -129,6 +131,7 @@ impl Controller {
             survivors: Survivors::default(),
             placer: None,
             last_tick: now.instant,
+            store_failing_since: None,
             policy,
             random,
         }
@@ -280,6 +283,10 @@ impl Controller {
 
     fn keep_house(&mut self, now: Now, map: &Map, elapsed: Duration, orders: &mut Vec<Order>) {
         let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
+        if let Some(to) = archiving::successor(&survey, &mut self.store_failing_since) {
+            tracing::warn!(%to, "handing over, since this node cannot use the object store");
+            orders.push(Order::TransferLeader { log: LogId::Metadata, from: self.liveness.me, to });
+        }
         let mut changes = voters::changes(&survey);
         changes.extend(self.steady_clock.change(&survey));
         self.census.update(&survey);

@@ -67,7 +67,7 @@ impl Stored {
     pub fn orphan(&mut self, objects: &Objects, map: &Map) -> Checked<Option<String>> {
         let (named, mut pages) = (self.check_names(map, objects, "the map")?, self.pages(objects));
         let is_orphan = |text: &&String| match Name::parse(text) {
-            Some(Name::Catalogue(_)) | None => false,
+            Some(Name::Catalogue(_) | Name::CatalogueCopy(_)) | None => false,
             Some(Name::Data(id, _)) if matches!(map.recall(id, &mut pages), Ok(Some((_, None)))) => false,
             Some(name) => !named.contains(&name),
         };

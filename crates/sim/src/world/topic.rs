@@ -70,6 +70,27 @@ impl World {
         self.add_topic_client(SlotConsumer::start(host, endpoints, topic, buffer_bytes, is_restless))
     }
 
+    /// Starts one that wants only the last record of each slot.
+    pub fn add_late_slot_consumer(&mut self) -> usize {
+        let (host, endpoints) = (self.next_topic_host(), self.endpoints(None));
+        let known = &self.checker.topic;
+        let consumer = SlotConsumer::start(
+            host,
+            endpoints,
+            known.stream.as_ref().expect("it has been made"),
+            1 << 20,
+            false,
+        );
+        let consumer = consumer.at(|slot| known.known_end(slot) - 1);
+        self.add_topic_client(consumer);
+        self.topic_clients.len() - 1
+    }
+
+    /// How many records one of the topic's clients has been given.
+    pub fn records_read_by(&self, client: usize) -> u64 {
+        self.topic_clients[client].records_read()
+    }
+
     fn next_topic_host(&self) -> Host {
         Host::TopicClient(self.topic_clients.len())
     }

@@ -117,6 +117,9 @@ fn an_heir_takes_writes_though_no_ancestors_holder_is_left() {
         lost.iter().for_each(|node| s.cut_power(*node));
         s.wait(secs(14));
         s.administer(AdminChange::ForceSeal(STREAM.into(), child));
+        // The old producer would be in doubt about the first partition, which nobody can answer for.
+        let alive = s.cast_one(s.nodes().filter(|node| !lost.contains(node)));
+        s.write_through(alive);
         expect_outcome(s, numbered(0, 1), "stored");
     });
 }

@@ -49,6 +49,7 @@ mod settings;
 mod sides;
 mod slowness;
 mod starving;
+mod store_faults;
 mod topics;
 mod upgrades;
 mod votes_and_zones;

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidelog_protocol::{HashRange, Instant, Offset, Page, PageWriter, PartitionId, ProducerId};
+use tidelog_protocol::{HashRange, Instant, Offset, Page, PageWriter, PartitionId, ProducerId, marks};
 use tidelog_storage::Cache;
 
 use self::runs::{Need, Runs};
@@ -20,6 +20,7 @@ use crate::job::Jobs;
 use crate::{Error, Event, Options};
 
 const MAX_FETCHES: usize = 64;
+const LARGE_RUNS: usize = 16 << 10;
 /// The chunks that are fetched before their reader has got to them.
 const CHUNKS_AHEAD: [Need; 3] = [Need::Next, Need::Later, Need::Later];
 /// Writes wait for the turn, so a turn sends only so much history.
@@ -51,6 +52,8 @@ pub(crate) type Fetched = (Stored, Key, Result<Part, Error>);
 pub(crate) enum Part {
     Footer(Arc<Source>),
     Run(Vec<Page>),
+    /// The run has this many bytes, which is more than there is room for. A busy key may be all of its chunk.
+    Larger(usize),
     Producers(Bytes),
 }
 
@@ -66,6 +69,8 @@ pub(crate) struct Reads {
     sources: Cache<PartitionId, Arc<Source>>,
     producers: Cache<Key, Bytes>,
     runs: Runs,
+    /// The sizes of some runs that are far more than their share of the hashes.
+    large_runs: Cache<Key, usize>,
     /// What is being fetched, and who is waiting for it.
     fetches: BTreeMap<Key, Vec<Question>>,
     ready: VecDeque<Question>,
@@ -87,6 +92,7 @@ impl Reads {
             sources: Cache::new(options.cache_bytes / 4),
             producers: Cache::new(options.cache_bytes / 32),
             runs: Runs::new(options.cache_bytes / 4 * 3),
+            large_runs: Cache::new(LARGE_RUNS),
             fetches: BTreeMap::new(),
             ready: VecDeque::new(),
             blocked: VecDeque::new(),
@@ -120,9 +126,17 @@ impl Reads {
         match result {
             Ok(Part::Footer(source)) => {
                 self.sources.insert(key.partition(), source.clone(), source.memory_bytes());
-                waiting.iter_mut().for_each(|question| question.source = Some(source.clone()));
+                // They go first, since each keeps the object in memory.
+                for question in waiting.drain(..) {
+                    self.ready.push_front(Question { source: Some(source.clone()), ..question });
+                }
             }
             Ok(Part::Run(pages)) => self.runs.fill(now, key, pages),
+            Ok(Part::Larger(bytes)) => {
+                marks::reached("a run was larger than its share of the hashes");
+                self.runs.remove(&key);
+                self.large_runs.insert(key, bytes, 1);
+            }
             Ok(Part::Producers(piece)) => {
                 // The cache is small, and might not keep it until their turn.
                 events.extend(waiting.drain(..).map(|question| question.count_in(&piece)));
@@ -142,12 +156,13 @@ impl Reads {
     pub fn turn(&mut self, now: Instant, jobs: &mut Jobs<Fetched>, events: &mut VecDeque<Event>) -> Instant {
         let (mut sent_bytes, mut room_at) = (0, None);
         for _ in 0..QUESTIONS_A_TURN {
-            let unblocked = self.blocked.pop_front_if(|_| room_at.is_none());
+            let may_unblock = room_at.is_none() && !self.ready.front().is_some_and(Question::holds_an_object);
+            let unblocked = self.blocked.pop_front_if(|_| may_unblock);
             let was_blocked = unblocked.is_some();
             let Some(mut question) = unblocked.or_else(|| self.ready.pop_front()) else {
                 return room_at.unwrap_or(Instant::NEVER);
             };
-            match self.answer(now, &mut question, jobs) {
+            match self.answer(now, (&mut question, was_blocked), jobs) {
                 Ok(event) => {
                     sent_bytes += if let Event::Read(_, Ok(page)) = &event { page.bytes.len() } else { 0 };
                     events.push_back(event);
@@ -157,7 +172,7 @@ impl Reads {
                 }
                 Err(Wait::Room(at)) => {
                     room_at = Some(room_at.map_or(at, |earlier: Instant| earlier.min(at)));
-                    if was_blocked {
+                    if was_blocked || question.holds_an_object() {
                         self.blocked.push_front(question)
                     } else {
                         self.blocked.push_back(question)
@@ -174,12 +189,16 @@ impl Reads {
     fn answer(
         &mut self,
         now: Instant,
-        question: &mut Question,
+        (question, was_blocked): (&mut Question, bool),
         jobs: &mut Jobs<Fetched>,
     ) -> Result<Event, Wait> {
         let Question { ticket, stored: stored @ Stored { id: partition, .. }, .. } = *question;
         let Some(source) = question.source.clone().or_else(|| self.sources.get(partition)) else {
             let (key, small_bytes) = (Key::Footer(partition), self.options.small_bytes);
+            // It comes whole, and would stay in memory for as long as the question then waited for room.
+            if stored.object.bytes <= small_bytes && !was_blocked && !self.blocked.is_empty() {
+                return Err(Wait::Room(Instant::NEVER));
+            }
             return Err(self.fetch((stored, key), jobs, async move |bucket| {
                 Ok(Part::Footer(Arc::new(Source::open(&*bucket, stored, small_bytes).await?)))
             }));
@@ -255,14 +274,16 @@ impl Reads {
         if at_hand.is_none() && self.fetches.len() >= MAX_FETCHES {
             return Err(Wait::Room(Instant::NEVER));
         }
-        self.runs.reserve(now, key, source.share(chunk, range), need).map_err(Wait::Room)?;
+        let bytes = self.large_runs.get(key).unwrap_or_else(|| source.share(chunk, range));
+        self.runs.reserve(now, key, bytes, need).map_err(Wait::Room)?;
+        let room_bytes = bytes + bytes / 4 + self.options.small_bytes as usize;
         if let Some(pages) = at_hand {
             self.runs.fill(now, key, pages);
             return Ok(());
         }
         let source = source.clone();
         self.fetch((source.stored, key), jobs, async move |bucket| {
-            source.pages(&*bucket, (chunk, range), page_bytes).await.map(Part::Run)
+            source.pages(&*bucket, (chunk, range), (page_bytes, room_bytes)).await
         });
         Ok(())
     }
@@ -293,6 +314,10 @@ impl Key {
 }
 
 impl Question {
+    fn holds_an_object(&self) -> bool {
+        self.source.as_ref().is_some_and(|source| source.is_in_memory())
+    }
+
     fn count_in(&self, piece: &[u8]) -> Event {
         let (Ask::Count(producer), Some(source)) = (self.ask, &self.source) else {
             unreachable!("only a count that has its footer waits for a piece of the producer table");

@@ -7,6 +7,7 @@ use tidelog_control::{Map, Object, Standing};
 use tidelog_protocol::{Digest, HashRange, Page, PartitionId};
 use tidelog_storage::{Buckets, Layout};
 
+use super::Part;
 use crate::{Bucket, Error, Name};
 
 /// A partition's object, as the map has it.
@@ -75,22 +76,27 @@ impl Source {
         (u128::from(span.end - span.start) * range.width() / self.layout.range().width()) as usize
     }
 
-    /// A chunk's records of `range`. A narrow reader fetches the index, and then only its own buckets.
+    /// A chunk's records of `range`. A narrow reader fetches the index, and then only its own buckets. If those
+    /// are larger than `room_bytes`, it gives their size instead.
     pub async fn pages(
         &self,
         bucket: &dyn Bucket,
         (chunk, range): (usize, HashRange),
-        page_bytes: usize,
-    ) -> Result<Vec<Page>, Error> {
+        (page_bytes, room_bytes): (usize, usize),
+    ) -> Result<Part, Error> {
         let (all, index) = (self.layout.chunk_span(chunk), self.layout.index_span(chunk));
         let is_wide = all.end - all.start - self.share(chunk, range) as u64 <= self.small_bytes;
         let first = self.get(bucket, if is_wide { all.clone() } else { index.clone() }).await?;
         let buckets = self.buckets((chunk, range), &self.cut(&first, all.start, index)?)?;
+        let size = (buckets.span.end - buckets.span.start) as usize;
+        if !is_wide && size > room_bytes {
+            return Ok(Part::Larger(size));
+        }
         let bytes = match is_wide {
             true => self.cut(&first, all.start, buckets.span.clone())?,
             false => self.get(bucket, buckets.span.clone()).await?,
         };
-        buckets.pages(&bytes, page_bytes).map_err(|_| self.name.damaged())
+        buckets.pages(&bytes, page_bytes).map(Part::Run).map_err(|_| self.name.damaged())
     }
 
     /// The same at once, if the object is in memory and intact.

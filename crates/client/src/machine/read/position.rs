@@ -109,6 +109,15 @@ impl Position {
         self.known.get(&partition)
     }
 
+    /// How far the object store is known to be needed for `range`.
+    pub fn released_end(&self, range: HashRange) -> Option<Offset> {
+        self.known
+            .values()
+            .filter(|it| it.is_released && it.range.overlaps(range))
+            .filter_map(|it| it.end)
+            .max()
+    }
+
     pub fn known_count(&self) -> usize {
         self.known.len()
     }

@@ -102,6 +102,11 @@ impl Walk {
         self.position.next()
     }
 
+    /// How far the object store is known to be needed for `range`.
+    pub fn released_end(&self, range: HashRange) -> Option<Offset> {
+        self.position.released_end(range)
+    }
+
     pub fn has_reached(&self, end: &RangeMap<Offset>) -> bool {
         self.position.has_reached(end)
     }

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use tidelog_protocol::{Offset, SavedRecord, Timestamp};
+use tidelog_protocol::{Offset, SavedRecord, Timestamp, marks};
 
 use super::ends::SlotEnd;
 
@@ -63,6 +63,8 @@ pub(super) struct Search {
     probed_from: Offset,
     /// It has found a record that is before the mark.
     has_narrowed: bool,
+    /// The object store has failed a probe below this, so the rest is looked at first.
+    troubled_below: Offset,
 }
 
 impl Search {
@@ -84,6 +86,7 @@ impl Search {
             probes: 0,
             probed_from: start,
             has_narrowed: false,
+            troubled_below: 0,
         }
     }
 
@@ -106,7 +109,22 @@ impl Search {
             }
             _ => start.midpoint(end),
         };
+        if self.troubled_below < end {
+            self.probed_from = self.probed_from.max(self.troubled_below);
+        }
         self.probed_from
+    }
+
+    /// The probe is getting nothing from history that is in the store up to `released_end`. Returns whether the next
+    /// can be made above that, where the mark may well be.
+    pub fn step_over(&mut self, released_end: Option<Offset>) -> bool {
+        let is_above = |it: &Offset| self.probed_from < *it && *it < self.offsets.end;
+        let Some(end) = released_end.filter(is_above).filter(|_| self.mark != Mark::Earliest) else {
+            return false;
+        };
+        marks::reached("a search stepped over history that the store did not give");
+        self.troubled_below = end;
+        true
     }
 
     /// Takes the probe's next record. Returns whether the probe should go on.

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::{NodeFrame, SubscriptionId};
 use tidelog_protocol::{FastMap, Instant, RangeMap, Slots, Stream};
 
@@ -41,6 +42,8 @@ pub(super) struct Searches {
 struct Prober {
     walk: Walk,
     running: Option<(SearchId, Search)>,
+    /// When the probe under way is taken to be waiting for the object store.
+    stalls_at: Option<Instant>,
 }
 
 impl Searches {
@@ -70,7 +73,7 @@ impl Searches {
             return;
         }
         self.queued.retain(|(other, _)| *other != id);
-        for Prober { walk, running } in &mut self.probers {
+        for Prober { walk, running, .. } in &mut self.probers {
             if let Some((_, search)) = running.take_if(|(other, _)| *other == id) {
                 walk.abandon(self.slots.range(search.slot), endpoints);
             }
@@ -125,7 +128,7 @@ impl Searches {
         while self.probers.len() < MAX_RUNNING.min(running + self.queued.len()) {
             let walk = Walk::new(&self.stream, true, PROBE_BUFFER_BYTES);
             let walk = walk.for_probes((self.probers.len() as u64 + 1) << WALK_SHIFT);
-            self.probers.push(Prober { walk, running: None });
+            self.probers.push(Prober { walk, running: None, stalls_at: None });
         }
         let mut due = Instant::NEVER;
         for prober in &mut self.probers {
@@ -156,6 +159,7 @@ impl Prober {
         slots: Slots,
         endpoints: &mut Endpoints,
     ) -> Option<(SearchId, Result<Place, Error>)> {
+        self.stalls_at = None;
         let (id, search) = self.running.as_mut()?;
         if let Some(outcome) = search.place().map(|place| (*id, Ok(place))) {
             self.running = None;
@@ -173,7 +177,7 @@ impl Prober {
         endpoints: &mut Endpoints,
         net: &mut dyn Network,
     ) -> Result<Option<Instant>, Error> {
-        let Self { walk, running } = self;
+        let Self { walk, running, stalls_at } = self;
         let due = walk.turn_beside_others(now, endpoints, net);
         let Some((_, search)) = running else { return due.map(Some) };
         let range = slots.range(search.slot);
@@ -182,8 +186,12 @@ impl Prober {
                 let goes_on = std::iter::from_fn(|| walk.poll())
                     .all(|it| it.iter().all(|it| search.on_record(&it)))
                     && search.on_progress(walk.next().lowest(range));
+                let has_stalled = stalls_at.take_if(|at| *at <= now).is_some();
+                let goes_on = goes_on && !(has_stalled && search.step_over(walk.released_end(range)));
+                let due = due.min(*stalls_at.get_or_insert(now + REQUEST_TIMEOUT));
                 Ok(goes_on.then_some(if walk.wants_turn() { now } else { due }))
             }
+            Err(Error::BadObject { .. }) if search.step_over(walk.released_end(range)) => Ok(None),
             Err(Error::Expired { missing, .. }) => {
                 search.on_floor(missing.end);
                 Ok(None)

@@ -70,6 +70,12 @@ impl SlotConsumer {
         }
     }
 
+    /// Has it begin each slot at this offset, and not at the earliest.
+    pub fn at(mut self, offset_of: impl Fn(u32) -> u64) -> Self {
+        (0..).zip(&mut self.places).for_each(|(slot, place)| place.offset = Some(offset_of(slot)));
+        self
+    }
+
     fn search(&mut self, now: Instant, slot: u32, mark: Mark) {
         if self.searches.iter().all(|(_, wanted, _)| *wanted != (slot, mark)) {
             self.searches.push((self.reader.search(slot, mark), (slot, mark), now));

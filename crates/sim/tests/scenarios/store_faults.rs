@@ -1,0 +1,99 @@
+//! One node's trouble with the store, or one damaged catalogue, stops nothing for good.
+
+use tidelog_protocol::PartitionId;
+use tidelog_sim::{Progress, Sending, Service};
+
+use crate::object_store::{archiving, until_released};
+use crate::script::*;
+use crate::topics::LOSSY;
+
+#[test]
+fn archiving_goes_on_while_one_node_cannot_see_the_store() {
+    for is_leader in [false, true] {
+        let scenario = archiving(3, 32).with_nodes(|config| config.control.page_partitions = 1000);
+        scenario.variant(format!("leader: {is_leader}")).play(|s| {
+            s.save_everywhere();
+            let node = (s.leader(METADATA) + usize::from(!is_leader)) % 3;
+            s.give_own_store(node, true);
+            let ids = (1..=32).map(PartitionId);
+            ids.clone().for_each(|id| _ = s.rolled(id));
+            let is_done = s.comes_true(secs(20), |world| ids.clone().all(|id| world.is_released(id)));
+            s.expect(Promise::Recovery, is_done, "two nodes have the store, and archiving has stopped");
+            s.share_store(node);
+        });
+    }
+}
+
+#[test]
+fn the_newest_catalogue_is_damaged() {
+    for is_restored in [false, true] {
+        let scenario = archiving(3, 1).losing_records().reaches("a catalogue was damaged");
+        scenario.variant(format!("restored: {is_restored}")).play(|s| {
+            s.save_everywhere();
+            let child = s.rolled(P1);
+            until_released(s, P1);
+            s.wait(secs(1));
+            s.until("it has its copy", |it| {
+                it.objects_in("catalogue/").len() == it.objects_in("catalogue-").len()
+            });
+            s.nodes().for_each(|node| s.cut_power(node));
+            s.wait(secs(1));
+            let name = s.objects_in("catalogue/").pop().unwrap();
+            let mut bytes = s.replace_object(&name, None);
+            bytes[40] ^= 1;
+            s.replace_object(&name, Some(bytes));
+            if is_restored {
+                s.restore_beside(3);
+                return s.review_restore(|id| id == P1);
+            }
+            s.nodes().for_each(|node| s.start(node));
+            s.rolled(child);
+            let is_archived = s.comes_true(secs(10), |world| world.map().is_archived(child));
+            s.expect(Promise::Recovery, is_archived, "nothing is archived any more");
+        });
+    }
+}
+
+#[test]
+fn room_is_made_for_all_that_a_busy_key_has_in_a_chunk() {
+    let scenario = archiving(3, 1).with_nodes(|config| config.tiering.chunk_bytes = 8 << 10);
+    scenario.reaches("a run was larger than its share of the hashes").play(|s| {
+        (0..40).for_each(|_| _ = s.save(Reading { padding_bytes: 1000, ..Van(1).into() }));
+        s.rolled(P1);
+        until_released(s, P1);
+        let range = tidelog_protocol::HashRange::new(Van(1).hash(), Van(1).hash()).unwrap();
+        let reader = s.read(ReaderOptions { until_end: true, range, ..ReaderOptions::default() });
+        let stopped = s.stopped(reader);
+        s.expect(
+            Promise::Saved,
+            stopped == Progress::Finished && s.output(reader).len() == 40,
+            "it is cut short",
+        );
+    });
+}
+
+#[test]
+fn a_kafka_consumer_finds_its_recent_offsets_without_the_store() {
+    for is_down in [true, false] {
+        let scenario =
+            archiving(3, 1).with_slots(4).with_nodes(|config| config.control.page_partitions = 1000);
+        scenario.losing_records().variant(format!("down: {is_down}")).play(|s| {
+            let producer = s.add_idempotent_producer(Sending { pause: ms(10), loss: 0.0, ..LOSSY });
+            s.wait(secs(2));
+            s.pause(producer);
+            s.rolled(P1);
+            until_released(s, P1);
+            s.resume(producer);
+            s.save_in_every_slot();
+            s.pause(producer);
+            s.wait(secs(1));
+            match is_down {
+                true => s.set_store(Service::DOWN),
+                false => s.objects_in("data/").iter().for_each(|name| drop(s.replace_object(name, None))),
+            }
+            let consumer = s.add_late_slot_consumer();
+            let has_read = s.comes_true(secs(5), |world| world.records_read_by(consumer) >= 4);
+            s.expect(Promise::Recovery, has_read, "records that the nodes have are not served");
+        });
+    }
+}

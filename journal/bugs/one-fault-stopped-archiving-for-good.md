@@ -1,0 +1,13 @@
+# One node's fault, or one flipped bit, stopped archiving for good
+
+**Found by** a review.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| Uploads that waited on a node without the store were never made, so nothing after them was archived. | Only a node that was down lost its attempts. | It fails those that it has not begun. | `archiving_goes_on_while_one_node_cannot_see_the_store` |
+| If that node led the metadata group, no catalogue was written. | Only the leader writes them. | After six periods of failure it hands over to a voter that reports none. It then counts as failing until a probe works, so an outage of the whole store moves the leadership at most once for each voter. | the same |
+| One bit of the newest catalogue stopped archiving after the next election, and salvage and restore too. | Each writer must read the one before. | Each is written twice. If both are bad, the error says what to do. | `the_newest_catalogue_is_damaged` |
+
+Going by the catalogue before was rejected. The damaged one may be a restore's claim, and the old cluster would then take the store back.
+
+**Cost.** One more write and one more listing for each catalogue.

@@ -1,0 +1,10 @@
+# Readers of archived history took a node far past its memory
+
+**Found by** a review. Sixteen readers of busy keys took a node with 256 MiB to 1,310 MiB. So did 128 readers of small objects, to a lesser degree.
+
+| cause | fix |
+|---|---|
+| Room was reserved by a reader's share of the hashes, which is nothing for one key. But a busy key may be all of its chunk. | A fetch that finds from the chunk's index that it needs more stops there. It is begun again with room for the real size. |
+| Each question that waited for room kept its whole small object. | Those that have one go first, and no new one is fetched while any question waits. |
+
+`room_is_made_for_all_that_a_busy_key_has_in_a_chunk` shows the first. **Cost.** One more small request for each chunk of a busy key.
