@@ -16,6 +16,7 @@ mod descriptors;
 mod dispatcher;
 mod driver;
 mod error;
+mod give_up;
 mod groups;
 mod init;
 mod kafka_groups;

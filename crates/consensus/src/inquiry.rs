@@ -11,13 +11,14 @@
 //! Damage may have cut every log short. So members also say how far theirs are known to have gone, and no
 //! log will do that lacks an entry which may have been committed. The group then has no leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use rand::Rng;
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::{Instant, LogPosition, NodeId, marks};
+use tidelog_protocol::timing::{BACKOFF, REQUEST_TIMEOUT};
+use tidelog_protocol::{Instant, LogPosition, NodeId, Random, marks};
 use tidelog_storage::Lost;
 
 use crate::Membership;
@@ -29,17 +30,20 @@ pub(crate) const DEMAND_LASTS: Duration = ASK_EVERY.saturating_mul(5);
 /// More terms than a disk is likely to have forgotten. The number is drawn, since it may have forgotten a skip too.
 pub(crate) const SKIPPED_TERMS: Range<u64> = 1 << 12..1 << 16;
 
-/// The demand of a doubted replica that has yet to hear every member.
+/// The demand of a doubted replica that has yet to hear enough members.
 pub(crate) const NOTHING_WILL_DO: LogPosition = LogPosition { term: u64::MAX, index: u64::MAX };
+
+/// How far a log is said to have gone, if its end is missing and nothing says how much that was.
+pub(crate) const UNKNOWN_END: LogPosition = NOTHING_WILL_DO;
 
 /// How far a replica's disk can be believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trust {
     /// The group was planned during this boot, so there is nothing to have forgotten.
     Fresh,
-    /// There is no sign of trouble. If some member stays silent, a majority's word is enough.
+    /// There is proof that the disk is as the node left it. A member that stays silent is not waited for long.
     Restarted,
-    /// Only the word of every member is enough.
+    /// It takes the word of every member, or of enough that are not in doubt to meet every majority.
     Doubted,
 }
 
@@ -51,6 +55,7 @@ pub(crate) struct InquiryId(u64);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct LogReport {
     pub term: u64,
+    /// It leads, and can commit.
     pub has_leader: bool,
     pub last: LogPosition,
     /// The last entry that it knows to be committed.
@@ -63,6 +68,16 @@ pub(crate) struct LogReport {
     pub members: (LogPosition, Membership),
 }
 
+/// What a member says of its own disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Footing {
+    /// It is in doubt too, or the cluster's version does not let it say.
+    Unknown,
+    Sound,
+    /// It is sound, and no earlier membership than the one that it reports is in use.
+    Settled,
+}
+
 /// The highest term that the members know of.
 #[derive(Clone, Copy)]
 pub(crate) enum Conclusion {
@@ -73,8 +88,8 @@ pub(crate) enum Conclusion {
 
 pub(crate) struct Inquiry {
     me: NodeId,
-    doubted: bool,
-    lost: Lost,
+    pub doubted: bool,
+    pub lost: Lost,
     pub id: InquiryId,
     /// Counted from the first question, which a node that is checking its identity puts off.
     patient_until: Instant,
@@ -82,6 +97,12 @@ pub(crate) struct Inquiry {
     /// The newest membership heard of. An old disk may not even know whom to ask.
     members: (LogPosition, Membership),
     answers: BTreeMap<NodeId, LogReport>,
+    footings: BTreeMap<NodeId, Footing>,
+    /// When it began to think of doing without a majority.
+    answered_at: Option<Instant>,
+    given_up: BTreeSet<NodeId>,
+    /// The term that it moves the others on to, if it must do without some of them.
+    fence: Option<u64>,
     /// Enough members have answered for the replica to follow a leader.
     pub concluded: bool,
 }
@@ -103,6 +124,10 @@ impl Inquiry {
             next_ask: now,
             members,
             answers: BTreeMap::new(),
+            footings: BTreeMap::new(),
+            answered_at: None,
+            given_up: BTreeSet::new(),
+            fence: None,
             concluded: false,
         }
     }
@@ -126,34 +151,120 @@ impl Inquiry {
         self.members.1.contains(node) || self.answers.contains_key(&node)
     }
 
-    pub fn on_answer(&mut self, from: NodeId, report: LogReport) {
+    pub fn on_answer(&mut self, from: NodeId, report: LogReport, footing: Footing) {
         if report.members.0 > self.members.0 {
             self.members = report.members.clone();
             self.next_ask = Instant::default();
         }
         self.answers.insert(from, report);
+        self.footings.insert(from, footing);
+    }
+
+    /// Waits no more for `member`, nor for what it alone has.
+    pub fn give_up(&mut self, member: NodeId) {
+        self.answers.remove(&member);
+        self.footings.remove(&member);
+        self.given_up.insert(member);
+    }
+
+    pub fn answer_of(&self, member: NodeId) -> Option<&LogReport> {
+        self.answers.get(&member)
+    }
+
+    fn has_heard(&self, node: NodeId) -> bool {
+        node == self.me || self.answers.contains_key(&node)
     }
 
     /// Gives what has been found out, as soon as enough members have answered.
-    pub fn conclude(&mut self, now: Instant) -> Option<Conclusion> {
-        let members = &self.members.1;
-        let heard = |node| node == self.me || self.answers.contains_key(&node);
-        if self.concluded || !members.has_majority(heard) {
+    pub fn conclude(&mut self, now: Instant, random: &mut Random) -> Option<Conclusion> {
+        if self.concluded {
             return None;
         }
         let term = self.answers.values().map(|answer| answer.term).max().unwrap_or(0);
-        let mut conclusion = Conclusion::Complete(term);
+        let (members, heard) = (&self.members.1, |node| self.has_heard(node));
+        let has_majority = members.has_majority(heard);
         // One that has no vote has no promises to forget.
-        if members.voters.contains(&self.me) && !members.voters.iter().all(|voter| heard(*voter)) {
-            // A doubted replica must hear them all, however long that takes.
-            if self.doubted || now < self.patient_until {
-                return None;
-            }
+        let has_heard_all = !members.voters.contains(&self.me) || members.voters.iter().all(|it| heard(*it));
+        let conclusion = if has_majority && has_heard_all {
+            Conclusion::Complete(term)
+        } else if has_majority && members.voters.iter().all(|it| heard(*it) || self.given_up.contains(it)) {
+            marks::reached("inquiry did without a member that was given up");
+            Conclusion::Partial(term)
+        } else if now < self.patient_until {
+            return None;
+        } else if self.doubted {
+            // A doubted replica waits for enough others, however long that takes.
+            self.is_fenced(term, random).then_some(Conclusion::Complete(term))?
+        } else if has_majority {
             marks::reached("inquiry settled for a majority");
-            conclusion = Conclusion::Partial(term);
-        }
+            Conclusion::Partial(term)
+        } else if !self.answers.is_empty() && now >= self.lone_patience(now) {
+            // Its one link may be to a member that reaches a majority, and that needs its vote.
+            marks::reached("inquiry settled for a minority");
+            Conclusion::Partial(term)
+        } else {
+            return None;
+        };
         self.concluded = true;
         Some(conclusion)
+    }
+
+    /// The others may be starting too, so they get their time again from the first answer.
+    fn lone_patience(&mut self, now: Instant) -> Instant {
+        *self.answered_at.get_or_insert(now) + BACKOFF
+    }
+
+    /// Whether every majority that this replica can have been part of has a member that is not in doubt, and that has
+    /// left all earlier terms. A silent leader or candidate can then make no use of what this replica once told it.
+    fn is_fenced(&mut self, term: u64, random: &mut Random) -> bool {
+        if self.fence.is_none() && self.meet_every_majority(0) {
+            self.fence = Some(term + random.random_range(SKIPPED_TERMS));
+            self.next_ask = Instant::default();
+        }
+        let is_fenced = self.fence.is_some_and(|fence| self.meet_every_majority(fence));
+        if is_fenced {
+            marks::reached("inquiry settled for members that are not in doubt");
+        }
+        is_fenced
+    }
+
+    /// The same question, of the sound members that have reached `term`.
+    fn meet_every_majority(&self, term: u64) -> bool {
+        let is_sound = |node| {
+            self.footings.get(&node).is_some_and(|it| *it != Footing::Unknown)
+                && self.answers[&node].term >= term
+        };
+        let is_settled = |(node, footing): (&NodeId, &Footing)| {
+            *footing == Footing::Settled && self.answers[node].members.1 == self.members.1
+        };
+        self.footings.iter().any(is_settled) && !self.members.1.has_majority(|node| !is_sound(node))
+    }
+
+    /// The term that `member` has yet to be moved on to.
+    pub fn fence_for(&self, member: NodeId) -> Option<u64> {
+        let is_sound = self.footings.get(&member).is_some_and(|it| *it != Footing::Unknown);
+        self.fence.filter(|fence| !self.concluded && is_sound && self.answers[&member].term < *fence)
+    }
+
+    /// The members that doubt has this replica wait for, given that its log ends at `own`.
+    pub fn awaited(&self, own: LogPosition) -> impl Iterator<Item = NodeId> {
+        let has_more = move |node: &NodeId| self.answers.get(node).is_some_and(|answer| answer.last > own);
+        let is_awaited = move |node: &NodeId| has_more(node) || !(self.concluded || self.has_heard(*node));
+        self.members.1.voters.iter().copied().filter(is_awaited).filter(|_| self.doubted)
+    }
+
+    /// The members that have lost the end of their log, if they are a majority.
+    pub fn cut_short(&self) -> Vec<NodeId> {
+        let is_cut = |node| self.lost_by(node).last == UNKNOWN_END;
+        self.members().filter(|node| is_cut(*node) && self.members.1.has_majority(is_cut)).collect()
+    }
+
+    fn lost_by(&self, node: NodeId) -> Lost {
+        if node == self.me {
+            self.lost
+        } else {
+            self.answers.get(&node).map(|it| it.lost).unwrap_or_default()
+        }
     }
 
     /// The least log that this replica may campaign with or vote for.
@@ -171,7 +282,7 @@ impl Inquiry {
         self.answers.iter().map(demand).max().unwrap_or_default()
     }
 
-    /// The least log that doubt alone lets this replica back. Nothing will do until it has heard every member,
+    /// The least log that doubt alone lets this replica back. Nothing will do until it has heard enough members,
     /// which a cut link may prevent for ever.
     pub fn demand(&self) -> LogPosition {
         match (self.doubted, self.concluded) {
@@ -184,17 +295,17 @@ impl Inquiry {
     /// Whether a log that ends at `last` lacks an entry that damage has taken from others, and that either was
     /// known to be committed or was on a majority.
     pub fn shows_loss_after(&self, last: LogPosition) -> bool {
-        let lost = |node| match self.answers.get(&node) {
-            _ if node == self.me => self.lost,
-            answer => answer.map(|answer| answer.lost).unwrap_or_default(),
-        };
+        let lost = |node| self.lost_by(node);
         let was_committed = self.members().any(|node| lost(node).committed > last.index);
         was_committed || self.members.1.has_majority(|node| lost(node).last > last)
     }
 
     /// Whether no member's log will do, given that this replica's ends at `own`.
     pub fn is_hopeless(&self, own: LogPosition) -> bool {
-        self.doubted && self.concluded && self.shows_loss_after(own.max(self.floor(|_| true)))
+        self.doubted
+            && self.concluded
+            && self.cut_short().is_empty()
+            && self.shows_loss_after(own.max(self.floor(|_| true)))
     }
 
     /// Whether a log that ends at `last` has all that this replica could have forgotten.

@@ -19,6 +19,7 @@ mod inquiry;
 mod log;
 mod membership;
 mod message;
+mod misgivings;
 mod replay;
 mod replicated;
 
@@ -29,6 +30,7 @@ pub use group::{Committed, Group, Round};
 pub use inquiry::Trust;
 pub use membership::Membership;
 pub use message::{Message, Purpose};
+pub use misgivings::{Loss, Misgivings, Wait};
 pub use replay::replay_uncommitted;
 pub use replicated::{Replicated, StateMachine, Transition};
 
@@ -67,6 +69,8 @@ pub struct Surroundings<'a> {
     pub store: &'a mut Store,
     /// The other nodes.
     pub peers: &'a mut dyn Peers,
+    /// What the node holds against disks.
+    pub misgivings: &'a mut Misgivings,
     /// For jitter.
     pub random: &'a mut Random,
     /// The node is stopping or out of room, so it leads only where nobody else will.

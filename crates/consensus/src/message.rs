@@ -108,6 +108,16 @@ pub(crate) enum Body {
     StillLeading,
     /// "I do not."
     Resigned,
+    /// A `LogReport` from a replica that is not in doubt, and whose term is on its disk. Since
+    /// [`Version::SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS).
+    SoundReport {
+        id: InquiryId,
+        report: Box<LogReport>,
+        /// The change that led to the members in the report is over.
+        has_settled_members: bool,
+    },
+    /// "I may have promised anything in the terms before this one. Take no more part in them." It follows a `SoundReport`.
+    Fence(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -18,9 +18,11 @@ pub struct Config {
     pub zone: String,
     /// Where Kafka clients can dial it, if it listens for them.
     pub kafka: Option<Address>,
-    /// After a start, never settle for a majority's word that nothing was forgotten. This survives a disk
-    /// that was rolled back without a trace, at the price of staying down while any member is.
+    /// Every start is in doubt, whatever proof there is. This survives a disk that was rolled back together with
+    /// the machine's memory, at the price of staying down while another member is.
     pub strict_recovery: bool,
+    /// No start is in doubt without a sign. Saved records can be lost if the disk ever goes back in time.
+    pub trust_disk: bool,
     /// The operator says that the folder was restored from a copy.
     pub suspect_disk: bool,
     /// The memory that it should stay within, by slowing producers down.
@@ -58,6 +60,7 @@ impl Config {
             zone: String::new(),
             kafka: None,
             strict_recovery: false,
+            trust_disk: false,
             suspect_disk: false,
             memory_bytes: 512 << 20,
             records_per_s: 20_000.0,

@@ -15,6 +15,7 @@ use tidelog_tiering::Tiering;
 use crate::Counters;
 use crate::forwarding::Forwarding;
 use crate::message::{ControllerRequest, MAX_DETOURS, PeerMessage};
+use crate::notices::NoticeBoard;
 use crate::peers::Peers;
 use crate::routing::Router;
 use crate::suspicion::Suspicion;
@@ -51,6 +52,7 @@ pub(crate) struct Context {
     pub tiering: Tiering,
     pub forwarding: Forwarding,
     pub suspicion: Suspicion,
+    pub notices: NoticeBoard,
     pub version: VersionCheck,
     pub peers: Peers,
     pub router: Router,
@@ -81,6 +83,7 @@ impl Context {
             now: self.now,
             store: &mut self.store,
             peers: &mut self.peers,
+            misgivings: &mut self.suspicion.misgivings,
             random: &mut self.random,
             reluctant,
         }

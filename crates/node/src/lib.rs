@@ -24,6 +24,7 @@ mod brokers;
 mod clients;
 mod config;
 mod context;
+mod doubt;
 mod forwarding;
 mod founding;
 #[cfg(test)]
@@ -39,6 +40,7 @@ mod message;
 mod metadata;
 mod metrics;
 mod node;
+mod notices;
 mod partitions;
 mod peers;
 mod reporting;
@@ -52,13 +54,14 @@ mod testing;
 mod transport;
 mod version;
 mod wiretap;
+mod witness;
 
 use std::time::Duration;
 
 pub use batching::Wait;
 pub use config::Config;
 pub use health::{LONG_TURN, ReadBudget};
-pub use identity::DuplicateNode;
+pub use identity::{DuplicateNode, GivenUp};
 pub use metrics::{Counters, Metrics, ReplicaView};
 pub use node::Node;
 pub use salvage::{Salvage, SalvageError};

@@ -46,6 +46,9 @@ pub(crate) struct Sighting {
     pub address: Address,
 }
 
+/// What a node that has been given up is shown. No disk has made this write, so an older build stops voting too.
+pub(crate) const GIVEN_UP: Watermark = Watermark { boot: BootId(0), write: u64::MAX };
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Envelope {
     /// The cluster version that the frame is written at. It stays first, so that any build can read it.
@@ -132,6 +135,8 @@ pub(crate) enum PeerMessage {
     DirectAcks(WriteAcks),
     /// About the tables of an heir's ancestor. Since [`Version::SAFEGUARDS`].
     Tables(crate::partitions::TableMessage),
+    /// Between a node that stops or has started, and its witnesses. Since [`Version::SAFEGUARDS`].
+    Witness(crate::witness::Message),
 }
 
 impl PeerMessage {
@@ -174,6 +179,8 @@ pub(crate) enum ControllerRequest {
     Call(Call, Request),
     /// What a run of a node has of the partitions that are being sealed by force.
     Survivors(NodeId, BootId, Vec<tidelog_control::Survivor>),
+    /// What `status` should say of a node's disk. Since [`Version::SAFEGUARDS`].
+    Notices(NodeId, crate::notices::Notices),
 }
 
 /// A step in the transfer of one message, which is about the map or about a group's log.

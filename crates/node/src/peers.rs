@@ -1,7 +1,7 @@
 //! The other nodes, as everything that this one hosts sees them. It only joins the [`Transport`] to the
 //! [`Detector`], which know nothing of each other.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tidelog_control::Map;
@@ -43,6 +43,8 @@ pub(crate) struct Peers {
     /// would have idle nodes saving each other's watermarks for ever.
     spoke_raft: bool,
     had_backlog: bool,
+    /// The node is stopping, and has said its last word in Raft.
+    has_left_groups: bool,
 }
 
 /// Sending.
@@ -144,6 +146,7 @@ impl Peers {
             restarted,
             spoke_raft,
             had_backlog,
+            has_left_groups: false,
         }
     }
 
@@ -165,6 +168,24 @@ impl Peers {
 
     pub fn join(&mut self, bootstrap: Bootstrap) {
         self.transport.bootstrap = Some(bootstrap);
+    }
+
+    /// Never links with `node` again.
+    pub fn shut_out(&mut self, node: NodeId, net: &mut dyn Network) {
+        self.transport.shut_out.insert(node);
+        self.transport.disconnect(node, net);
+        self.follow_transport();
+    }
+
+    /// The same, at a start.
+    pub fn shutting_out(mut self, nodes: &BTreeSet<NodeId>) -> Self {
+        self.transport.shut_out.clone_from(nodes);
+        self
+    }
+
+    /// From now on no group's message is sent.
+    pub fn leave_all_groups(&mut self) {
+        self.has_left_groups = true;
     }
 
     pub fn set_version(&mut self, version: Version) {
@@ -395,6 +416,9 @@ impl tidelog_consensus::Peers for Peers {
     }
 
     fn send(&mut self, to: NodeId, log: LogId, message: tidelog_consensus::Message) {
+        if self.has_left_groups {
+            return;
+        }
         self.spoke_raft = true;
         self.post(to, PeerMessage::Raft(log, message));
     }

@@ -4,16 +4,17 @@
 //! the latest, and show it when they next connect. A disk that has not made that write is an old one.
 //!
 //! They also keep two running copies of one folder from both counting. A peer talks to one boot of a node at a
-//! time, and shows the watermark of one to the other. That one then has to hear every member of each group that
-//! it shares with the peer, and by doing so it takes every member away from its rival.
+//! time, and shows the watermark of one to the other. That one then has to hear enough members of each group that
+//! it shares with the peer to meet every majority, and by doing so it takes them away from its rival.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidelog_consensus::{Message, Trust};
+use tidelog_consensus::{Loss, Message, Misgivings, Trust};
 use tidelog_control::Map;
 use tidelog_protocol::{BootId, LogId, NodeId, codec, marks};
-use tidelog_storage::{Store, Watermark};
+use tidelog_storage::{Proof, Store, Watermark};
 
+use crate::doubt::Doubt;
 use crate::peers::Peers;
 use crate::{Config, identity};
 
@@ -22,10 +23,17 @@ const SUSPECT_NOTE: &str = "suspect";
 /// Earlier boots whose writes this disk is known to lack. Every log has been demoted since each of them ended.
 const LOST_BOOTS_NOTE: &str = "lost boots";
 const MAX_LOST_BOOTS: usize = 16;
+const MISGIVINGS_NOTE: &str = "misgivings";
 
 #[derive(Default)]
 pub(crate) struct Suspicion {
     strict: bool,
+    pub doubt: Doubt,
+    /// The write that last narrowed it.
+    pub doubt_write: u64,
+    pub misgivings: Misgivings,
+    /// The running nodes whose lost writes an operator has given up.
+    pub written_off: BTreeSet<NodeId>,
     /// Every log has been demoted during this boot, so a further sign says nothing new.
     has_demoted_all: bool,
     /// The write that makes those demotions durable.
@@ -50,9 +58,20 @@ pub(crate) enum Exposed {
 
 impl Suspicion {
     pub fn at_start(config: &Config, store: &mut Store) -> Self {
-        let mut suspicion = Self { strict: config.strict_recovery, ..Self::default() };
+        let proof = store.proof();
+        let doubt = Doubt::at_start(proof == Proof::Complete || config.trust_disk, store);
+        let misgivings =
+            store.note(MISGIVINGS_NOTE).and_then(|it| codec::decode(&it).ok()).unwrap_or_default();
+        let mut suspicion = Self { strict: config.strict_recovery, doubt, misgivings, ..Self::default() };
         // A copy that was made beneath the file system shows in nothing but its address.
-        if config.suspect_disk || identity::has_moved(&config.advertise, store) {
+        let has_moved = identity::has_moved(&config.advertise, store);
+        let is_old = proof == Proof::CutShort || (config.suspect_disk && proof != Proof::Complete);
+        if is_old || (proof == Proof::None && (has_moved || store.was_damaged())) {
+            let is_certain = is_old || suspicion.misgivings.loss.as_ref().is_some_and(|it| it.is_certain);
+            suspicion.misgivings.loss = Some(Loss { is_certain, ..Loss::default() });
+            suspicion.save_misgivings(store);
+        }
+        if config.suspect_disk || has_moved {
             suspicion.demote_all(store);
         } else if store.was_damaged() {
             store.set_note(SUSPECT_NOTE, codec::encode(&true).into());
@@ -62,10 +81,18 @@ impl Suspicion {
 
     /// Checks a watermark of this node that is held by a peer whose map has got to `map_index`. Demote the groups that
     /// it exposes, and then call [`on_demoted`](Self::on_demoted).
-    pub fn on_shown(&mut self, watermark: Watermark, map_index: u64, store: &mut Store) -> Option<Exposed> {
+    pub fn on_shown(
+        &mut self,
+        by: NodeId,
+        watermark: Watermark,
+        map_index: u64,
+        store: &mut Store,
+    ) -> Option<Exposed> {
         if store.has_written(watermark) {
             return None;
         }
+        self.misgivings.loss.iter_mut().for_each(|loss| _ = loss.followed_by.insert(by));
+        self.save_misgivings(store);
         self.contested_through = self.contested_through.max(map_index);
         store.set_note(SUSPECT_NOTE, codec::encode(&true).into());
         Some(if self.on_lost_boot(watermark.boot, store) {
@@ -125,6 +152,20 @@ impl Suspicion {
         self.on_demoted(store);
     }
 
+    pub fn save_misgivings(&self, store: &mut Store) {
+        if self.misgivings != Misgivings::default() || store.note(MISGIVINGS_NOTE).is_some() {
+            store.set_note(MISGIVINGS_NOTE, codec::encode(&self.misgivings).into());
+        }
+    }
+
+    /// A loss is made good once every log has caught up.
+    pub fn review_loss(&mut self, has_demoted_groups: bool, store: &mut Store) {
+        if self.misgivings.loss.is_some() {
+            self.misgivings.loss.take_if(|_| !has_demoted_groups && !is_suspect(store));
+            self.save_misgivings(store);
+        }
+    }
+
     pub fn on_demoted(&mut self, store: &Store) {
         self.demoting_write = store.written();
     }
@@ -174,15 +215,20 @@ impl Suspicion {
         if is_suspect(store) && store.log(id).last_index() == 0 {
             store.log(id).set_demoted(true);
         }
-        if self.strict { Trust::Doubted } else { Trust::Restarted }
+        if self.strict || self.doubt.covers(id) { Trust::Doubted } else { Trust::Restarted }
     }
 
     /// Call once the node has every log that `map` gives it. If the map is newer than this boot, none can
     /// still be missing.
     pub fn on_reconciled(&self, map: &Map, store: &mut Store) {
-        if registered_at(map, store).is_some() && map.index() >= self.contested_through && is_suspect(store) {
+        if self.has_every_log(map, store) && is_suspect(store) {
             store.set_note(SUSPECT_NOTE, codec::encode(&false).into());
         }
+    }
+
+    /// Whether `map` names every group that an earlier run can have been part of.
+    pub fn has_every_log(&self, map: &Map, store: &Store) -> bool {
+        registered_at(map, store).is_some() && map.index() >= self.contested_through
     }
 }
 

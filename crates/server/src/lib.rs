@@ -30,6 +30,7 @@ mod net;
 mod node_loop;
 mod object_store;
 mod process;
+mod run_folder;
 mod salvage;
 mod stalls;
 mod startup;
@@ -54,6 +55,8 @@ pub use tidelog_node::Config as NodeConfig;
 pub struct Options {
     /// The data folder. It is made if need be, and locked.
     pub dir: PathBuf,
+    /// Where the count of its writes is kept, if not in the usual place.
+    pub run_dir: Option<PathBuf>,
     /// Where clients and other nodes connect.
     pub listen: Address,
     /// Where HTTP is served, if anywhere.

@@ -76,6 +76,9 @@ impl NodeLoop {
             if let Some(duplicate) = self.node().duplicate() {
                 return Err(duplicate.clone().into());
             }
+            if let Some(given_up) = self.node().given_up() {
+                return Err(given_up.into());
+            }
             if let Some(unsupported) = self.node().unsupported_version() {
                 return Err(unsupported.into());
             }

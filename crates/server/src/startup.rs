@@ -31,7 +31,7 @@ const BYTES_PER_STRANGER: usize = 128 << 10;
 /// Runs a node on this thread until SIGTERM, SIGINT or a failure of its disk. It takes the process
 /// over: a panic on any thread but HTTP's and Kafka's aborts it.
 pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Result<()> {
-    let Options { dir, listen, http, kafka, security, node: mut config, network_faults } = options;
+    let Options { dir, run_dir, listen, http, kafka, security, node: mut config, network_faults } = options;
     process::abort_on_panic();
     KeyedHasher::use_secret_keys();
     let descriptors = process::raise_descriptor_limit();
@@ -48,8 +48,9 @@ pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Res
     let http_listener = http.as_ref().map(|address| claim_port(address, "--http", &security)).transpose()?;
     let kafka_listener =
         kafka.as_ref().map(|address| claim_port(address, "--kafka", &security)).transpose()?;
-    let disk = patiently(|| RealDisk::open(&dir), |error| matches!(error, OpenError::Locked(_)))
+    let mut disk = patiently(|| RealDisk::open(&dir), |error| matches!(error, OpenError::Locked(_)))
         .map_err(|error| anyhow!("--dir {}: {error}", dir.display()))?;
+    crate::run_folder::attach(&mut disk, run_dir.as_deref())?;
     let disk = Arc::new(disk.with_memory(config.memory_bytes));
     salvage::withdraw(&dir, disk.clone()).map_err(|error| anyhow!("--dir {}: {error}", dir.display()))?;
 

@@ -73,8 +73,9 @@ impl Basics {
         self.boots.iter().map(|boot| boot.id)
     }
 
-    pub fn last_boot(&self) -> Option<&Boot> {
-        self.boots.last()
+    /// A boot that saw damage and then wrote nothing has had no chance to act on it.
+    pub fn has_unheeded_damage(&self, durable: u64) -> bool {
+        self.boots.last().is_some_and(|boot| boot.saw_damage && boot.first_write == durable)
     }
 
     pub fn add_boot(&mut self, boot: Boot) {
@@ -90,6 +91,13 @@ impl Basics {
             Some(at) => watermark.write <= self.boots.get(at + 1).map_or(durable, |next| next.found),
             None => self.boots.len() == MAX_BOOTS && watermark.write <= self.boots[0].found,
         }
+    }
+
+    /// Whether a boot after `boot` has written anything but its own record.
+    pub fn has_run_since(&self, boot: BootId, durable: u64) -> bool {
+        let Some(at) = self.boots.iter().position(|it| it.id == boot) else { return false };
+        let ends = self.boots.iter().skip(at + 2).map(|next| next.found).chain([durable]);
+        self.boots[at + 1..].iter().zip(ends).any(|(later, end)| end > later.first_write)
     }
 
     pub fn bytes(&self) -> usize {

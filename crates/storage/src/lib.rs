@@ -37,7 +37,7 @@ mod wal;
 pub use basics::Watermark;
 pub use cache::Cache;
 pub use content::Lost;
-pub use disk::{Disk, FileName, MemoryDisk, RealDisk, Space};
+pub use disk::{Disk, FileName, MemoryDisk, RealDisk, Recalled, Space, Tally};
 pub use entry::{Entry, HardState, Snapshot};
 pub use error::{Fatal, OpenError, Unavailable, WriteError};
 pub use lane::Lane;
@@ -45,7 +45,7 @@ pub use log::{Absent, Log};
 pub use object::{Buckets, Export, Layout};
 pub use options::Options;
 pub use segment::{Part, Progress, Repair};
-pub use store::{Counters, Depth, Done, Event, Glance, Job, Scrubbed, Step, Store, Upkeep};
+pub use store::{Counters, Depth, Done, Event, Glance, Job, Proof, Scrubbed, Step, Store, Upkeep};
 
 /// The version of everything that this crate writes. No build reads another, so formats now change by cluster version.
 const FORMAT_VERSION: u32 = 3;

@@ -54,7 +54,16 @@ fn verdict(disk: &Arc<MemoryDisk>) -> (u64, bool) {
 fn a_torn_last_write_is_dropped_without_suspicion() {
     let (disk, ends) = five_writes();
     disk.tamper(FileName::Wal(0), |file| file[ends[4] - 2 * SECTOR..].fill(0));
+    // Only a loss of power tears a write.
+    disk.crash(&mut seeded(3));
     assert_eq!(verdict(&disk), (4, false));
+}
+
+#[test]
+fn a_last_write_that_the_machine_remembers_is_not_taken_for_a_torn_one() {
+    let (disk, ends) = five_writes();
+    disk.tamper(FileName::Wal(0), |file| file[ends[4] - 2 * SECTOR..].fill(0));
+    assert_eq!(verdict(&disk), (4, true));
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod member;
 mod pool;
 mod read;
 mod slots;
+mod stakes;
 mod timing;
 
 pub use bootstrap::bootstrap_for;
@@ -21,3 +22,4 @@ pub use slots::{
     AppendError, Fetch, FetchError, Fetched, Found, Mark, SearchId, SlotBatch, SlotReader, SlotWriter,
     TooLarge,
 };
+pub use stakes::Stakes;

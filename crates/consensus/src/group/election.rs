@@ -19,6 +19,8 @@ const RETRY: std::ops::Range<Duration> = Duration::from_millis(150)..Duration::f
 const SYNCS_AN_ELECTION: u32 = 4;
 /// It takes one round trip, and the voters hear of the result half of one later. A queue may grow meanwhile.
 const TRIPS_AN_ELECTION: u32 = 2;
+/// A sync that has taken this long may never end.
+const STUCK_SYNC: Duration = Duration::from_secs(2);
 /// How long a leader that has resigned over damage lets the others try, before it campaigns again.
 const STAND_ASIDE: Duration = Duration::from_secs(2);
 
@@ -26,12 +28,16 @@ impl Group {
     /// Gives up on a leader that is out of reach or slow, and campaigns when it is this replica's turn.
     pub(super) fn mind_elections(&mut self, around: &mut Surroundings<'_>) {
         let (now, peers) = (around.now.instant, &*around.peers);
-        let reachable = |node| node == self.me || peers.is_reachable(node);
+        let me = self.me;
+        let reachable = |node| node == me || peers.is_reachable(node);
         let has_majority = self.reaches_a_majority(peers);
+        let is_unheard = self.has_long_gone_unheard(now, peers);
         match self.leader() {
             // It could not campaign again, so followers that still reach it would never learn that it had gone.
             _ if self.is_outgoing_leader() => {}
-            Some(leader) if leader == self.me && (!has_majority || self.is_in_the_way(now, peers)) => {
+            Some(leader)
+                if leader == self.me && (!has_majority || is_unheard || self.is_in_the_way(now, peers)) =>
+            {
                 marks::reached("leader lost its majority");
                 // Its log is the longest, so it would win again, and be as stuck as before.
                 if has_majority && self.members.iter().any(|node| self.cannot_feed(node)) {
@@ -99,8 +105,12 @@ impl Group {
     /// With those that are out of its reach, the others could make a majority that works.
     fn is_in_the_way(&self, now: Instant, peers: &dyn Peers) -> bool {
         let is_well = |node| peers.is_reachable(node) && !peers.has_stalled(node) && !self.is_deaf(node, now);
+        // One that is only slow will do. The members that are out of reach may be dead, and every leader would resign.
+        let is_slow = |node| peers.has_stalled(node) && peers.sync_time(node) < STUCK_SYNC;
+        let will_do =
+            |node| is_well(node) || (peers.is_reachable(node) && is_slow(node) && !self.is_deaf(node, now));
         let could_help_another = |node| node != self.me && (is_well(node) || !peers.is_reachable(node));
-        !self.members.has_majority(|node| node == self.me || (is_well(node) && !self.cannot_feed(node)))
+        !self.members.has_majority(|node| node == self.me || (will_do(node) && !self.cannot_feed(node)))
             && self.members.has_majority(could_help_another)
     }
 

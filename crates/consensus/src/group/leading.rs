@@ -23,6 +23,8 @@ pub(super) struct Tenure {
     pub last_change_of_members: u64,
     /// The index of an entry that the voters must take before one of them may leave.
     pub roll_call: Option<u64>,
+    /// Since when its majority has rested on followers that are in doubt, and take no entries.
+    pub unheard_since: Option<Instant>,
     no_check_before: Instant,
 }
 

@@ -5,6 +5,7 @@
 //! leader's duties, which begin in [`leading`].
 
 mod confirming;
+mod doubt;
 mod election;
 mod heartbeats;
 mod leader_transfer;
@@ -28,7 +29,7 @@ pub use self::confirming::Round;
 use self::leading::Tenure;
 pub use self::progress::Committed;
 use self::progress::Unsynced;
-use crate::inquiry::Inquiry;
+use crate::inquiry::{Footing, Inquiry};
 use crate::log::{Image, RaftLog, memberships_after};
 use crate::message::{Body, Raft};
 use crate::{Membership, Message, Peers, Surroundings, Trust};
@@ -65,6 +66,10 @@ pub struct Group {
     inquiry: Option<Inquiry>,
     /// A member that the inquiry did not hear may have held these terms, so it elects nobody in them.
     terms_in_doubt_below: u64,
+    /// The write that holds its term.
+    term_write: u64,
+    /// The members that have refused it a pre-vote, and when each last did.
+    refusals: BTreeMap<NodeId, Instant>,
     /// The least log that each member would back when it last inquired, and when that was.
     demands: BTreeMap<NodeId, (LogPosition, Instant)>,
     /// Present while it leads.
@@ -127,6 +132,8 @@ impl Group {
             unsynced: VecDeque::new(),
             inquiry: None,
             terms_in_doubt_below: 0,
+            term_write: 0,
+            refusals: BTreeMap::new(),
             demands: BTreeMap::new(),
             tenure: None,
             leaderless_since: around.now.instant,
@@ -150,10 +157,13 @@ impl Group {
             self.say_if_removed(from, around.peers);
         }
         match body {
-            Body::Inquire { demand, id } => {
-                self.on_inquire(around.now.instant, from, demand, id, around.peers)
+            Body::Inquire { demand, id } => self.on_inquire(from, demand, id, around),
+            Body::LogReport(id, report) => self.on_log_report(from, id, *report, Footing::Unknown),
+            Body::SoundReport { id, report, has_settled_members } => {
+                let footing = if has_settled_members { Footing::Settled } else { Footing::Sound };
+                self.on_log_report(from, id, *report, footing)
             }
-            Body::LogReport(id, report) => self.on_log_report(from, id, *report),
+            Body::Fence(term) => self.on_fence(term),
             Body::Dismissed { index } => {
                 self.dismissed_at = Some(index).filter(|at| *at >= self.log.last_index())
             }
@@ -183,6 +193,9 @@ impl Group {
             {
                 self.campaign_at = around.now.instant;
                 return;
+            }
+            Raft::Vote { pre_vote: true, granted: false } if term <= self.raw.raft.term => {
+                self.refusals.insert(from, around.now.instant);
             }
             Raft::Append { after, commit, entries } => self.stop_if_forked(*after, entries, *commit),
             Raft::HeartbeatAck { .. } if !self.heeds_heartbeat_from(from) => return,

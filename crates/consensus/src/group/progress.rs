@@ -92,6 +92,7 @@ impl Group {
                 assert!(state.term >= old.term, "{:?}: a term never falls", self.id);
                 assert!(state.term > old.term || old.vote.is_none(), "{:?}: one vote in a term", self.id);
                 self.log.set_hard_state(state);
+                self.term_write = around.store.written();
             }
         }
         if !ready.snapshot().is_empty() {

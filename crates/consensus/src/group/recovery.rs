@@ -1,11 +1,12 @@
 //! A group's side of the [`Inquiry`]: asking, answering, and holding back until it is over.
 
 use rand::Rng;
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::{Instant, LogId, LogPosition, NodeId, Random, marks};
 
 use super::Group;
 use crate::inquiry::{
-    Conclusion, DEMAND_LASTS, Inquiry, InquiryId, LogReport, NOTHING_WILL_DO, SKIPPED_TERMS,
+    Conclusion, DEMAND_LASTS, Footing, Inquiry, InquiryId, LogReport, NOTHING_WILL_DO, SKIPPED_TERMS,
 };
 use crate::log::memberships_after;
 use crate::message::{Body, WireEntry};
@@ -20,7 +21,7 @@ impl Group {
         }
     }
 
-    /// The disk has turned out to be old or damaged. Stops leading and voting until every member has been
+    /// The disk has turned out to be old or damaged. Stops leading and voting until enough members have been
     /// heard and the log has caught up. A restart does not undo this.
     pub fn demote(&mut self, now: Instant) {
         marks::reached("replica demoted");
@@ -51,12 +52,12 @@ impl Group {
 
     pub(super) fn on_inquire(
         &mut self,
-        now: Instant,
         from: NodeId,
         demand: LogPosition,
         id: InquiryId,
-        peers: &mut dyn Peers,
+        around: &mut Surroundings<'_>,
     ) {
+        let (now, peers) = (around.now.instant, &mut *around.peers);
         self.note_not_leading(from);
         self.demands.retain(|_, (_, heard_at)| now - *heard_at < DEMAND_LASTS);
         self.demands.insert(from, (demand, now));
@@ -64,23 +65,27 @@ impl Group {
         if let Some(leader) = self.leader().filter(|leader| *leader != self.me) {
             self.send(leader, Body::StillLeading, peers);
         }
-        let would_back = |node| is_able(node, peers) && !self.falls_short_for(node);
+        let has_refused = |node| self.refusals.get(&node).is_some_and(|at| now - *at < REQUEST_TIMEOUT);
+        let would_back = |node| is_able(node, peers) && !self.falls_short_for(node) && !has_refused(node);
         let is_stranded = !self.members.has_majority(|node| node == self.me || would_back(node))
-            || (self.is_demoted() && self.misses_a_member(peers))
+            || (self.is_in_doubt() && self.misses_a_member(peers))
             || self.awaits_repairing(now)
             || self.has_stalled_disk(now)
+            // A write that finds no room is tried again and again, so no one sync of it seems slow.
+            || (around.store.is_full() && peers.sync_time(self.me) >= REQUEST_TIMEOUT)
             || now < self.stands_aside_until;
         let log = &self.raw.raft.raft_log;
         let report = LogReport {
             term: self.raw.raft.term,
-            has_leader: self.leader().is_some(),
+            has_leader: self.leads_a_majority(now, peers),
             last: self.last(),
             committed: LogPosition { term: log.term(log.committed).unwrap_or(0), index: log.committed },
-            lost: self.log.lost(),
+            lost: self.lost(self.inquiry.as_ref(), around.misgivings),
             is_stranded,
             members: self.newest_members(),
         };
-        self.send(from, Body::LogReport(id, Box::new(report)), peers);
+        let answer = self.answer_with(id, Box::new(report), around.store);
+        self.send(from, answer, peers);
     }
 
     pub(super) fn misses_a_member(&self, peers: &dyn Peers) -> bool {
@@ -106,9 +111,9 @@ impl Group {
     }
 
     /// An answer to an earlier inquiry is void. Its sender may have dealt with another copy of this node since.
-    pub(super) fn on_log_report(&mut self, from: NodeId, id: InquiryId, report: LogReport) {
+    pub(super) fn on_log_report(&mut self, from: NodeId, id: InquiryId, report: LogReport, footing: Footing) {
         if let Some(inquiry) = self.inquiry.as_mut().filter(|inquiry| inquiry.id == id) {
-            inquiry.on_answer(from, report);
+            inquiry.on_answer(from, report, footing);
         }
     }
 
@@ -124,7 +129,8 @@ impl Group {
 
     pub(super) fn mind_inquiry(&mut self, around: &mut Surroundings<'_>) {
         let Some(mut inquiry) = self.inquiry.take() else { return };
-        if let Some(conclusion) = inquiry.conclude(around.now.instant) {
+        self.heed_misgivings(&mut inquiry, around.misgivings);
+        if let Some(conclusion) = inquiry.conclude(around.now.instant, around.random) {
             let (Conclusion::Complete(term) | Conclusion::Partial(term)) = conclusion;
             self.count_as_voted_in(term);
             if let Conclusion::Partial(_) = conclusion {
@@ -150,6 +156,9 @@ impl Group {
             return;
         }
         for member in inquiry.ask(around.now.instant) {
+            if let Some(term) = inquiry.fence_for(member) {
+                self.send(member, Body::Fence(term), around.peers);
+            }
             self.send(member, question(&inquiry), around.peers);
         }
         self.inquiry = Some(inquiry);
@@ -218,7 +227,7 @@ impl Group {
 
 /// A member whose disk has stalled neither campaigns nor votes, and may have nothing of this group's waiting to show
 /// it.
-fn is_able(node: NodeId, peers: &dyn Peers) -> bool {
+pub(super) fn is_able(node: NodeId, peers: &dyn Peers) -> bool {
     peers.is_reachable(node) && !peers.has_stalled(node)
 }
 

@@ -49,7 +49,14 @@ fn a_heartbeat_that_commits_beyond_the_log_commits_nothing() {
     let random = &mut Random::seed_from_u64(1);
     let store = &mut Store::open(Arc::new(MemoryDisk::new()), Options::TINY, random).unwrap();
     let (leader, voters) = (NodeId(1), [NodeId(1), NodeId(2), store.node()]);
-    let mut around = Surroundings { now: Now::default(), store, peers: &mut Quiet, random, reluctant: false };
+    let mut around = Surroundings {
+        now: Now::default(),
+        store,
+        peers: &mut Quiet,
+        misgivings: &mut Default::default(),
+        random,
+        reluctant: false,
+    };
     let mut group = Group::open(LogId::Metadata, &voters, Trust::Fresh, &mut around);
 
     let heartbeat = Raft::Heartbeat { commit: 7, round: Bytes::new() };

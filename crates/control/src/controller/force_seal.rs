@@ -35,6 +35,9 @@ pub(super) fn assess(survey: &Survey, stream: &str, id: PartitionId) -> Result<V
     map.open_partition(stream.id, id)?;
     let risks: Vec<_> = map.entangled(id).into_iter().filter_map(|id| risk(survey, id)).collect();
 
+    if risks.iter().any(|risk| awaits_what_was_given_up(survey, risk.partition)) {
+        return Ok(risks);
+    }
     let is_leaderless = |id| {
         let silence = survey.loads.get(id).map_or(liveness.age(now), |load| now - load.heard_at);
         matches!(map.standing(id), Standing::Open(_)) && silence.min(liveness.age(now)) >= policy.gone_after
@@ -76,6 +79,18 @@ fn assess_sealed(survey: &Survey, sealed: &Partition) -> Result<Vec<Risk>, Refus
     let lost = lost.into_iter().filter_map(|node| Some(map.member(*node)?.address.clone())).collect();
     let reported = sealed.ending.map(|ending| sealed.start..ending.offset);
     Ok(vec![Risk { partition: id, range: sealed.range, lost, survivors: Vec::new(), reported }])
+}
+
+/// Such a partition is known to be stuck. Every other replica must be there to give its remains.
+fn awaits_what_was_given_up(survey: &Survey, id: PartitionId) -> bool {
+    let Survey { now, map, liveness, .. } = *survey;
+    let replicas = group_of(map, id).map_or(&[][..], |(_, replicas)| replicas);
+    let is_waiting = |node: &NodeId| {
+        liveness.latest(now, map, *node).is_some_and(|it| it.report.recovering.contains(&id.into()))
+    };
+    replicas.iter().any(|node| liveness.given_up.contains(node))
+        && replicas.iter().all(|node| liveness.given_up.contains(node) || survey.is_up(*node))
+        && replicas.iter().any(is_waiting)
 }
 
 fn risk(survey: &Survey, id: PartitionId) -> Option<Risk> {

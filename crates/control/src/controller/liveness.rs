@@ -38,6 +38,7 @@ pub(super) struct Liveness {
     voters: BTreeMap<LogId, (Instant, NodeId, Vec<NodeId>)>,
     pub clock: Clock,
     pub quarantine: Quarantine,
+    pub given_up: BTreeSet<NodeId>,
     /// No sealed file has been given a new holder since this index.
     holder_added_at: Option<u64>,
 }
@@ -54,7 +55,17 @@ pub(super) struct Heard {
 impl Liveness {
     pub fn new(me: NodeId, now: Instant, policy: Policy) -> Self {
         let (heard, voters, clock, quarantine) = Default::default();
-        Self { me, policy, listening_since: now, heard, voters, clock, quarantine, holder_added_at: None }
+        Self {
+            me,
+            policy,
+            listening_since: now,
+            heard,
+            voters,
+            clock,
+            quarantine,
+            given_up: BTreeSet::new(),
+            holder_added_at: None,
+        }
     }
 
     pub fn record(&mut self, now: Instant, mut report: Report) {
@@ -173,6 +184,7 @@ impl Liveness {
         let Some(node) = map.node(id).filter(|node| !node.superseded) else { return Fitness::Gone };
         match self.latest(now, map, id) {
             None if node.draining || self.downtime(now, map, id) >= self.policy.gone_after => Fitness::Gone,
+            None if self.given_up.contains(&id) => Fitness::Gone,
             None => Fitness::Down,
             Some(heard) if heard.report.disk_full => Fitness::Full,
             Some(_) if node.draining => Fitness::Draining,

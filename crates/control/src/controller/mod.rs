@@ -188,6 +188,11 @@ impl Controller {
         }
     }
 
+    /// An operator has given up `node`, or the writes that it has lost. Nothing need wait to see if it recovers.
+    pub fn give_up(&mut self, node: NodeId) {
+        self.liveness.given_up.insert(node);
+    }
+
     /// Takes each change as the host applies it.
     pub fn on_applied(
         &mut self,

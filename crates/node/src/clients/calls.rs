@@ -36,6 +36,8 @@ impl Clients {
             }
             Request::PrepareStore(plan) => cx.tiering.prepare(cx.now, cx.me, call, plan),
             _ if cx.peers.transport().bootstrap.is_none() => cx.reply(call, Err(Refusal::NoCluster)),
+            // The node has answered these itself.
+            Request::Waits | Request::GiveUp(_) => {}
             Request::Members => self.bulletin.on_call(call, map, cx),
             Request::End(partition) => ask_leader(call, partition, Question::End, cx),
             Request::SlotEnds(partition) => ask_leader(call, partition, Question::SlotEnds, cx),

@@ -91,6 +91,10 @@ impl MetadataHost {
     pub fn turn(&mut self, copy: &mut MapCopy, cx: &mut Context) -> Instant {
         self.advance(copy, cx);
         self.take_office(cx);
+        if let Some((office, _)) = self.membership.office_mut() {
+            let given_up = cx.suspicion.misgivings.given_up.iter().chain(&cx.suspicion.written_off);
+            given_up.for_each(|node| office.controller.give_up(*node));
+        }
         let parked_until = self.retry_parked_requests(copy.map(), cx);
         self.answer_confirmed_calls(cx);
         let controller_due = self.membership.office_mut().map_or(Instant::NEVER, |(office, replica)| {
@@ -141,7 +145,10 @@ impl MetadataHost {
             match order {
                 Order::Propose(Change::Archive(archival)) => cx.tiering.vet(archival),
                 Order::Propose(change) => self.membership.propose(change),
-                Order::Reply(call, reply) => cx.reply(call, reply),
+                Order::Reply(call, mut reply) => {
+                    cx.notices.add_to(cx.now.instant, &mut reply);
+                    cx.reply(call, reply)
+                }
                 Order::DemandDecision(intent) => {
                     signals::send(intent.coordinator, None, &Signal::Overdue(intent), map, cx)
                 }

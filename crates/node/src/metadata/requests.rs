@@ -79,6 +79,7 @@ impl MetadataHost {
             ControllerRequest::Survivors(node, boot, logs) => {
                 office.controller.on_survivors(node, boot, logs)
             }
+            ControllerRequest::Notices(node, notices) => _ = cx.notices.post(now.instant, node, notices),
             ControllerRequest::Commits(shard, index, commits) => cx.tiering.on_commits(shard, index, commits),
             ControllerRequest::Call(call, request) if office.confirming.len() < MAX_WAITING => {
                 if still_leads {
@@ -145,5 +146,7 @@ fn do_without_controller(request: ControllerRequest, map: &Map, cx: &mut Context
     marks::reached("call found no controller");
     let from_map = if let Request::Admin(request) = &request { answer_from_map(map, request) } else { None };
     let unavailable = || Err(Refusal::Unavailable("the metadata group has no leader just now".into()));
-    cx.reply(call, from_map.unwrap_or_else(unavailable));
+    let mut reply = from_map.unwrap_or_else(unavailable);
+    cx.notices.add_to(cx.now.instant, &mut reply);
+    cx.reply(call, reply);
 }

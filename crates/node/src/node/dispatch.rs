@@ -4,7 +4,8 @@ use tidelog_consensus::{Group, Surroundings};
 use tidelog_control::Standing;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{
-    AckStatus, Batches, Call, Caller, ClientFrame, Greeting, NodeFrame, Role, WriteAcks, Writes,
+    AckStatus, Batches, Call, Caller, ClientFrame, Greeting, NodeFrame, Request, Response, Role, WriteAcks,
+    Writes,
 };
 use tidelog_protocol::{LogId, NodeId, Timestamp, codec, marks};
 use tidelog_replica::{Answer, PartitionRequest, Task};
@@ -13,11 +14,11 @@ use tidelog_tiering::Event;
 use super::Node;
 use crate::batching::{Leg, MAX_BACKLOG_BYTES, Traffic};
 use crate::context::Effect;
-use crate::message::{Envelope, Hello, PeerMessage};
+use crate::message::{Envelope, GIVEN_UP, Hello, PeerMessage};
 use crate::peers::PeerEvent;
 use crate::routing::{Hop, OwnReplica};
 use crate::suspicion::Exposed;
-use crate::{bootstrap, clients, signals};
+use crate::{GivenUp, bootstrap, clients, signals};
 
 /// For how many batch intervals a new partition takes in the records that its parents sent back.
 const INTERVALS_OF_YOUTH: u32 = 4;
@@ -44,6 +45,14 @@ impl Node {
             }
             Ok(ClientFrame::Call(..)) if net.backlog(conn) > MAX_BACKLOG_BYTES => {
                 self.dismiss(conn, "read your answers", net)
+            }
+            Ok(ClientFrame::Call(id, Request::Waits)) => {
+                let waits = self.waits();
+                self.cx.reply(Call { caller, id }, Ok(Response::Waits(waits)))
+            }
+            Ok(ClientFrame::Call(id, Request::GiveUp(what))) => {
+                let reply = self.give_up(what, net);
+                self.cx.reply(Call { caller, id }, reply)
             }
             Ok(ClientFrame::Call(id, request)) => {
                 self.clients.on_call(Call { caller, id }, request, self.map.map(), &mut self.cx)
@@ -93,8 +102,18 @@ impl Node {
             net.send(conn, &Hello { is_checking_identity, ..cx.peers.transport().hello(None) });
             return cx.peers.close(conn, net);
         }
-        if let Some(seen) = hello.watermark.as_ref().filter(|_| hello.to == Some(cx.me))
-            && let Some(exposed) = cx.suspicion.on_shown(seen.watermark, hello.map_index, &mut cx.store)
+        // What it remembers is of a history that the others have left.
+        if cx.suspicion.misgivings.given_up.contains(&hello.member.id) {
+            return cx.peers.on_hello(conn, hello, net);
+        }
+        let seen = hello.watermark.as_ref().filter(|_| hello.to == Some(cx.me));
+        if seen.is_some_and(|seen| seen.watermark == GIVEN_UP) {
+            self.identity.given_up = Some(GivenUp);
+            return cx.peers.close(conn, net);
+        }
+        if let Some(seen) = seen
+            && let Some(exposed) =
+                cx.suspicion.on_shown(hello.member.id, seen.watermark, hello.map_index, &mut cx.store)
         {
             self.identity.look_for(seen);
             let is_shared = |group: &Group| group.peers().any(|peer| peer == hello.member.id);
@@ -188,6 +207,7 @@ impl Node {
             }
             PeerMessage::Tables(message) => self.partitions.on_table_message(from, message, &mut self.cx),
             PeerMessage::Shortage(shortage) => self.partitions.on_shortage(now, from, shortage),
+            PeerMessage::Witness(message) => self.on_witness_message(from, message),
             // The transport has expanded those that came in an envelope, and they mean nothing elsewhere.
             PeerMessage::DirectWrites(_) | PeerMessage::DirectAcks(_) => {}
         }
@@ -267,6 +287,9 @@ impl Node {
         while let Some(event @ (PeerEvent::Health(peer) | PeerEvent::Restarted(peer))) =
             self.cx.peers.next_event()
         {
+            if let PeerEvent::Restarted(_) = event {
+                self.last_words.on_restarted(peer);
+            }
             let tell = |group: &mut Group| {
                 if let PeerEvent::Restarted(_) = event {
                     group.on_peer_restarted(peer);

@@ -8,7 +8,7 @@ use tidelog_protocol::net::ConnId;
 use tidelog_protocol::{BootId, Brokers, Member, NodeId, PartitionId, UnsupportedVersion, Version};
 
 use super::Node;
-use crate::{DuplicateNode, Metrics, ReplicaView, brokers, clients};
+use crate::{DuplicateNode, GivenUp, Metrics, ReplicaView, brokers, clients};
 
 impl Node {
     /// Its incarnation and its boot.
@@ -36,6 +36,11 @@ impl Node {
         self.identity.duplicate()
     }
 
+    /// Look after each turn. If it has been, the process must stop.
+    pub fn given_up(&self) -> Option<GivenUp> {
+        self.identity.given_up
+    }
+
     /// The cluster version that it runs at.
     pub fn version(&self) -> Version {
         self.cx.store.version()
@@ -56,9 +61,9 @@ impl Node {
         brokers::is_isolated(self.map(), &self.cx)
     }
 
-    /// Whether stopping now would cost no election.
+    /// Whether it has been asked to stop, and that would now cost no election and leave nothing unsaid.
     pub fn may_stop(&self) -> bool {
-        !self.groups().any(|group| group.could_transfer_leadership(&self.cx.peers))
+        self.farewell.is_over(&self.cx.store)
     }
 
     /// Whether `conn` has greeted it as a client.

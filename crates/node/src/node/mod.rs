@@ -2,6 +2,7 @@
 
 mod access;
 mod dispatch;
+mod doubts;
 mod inspect;
 
 use std::sync::Arc;
@@ -34,6 +35,7 @@ use crate::reporting::Reporter;
 use crate::routing::{Cells, Parking, Router};
 use crate::suspicion::Suspicion;
 use crate::version::VersionCheck;
+use crate::witness::{Claims, Farewell, LastWords};
 use crate::{Config, MAINTENANCE_EVERY, ReadBudget, Wait, bootstrap};
 
 /// The map and group state change slowly, and are replayed in one go.
@@ -44,6 +46,9 @@ pub struct Node {
     config: Config,
     cx: Context,
     identity: IdentityCheck,
+    claims: Claims,
+    last_words: LastWords,
+    farewell: Farewell,
     load: Load,
     admission: Admission,
     batcher: Batcher,
@@ -85,6 +90,9 @@ impl Node {
         let schedule = Box::new(Aligned::new(config.batch_interval, config.connections_for_batching));
         let mut node = Self {
             identity: IdentityCheck::at_start(config.advertise.clone(), &store),
+            claims: if config.strict_recovery { Claims::default() } else { Claims::load(&store) },
+            last_words: LastWords::default(),
+            farewell: Farewell::default(),
             load: Load::default(),
             admission: Admission::new(budget, (&store).into()),
             batcher: Batcher::new(schedule),
@@ -107,10 +115,12 @@ impl Node {
                 is_stopping: false,
                 forwarding: Forwarding::new(config.cipher.clone()),
                 router: Router::new(me.id, topology, Random::from_rng(&mut random)),
-                peers: Peers::new(me, now.instant, bootstrap, budget, config.fragment_bytes, &store),
+                peers: Peers::new(me, now.instant, bootstrap, budget, config.fragment_bytes, &store)
+                    .shutting_out(&suspicion.misgivings.given_up),
                 store,
                 tiering: config.tiering(),
                 suspicion,
+                notices: Default::default(),
                 version: VersionCheck::new(config.storage.versions),
                 random,
                 counters: Default::default(),
@@ -180,7 +190,6 @@ impl Node {
     /// Starts handing leadership to other nodes.
     pub fn begin_shutdown(&mut self, now: Now) {
         self.cx.is_stopping = true;
-        self.cx.store.save_commits();
         self.reporter.report_soon(now.instant);
     }
 
@@ -198,6 +207,7 @@ impl Node {
         if now >= self.maintenance_at {
             self.maintenance_at = now + MAINTENANCE_EVERY;
             self.maintain(net);
+            self.post_notices();
         }
         self.tick_at = self.maintenance_at;
         self.cx.peers.tick(late_by >= ACK_TIMEOUT, net);
@@ -362,10 +372,16 @@ impl Endpoint for Node {
         self.batcher.count_clients(self.partitions.feeds().connections());
         self.catch_up(net);
         let hosts_at = self.advance_hosts(net);
+        self.mind_doubt();
+        self.mind_farewell();
         self.flush(net);
 
         // An overloaded node goes on ticking, or it would be slow to notice that it no longer is.
-        if self.cx.peers.needs_ticks() || !self.parking.is_empty() || self.cx.is_overloaded {
+        if self.cx.peers.needs_ticks()
+            || !self.parking.is_empty()
+            || self.cx.is_overloaded
+            || self.cx.is_stopping
+        {
             self.tick_at = self.tick_at.min(now.instant + HEARTBEAT / 2);
         }
         if self.cx.peers.has_news()

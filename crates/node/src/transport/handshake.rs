@@ -8,7 +8,7 @@ use tidelog_protocol::wire::{Greeting, Role};
 use tidelog_protocol::{Address, BootId, NodeId, marks};
 
 use super::{Conn, Event, Link, Transport};
-use crate::message::Hello;
+use crate::message::{GIVEN_UP, Hello, Sighting};
 
 impl Transport {
     /// A connection has announced that it comes from a node.
@@ -70,10 +70,17 @@ impl Transport {
             boot: self.watermark.boot,
             bootstrap: self.bootstrap.clone(),
             to,
-            watermark: to.and_then(|node| self.peer_watermarks.get(&node).cloned()),
+            watermark: to.and_then(|node| self.sighting_of(node)),
             map_index: self.map_index,
             is_checking_identity: false,
         }
+    }
+
+    fn sighting_of(&self, node: NodeId) -> Option<Sighting> {
+        if self.shut_out.contains(&node) {
+            return Some(Sighting { watermark: GIVEN_UP, address: self.me.address.clone() });
+        }
+        self.peer_watermarks.get(&node).cloned()
     }
 
     /// Answers a hello if it is the first word, and establishes the link if its sender belongs here.
@@ -90,7 +97,7 @@ impl Transport {
             // A seed that we hold a watermark of has not been shown it. It will be, when it is dialled by name.
             _ => !self.peer_watermarks.contains_key(&node),
         };
-        if self.is_of_our_cluster(conn, hello) && node != self.me.id {
+        if self.is_of_our_cluster(conn, hello) && node != self.me.id && !self.shut_out.contains(&node) {
             let link = self.links.entry(node).or_default();
             if let Some(futile) = link.on_address_heard(&hello.member.address).filter(|dial| *dial != conn) {
                 self.close(futile, net);

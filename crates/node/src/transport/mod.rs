@@ -11,7 +11,7 @@ mod outbox;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::BACKOFF;
@@ -52,6 +52,8 @@ pub(crate) struct Transport {
     pub watermark: Watermark,
     /// The latest of each peer, to be shown to it when it next connects.
     pub peer_watermarks: BTreeMap<NodeId, Sighting>,
+    /// The nodes that it never links with again.
+    pub shut_out: BTreeSet<NodeId>,
     /// Some peer's boot has changed since those were last saved.
     pub has_unsaved_boots: bool,
     /// How far this node's map has got.
@@ -78,6 +80,7 @@ impl Transport {
             bootstrap,
             watermark,
             peer_watermarks,
+            shut_out: BTreeSet::new(),
             has_unsaved_boots: false,
             map_index: 0,
             version: Version::NONE,

@@ -98,6 +98,10 @@ pub enum Request {
     PrepareStore(StorePlan),
     /// As [`End`](Self::End), for each slot of a topic's partition. One that is sealed is answered as that is.
     SlotEnds(PartitionId),
+    /// What this node's groups wait for, because a disk may have gone back in time.
+    Waits,
+    /// Has this node wait no more. It is answered with [`AdminResponse::Done`].
+    GiveUp(super::GiveUp),
 }
 
 /// One node's view of some of the cluster's nodes.
@@ -153,6 +157,8 @@ pub enum Response {
     PrepareStore(Option<Restored>),
     /// The ends.
     SlotEnds(SlotEnds),
+    /// The groups that wait.
+    Waits(super::Waits),
 }
 
 /// Who a node is.

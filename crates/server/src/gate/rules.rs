@@ -185,6 +185,7 @@ impl<'a> Bearer<'a> {
             {
                 Ok(())
             }
+            Request::Waits | Request::GiveUp(_) => self.on_name(Right::Admin, None),
             Request::Admin(_) | Request::Bootstrap(_) | Request::PrepareStore(_) => {
                 self.on_name(Right::Admin, None)
             }

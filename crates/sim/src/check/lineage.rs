@@ -39,6 +39,8 @@ pub(crate) struct Lineage {
     pub have_voters_changed: bool,
     /// The operator has asked for a forced seal.
     pub is_force_allowed: bool,
+    /// The partitions that the map has condemned. It forgets that when it pages or deletes them.
+    condemned: BTreeSet<PartitionId>,
     partitions: BTreeMap<PartitionId, Known>,
     last_id: PartitionId,
     /// The digest of the map at each index.
@@ -68,6 +70,7 @@ impl Lineage {
                 .take_while(|id| map.standing(*id) != Standing::Unborn);
             let ids: Vec<_> = self.partitions.keys().copied().chain(newer).collect();
             self.last_id = ids.iter().copied().fold(self.last_id, PartitionId::max);
+            self.condemned.extend(ids.iter().filter(|id| map.is_condemned(**id)));
             let was_kept: Vec<_> = ids.iter().copied().filter(|id| !self.has_expired(*id)).collect();
             ids.into_iter().try_for_each(|id| self.update(now, id, map, pages))?;
             was_kept
@@ -171,7 +174,7 @@ impl Lineage {
 
     /// The map's word is not enough, or a map that condemned at will would excuse itself.
     pub fn was_forced(&self, id: PartitionId) -> bool {
-        self.is_force_allowed && self.map.is_condemned(id)
+        self.is_force_allowed && (self.map.is_condemned(id) || self.condemned.contains(&id))
     }
 
     /// Whether a partition may open only once a log has sealed its parents.

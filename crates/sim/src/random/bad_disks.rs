@@ -26,7 +26,7 @@ enum Plan {
     Spare,
     Flip(Vec<usize>),
     Ruin(usize, MemoryDisk),
-    /// A rollback that leaves no trace is promised to be safe only under the strict setting. That setting
+    /// A rollback that includes memory is promised to be safe only under the strict setting. That setting
     /// in turn waits for every member after a start, so under it no incarnation may be lost.
     /// Nor may a membership, since a voter without any log answers nobody, so this ends if the voters change.
     RollBack(usize, MemoryDisk),
@@ -90,10 +90,10 @@ impl BadDisks {
 
 /// A clone that can reach its original stops at once, so most cannot.
 fn clone(world: &mut World, node: usize, backup: &MemoryDisk, random: &mut Random) -> usize {
-    let how = random.one_of([Restoration::Files, Restoration::Blocks]);
+    let how = random.one_of([Restoration::Files, Restoration::Blocks, Restoration::Rebooted]);
     let clone = world.clone_machine(node, backup, how);
-    // A copy of the blocks that keeps the address too looks like an honest restart, and is not promised to be safe.
-    if how == Restoration::Files && random.chance(0.3) {
+    // A copy that keeps the memory and the address too looks like an honest restart, and is not promised to be safe.
+    if how != Restoration::Blocks && random.chance(0.3) {
         world.reconfigure(clone, |config| config.advertise = Host::Node(node).address());
     }
     if random.chance(0.8) {
@@ -112,7 +112,11 @@ fn ruin(world: &mut World, node: usize, backup: &mut MemoryDisk, random: &mut Ra
             }
             world.wipe(node);
         }
-        2..5 => world.restore(node, backup, Restoration::Files),
+        2..5 => {
+            let how =
+                [Restoration::Files, Restoration::Rebooted, Restoration::Rebooted, Restoration::InPlace];
+            world.restore(node, backup, random.one_of(how))
+        }
         5 => world.restore(node, backup, Restoration::DeclaredBlocks),
         _ => {
             let kinds = [Damage::Flip, Damage::Garble, Damage::Cut, Damage::Lose];

@@ -28,10 +28,17 @@ pub(super) fn demand_writes(
     spoilt: &[usize],
     random: &mut Random,
 ) -> Checked {
-    let Some(core) = choose_core(world, spoilt, workload.seeds, random) else { return Ok(()) };
+    // This reboots the machines whose disks have failed.
+    world.calm();
+    let unproven = world.nodes().filter(|node| world.has_unproven_disk(*node));
+    let doubted: Vec<_> = unproven.chain(spoilt.iter().copied()).collect();
+    // A disk that has been through a boot may have gone back, so a majority that needs one needs the others too.
+    let everyone = || Some(world.nodes().collect()).filter(|_| spoilt.is_empty());
+    let Some(core) = choose_core(world, &doubted, workload.seeds, random).or_else(everyone) else {
+        return Ok(());
+    };
     tracing::info!("only {core:?} are healed");
     let known_before = world.checker.lineage.iter().count();
-    world.calm();
     for node in world.nodes() {
         if core.contains(&node) {
             world.start(node)?;
@@ -49,7 +56,7 @@ pub(super) fn demand_writes(
         })
     };
     let healed_at = world.now();
-    for late in late_writes(world, workload, random)? {
+    for late in late_writes(world, workload, RESUME_WITHIN, random)? {
         let is_excused = is_excused(world, world.checker.history[late].reading.van.hash());
         require!(Majority, is_excused, "{late} is not answered 5 s after {core:?} were healed");
     }
@@ -67,14 +74,24 @@ pub(super) fn demand_writes(
 }
 
 /// The same demand, of the cluster as it is.
-pub(super) fn demand_writes_now(world: &mut World, workload: &Workload, random: &mut Random) -> Checked {
-    let late = late_writes(world, workload, random)?;
+pub(super) fn demand_writes_now(
+    world: &mut World,
+    workload: &Workload,
+    within: Duration,
+    random: &mut Random,
+) -> Checked {
+    let late = late_writes(world, workload, within, random)?;
     require!(Majority, late.is_empty(), "{late:?} are not answered 5 s after a machine was lost");
     Ok(())
 }
 
 /// Writes for every van, and names the writes that are not answered in time.
-fn late_writes(world: &mut World, workload: &Workload, random: &mut Random) -> Checked<Vec<WriteId>> {
+fn late_writes(
+    world: &mut World,
+    workload: &Workload,
+    within: Duration,
+    random: &mut Random,
+) -> Checked<Vec<WriteId>> {
     // Old producers have records in doubt and stale routes to get over. A new one has only the seeds.
     let newcomers = world.add_gateway(workload.streams, PoolOptions::default(), None);
     let backlog_bytes: usize =
@@ -86,7 +103,7 @@ fn late_writes(world: &mut World, workload: &Workload, random: &mut Random) -> C
         veterans.extend(world.write(*random.one_of(&workload.producers), van, None));
     }
     let is_open = |world: &World, id: &WriteId| world.answer(*id).is_none();
-    world.run_until(RESUME_WITHIN, |world| !timed.iter().any(|id| is_open(world, id)))?;
+    world.run_until(within, |world| !timed.iter().any(|id| is_open(world, id)))?;
     timed.retain(|id| is_open(world, id));
     // Behind a backlog a write may take longer, but only while the backlog keeps shrinking.
     while queued.iter().any(|id| is_open(world, id)) {

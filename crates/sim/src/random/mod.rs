@@ -4,7 +4,8 @@
 //! 2. The [`workload`] and the [`nemesis`] act in turn, for some seconds.
 //! 3. Only [majorities] are healed, and writes must resume within five seconds.
 //! 4. Everything is healed, and everything must be answered, delivered and repaired.
-//! 5. At times one machine then dies for good, and the same two demands are made again.
+//! 5. At times one machine then dies for good, and the same two demands are made again. Or one disk is lost while
+//!    another machine loses power, and the operator must [give the first up](lost_disks).
 //!
 //! Some clusters have an object store. For some of those the storm ends in a [`disaster`] instead.
 //!
@@ -16,6 +17,7 @@
 mod bad_disks;
 mod disaster;
 mod kafka_group;
+mod lost_disks;
 mod majorities;
 mod nemesis;
 mod topic;
@@ -109,14 +111,23 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
         )?;
     }
     world.heal()?;
+    if !lost_disks::give_up(&mut world)? {
+        return Ok(summarize(&world, &nemesis));
+    }
     workload::end_drains(&mut world)?;
     world.settle()?;
     let machines = world.nodes().len() - nemesis.bad_disks.clones.len();
     let can_spare_one = workload.replicas >= 3 && machines > bootstrap_nodes.max(workload.replicas.into());
     if can_spare_one && !setup.config.strict_recovery && random.chance(0.15) {
         world.scrap(random.one_of(world.nodes()));
-        majorities::demand_writes_now(&mut world, &workload, &mut random)?;
+        majorities::demand_writes_now(&mut world, &workload, secs(5), &mut random)?;
         world.settle()?;
+    } else if workload.replicas >= 3
+        && bootstrap_nodes >= 3
+        && lost_disks::can_be_checked(&world)
+        && random.chance(0.2)
+    {
+        lost_disks::strike(&mut world, &workload, &mut random)?;
     }
 
     Ok(summarize(&world, &nemesis))

@@ -85,6 +85,8 @@ enum Event {
     Strike,
     Ambush(usize),
     Start(usize),
+    /// The machine boots first.
+    Boot(usize),
     Resume(Host),
     Reconnect(Vec<Host>, Vec<Host>),
     RepairDisk(usize),
@@ -150,6 +152,10 @@ impl Nemesis {
                 }
                 Event::Ambush(victim) => self.strike(world, victim)?,
                 Event::Start(node) => self.restart(world, node)?,
+                Event::Boot(node) => {
+                    world.reboot(node);
+                    self.restart(world, node)?
+                }
                 Event::Betray(laggard) => self.betray(world, laggard)?,
                 Event::Resume(host) => world.resume(host),
                 Event::Reconnect(one, other) => world.reconnect(&one, &other),
@@ -169,6 +175,7 @@ impl Nemesis {
         let (host, client) = (Host::Node(node), self.random.one_of(world.clients()));
         let duration = self.random.span(self.longest_fault / 64, self.longest_fault);
         let mut undo = match fault {
+            Fault::Shutdown if self.random.chance(0.4) => Some(Event::Boot(node)),
             Fault::Kill | Fault::PowerLoss | Fault::Shutdown => Some(Event::Start(node)),
             Fault::FailSync | Fault::FillDisk => Some(Event::RepairDisk(node)),
             Fault::Pause => Some(Event::Resume(host)),

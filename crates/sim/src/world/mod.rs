@@ -8,6 +8,7 @@ mod cluster;
 mod cpu;
 mod faults;
 mod files;
+mod giving_up;
 mod kafka_members;
 mod object_store;
 mod restoring;
@@ -22,7 +23,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use tidelog_node::Node;
 use tidelog_protocol::net::{Endpoint, Network};
-use tidelog_protocol::{Instant, Now, Random, frame};
+use tidelog_protocol::{Instant, NodeId, Now, Random, frame};
 
 pub use self::clients::Producer;
 use self::cpu::Cpu;
@@ -52,6 +53,8 @@ pub struct World {
     pub(crate) predecessor: Option<Box<World>>,
     /// Some machine has been given a disk from a backup.
     has_old_disk: bool,
+    /// The incarnations that the operator has given up.
+    given_up: Vec<NodeId>,
     turns: Agenda<Host>,
     cpus: PerHost<Cpu>,
     servers: Vec<Server>,
@@ -83,6 +86,7 @@ impl World {
             objects,
             predecessor: None,
             has_old_disk: false,
+            given_up: Vec::new(),
             turns,
             cpus,
             servers,

@@ -36,6 +36,8 @@ pub(super) struct Server {
     pub is_scrapped: bool,
     /// What it finds at the store's URL, if that is not the cluster's store.
     pub own_store: Option<ObjectStore>,
+    /// It has booted, and its node has not caught up since.
+    pub is_unproven: bool,
 }
 
 pub(super) struct Process {
@@ -70,13 +72,14 @@ impl Server {
             is_disk_full,
             is_scrapped,
             own_store: None,
+            is_unproven: false,
         }
     }
 
     /// What was not synced is lost or torn.
     pub fn reboot(&mut self, random: &mut Random) {
         self.disk.crash(random);
-        self.is_disk_failing = false;
+        (self.is_disk_failing, self.is_unproven) = (false, true);
     }
 }
 
@@ -209,6 +212,7 @@ impl World {
         let store = server.own_store.as_ref().unwrap_or(&self.objects);
         let next_job = next_job.min(process.store_jobs.begin(moment.real, store, &mut process.node));
         let has_unread = process.wait.clients_at.is_none() && !process.unread.is_empty();
+        server.is_unproven &= process.node.is_in_doubt();
         self.wake_at(host, if has_unread || self.net.has_arrivals(host) { moment.real } else { next_job });
         self.observe_node(index)?;
         Ok(wake_at)
@@ -245,6 +249,10 @@ impl World {
                 "n{index} stopped: {duplicate}"
             );
             tracing::info!("stops: {duplicate}");
+            self.kill(index);
+        } else if let Some(given_up) = process.node.given_up() {
+            require!(Sanity, self.given_up.contains(&process.id), "n{index} stopped: {given_up}");
+            tracing::info!("stops: {given_up}");
             self.kill(index);
         } else if let Some(unsupported) = process.node.unsupported_version() {
             require!(Sanity, unsupported.cluster <= self.map().version(), "n{index} stopped: {unsupported}");

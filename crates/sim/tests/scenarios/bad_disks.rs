@@ -10,16 +10,16 @@ use crate::script::*;
 
 /// What a Raft group keeps.
 #[derive(Clone, Copy, Debug)]
-enum Kept {
+pub enum Kept {
     Records,
     Metadata,
     GroupState,
 }
 
-const EVERY_KIND: [Kept; 3] = [Kept::Records, Kept::Metadata, Kept::GroupState];
+pub const EVERY_KIND: [Kept; 3] = [Kept::Records, Kept::Metadata, Kept::GroupState];
 
 impl Kept {
-    fn log(self, s: &Stage) -> LogId {
+    pub fn log(self, s: &Stage) -> LogId {
         match self {
             Self::Records => P1.into(),
             Self::Metadata => METADATA,
@@ -31,7 +31,7 @@ impl Kept {
 
     /// Demands that something new is committed within five seconds.
     #[track_caller]
-    fn commit(self, s: &mut Stage) {
+    pub fn commit(self, s: &mut Stage) {
         match self {
             Self::Records => _ = s.save(Van(1)),
             Self::Metadata => s.create(&format!("made-at-{}", s.now().0)),
@@ -48,7 +48,7 @@ fn reset_group(s: &Stage) -> GroupRequest {
 
 /// What `c` knows of the writes that `b` has forgotten.
 #[derive(Clone, Copy)]
-enum Observer {
+pub enum Observer {
     /// It was down.
     None,
     /// It missed the entries, but has heard from `b` since.
@@ -56,7 +56,7 @@ enum Observer {
 }
 
 /// Leaves `a` dead, `c` running, and `b` with an old disk and yet to start.
-fn roll_back(s: &mut Stage, kept: Kept, how: Restoration, observer: Observer) -> [usize; 3] {
+pub fn roll_back(s: &mut Stage, kept: Kept, how: Restoration, observer: Observer) -> [usize; 3] {
     let log = kept.log(s);
     let [a, b, c] = s.members(log);
     let lag = s.hold(appends(log).to(c));
@@ -75,7 +75,7 @@ fn roll_back(s: &mut Stage, kept: Kept, how: Restoration, observer: Observer) ->
 
 /// Demands that the group has no leader until `a` is back, and takes writes soon after.
 #[track_caller]
-fn refuses_without(s: &mut Stage, a: usize, kept: Kept) {
+pub fn refuses_without(s: &mut Stage, a: usize, kept: Kept) {
     let log = kept.log(s);
     let is_led = s.comes_true(secs(6), |world| world.leader_of(log).is_some());
     s.expect(Promise::Agreement, !is_led, format_args!("{log:?} has a leader that lacks a committed entry"));
@@ -202,7 +202,7 @@ fn an_old_disk_has_never_heard_of_the_partition() {
     });
 }
 
-/// To `b` and `c`, this is exactly an honest restart with `a` dead, which P4 says they must get over.
+/// The machine's memory goes back too. To `b` and `c`, this is exactly a restart of the process with `a` dead, which P4 says they must get over.
 #[test]
 fn a_rollback_that_leaves_no_trace_loses_a_record() {
     Scenario::of(3, 1).play_and_break(Promise::Agreement, |s| {
@@ -252,23 +252,33 @@ fn strict_recovery_survives_a_rollback_that_leaves_no_trace() {
 
 #[test]
 fn the_only_observer_restarts_and_forgets() {
-    Scenario::of(3, 1).play(|s| {
-        let [a, b, c] = s.members(P1);
-        s.kill(c);
-        let backup = s.back_up(b);
-        s.save(Van(1));
-        s.cut_power(a);
-        s.restore(b, &backup, Restoration::Blocks);
+    for is_rebooted in [false, true] {
+        Scenario::of(3, 1).play(|s| {
+            let [a, b, c] = s.members(P1);
+            s.kill(c);
+            let backup = s.back_up(b);
+            s.save(Van(1));
+            if is_rebooted {
+                s.cut_power(a)
+            } else {
+                s.kill_silently(a)
+            }
+            s.restore(b, &backup, if is_rebooted { Restoration::Rebooted } else { Restoration::Blocks });
 
-        // Only `c` gets to ask for votes.
-        let candidacies =
-            s.hold(raft_to(Purpose::Campaign, P1).from(a).or(raft_to(Purpose::Campaign, P1).from(b)));
-        s.cut(&[Host::Node(a)], &[Host::Node(c)]);
-        [a, b, c].into_iter().for_each(|node| s.start(node));
-        s.wait(secs(3));
-        s.lift(candidacies);
-        s.save(Van(1));
-    });
+            // Only `c` gets to ask for votes.
+            let candidacies =
+                s.hold(raft_to(Purpose::Campaign, P1).from(a).or(raft_to(Purpose::Campaign, P1).from(b)));
+            s.cut(&[Host::Node(a)], &[Host::Node(c)]);
+            [a, b, c].into_iter().for_each(|node| s.start(node));
+            s.wait(secs(3));
+            s.lift(candidacies);
+            // After a loss of power `a` must hear `c` too.
+            if is_rebooted {
+                s.reconnect_all();
+            }
+            s.save(Van(1));
+        });
+    }
 }
 
 /// Its word is the only evidence, since it has restarted and forgotten `b`'s watermarks.
@@ -398,7 +408,7 @@ fn one_node_is_dead_for_good_and_the_others_restart() {
         Scenario::of(3, 1).reaches("inquiry settled for a majority").play(|s| {
             let members = s.members::<3>(kept.log(s));
             kept.commit(s);
-            s.nodes().for_each(|node| s.cut_power(node));
+            s.nodes().for_each(|node| s.kill_silently(node));
             s.nodes().filter(|node| *node != members[dead]).for_each(|node| s.start(node));
             kept.commit(s);
         });

@@ -186,3 +186,17 @@ fn one_of_two_copies_stops_when_a_whole_cluster_starts_again() {
         });
     }
 }
+
+#[test]
+fn a_copy_without_any_sign_makes_no_majority_with_one_member() {
+    Scenario::of(3, 1).play(|s| {
+        let [a, b, c] = s.members(P1);
+        s.kill(c);
+        let copy = clone_of(s, a, Restoration::Rebooted);
+        s.reconfigure(copy, |config| config.advertise = Host::Node(a).address());
+        separate(s, &[a, b], &[copy, c]);
+        [c, copy].into_iter().for_each(|node| s.start(node));
+        try_writes_through(s, &[a, c]);
+        s.scrap(copy);
+    });
+}

@@ -21,7 +21,7 @@ fn every_client_has_been_driven_into_a_zone_that_is_cut_off() {
             let mut fleet = Fleet::start(s, 24, 0);
             let (zone, rest) = sides(s);
             s.cut(&hosts(&zone), &hosts(&rest));
-            rest.iter().for_each(|node| s.cut_power(*node));
+            rest.iter().for_each(|node| s.kill_silently(*node));
             fleet.send(s);
             s.wait(secs(8));
             rest.iter().for_each(|node| s.start(*node));

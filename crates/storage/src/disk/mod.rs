@@ -8,6 +8,7 @@ mod memory;
 mod name;
 mod quota;
 mod real;
+mod run_file;
 mod staging;
 mod stamp;
 mod trash;
@@ -19,8 +20,10 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 pub use memory::MemoryDisk;
 pub use name::FileName;
 pub use real::RealDisk;
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::NodeId;
 
-use crate::{Fatal, WriteError};
+use crate::{Fatal, Watermark, WriteError};
 
 /// The most that a disk is trusted to write all or nothing of.
 pub const SECTOR_BYTES: usize = 512;
@@ -33,6 +36,26 @@ pub struct Space {
     pub free_bytes: u64,
     /// What it could hold if it were empty.
     pub total_bytes: u64,
+}
+
+/// How far a node's write-ahead log has been synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// Its last write.
+    pub last: Watermark,
+    /// The last that held entries of a group, which the node may have acknowledged.
+    pub last_with_entries: Watermark,
+}
+
+/// What a machine remembers of a node, outside its folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recalled {
+    /// The machine has booted since the node last ran here, or cannot tell.
+    Nothing,
+    /// Another process is running as that node.
+    InUse,
+    /// How far it had got.
+    Tally(Tally),
 }
 
 /// A data folder. A missing file is an answer, not an error: it reads as an empty one.
@@ -82,6 +105,15 @@ pub trait Disk: Send + Sync {
 
     /// Writes to the write-ahead log are aligned to this, on disk and in memory. It is a multiple of 512.
     fn page_bytes(&self) -> usize;
+
+    /// What the machine remembers of `node`. Call it before [`remember`](Self::remember).
+    fn recall(&self, node: NodeId) -> Recalled;
+
+    /// Keeps `tally` outside the folder, until the machine boots.
+    fn remember(&self, tally: Tally) -> Result<(), Fatal>;
+
+    /// Whether that works.
+    fn can_remember(&self) -> bool;
 
     /// Hints that these bytes are about to be read.
     fn prefetch(&self, _file: FileName, _bytes: Range<u64>) {}

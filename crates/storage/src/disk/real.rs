@@ -7,14 +7,15 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
 
-use tidelog_protocol::{FastMap, codec};
+use tidelog_protocol::{FastMap, NodeId, codec};
 use twox_hash::XxHash3_64;
 
 use super::drag::Drag;
 use super::quota::{self, Quota};
+use super::run_file::RunFile;
 use super::staging::Staging;
 use super::trash::Trash;
-use super::{Disk, FileName, PAGE_BYTES, Space, lock, stamp, unless_missing};
+use super::{Disk, FileName, PAGE_BYTES, Recalled, Space, Tally, lock, stamp, unless_missing};
 use crate::cache::Cache;
 use crate::{Fatal, OpenError, WriteError};
 
@@ -30,6 +31,7 @@ pub struct RealDisk {
     drag: Drag,
     trash: Trash,
     staging: Staging,
+    run_file: Option<Mutex<RunFile>>,
 }
 
 struct Files {
@@ -64,12 +66,22 @@ impl RealDisk {
             drag: Drag::default(),
             trash,
             staging: Staging::default(),
+            run_file: None,
         })
     }
 
     /// Lets it write faster, with a little of the memory of a node that may use `memory_bytes`.
     pub fn with_memory(self, memory_bytes: usize) -> Self {
         Self { staging: Staging::within(memory_bytes), ..self }
+    }
+
+    /// Has it keep the count of its writes in `run_folder`, which must not be copied or restored with the data.
+    pub fn count_writes_in(&mut self, run_folder: &Path) -> io::Result<()> {
+        if std::path::absolute(run_folder)?.starts_with(&self.path) {
+            return Err(io::Error::other("it is inside the data folder"));
+        }
+        self.run_file = Some(Mutex::new(RunFile::within(run_folder, &self.path)?));
+        Ok(())
     }
 
     fn path_of(&self, name: FileName) -> PathBuf {
@@ -293,6 +305,18 @@ impl Disk for RealDisk {
 
     fn page_bytes(&self) -> usize {
         PAGE_BYTES
+    }
+
+    fn recall(&self, node: NodeId) -> Recalled {
+        self.run_file.as_ref().map_or(Recalled::Nothing, |file| lock(file).recall(node))
+    }
+
+    fn remember(&self, tally: Tally) -> Result<(), Fatal> {
+        self.run_file.as_ref().map_or(Ok(()), |file| lock(file).remember(tally))
+    }
+
+    fn can_remember(&self) -> bool {
+        self.run_file.as_ref().is_some_and(|file| lock(file).is_kept())
     }
 
     fn prefetch(&self, name: FileName, bytes: std::ops::Range<u64>) {

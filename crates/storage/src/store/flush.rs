@@ -3,10 +3,10 @@
 use tidelog_protocol::LogId;
 
 use super::Store;
-use crate::Lane;
 use crate::error::WriteError;
 use crate::log::State;
 use crate::wal::{Op, Subject, WalFile, Written};
+use crate::{Lane, Tally, Watermark};
 
 /// The log is allowed to grow to this many times what it would cost to checkpoint everything in it.
 const SPAN_FOR_EACH_BYTE_CARRIED: u64 = 8;
@@ -55,8 +55,15 @@ impl Store {
         let write = self.durable() + 1;
         self.syncs_of_write = writer.syncs_for(&batch);
         let (may_share, version) = (self.may_share(), self.version);
+        let (disk, last) = (self.shared.disk.clone(), Watermark { boot: self.boot(), write });
+        let last_with_entries = if batch.has_entries_of_a_group() { last } else { self.last_with_entries };
         let work = move || {
-            let result = writer.files.require(version).and_then(|()| writer.write(write, &batch, may_share));
+            let result = writer.files.require(version).and_then(|()| {
+                let written = writer.write(write, &batch, may_share)?;
+                // Nothing that rests on the write is sent before this.
+                disk.remember(Tally { last, last_with_entries })?;
+                Ok(written)
+            });
             // Otherwise the batch is freed here, off the loop.
             let unwritten = result.is_err().then_some(batch);
             (writer, result, unwritten)
@@ -67,6 +74,7 @@ impl Store {
             store.writer = Some(writer);
             if let Some(Written { disk_bytes, entries }) = store.unless_full(result)? {
                 store.shared.wal.borrow_mut().on_durable(bytes, disk_bytes);
+                store.last_with_entries = last_with_entries;
                 store.counters.wal_syncs += 1;
                 store.counters.wal_bytes += disk_bytes;
                 store.on_located(entries);

@@ -9,6 +9,7 @@ mod job;
 mod missing;
 mod open;
 mod placing;
+mod proof;
 mod reads;
 mod recent;
 mod refill;
@@ -34,6 +35,7 @@ use self::endings::Endings;
 pub use self::flush::Step;
 pub use self::job::{Done, Job};
 use self::missing::Watch;
+pub use self::proof::Proof;
 use self::reads::Shelf;
 pub(crate) use self::reads::count_in;
 use self::recent::Recent;
@@ -112,6 +114,9 @@ pub struct Store {
     wal_capacity_bytes: u64,
     basics: Basics,
     boot: Boot,
+    proof: Proof,
+    /// The last write that held entries of a group, as far as the machine remembers.
+    last_with_entries: Watermark,
     version: Version,
     logs: BTreeMap<LogId, Log>,
     /// By the log's serial, removals that wait for its last job, which could otherwise write to the segment
@@ -155,6 +160,17 @@ impl Store {
     /// is said again at each start until one of them has made a change durable.
     pub fn was_damaged(&self) -> bool {
         self.boot.saw_damage
+    }
+
+    /// What was known at the start of the entries that the node has acknowledged. The next start takes this
+    /// run's word for that as soon as it has written anything, so act on it in the first change.
+    pub fn proof(&self) -> Proof {
+        self.proof
+    }
+
+    /// Whether a restart of the process will find any proof.
+    pub fn can_leave_proof(&self) -> bool {
+        self.shared.disk.can_remember()
     }
 
     /// The number of the write that covers every change so far.

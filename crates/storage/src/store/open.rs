@@ -19,13 +19,14 @@ use crate::basics::{Basics, Boot};
 use crate::error::WriteError;
 use crate::log::Shared;
 use crate::wal::{Op, Queue, Writer};
-use crate::{Disk, Fatal, FileName, Log, OpenError, Options};
+use crate::{Disk, Fatal, FileName, Log, OpenError, Options, Recalled, Watermark};
 
 impl Store {
     /// Reads the folder and durably records a new boot. It blocks. An empty folder becomes a new node, and
     /// so does one that no longer says whose it is.
     pub fn open(disk: Arc<dyn Disk>, options: Options, random: &mut Random) -> Result<Self, OpenError> {
         let mut salvage = Salvage::read(&disk, &options, NodeId::random(random))?;
+        let proof = salvage.proof();
         let (basics, boot) = begin_boot(&mut salvage, BootId::random(random));
         let (writer, wal) =
             with_spare_room(&*disk, || record_boot(&disk, &options, &salvage, &basics, boot.first_write))?;
@@ -57,6 +58,11 @@ impl Store {
             shared,
             basics,
             boot,
+            proof,
+            last_with_entries: match salvage.recalled {
+                Recalled::Tally(tally) => tally.last_with_entries,
+                _ => Watermark { boot: boot.id, write: boot.first_write },
+            },
             room,
             next_snapshot_file,
             jobs,
@@ -124,11 +130,10 @@ fn begin_boot(salvage: &mut Salvage, id: BootId) -> (Basics, Boot) {
     let Salvage { manifest, is_new, is_broken, scan, replay, .. } = salvage;
     let from_scratch = || Basics::new(manifest.node, std::mem::take(&mut replay.stray_notes));
     let mut basics = replay.basics.take().unwrap_or_else(from_scratch);
-    let found = scan.needed().map_or(0, |needed| *needed.end());
+    let found = scan.found();
     // Only a torn write's number is used again. A lost one may have been counted on.
     let first_write = 1 + if *is_broken { scan.newest_seen() } else { found };
-    // A boot that saw damage and then wrote nothing has had no chance to act on it.
-    let unheeded = basics.last_boot().is_some_and(|boot| boot.saw_damage && boot.first_write == found);
+    let unheeded = basics.has_unheeded_damage(found);
     let boot = Boot { id, found, first_write, saw_damage: !*is_new && (*is_broken || unheeded) };
     basics.add_boot(boot);
     salvage.review_references(&mut basics);

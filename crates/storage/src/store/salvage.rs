@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use tidelog_protocol::{LogId, NodeId, PartitionId, Version, marks};
 
+use super::proof::{self, Proof, has_gone_back};
 use super::refill::refill;
 use super::replay::Replay;
 use crate::basics::{Basics, References};
 use crate::error::WriteError;
 use crate::segment::SegmentFile;
 use crate::wal::{Manifest, Scan, WalFile};
-use crate::{Disk, Fatal, FileName, OpenError, Options, Snapshot};
+use crate::{Disk, Fatal, FileName, OpenError, Options, Recalled, Snapshot};
 
 /// All that could be made of a folder. Logs that may have lost something are demoted, in memory so far.
 pub struct Salvage {
@@ -22,6 +23,7 @@ pub struct Salvage {
     pub is_new: bool,
     /// Something that was durable may be gone. That goes for a new folder too.
     pub is_broken: bool,
+    pub recalled: Recalled,
     pub scan: Scan,
     pub replay: Replay,
     pub sealed: BTreeSet<PartitionId>,
@@ -62,14 +64,17 @@ impl Salvage {
         let superseded = replay.logs.extract_if(.., |id, _| is_sealed(id)).map(|(id, _)| id).collect();
         let (snapshots, lost_snapshot) = load_snapshots(&**disk, &mut replay)?;
         let lost_entries = refill_logs(disk, &mut replay)?;
-        demote(&mut replay, scan.is_suspect());
-        let lost_a_write = scan.is_suspect() || replay.last_lost.is_some();
+        let recalled = disk.recall(replay.basics.as_ref().map_or(manifest.node, |basics| basics.node));
+        let is_suspect = scan.is_suspect() || has_gone_back(recalled, replay.basics.as_ref(), scan.found());
+        demote(&mut replay, is_suspect);
+        let lost_a_write = is_suspect || replay.last_lost.is_some();
         let is_broken = lost_a_write || replay.basics.is_none() || lost_snapshot || lost_entries;
         Ok(Self {
             manifest,
             manifests_agree,
             is_new,
             is_broken,
+            recalled,
             scan,
             replay,
             sealed,
@@ -77,6 +82,12 @@ impl Salvage {
             superseded,
             snapshots,
         })
+    }
+
+    pub fn proof(&self) -> Proof {
+        let (basics, found) = (self.replay.basics.as_ref(), self.scan.found());
+        let looks_cut = self.scan.is_cut() || basics.is_some_and(|it| it.has_unheeded_damage(found));
+        if self.is_new { Proof::Complete } else { proof::judge(self.recalled, basics, found, looks_cut) }
     }
 
     /// Drops the references of files that are gone. If some may have been lost, any file may need any shared one.

@@ -50,6 +50,13 @@ pub struct Batch {
     pub ops: Vec<Op>,
 }
 
+impl Batch {
+    pub fn has_entries_of_a_group(&self) -> bool {
+        let has = |op: &Op| matches!(op, Op::Append { log, entries, .. } if *log != LogId::Map && !entries.is_empty());
+        self.ops.iter().any(has)
+    }
+}
+
 impl Op {
     /// Roughly its size on disk.
     pub fn bytes(&self) -> usize {

@@ -29,7 +29,10 @@ pub struct Scan {
     extents: BTreeMap<u64, Vec<Extent>>,
     /// The newest write that is whole, where it is, and the oldest that it needs.
     last: Option<(u64, Extent, u64)>,
-    suspect: bool,
+    /// A file is not the one that was made.
+    is_copy: bool,
+    /// A file is short or missing, or the last write is garbled.
+    is_cut: bool,
 }
 
 impl Extent {
@@ -44,7 +47,7 @@ impl Extent {
 
 impl Scan {
     pub fn new(disk: Arc<dyn Disk>, files: &[WalFile]) -> Result<Self, Fatal> {
-        let mut scan = Self { disk, extents: BTreeMap::new(), last: None, suspect: false };
+        let mut scan = Self { disk, extents: BTreeMap::new(), last: None, is_copy: false, is_cut: false };
         for file in files {
             scan.index(*file)?;
         }
@@ -54,7 +57,7 @@ impl Scan {
                 break;
             }
         }
-        scan.suspect |= scan.has_lost_its_end(files)?;
+        scan.is_cut |= scan.has_lost_its_end(files)?;
         Ok(scan)
     }
 
@@ -75,7 +78,7 @@ impl Scan {
     pub fn without(disk: Arc<dyn Disk>, files: &[WalFile], strangers: &[WalFile]) -> Result<Self, Fatal> {
         let own: Vec<_> = files.iter().copied().filter(|file| !strangers.contains(file)).collect();
         let scan = Self::new(disk, &own)?;
-        Ok(Self { suspect: scan.suspect || !strangers.is_empty(), ..scan })
+        Ok(Self { is_cut: scan.is_cut || !strangers.is_empty(), ..scan })
     }
 
     /// The file that a whole write is in.
@@ -85,12 +88,22 @@ impl Scan {
 
     /// Whether writes after the last whole one may have been durable.
     pub fn is_suspect(&self) -> bool {
-        self.suspect
+        self.is_copy || self.is_cut
+    }
+
+    /// Whether that is because of damage, and not only because the files are copies.
+    pub fn is_cut(&self) -> bool {
+        self.is_cut
     }
 
     /// The highest number that any sector bears.
     pub fn newest_seen(&self) -> u64 {
         self.extents.keys().next_back().copied().unwrap_or(0)
+    }
+
+    /// The last write that is whole.
+    pub fn found(&self) -> u64 {
+        self.last.map_or(0, |(last, ..)| last)
     }
 
     /// The writes that make up the store.
@@ -121,12 +134,12 @@ impl Scan {
         let name = file.name();
         if self.disk.fingerprint(name)? != file.fingerprint {
             marks::reached("storage: write-ahead file missing or replaced");
-            self.suspect = true;
+            self.is_copy = true;
         }
         for start in (0..file.bytes).step_by(READ_BYTES) {
             let wanted = READ_BYTES.min((file.bytes - start) as usize);
             let read = self.disk.read(name, start, wanted)?;
-            self.suspect |= read.len() < wanted;
+            self.is_cut |= read.len() < wanted;
             for (at, sector) in (start..).step_by(SECTOR_BYTES).zip(read.as_chunks().0) {
                 let Sector::Written(label) = sectors::classify(sector) else { continue };
                 let Some(at) = at.checked_sub(u64::from(label.place) * SECTOR_BYTES as u64) else { continue };

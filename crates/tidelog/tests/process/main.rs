@@ -17,6 +17,7 @@ mod library;
 mod lost_parent;
 mod nodes;
 mod object_store;
+mod old_disks;
 mod outages;
 mod records;
 mod scaling;

@@ -29,9 +29,13 @@ pub enum Damage {
 pub enum Restoration {
     /// File by file, so that inodes give it away.
     Files,
-    /// Block by block, so that only another node can tell.
+    /// Block by block, together with the machine's memory, so that only another node can tell.
     Blocks,
-    /// The same, but the operator says so from then on.
+    /// Block by block, on a machine that boots. It looks like any loss of power.
+    Rebooted,
+    /// Into the files that are there, on a machine that has stayed up.
+    InPlace,
+    /// Block by block, and the operator says so from then on.
     DeclaredBlocks,
 }
 
@@ -104,6 +108,11 @@ impl World {
         tracing::info!("n{node}'s disk is restored from a backup, by {how:?}");
         let disk = if how == Restoration::Files { backup.copy() } else { backup.clone() };
         disk.crash(&mut self.random);
+        match how {
+            Restoration::Blocks => disk.take_memory_of(backup),
+            Restoration::InPlace => disk.take_memory_of(&self.servers[node].disk),
+            Restoration::Files | Restoration::Rebooted | Restoration::DeclaredBlocks => {}
+        }
         disk.set_capacity(None);
         self.has_old_disk = true;
         self.servers[node].disk = Arc::new(disk);

@@ -64,6 +64,20 @@ impl World {
         self.servers[node].reboot(&mut self.random);
     }
 
+    /// As `kill`, but peers hear nothing, as when the machine's link has gone too.
+    pub fn kill_silently(&mut self, node: usize) {
+        tracing::info!("n{node} is killed, and its connections fall silent");
+        self.end_process(node);
+        self.net.power_lost(Host::Node(node));
+    }
+
+    /// Boots the machine of a node that has stopped.
+    pub fn reboot(&mut self, node: usize) {
+        if !self.is_running(node) {
+            self.cut_power(node);
+        }
+    }
+
     /// The machine is gone for good.
     pub fn scrap(&mut self, node: usize) {
         self.cut_power(node);

@@ -68,6 +68,27 @@ impl Stage {
         );
     }
 
+    /// Has the operator give up `node`, and demands that everything takes writes within five seconds of that.
+    #[track_caller]
+    pub fn give_up_and_save(&mut self, node: usize) {
+        let began = self.now();
+        let outcome = check(self.give_up(node));
+        self.expect(Promise::Recovery, outcome.is_ok(), format_args!("it is refused: {outcome:?}"));
+        // A record that is sent to a condemned partition through a node that does not know so yet is answered `unknown`.
+        self.wait(ms(200));
+        self.save_everywhere();
+        let took = self.now() - began;
+        self.expect(Promise::Majority, took < PATIENCE, format_args!("writes resume after {took:?}"));
+    }
+
+    /// Stops a node as SIGTERM does.
+    #[track_caller]
+    pub fn stop(&mut self, node: usize) {
+        self.shut_down(node);
+        let has_stopped = self.comes_true(ms(3000), |world| !world.is_running(node));
+        self.expect(Promise::Recovery, has_stopped, format_args!("n{node} does not stop within 3 s"));
+    }
+
     /// The hashes of a partition that the map shows.
     pub fn range_of(&self, partition: PartitionId) -> HashRange {
         match self.map().standing(partition) {

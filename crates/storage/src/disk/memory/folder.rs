@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rand::Rng;
-use tidelog_protocol::Random;
+use tidelog_protocol::{NodeId, Random};
 
 use crate::WriteError;
-use crate::disk::{FileName, SECTOR_BYTES};
+use crate::disk::{FileName, SECTOR_BYTES, Tally};
 
 pub type Inode = u64;
 
@@ -21,6 +21,8 @@ pub struct Folder {
     /// How many times over the folder has been copied.
     pub copies: u64,
     pub capacity_bytes: Option<u64>,
+    /// The node that the machine remembers, and how far it had got.
+    pub remembered: Option<(NodeId, Option<Tally>)>,
     pub syncs_fail: bool,
     pub unreadable: Option<FileName>,
     pub changes_until_outage: Option<u64>,

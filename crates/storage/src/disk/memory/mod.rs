@@ -7,16 +7,16 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tidelog_protocol::{PartitionId, Random};
+use tidelog_protocol::{NodeId, PartitionId, Random};
 
 use self::folder::{File, Folder, Link};
-use super::{Disk, FileName, SECTOR_BYTES, Space};
+use super::{Disk, FileName, Recalled, SECTOR_BYTES, Space, Tally};
 use crate::error::if_intact;
 use crate::segment::{Effort, Footer, SegmentFile, fill_in};
 use crate::{Fatal, WriteError};
 
 /// A data folder for tests and simulations. A clone is a block-level image: nothing tells it from the
-/// original.
+/// original. It includes the machine's memory.
 #[derive(Default)]
 pub struct MemoryDisk(Mutex<Folder>);
 
@@ -30,7 +30,13 @@ impl MemoryDisk {
     pub fn crash(&self, random: &mut Random) {
         let mut folder = self.folder();
         folder.lose_unsynced(random);
-        (folder.syncs_fail, folder.changes_until_outage) = (false, None);
+        (folder.syncs_fail, folder.changes_until_outage, folder.remembered) = (false, None, None);
+    }
+
+    /// From now on its machine remembers what that of `other` does.
+    pub fn take_memory_of(&self, other: &Self) {
+        let remembered = other.folder().remembered;
+        self.folder().remembered = remembered;
     }
 
     /// What `cp -r` would make of the folder now: the same bytes in other files.
@@ -245,6 +251,21 @@ impl Disk for MemoryDisk {
             }
             None => Space { free_bytes: u64::MAX, total_bytes: u64::MAX },
         })
+    }
+
+    fn recall(&self, node: NodeId) -> Recalled {
+        let remembered = &mut self.folder().remembered;
+        remembered.take_if(|(whom, _)| *whom != node);
+        remembered.get_or_insert((node, None)).1.map_or(Recalled::Nothing, Recalled::Tally)
+    }
+
+    fn remember(&self, tally: Tally) -> Result<(), Fatal> {
+        self.folder().remembered.iter_mut().for_each(|(_, remembered)| *remembered = Some(tally));
+        Ok(())
+    }
+
+    fn can_remember(&self) -> bool {
+        true
     }
 
     fn page_bytes(&self) -> usize {

@@ -1,4 +1,4 @@
-//! `tidelog node safe-to-stop | drain | undrain | remove | surplus`
+//! `tidelog node safe-to-stop | drain | undrain | remove | give-up | surplus`
 
 use std::time::Duration;
 
@@ -34,6 +34,14 @@ pub enum Action {
     Undrain(Target),
     /// Take a node that is drained and stopped out of the cluster
     Remove(Target),
+    /// Stop waiting for a node that is gone for good, or for writes that its folder has lost. Saved records may be lost
+    GiveUp {
+        #[command(flatten)]
+        target: Target,
+        /// Go ahead. Without this, it only says what is at stake
+        #[arg(long)]
+        accept_loss: bool,
+    },
     /// List the nodes to drain and stop, if there are more than the load calls for
     Surplus {
         #[command(flatten)]
@@ -82,6 +90,9 @@ pub async fn run(action: Action) -> Result<()> {
         Action::Remove(Target { address, session }) => {
             session.admin()?.remove_node(address.clone()).await?;
             session.answer(json!({"outcome": "removed"}), format_args!("{address} has left the cluster."))
+        }
+        Action::GiveUp { target: Target { address, session }, accept_loss } => {
+            super::give_up::run(&session, &address, accept_loss).await
         }
         Action::Surplus { session } => {
             let status = session.admin()?.status().await?;

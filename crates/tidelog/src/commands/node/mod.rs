@@ -1,5 +1,6 @@
 //! `tidelog node`
 
+mod give_up;
 mod membership;
 
 use std::net::SocketAddr;
@@ -65,7 +66,14 @@ pub struct Args {
     /// Write records twice even when busy, so that reading them back takes few seeks. It suits disks that are short of IOPS
     #[arg(long, env = "TIDELOG_WRITE_TWICE", value_parser = BoolishValueParser::new())]
     write_twice: bool,
-    /// After a restart, wait for every other replica before voting, rather than for a majority
+    /// Where to keep the count of writes that proves a restart safe. Never back it up [default: /run/tidelog]
+    #[arg(long, env = "TIDELOG_RUN_DIR", value_name = "DIR")]
+    run_dir: Option<PathBuf>,
+    /// After a loss of power, vote without waiting for a member that is down. If the disk ever goes back, records are lost
+    #[arg(long, env = "TIDELOG_TRUST_DISK", value_parser = BoolishValueParser::new())]
+    #[arg(conflicts_with = "strict_recovery")]
+    trust_disk: bool,
+    /// After any restart, hear the other replicas before voting. It guards against snapshots that include memory
     #[arg(long, env = "TIDELOG_STRICT_RECOVERY", value_parser = BoolishValueParser::new())]
     strict_recovery: bool,
     /// The disk was put back from a snapshot, so catch up before voting. Give it for one start only
@@ -112,6 +120,7 @@ pub fn run(mut args: Args) -> Result<()> {
         node: config,
         security: args.security()?,
         dir: args.dir.expect("it is required unless there is an action"),
+        run_dir: args.run_dir,
         listen: args.listen,
         http: args.http,
         kafka: args.kafka,
@@ -175,6 +184,7 @@ impl Args {
             config.storage = config.storage.without_shared_files();
         }
         config.strict_recovery = self.strict_recovery;
+        config.trust_disk = self.trust_disk;
         config.suspect_disk = self.restored;
         Ok(config)
     }

@@ -1,0 +1,90 @@
+//! Giving up a node that groups wait for. Each node is asked by itself, since the metadata group may be among them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidelog_protocol::timing::{HEARTBEAT, RECENT};
+use tidelog_protocol::wire::{GiveUp, Refusal, Request, Response, Waits};
+use tidelog_protocol::{Address, NodeId, PartitionId, Version};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::machine::Stakes;
+use crate::{Admin, Error};
+
+/// How long a node has to answer before it is left out.
+const PATIENCE: Duration = RECENT;
+
+impl Admin {
+    /// What [`give_up`](Self::give_up) would put at stake, and the nodes that have answered. It changes nothing.
+    pub async fn assess_giving_up(&self, address: &Address) -> Result<(Stakes, Vec<Address>), Error> {
+        let status = self.status().await?;
+        let mapped = status.nodes.into_iter().map(|node| node.member.address);
+        let mut asked = JoinSet::new();
+        // The map cannot have the new address of a node that has moved.
+        for node in mapped.chain(self.client.seeds().iter().cloned()).collect::<BTreeSet<_>>() {
+            let admin = self.only(&node);
+            asked.spawn(async move { Some((node, timeout(PATIENCE, admin.waits()).await.ok()?)) });
+        }
+        let (mut nodes, mut running, mut waits) = (Vec::new(), Vec::new(), Vec::new());
+        for (node, answer) in asked.join_all().await.into_iter().flatten() {
+            match answer {
+                Err(Error::TimedOut { .. }) => {}
+                answer => {
+                    let (id, said) = answer?;
+                    running.push(GiveUp::Node(id));
+                    waits.extend(said.inspect(|_| nodes.push(node)));
+                }
+            }
+        }
+        nodes.sort();
+        let stakes = Stakes::of(address, &waits)?;
+        if stakes.what.iter().any(|what| running.contains(what)) {
+            let why = format!("{address} is running, and is only cut off: mend that, or switch it off");
+            return Err(Refusal::Invalid(why).into());
+        }
+        Ok((stakes, nodes))
+    }
+
+    /// An older build would hang up, and has none to give.
+    async fn waits(&self) -> Result<(NodeId, Option<Waits>), Error> {
+        let identity = self.identify().await?;
+        if identity.versions.newest < Version::SAFEGUARDS || identity.bootstrap.is_none() {
+            return Ok((identity.member.id, None));
+        }
+        let Response::Waits(waits) = self.call(Request::Waits).await? else { return Err(Error::Protocol) };
+        Ok((identity.member.id, Some(waits)))
+    }
+
+    /// Has `nodes` wait no more, and forces the seal of the partitions that did. **Saved records may be lost.** If it is
+    /// cut short, assess and call it again.
+    pub async fn give_up(&self, stakes: &Stakes, nodes: &[Address]) -> Result<(), Error> {
+        let (mut told, mut sealed) = (JoinSet::new(), JoinSet::new());
+        for (node, what) in nodes.iter().flat_map(|node| stakes.what.iter().map(move |what| (node, *what))) {
+            let admin = self.only(node);
+            told.spawn(async move { admin.call(Request::GiveUp(what)).await.map(drop) });
+        }
+        told.join_all().await.into_iter().collect::<Result<(), _>>()?;
+        for (stream, id) in stakes.partitions.iter().cloned() {
+            let admin = self.clone();
+            sealed.spawn(async move { admin.seal_what_waited(&stream, id).await });
+        }
+        sealed.join_all().await.into_iter().collect()
+    }
+
+    /// A controller that has just been elected refuses until it has heard from the partition's replicas.
+    async fn seal_what_waited(&self, stream: &str, id: PartitionId) -> Result<(), Error> {
+        let deadline = Instant::now() + self.client.options().call_timeout;
+        loop {
+            let Err(error) = self.force_seal(stream, id).await else { return Ok(()) };
+            // It may have been sealed together with another in the same reshard.
+            if self.partition(stream, id).await.is_ok_and(|it| it.partition.ending.is_some()) {
+                return Ok(());
+            }
+            if !matches!(error, Error::Refused(Refusal::Invalid(_))) || Instant::now() >= deadline {
+                return Err(error);
+            }
+            sleep(HEARTBEAT).await;
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! What giving up a node would mean, by what the other nodes say that they wait for.
+
+use std::collections::BTreeSet;
+
+use tidelog_protocol::wire::{GiveUp, Refusal, WaitingGroup, Waits};
+use tidelog_protocol::{Address, LogId, Member, PartitionId};
+
+/// What is at stake.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stakes {
+    /// What every node is to be told.
+    pub what: Vec<GiveUp>,
+    /// The partitions whose seals are then to be forced, each with its stream.
+    pub partitions: BTreeSet<(String, PartitionId)>,
+    /// Whether the metadata group or a coordinator shard waits too.
+    pub has_metadata: bool,
+    /// How many partitions have no other replica.
+    pub only_copies: u64,
+}
+
+impl Stakes {
+    /// Those of giving up whatever is waited for at `address`.
+    pub fn of(address: &Address, nodes: &[Waits]) -> Result<Self, Refusal> {
+        let (mut stakes, is_named) = (Self::default(), |member: &&Member| member.address == *address);
+        let groups = || nodes.iter().flat_map(|node| &node.groups);
+        let is_given_up =
+            |it: &Member| is_named(&it) || nodes.iter().any(|node| node.given_up.contains(&it.id));
+        for group @ WaitingGroup { silent, cut_short, .. } in groups() {
+            let gone = silent.iter().filter(is_named).map(|it| GiveUp::Node(it.id));
+            // Until every member has been heard, one of them may have what the others have lost.
+            let is_heard_out = silent.is_empty();
+            let lost = cut_short
+                .iter()
+                .filter(is_named)
+                .filter(|_| is_heard_out)
+                .map(|it| GiveUp::LostWrites(it.id));
+            for what in gone.chain(lost) {
+                stakes.what.extend((!stakes.what.contains(&what)).then_some(what));
+                match (group.log, &group.to_seal) {
+                    // One that waits for another node too is left until that has been started, or given up.
+                    (LogId::Partition(_), _) if !silent.iter().all(is_given_up) => {}
+                    (LogId::Partition(_), to_seal) => stakes.partitions.extend(to_seal.clone()),
+                    _ => stakes.has_metadata = true,
+                }
+            }
+        }
+        if stakes.what.is_empty() {
+            return Err(Refusal::Invalid(format!("no group waits for {address}: see `tidelog status`")));
+        }
+        let only_copies = nodes.iter().flat_map(|node| &node.only_copies);
+        let only_copies = only_copies.filter(|(node, _)| stakes.what.contains(&GiveUp::Node(*node)));
+        stakes.only_copies = only_copies.map(|(_, count)| *count).max().unwrap_or(0);
+
+        // The nodes would be left with two different maps, and would delete what the one has and the other lacks.
+        let metadata =
+            groups().filter(|group| group.log == LogId::Metadata).map(|group| group.last_index).max();
+        if metadata.is_some_and(|last| nodes.iter().any(|node| node.map_index > last)) {
+            return Err(Refusal::Invalid(
+                "the metadata group has lost changes that other nodes have acted on, so it cannot go on. \
+                 Salvage the folders, and restore a new cluster from them"
+                    .into(),
+            ));
+        }
+        Ok(stakes)
+    }
+}

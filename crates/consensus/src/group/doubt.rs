@@ -1,0 +1,110 @@
+//! What ends a replica's doubt of its disk, other than hearing every member, and what it waits for meanwhile.
+
+use tidelog_protocol::timing::CONNECT_TIMEOUT;
+use tidelog_protocol::{Instant, LogId, NodeId, Version, marks};
+use tidelog_storage::{Lost, Store};
+
+use super::Group;
+use super::recovery::is_able;
+use crate::inquiry::{Inquiry, InquiryId, LogReport, UNKNOWN_END};
+use crate::message::Body;
+use crate::{Misgivings, Peers, Wait};
+
+impl Group {
+    /// Whether it may have forgotten a promise, with or without a sign of that.
+    pub fn is_in_doubt(&self) -> bool {
+        self.inquiry.as_ref().is_some_and(|inquiry| inquiry.doubted)
+    }
+
+    /// A member has vouched for this very disk. Any sign that it is old counts for more.
+    pub fn on_vouched_for(&mut self) {
+        if let Some(inquiry) = self.inquiry.as_mut().filter(|_| !self.log.is_demoted()) {
+            marks::reached("a witness vouched for a disk");
+            inquiry.doubted = false;
+        }
+    }
+
+    pub(super) fn answer_with(&self, id: InquiryId, report: Box<LogReport>, store: &Store) -> Body {
+        let is_term_saved = self.log.hard_state().term == report.term && self.term_write <= store.durable();
+        if self.is_in_doubt() || !is_term_saved || store.version() < Version::SAFEGUARDS {
+            return Body::LogReport(id, report);
+        }
+        let has_settled_members = matches!(self.id, LogId::Partition(_))
+            || (self.members_are_vouched_for && report.members.1 == self.members);
+        Body::SoundReport { id, report, has_settled_members }
+    }
+
+    pub(super) fn on_fence(&mut self, term: u64) {
+        if term > self.raw.raft.term {
+            self.raw.raft.become_follower(term, raft::INVALID_ID);
+        }
+    }
+
+    pub(super) fn heed_misgivings(&self, inquiry: &mut Inquiry, misgivings: &mut Misgivings) {
+        // A partition does not go on, since it would use the offsets of what it has lost again. Its seal is forced.
+        if !matches!(self.id, LogId::Partition(_)) {
+            misgivings.given_up.iter().for_each(|member| inquiry.give_up(*member));
+        }
+        if let Some(loss) = &mut misgivings.loss {
+            let has_more =
+                |member: &NodeId| inquiry.answer_of(*member).is_some_and(|it| it.last > self.last());
+            loss.followed_by.extend(inquiry.members().filter(has_more));
+        }
+        inquiry.lost = self.lost(Some(inquiry), misgivings);
+    }
+
+    /// What its log has lost. A loss of unknown size does not count if a sound member was there to see it written.
+    pub(super) fn lost(&self, inquiry: Option<&Inquiry>, misgivings: &Misgivings) -> Lost {
+        let is_sound = |member: &NodeId| {
+            inquiry.and_then(|it| it.answer_of(*member)).is_some_and(|it| it.lost.last != UNKNOWN_END)
+        };
+        let is_cut_short = misgivings.loss.as_ref().is_some_and(|loss| {
+            let is_accepted = loss.is_accepted && !matches!(self.id, LogId::Partition(_));
+            let is_sole = self.members.voters == [self.me];
+            (loss.is_certain || is_sole) && !is_accepted && !loss.followed_by.iter().any(is_sound)
+        });
+        let known = self.log.lost();
+        if is_cut_short && self.log.is_demoted() { Lost { last: UNKNOWN_END, ..known } } else { known }
+    }
+
+    /// Whether it leads, and enough members are listening for it to commit.
+    pub(super) fn leads_a_majority(&self, now: Instant, peers: &dyn Peers) -> bool {
+        let listens = |node| node == self.me || (peers.is_reachable(node) && !self.is_deaf(node, now));
+        self.is_leader() && self.members.has_majority(listens)
+    }
+
+    /// A leader that stayed would hold every question for as long as the doubt lasts, even that of how the cluster is.
+    pub(super) fn has_long_gone_unheard(&mut self, now: Instant, peers: &dyn Peers) -> bool {
+        if !self.is_leader() {
+            return false;
+        }
+        let is_unheard = !self.leads_a_majority(now, peers);
+        let since = &mut self.tenure().unheard_since;
+        *since = is_unheard.then(|| since.unwrap_or(now));
+        since.is_some_and(|since| now - since >= CONNECT_TIMEOUT)
+    }
+
+    /// What it waits for, if doubt of some member's disk is why the group commits nothing.
+    pub fn wait(&self, now: Instant, peers: &dyn Peers) -> Option<Wait> {
+        let answers =
+            || self.inquiry.iter().flat_map(|it| it.members().filter_map(|node| it.answer_of(node)));
+        let is_led_elsewhere = |inquiry: &Inquiry| {
+            inquiry
+                .members()
+                .any(|it| is_able(it, peers) && inquiry.answer_of(it).is_some_and(|it| it.has_leader))
+        };
+        if self.leads_a_majority(now, peers) || self.inquiry.as_ref().is_some_and(is_led_elsewhere) {
+            return None;
+        }
+        let mut silent: Vec<_> = self.inquiry.iter().flat_map(|it| it.awaited(self.last())).collect();
+        // A follower cannot tell whether its leader has a majority.
+        let follows = self.leader().is_some_and(|leader| leader != self.me);
+        if !self.is_in_doubt() && !follows && self.members.iter().any(|member| self.is_deaf(member, now)) {
+            silent.clone_from(&self.members.voters);
+        }
+        silent.retain(|member| *member != self.me && !peers.is_reachable(*member));
+        let cut_short = self.inquiry.as_ref().map(Inquiry::cut_short).unwrap_or_default();
+        let last_index = answers().map(|answer| answer.last.index).fold(self.last().index, u64::max);
+        (!silent.is_empty() || !cut_short.is_empty()).then_some(Wait { silent, cut_short, last_index })
+    }
+}

@@ -1,0 +1,38 @@
+//! What a node knows against its own disk and against other members, for all its groups at once.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::NodeId;
+
+/// The node keeps this on its disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Misgivings {
+    /// The nodes that an operator has given up. This one never talks to them again.
+    pub given_up: BTreeSet<NodeId>,
+    /// Present while logs that are demoted may lack acknowledged entries, and nothing says how many.
+    pub loss: Option<Loss>,
+}
+
+/// The end of what a node wrote is missing from its folder.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// Otherwise the folder is merely a copy, whose original may have run on. That stops only a sole replica,
+    /// which has nobody to ask.
+    pub is_certain: bool,
+    /// The nodes that have shown that they were in touch with this one after the point at which its folder ends.
+    pub followed_by: BTreeSet<NodeId>,
+    /// An operator has let the metadata group and the coordinator shards go on.
+    pub is_accepted: bool,
+}
+
+/// Why a group commits nothing, if that is because of a disk that may have gone back in time.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Wait {
+    /// The members that are out of reach, and must be heard first.
+    pub silent: Vec<NodeId>,
+    /// A majority of the members, which have each lost the end of their log.
+    pub cut_short: Vec<NodeId>,
+    /// The furthest that any log that is in reach goes.
+    pub last_index: u64,
+}

@@ -1,0 +1,160 @@
+//! The node's part in [doubt](crate::doubt): ending it, saying what it waits for, and sparing the next start.
+
+use std::collections::BTreeSet;
+
+use tidelog_consensus::{Group, Peers};
+use tidelog_control::{Map, Standing};
+use tidelog_protocol::net::Network;
+use tidelog_protocol::wire::{AdminResponse, GiveUp, Refusal, Response, WaitingGroup, Waits};
+use tidelog_protocol::{LogId, Member, NodeId, PartitionId, Version};
+
+use super::Node;
+use crate::message::{ControllerRequest, PeerMessage};
+use crate::notices::Notices;
+use crate::witness::{Farewell, Message};
+
+impl Node {
+    /// Call this after the groups have had their turn.
+    pub(super) fn mind_doubt(&mut self) {
+        let (cx, now) = (&self.cx, self.cx.now.instant);
+        if cx.suspicion.doubt.is_over() {
+            return;
+        }
+        let has_every_group = cx.suspicion.has_every_log(self.map(), &cx.store);
+        if let Some(narrowed) = cx.suspicion.doubt.narrowed(self.groups(), has_every_group) {
+            narrowed.save(&mut self.cx.store);
+            self.cx.suspicion.doubt_write = self.cx.store.written();
+            self.cx.suspicion.doubt = narrowed;
+        }
+        for (witness, claim) in self.claims.ask(now, |log| self.cx.suspicion.doubt.covers(log)) {
+            self.cx.peers.post(witness, PeerMessage::Witness(claim));
+        }
+    }
+
+    /// Whether a restart of the process would find any log in doubt for lack of proof.
+    pub fn is_in_doubt(&self) -> bool {
+        !self.cx.suspicion.doubt.is_over() || self.cx.store.durable() < self.cx.suspicion.doubt_write
+    }
+
+    /// Once it has handed over all that it can, a node that is stopping takes no more part in any group.
+    pub(super) fn mind_farewell(&mut self) {
+        let (now, peers) = (self.cx.now.instant, &self.cx.peers);
+        if !self.cx.is_stopping {
+            return;
+        }
+        if matches!(self.farewell, Farewell::NotBegun)
+            && !self.groups().any(|group| group.could_transfer_leadership(peers))
+        {
+            let has_witnesses = self.version() >= Version::SAFEGUARDS;
+            let told: BTreeSet<_> = self.groups().flat_map(Group::peers).filter(|_| has_witnesses).collect();
+            self.cx.peers.leave_all_groups();
+            for member in &told {
+                self.cx.peers.post(*member, PeerMessage::Witness(Message::LastWord(self.cx.store.boot())));
+            }
+            self.farewell = Farewell::begin(told, now);
+        }
+        if let Some(named) = self.farewell.name(now, self.groups(), |node| self.cx.peers.is_reachable(node)) {
+            self.farewell = Farewell::write(&named, &mut self.cx.store);
+        }
+    }
+
+    pub(super) fn on_witness_message(&mut self, from: NodeId, message: Message) {
+        match message {
+            Message::LastWord(boot) => {
+                self.last_words.hear(from, boot);
+                self.cx.peers.post(from, PeerMessage::Witness(Message::Heard(boot)));
+            }
+            Message::Heard(_) => self.farewell.on_heard(from),
+            Message::Claim(boot) if self.last_words.vouches_for(from, boot) => {
+                self.cx.peers.post(from, PeerMessage::Witness(Message::Vouch(boot)))
+            }
+            Message::Claim(_) => {}
+            Message::Vouch(boot) => {
+                let logs = self.claims.on_vouch(from, boot);
+                self.for_each_group(|group| logs.contains(&group.id()), Group::on_vouched_for);
+            }
+        }
+    }
+
+    /// Tells the log and the controller what its groups wait for.
+    pub(super) fn post_notices(&mut self) {
+        let has_demoted_groups = self.groups().any(Group::is_demoted);
+        self.cx.suspicion.review_loss(has_demoted_groups, &mut self.cx.store);
+        let notices =
+            Notices::of(&self.config.advertise, &self.waits().groups, self.cx.store.can_leave_proof());
+        let earlier = self.cx.notices.post(self.cx.now.instant, self.cx.me, notices.clone());
+        notices.problems.difference(&earlier.problems).for_each(|problem| tracing::warn!("{problem}"));
+        if notices != Notices::default() && self.version() >= Version::SAFEGUARDS {
+            self.cx.ask_controller(ControllerRequest::Notices(self.cx.me, notices));
+        }
+    }
+
+    /// What its groups wait for, because a disk may have gone back in time.
+    pub fn waits(&self) -> Waits {
+        let (cx, map) = (&self.cx, self.map());
+        let members = |nodes: Vec<NodeId>| nodes.into_iter().map(|node| self.member(node)).collect();
+        let waiting = |group: &Group| {
+            let wait = group.wait(cx.now.instant, &cx.peers)?;
+            let to_seal = if let LogId::Partition(id) = group.id() { to_seal(id, map) } else { None };
+            let (silent, cut_short) = (members(wait.silent), members(wait.cut_short));
+            Some(WaitingGroup { log: group.id(), to_seal, silent, cut_short, last_index: wait.last_index })
+        };
+        let groups: Vec<_> = self.groups().filter_map(waiting).collect();
+        let silent: BTreeSet<_> = groups.iter().flat_map(|group| &group.silent).map(|it| it.id).collect();
+        let is_only_copy = |id: &PartitionId| matches!(map.standing(*id), Standing::Open(it) | Standing::Sealed(it) if it.replicas.len() == 1);
+        let count = |node| (node, map.placed_on(node).filter(is_only_copy).count() as u64);
+        let given_up = cx.suspicion.misgivings.given_up.iter().copied().collect();
+        Waits {
+            map_index: map.index(),
+            groups,
+            given_up,
+            only_copies: silent.into_iter().map(count).collect(),
+        }
+    }
+
+    /// A node that is not in the map yet, or any more, is known by what it has said.
+    fn member(&self, id: NodeId) -> Member {
+        let transport = self.cx.peers.transport();
+        let founder = || transport.bootstrap.as_ref()?.voters.iter().find(|voter| voter.id == id);
+        let address = match self.map().member(id) {
+            _ if id == self.cx.me => Some(&self.config.advertise),
+            Some(member) => Some(&member.address),
+            None => transport.address_of(id).or_else(|| founder().map(|it| &it.address)),
+        };
+        Member { id, address: address.cloned().unwrap_or_else(|| format!("node-{id}:1").as_str().into()) }
+    }
+
+    pub(super) fn give_up(&mut self, what: GiveUp, net: &mut dyn Network) -> Result<Response, Refusal> {
+        let cx = &mut self.cx;
+        match what {
+            GiveUp::Node(node) if node == cx.me || cx.peers.health().is_connected(node) => {
+                return Err(Refusal::Invalid(format!("node {node} is running: switch it off first")));
+            }
+            GiveUp::Node(node) => {
+                tracing::warn!(%node, "an operator has given this node up");
+                cx.suspicion.misgivings.given_up.insert(node);
+                cx.peers.shut_out(node, net);
+            }
+            GiveUp::LostWrites(node) => {
+                tracing::warn!(%node, "an operator has given up the writes that this node has lost");
+                let own_loss = cx.suspicion.misgivings.loss.as_mut().filter(|_| node == cx.me);
+                own_loss.into_iter().for_each(|loss| loss.is_accepted = true);
+                cx.suspicion.written_off.insert(node);
+            }
+        }
+        cx.suspicion.save_misgivings(&mut cx.store);
+        cx.suspicion.on_demoted(&cx.store);
+        self.for_each_group(Group::is_recovering, |_| {});
+        Ok(Response::Admin(AdminResponse::Done))
+    }
+}
+
+/// A child that is only reserved shares the fate of its parents.
+fn to_seal(id: PartitionId, map: &Map) -> Option<(String, PartitionId)> {
+    let (stream, open) = match map.standing(id) {
+        Standing::Open(partition) => (partition.stream, id),
+        Standing::Reserved(intent, _) => (intent.stream, intent.coordinator),
+        Standing::Unborn | Standing::Sealed(_) | Standing::Paged | Standing::Gone => return None,
+    };
+    Some((map.stream(stream)?.name.clone(), open))
+}

@@ -1,0 +1,67 @@
+//! What `status` and the log say of disks that may have gone back in time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::timing::RECENT;
+use tidelog_protocol::wire::{AdminResponse, Refusal, Response, WaitingGroup};
+use tidelog_protocol::{Address, Instant, NodeId};
+
+/// The most of each kind that a status lists.
+const MAX_NOTICES: usize = 8;
+
+/// What one node has to say.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Notices {
+    pub problems: BTreeSet<String>,
+    pub warnings: BTreeSet<String>,
+}
+
+impl Notices {
+    pub fn of(me: &Address, waiting: &[WaitingGroup], can_leave_proof: bool) -> Self {
+        let silent = waiting.iter().flat_map(|group| &group.silent).map(|member| {
+            format!(
+                "some groups wait to hear from {0}, since another member's disk may have gone back in time. Start it \
+                 with its folder. If that is gone for good, see `tidelog node give-up {0}`",
+                member.address
+            )
+        });
+        let cut_short = waiting.iter().flat_map(|group| &group.cut_short).map(|member| {
+            format!(
+                "some groups wait, since the folder of {0} may lack saved records that no other node has. Start it with \
+                 its latest folder. If that is gone for good, see `tidelog node give-up {0}`",
+                member.address
+            )
+        });
+        let no_proof = (!can_leave_proof).then(|| {
+            format!("{me} cannot keep a count of its writes, so after any restart it waits for the others: see --run-dir")
+        });
+        Self { problems: silent.chain(cut_short).collect(), warnings: no_proof.into_iter().collect() }
+    }
+}
+
+/// What this node and others have lately said.
+#[derive(Default)]
+pub(crate) struct NoticeBoard(BTreeMap<NodeId, (Instant, Notices)>);
+
+impl NoticeBoard {
+    /// Gives what `from` had said before.
+    pub fn post(&mut self, now: Instant, from: NodeId, notices: Notices) -> Notices {
+        self.0.retain(|_, (at, _)| now - *at < RECENT);
+        self.0.insert(from, (now, notices)).map(|(_, earlier)| earlier).unwrap_or_default()
+    }
+
+    /// Adds them to `reply`, if that is a status. The problems only explain others, which outlast them.
+    pub fn add_to(&self, now: Instant, reply: &mut Result<Response, Refusal>) {
+        let Ok(Response::Admin(AdminResponse::Status(status))) = reply else { return };
+        let all = |kind: fn(&Notices) -> &BTreeSet<String>| {
+            let fresh = self.0.values().filter(|(at, _)| now - *at < RECENT);
+            let all: BTreeSet<_> = fresh.flat_map(|(_, notices)| kind(notices)).collect();
+            all.into_iter().take(MAX_NOTICES).cloned()
+        };
+        if !status.problems.is_empty() {
+            status.problems.extend(all(|it| &it.problems));
+        }
+        status.warnings.extend(all(|it| &it.warnings));
+    }
+}

@@ -1,0 +1,140 @@
+//! A clean stop that a boot of the machine cannot put in doubt.
+//!
+//! A node that stops says its last word in Raft, and then tells the other members. If a group cannot do without the
+//! node, one member that has answered is named its *witness*, on the node's disk. A disk with that note therefore has all
+//! that the run ever promised. The witness vouches for it to the next run that it meets, and to no other.
+//!
+//! It keeps that in memory only. A witness that was down cannot tell whether the node has run meanwhile.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidelog_consensus::Group;
+use tidelog_protocol::timing::{HEARTBEAT, REQUEST_TIMEOUT};
+use tidelog_protocol::{BootId, Instant, LogId, NodeId, codec};
+use tidelog_storage::Store;
+
+const WITNESSES_NOTE: &str = "witnesses";
+
+/// Each names the boot that has stopped.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// "This run promises nothing more."
+    LastWord(BootId),
+    Heard(BootId),
+    /// "My disk is the one that this run left. Have you met any other run since?"
+    Claim(BootId),
+    /// "I have not."
+    Vouch(BootId),
+}
+
+/// The groups that each witness was named for.
+type Named = BTreeMap<NodeId, Vec<LogId>>;
+
+/// What a node has been told by those that stopped, and how many of their runs it has met since.
+#[derive(Default)]
+pub(crate) struct LastWords(BTreeMap<NodeId, (BootId, u32)>);
+
+impl LastWords {
+    pub fn hear(&mut self, from: NodeId, boot: BootId) {
+        self.0.insert(from, (boot, 0));
+    }
+
+    pub fn on_restarted(&mut self, node: NodeId) {
+        self.0.entry(node).and_modify(|(_, runs)| *runs = runs.saturating_add(1));
+    }
+
+    pub fn vouches_for(&self, node: NodeId, boot: BootId) -> bool {
+        self.0.get(&node) == Some(&(boot, 1))
+    }
+}
+
+/// The witnesses that a node which has started has yet to hear from.
+#[derive(Default)]
+pub(crate) struct Claims {
+    named: Option<(BootId, Named)>,
+    ask_at: Instant,
+}
+
+impl Claims {
+    /// Only a note of the run just before this one will do. A later run may have been cut short.
+    pub fn load(store: &Store) -> Self {
+        let boots: Vec<_> = store.boots().collect();
+        let named: Option<(BootId, Named)> =
+            store.note(WITNESSES_NOTE).and_then(|it| codec::decode(&it).ok());
+        Self { named: named.filter(|(boot, _)| boots.ends_with(&[*boot, store.boot()])), ask_at: Instant(0) }
+    }
+
+    /// What to send now, for the groups that are still in doubt.
+    pub fn ask(&mut self, now: Instant, is_in_doubt: impl Fn(LogId) -> bool) -> Vec<(NodeId, Message)> {
+        let Some((boot, named)) = self.named.as_mut().filter(|_| now >= self.ask_at) else {
+            return Vec::new();
+        };
+        self.ask_at = now + HEARTBEAT;
+        named.retain(|_, logs| logs.iter().any(|log| is_in_doubt(*log)));
+        named.keys().map(|witness| (*witness, Message::Claim(*boot))).collect()
+    }
+
+    /// Gives the groups that are no longer in doubt.
+    pub fn on_vouch(&mut self, from: NodeId, boot: BootId) -> Vec<LogId> {
+        let named = self.named.as_mut().filter(|(stopped, _)| *stopped == boot);
+        named.and_then(|(_, named)| named.remove(&from)).unwrap_or_default()
+    }
+}
+
+/// The last steps of a node that stops.
+#[derive(Default)]
+pub(crate) enum Farewell {
+    #[default]
+    NotBegun,
+    /// It has sent its last word to these members, some of which have answered.
+    Told { told: BTreeSet<NodeId>, heard: BTreeSet<NodeId>, until: Instant },
+    /// It may stop once this write is durable.
+    Written(u64),
+}
+
+impl Farewell {
+    pub fn begin(told: BTreeSet<NodeId>, now: Instant) -> Self {
+        Self::Told { told, heard: BTreeSet::new(), until: now + REQUEST_TIMEOUT }
+    }
+
+    pub fn on_heard(&mut self, from: NodeId) {
+        if let Self::Told { heard, .. } = self {
+            heard.insert(from);
+        }
+    }
+
+    /// Names the witnesses, once all have answered that are going to.
+    pub fn name<'a>(
+        &self,
+        now: Instant,
+        groups: impl Iterator<Item = &'a Group>,
+        is_reachable: impl Fn(NodeId) -> bool,
+    ) -> Option<Named> {
+        let Self::Told { told, heard, until } = self else { return None };
+        if now < *until && told.difference(heard).any(|node| is_reachable(*node)) {
+            return None;
+        }
+        let is_needed = |group: &&Group| !group.members().has_majority(|node| heard.contains(&node));
+        let mut named = Named::new();
+        for group in groups.filter(is_needed).filter(|group| !group.is_in_doubt()) {
+            if let Some(witness) = group.members().voters.iter().find(|voter| heard.contains(voter)) {
+                named.entry(*witness).or_default().push(group.id());
+            }
+        }
+        Some(named)
+    }
+
+    pub fn write(named: &Named, store: &mut Store) -> Self {
+        store.save_commits();
+        if !named.is_empty() {
+            store.set_note(WITNESSES_NOTE, codec::encode(&(store.boot(), named)).into());
+        }
+        Self::Written(store.written())
+    }
+
+    /// A full disk may never take that write.
+    pub fn is_over(&self, store: &Store) -> bool {
+        matches!(self, Self::Written(write) if store.durable() >= *write || store.is_full())
+    }
+}

@@ -1,0 +1,79 @@
+//! The operator's part where groups wait for a disk that will never come back.
+
+use std::collections::BTreeSet;
+
+use tidelog_client::machine::Stakes;
+use tidelog_control::Standing;
+use tidelog_protocol::Address;
+use tidelog_protocol::wire::{AdminChange, GiveUp, Request, Response};
+
+use super::World;
+use crate::dice::{ms, secs};
+use crate::{Checked, Host, broken, require};
+
+impl World {
+    /// Whether a node's machine has booted, and the node has not caught up since.
+    pub fn has_unproven_disk(&self, node: usize) -> bool {
+        self.servers[node].is_unproven
+    }
+
+    /// Does what `tidelog node give-up` does for the address of `node`. Gives the reason if it is refused.
+    pub fn give_up(&mut self, node: usize) -> Checked<Result<Stakes, String>> {
+        let (running, mut waits) =
+            (self.nodes().filter(|it| self.is_running(*it)).collect::<Vec<_>>(), Vec::new());
+        for other in &running {
+            self.connect_operator(Some(*other));
+            waits.extend(if let Ok(Response::Waits(it)) = self.ask(Request::Waits)? {
+                Some(it)
+            } else {
+                None
+            });
+        }
+        self.connect_operator(None);
+        let stakes = match Stakes::of(&Host::Node(node).address(), &waits) {
+            Ok(stakes) => stakes,
+            Err(refusal) => return Ok(Err(refusal.to_string())),
+        };
+        tracing::info!("n{node} is given up: {stakes:?}");
+        for what in &stakes.what {
+            self.given_up.extend(if let GiveUp::Node(id) = what { Some(*id) } else { None });
+            for other in &running {
+                self.connect_operator(Some(*other));
+                let answer = self.ask(Request::GiveUp(*what))?;
+                require!(Sanity, answer.is_ok(), "n{other} does not give up n{node}: {answer:?}");
+            }
+        }
+        self.connect_operator(None);
+        self.seal_what_waited(&stakes)?;
+        Ok(Ok(stakes))
+    }
+
+    fn seal_what_waited(&mut self, stakes: &Stakes) -> Checked {
+        let (deadline, mut open) = (self.now + secs(15), stakes.partitions.clone());
+        while !open.is_empty() {
+            if self.now > deadline {
+                broken!(Recovery, "{open:?} cannot be sealed, though what they wait for was given up");
+            }
+            let force = |(stream, id): &(String, _)| AdminChange::ForceSeal(stream.clone(), *id);
+            let calls: Vec<_> = open.iter().map(|it| self.change(force(it))).collect();
+            self.run_until(deadline - self.now, |world| {
+                calls.iter().all(|call| world.reply(*call).is_some())
+            })?;
+            open.retain(|(_, id)| matches!(self.map().standing(*id), Standing::Open(_)));
+            self.run_for(ms(if open.is_empty() { 0 } else { 150 }))?;
+        }
+        Ok(())
+    }
+
+    /// The machines whose lost disks some group is waiting for. Every node that can run must be running.
+    pub fn awaited_in_vain(&self) -> BTreeSet<usize> {
+        let groups = self.nodes().filter_map(|node| self.node(node)).flat_map(|node| node.waits().groups);
+        let is_lost = |id| self.nodes().all(|node| self.id_of(node) != Some(id));
+        let lost = groups.flat_map(|group| group.silent).filter(|member| is_lost(member.id));
+        lost.filter_map(|member| machine_at(&member.address)).collect()
+    }
+}
+
+fn machine_at(address: &Address) -> Option<usize> {
+    if let Some(Host::Node(node)) = Host::at(address) { Some(node) } else { None }
+}

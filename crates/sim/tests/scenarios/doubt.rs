@@ -1,0 +1,232 @@
+//! A start is in doubt unless there is proof for it.
+
+use crate::bad_disks::{EVERY_KIND, Kept, Observer, refuses_without, roll_back};
+use crate::script::*;
+
+fn five() -> Scenario {
+    Scenario::of(5, 1).bootstrapped_by(5).with_stream(|stream| stream.replicas = 5)
+}
+
+#[test]
+fn a_disk_that_goes_back_at_a_boot_does_not_elect_a_laggard() {
+    for kept in EVERY_KIND {
+        Scenario::of(3, 1).play(|s| {
+            let [a, b, _] = roll_back(s, kept, Restoration::Rebooted, Observer::None);
+            s.start(b);
+            refuses_without(s, a, kept);
+        });
+    }
+}
+
+#[test]
+fn a_backup_that_is_written_over_the_files_does_not_elect_a_laggard() {
+    for kept in EVERY_KIND {
+        Scenario::of(3, 1).reaches("demoted replica caught up").play(|s| {
+            let [a, b, _] = roll_back(s, kept, Restoration::InPlace, Observer::None);
+            s.start(b);
+            refuses_without(s, a, kept);
+        });
+    }
+}
+
+#[test]
+fn doubt_outlasts_a_restart_of_the_process() {
+    for after_ms in [0, 1, 5, 1500] {
+        Scenario::of(3, 1).play(|s| {
+            let [a, b, _] = roll_back(s, Kept::Records, Restoration::Rebooted, Observer::None);
+            s.start(b);
+            s.wait(ms(after_ms));
+            s.kill(b);
+            s.start(b);
+            refuses_without(s, a, Kept::Records);
+        });
+    }
+}
+
+#[test]
+fn a_disk_that_goes_back_at_a_boot_has_never_heard_of_the_partition() {
+    Scenario::of(3, 1).play(|s| {
+        let backups: Vec<_> = s.nodes().map(|node| s.back_up(node)).collect();
+        let child = s.rolled(P1);
+        let [a, b, c] = s.members(child);
+        s.kill(c);
+        s.save(Van(1));
+        s.kill(a);
+        s.restore(b, &backups[b], Restoration::Rebooted);
+        [b, c].into_iter().for_each(|node| s.start(node));
+        let is_led = s.comes_true(secs(6), |world| world.leader_of(child.into()).is_some());
+        s.expect(Promise::Agreement, !is_led, "the child has a leader that lacks a saved record");
+    });
+}
+
+#[test]
+fn every_node_loses_power_and_one_dies_once_all_have_returned() {
+    for kept in EVERY_KIND {
+        Scenario::of(3, 1).play(|s| {
+            let [a, b, c] = s.members(kept.log(s));
+            s.nodes().for_each(|node| s.cut_power(node));
+            s.nodes().for_each(|node| s.start(node));
+            kept.commit(s);
+            s.wait(ms(500));
+            s.cut_power(a);
+            [b, c].into_iter().for_each(|node| s.kill(node));
+            [b, c].into_iter().for_each(|node| s.start(node));
+            kept.commit(s);
+        });
+    }
+}
+
+#[test]
+fn one_node_is_dead_and_the_others_reboot_in_turn() {
+    for (kept, dead_for) in EVERY_KIND.into_iter().flat_map(|kept| [0, 3000].map(|it| (kept, ms(it)))) {
+        Scenario::of(3, 1).reaches("a witness vouched for a disk").play(|s| {
+            let [a, b, c] = s.members(kept.log(s));
+            s.cut_power(a);
+            s.wait(dead_for);
+            for node in [b, c, b] {
+                s.stop(node);
+                s.reboot(node);
+                s.wait(secs(2));
+                s.start(node);
+                kept.commit(s);
+            }
+        });
+    }
+}
+
+/// The snapshot is of a node that had stopped cleanly, so it has the note that names its witness.
+#[test]
+fn a_witness_vouches_for_a_disk_only_once() {
+    for reboots_first in [true, false] {
+        Scenario::of(3, 1).play(|s| {
+            let [a, b, witness] = s.members(P1);
+            s.kill(a);
+            s.stop(b);
+            let backup = s.back_up(b);
+            if reboots_first {
+                s.reboot(b);
+            }
+            // The witness meets the next run, but learns nothing of its writes.
+            let envelopes = s.hold(raft(P1).from(b).to(witness));
+            s.start(b);
+            s.wait(ms(100));
+            s.cut(&[Host::Node(witness)], &[Host::Node(a), Host::Node(b)]);
+            s.lift(envelopes);
+            s.start(a);
+            s.write_through(a);
+            s.send(Van(1));
+            s.wait(secs(4));
+            s.kill(a);
+            s.restore(b, &backup, Restoration::Rebooted);
+            s.reconnect_all();
+            s.start(b);
+            refuses_without(s, a, Kept::Records);
+        });
+    }
+}
+
+#[test]
+fn a_witness_that_was_down_meanwhile_does_not_vouch() {
+    Scenario::of(3, 1).play(|s| {
+        let [a, b, witness] = s.members(P1);
+        s.kill(a);
+        s.stop(b);
+        let backup = s.back_up(b);
+        s.kill(witness);
+        [a, b].into_iter().for_each(|node| s.start(node));
+        s.save(Van(1));
+        s.kill(a);
+        s.restore(b, &backup, Restoration::Rebooted);
+        [b, witness].into_iter().for_each(|node| s.start(node));
+        refuses_without(s, a, Kept::Records);
+    });
+}
+
+#[test]
+fn a_sole_replica_goes_on_after_a_loss_of_power() {
+    Scenario::of(1, 1).bootstrapped_by(1).with_stream(|stream| stream.replicas = 1).play(|s| {
+        s.save(Van(1));
+        s.cut_power(0);
+        s.start(0);
+        [Kept::Records, Kept::GroupState].into_iter().for_each(|kept| kept.commit(s));
+    });
+}
+
+#[test]
+fn of_five_replicas_three_sound_ones_end_the_doubt() {
+    for kept in EVERY_KIND {
+        five().reaches("inquiry settled for members that are not in doubt").play(|s| {
+            let [dead, rebooted, next, ..] = s.members::<5>(kept.log(s));
+            s.cut_power(dead);
+            s.cut_power(rebooted);
+            s.start(rebooted);
+            s.wait(secs(3));
+            s.cut_power(next);
+            kept.commit(s);
+        });
+    }
+}
+
+#[test]
+fn members_that_are_in_doubt_themselves_end_no_doubt() {
+    five().play(|s| {
+        let [a, b, c, d, e] = s.members(P1);
+        [d, e].into_iter().for_each(|node| s.kill(node));
+        let backups = [b, c].map(|node| s.back_up(node));
+        s.save(Van(1));
+        s.kill(a);
+        for (node, backup) in [b, c].into_iter().zip(&backups) {
+            s.restore(node, backup, Restoration::Rebooted);
+        }
+        [b, c, d, e].into_iter().for_each(|node| s.start(node));
+        refuses_without(s, a, Kept::Records);
+    });
+}
+
+/// The leader still counts the old disk's acknowledgement, and needs only one more.
+#[test]
+fn a_leader_that_an_old_disk_cannot_hear_is_fenced() {
+    five().play(|s| {
+        let [leader, old, loyal, c, d] = s.members(P1);
+        s.write_through(leader);
+        s.save(Van(1));
+        s.wait(secs(2));
+        let (backup, late) = (s.back_up(old), s.hold(appends(P1).from(leader).to(loyal)));
+        s.hold(appends(P1).from(leader).to(c).or(appends(P1).from(leader).to(d)));
+        s.send(Van(1));
+        s.wait(ms(20));
+        s.cut(&[Host::Node(leader)], &[Host::Node(old)]);
+        s.restore(old, &backup, Restoration::Rebooted);
+        s.start(old);
+        s.wait(secs(2));
+        s.lift(late);
+        s.deliver(late);
+        s.wait(ms(300));
+        s.kill(leader);
+        s.kill(loyal);
+        s.write_through(c);
+        s.send(Van(2));
+        s.wait(secs(3));
+    });
+}
+
+#[test]
+fn a_cluster_of_the_last_version_comes_back_from_a_loss_of_power() {
+    let last = tidelog_protocol::Version::DIRECT_WRITES;
+    five().with_nodes(|node| node.storage.versions.newest = last).losing_records().play(|s| {
+        s.kill(0);
+        s.stop(1);
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.nodes().for_each(|node| s.start(node));
+        EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
+    });
+}
+
+#[test]
+fn a_node_that_trusts_its_disk_waits_for_nobody() {
+    Scenario::of(3, 1).with_nodes(|node| node.trust_disk = true).play(|s| {
+        s.nodes().for_each(|node| s.cut_power(node));
+        (1..3).for_each(|node| s.start(node));
+        s.save(Van(1));
+    });
+}

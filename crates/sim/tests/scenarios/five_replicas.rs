@@ -1,0 +1,114 @@
+//! Five replicas must elect a leader wherever one of them reaches a majority.
+
+use crate::script::*;
+
+fn five() -> Scenario {
+    Scenario::of(5, 1).bootstrapped_by(5).with_stream(|stream| stream.replicas = 5)
+}
+
+fn keep_only(s: &mut Stage, links: &[(usize, usize)]) {
+    for (one, other) in (0..5).flat_map(|one| (0..one).map(move |other| (one, other))) {
+        if !links.contains(&(one, other)) && !links.contains(&(other, one)) {
+            s.cut(&[Host::Node(one)], &[Host::Node(other)]);
+        }
+    }
+}
+
+fn restart(s: &mut Stage, nodes: &[usize]) {
+    nodes.iter().for_each(|node| s.kill(*node));
+    nodes.iter().for_each(|node| s.start(*node));
+}
+
+#[test]
+fn a_follower_restarts_whose_only_link_is_to_the_leader() {
+    five().play(|s| {
+        let [leader, b, c, ..] = s.members::<5>(P1);
+        keep_only(s, &[(leader, b), (leader, c)]);
+        s.write_through(leader);
+        s.save(Van(1));
+        restart(s, &[b]);
+        s.save(Van(1));
+    });
+}
+
+#[test]
+fn all_restart_and_only_one_reaches_the_others() {
+    five().play(|s| {
+        let [a, hub, c, d, e] = s.members(P1);
+        keep_only(s, &[(hub, a), (hub, c), (hub, d), (hub, e)]);
+        restart(s, &[a, hub, c, d, e]);
+        s.write_through(hub);
+        s.save(Van(1));
+    });
+}
+
+/// Has `leader` append an entry that only `holders` get.
+fn lengthen(s: &mut Stage, leader: usize, holders: &[usize]) {
+    s.write_through(leader);
+    s.save(Van(1));
+    s.wait(ms(600));
+    let others: Vec<_> =
+        s.nodes().filter(|it| *it != leader && !holders.contains(it)).map(Host::Node).collect();
+    s.cut(&[Host::Node(leader)], &others);
+    s.send(Van(1));
+    s.wait(ms(50));
+}
+
+#[test]
+fn the_longest_log_reaches_one_of_a_linked_majority_and_a_member_that_reaches_nobody_else() {
+    five().play(|s| {
+        let [longest, lone, a, b, c] = s.members(P1);
+        lengthen(s, longest, &[]);
+        s.reconnect_all();
+        keep_only(s, &[(a, b), (a, c), (b, c), (longest, a), (longest, lone)]);
+        restart(s, &[longest, lone, a, b, c]);
+        s.write_through(a);
+        s.save(Van(2));
+    });
+}
+
+#[test]
+fn a_longer_log_reaches_a_majority_only_with_one_that_is_longer_still() {
+    five().play(|s| {
+        let [longest, longer, a, b, c] = s.members(P1);
+        lengthen(s, longest, &[longer]);
+        s.cut(&[Host::Node(longest)], &[Host::Node(longer)]);
+        s.write_through(longest);
+        s.send(Van(3));
+        s.wait(ms(100));
+        s.reconnect_all();
+        keep_only(s, &[(a, b), (a, c), (b, c), (longer, a), (longer, longest)]);
+        restart(s, &[longest, longer, a, b, c]);
+        s.write_through(a);
+        s.save(Van(2));
+    });
+}
+
+#[test]
+fn two_are_dead_and_the_disk_of_a_third_is_slow() {
+    five().play(|s| {
+        let [leader, _, slow, d, e] = s.members(P1);
+        [d, e].into_iter().for_each(|node| s.kill(node));
+        s.slow_disk(slow, ms(600));
+        s.write_through(leader);
+        (0..10).for_each(|_| _ = s.save(Van(1)));
+    });
+}
+
+#[test]
+fn the_longest_log_is_on_a_disk_with_no_room_at_all() {
+    Scenario::of(3, 1).play(|s| {
+        let [longest, b, c] = s.members(P1);
+        lengthen(s, longest, &[]);
+        s.fill_disk(longest, 0);
+        // These fill its write-ahead log, and reach nobody else.
+        for _ in 0..40 {
+            s.send(Reading { padding_bytes: 8 << 10, ..Van(1).into() });
+            s.wait(ms(5));
+        }
+        s.reconnect_all();
+        restart(s, &[b, c]);
+        s.write_through(b);
+        s.save(Van(2));
+    });
+}

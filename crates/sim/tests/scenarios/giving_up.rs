@@ -1,0 +1,201 @@
+//! Groups that wait for a disk that will never come back, and the command that ends the wait.
+
+use tidelog_protocol::wire::{AdminRequest, AdminResponse, Request, Response};
+use tidelog_storage::{Disk, FileName};
+
+use crate::bad_disks::{EVERY_KIND, Kept, Observer, roll_back};
+use crate::script::*;
+
+/// Demands that nothing is acknowledged, and that `status` says what to do about `node`.
+#[track_caller]
+fn waits_for(s: &mut Stage, node: usize) {
+    let write = s.send(Van(1));
+    s.wait(secs(6));
+    s.expect(Promise::Agreement, s.answer(write).is_none(), "it goes on by itself");
+    let status = s.ask(Request::Admin(AdminRequest::Status));
+    let advice = format!("tidelog node give-up {}", Host::Node(node).address());
+    let says_so = matches!(&status, Ok(Ok(Response::Admin(AdminResponse::Status(it))))
+        if it.problems.iter().any(|problem| problem.contains(&advice)));
+    s.expect(Promise::Recovery, says_so, format_args!("the status is {status:?}"));
+    // The forced seal may leave it unknown whether that was stored.
+    s.write_through(s.cast_one(s.nodes().filter(|it| s.is_running(*it))));
+}
+
+#[track_caller]
+fn offset_of_next_record(s: &mut Stage) -> u64 {
+    let write = s.send(Van(1));
+    match s.answer_to(write) {
+        Answer::Saved(_, Some(offset)) => offset,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn every_node_loses_power_and_one_never_returns() {
+    for dead in 0..3 {
+        Scenario::of(3, 2).play(|s| {
+            s.save_everywhere();
+            s.nodes().for_each(|node| s.cut_power(node));
+            s.nodes().filter(|node| *node != dead).for_each(|node| s.start(node));
+            waits_for(s, dead);
+            s.give_up_and_save(dead);
+            EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
+            s.wipe(dead);
+        });
+    }
+}
+
+#[test]
+fn a_leader_is_left_with_only_a_follower_that_has_lost_power() {
+    Scenario::of(3, 1).play(|s| {
+        let [_, lost, rebooted] = s.members(P1);
+        s.wipe(lost);
+        s.cut_power(rebooted);
+        [lost, rebooted].into_iter().for_each(|node| s.start(node));
+        waits_for(s, lost);
+        s.give_up_and_save(lost);
+    });
+}
+
+#[test]
+fn one_disk_is_lost_and_another_folder_is_moved() {
+    for is_strict in [false, true] {
+        Scenario::of(3, 1).with_nodes(|node| node.strict_recovery = is_strict).play(|s| {
+            let [a, b, _] = s.members(P1);
+            s.wipe(a);
+            s.save_everywhere();
+            s.stop(b);
+            let folder = s.back_up(b);
+            s.restore(b, &folder, if is_strict { Restoration::InPlace } else { Restoration::Files });
+            [a, b].into_iter().for_each(|node| s.start(node));
+            waits_for(s, a);
+            s.give_up_and_save(a);
+        });
+    }
+}
+
+#[test]
+fn a_node_that_was_given_up_stops_and_its_offsets_are_not_used_again() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        s.allow_forks();
+        let [a, b, c] = roll_back(s, Kept::Records, Restoration::Rebooted, Observer::None);
+        s.start(b);
+        waits_for(s, a);
+        s.give_up_and_save(a);
+        let offset = offset_of_next_record(s);
+        s.expect(Promise::Agreement, offset > 1 << 30, format_args!("offsets go on from {offset}"));
+        // The others must remember it.
+        [b, c].into_iter().for_each(|node| s.kill(node));
+        s.nodes().for_each(|node| s.start(node));
+        s.wait(secs(3));
+        s.expect(Promise::Agreement, !s.is_running(a), "it takes part again");
+        s.save_everywhere();
+    });
+}
+
+#[test]
+fn a_node_that_nobody_waits_for_cannot_be_given_up() {
+    Scenario::of(3, 1).play(|s| {
+        s.kill(0);
+        s.wait(secs(2));
+        let outcomes = [0, 1].map(|node| s.give_up(node));
+        s.expect(
+            Promise::Saved,
+            outcomes.iter().all(|it| matches!(it, Ok(Err(_)))),
+            format_args!("{outcomes:?}"),
+        );
+    });
+}
+
+#[test]
+fn the_metadata_group_does_not_go_on_behind_another_nodes_map() {
+    Scenario::of(4, 1).play(|s| {
+        let [a, b, _] = roll_back(s, Kept::Metadata, Restoration::Rebooted, Observer::None);
+        s.start(b);
+        s.wait(secs(3));
+        let outcome = s.give_up(a);
+        s.expect(Promise::Agreement, matches!(outcome, Ok(Err(_))), format_args!("{outcome:?}"));
+    });
+}
+
+/// Two nodes save records, and then the files that hold them are cut.
+fn cut_the_ends(s: &mut Stage, is_third_down: bool, reboots: bool) -> usize {
+    let [a, b, c] = s.members(P1);
+    s.save(Van(1));
+    if is_third_down {
+        s.kill(c);
+    }
+    s.wait(secs(2));
+    let backups = [a, b].map(|node| s.back_up(node));
+    (0..3).for_each(|_| _ = s.save(Van(1)));
+    s.wait(secs(2));
+    s.nodes().for_each(|node| s.kill(node));
+    for (node, backup) in [a, b].into_iter().zip(&backups) {
+        // What is left is as it was before those records, and a file is shorter than it should be.
+        let file = backup.list().unwrap_or_default().into_iter().rfind(|it| matches!(it, FileName::Wal(_)));
+        file.into_iter().for_each(|file| backup.tamper(file, |bytes| _ = bytes.pop()));
+        s.restore(node, backup, if reboots { Restoration::Rebooted } else { Restoration::InPlace });
+    }
+    s.nodes().for_each(|node| s.start(node));
+    a
+}
+
+#[test]
+fn a_majority_that_has_lost_the_end_of_its_log_does_not_go_on() {
+    for reboots in [false, true] {
+        Scenario::of(3, 1).losing_records().play(|s| {
+            s.allow_forks();
+            let a = cut_the_ends(s, true, reboots);
+            waits_for(s, a);
+            s.give_up_and_save(a);
+            let offset = offset_of_next_record(s);
+            s.expect(Promise::Agreement, offset > 1 << 30, format_args!("offsets go on from {offset}"));
+            s.until_healthy();
+        });
+    }
+}
+
+#[test]
+fn a_majority_that_has_lost_the_end_of_its_log_catches_up_from_the_member_that_saw_it() {
+    for reboots in [false, true] {
+        Scenario::of(3, 1).play(|s| {
+            cut_the_ends(s, false, reboots);
+            EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
+        });
+    }
+}
+
+#[test]
+fn a_copy_of_a_sole_replica_does_not_count_beside_its_original() {
+    for how in [Restoration::Files, Restoration::Rebooted] {
+        Scenario::of(4, 1).with_stream(|stream| stream.replicas = 1).play(|s| {
+            let [original] = s.members(P1);
+            s.save(Van(1));
+            let backup = s.back_up(original);
+            let copy = s.clone_machine(original, &backup, how);
+            s.isolate(original);
+            s.cut(&[Host::Node(original)], &[Host::Node(copy)]);
+            s.start(copy);
+            s.write_through(original);
+            s.save(Van(1));
+            let is_led = s.comes_true(secs(6), |it| {
+                it.replicas_on(copy).iter().any(|it| it.log == P1.into() && it.leading_term.is_some())
+            });
+            s.expect(Promise::Agreement, !is_led, "both copies lead");
+            s.scrap(copy);
+        });
+    }
+}
+
+#[test]
+fn a_sole_replica_that_has_moved_goes_on_at_the_operators_word() {
+    Scenario::of(1, 1).bootstrapped_by(1).with_stream(|stream| stream.replicas = 1).play(|s| {
+        s.save(Van(1));
+        s.stop(0);
+        let folder = s.back_up(0);
+        s.restore(0, &folder, Restoration::Files);
+        s.start(0);
+        waits_for(s, 0);
+        s.give_up_and_save(0);
+    });
+}

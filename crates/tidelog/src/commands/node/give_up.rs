@@ -1,0 +1,68 @@
+//! `tidelog node give-up`
+
+use anyhow::{Result, bail};
+use serde_json::{Value, json};
+use tidelog_client::machine::Stakes;
+use tidelog_protocol::Address;
+use tidelog_protocol::wire::GiveUp;
+
+use crate::output;
+use crate::session::Session;
+
+pub async fn run(session: &Session, address: &Address, accept_loss: bool) -> Result<()> {
+    let admin = session.admin()?;
+    let (stakes, nodes) = admin.assess_giving_up(address).await?;
+    explain(address, &stakes).into_iter().for_each(output::note);
+    let partition = |(stream, id): &(String, _)| json!({"stream": stream, "partition": id});
+    let mut answer = json!({
+        "outcome": "unconfirmed",
+        "partitions": stakes.partitions.iter().map(partition).collect::<Value>(),
+        "metadata": stakes.has_metadata,
+        "only_copies": stakes.only_copies,
+        "nodes": nodes,
+    });
+    if !accept_loss {
+        if session.json {
+            output::line(answer)?;
+        }
+        bail!("nothing has changed: to go ahead, give --accept-loss");
+    }
+    admin.give_up(&stakes, &nodes).await?;
+    answer["outcome"] = "done".into();
+    session.answer(answer, format_args!("Done. {} no longer wait for {address}.", output::list(&nodes)))
+}
+
+fn explain(address: &Address, stakes: &Stakes) -> Vec<String> {
+    let is_gone = stakes.what.iter().any(|it| matches!(it, GiveUp::Node(_)));
+    let mut lines = vec![if is_gone {
+        format!(
+            "If another node's disk has gone back in time, {address} has the only copy of some saved records. \
+             If it can be started with its folder instead, nothing is lost. Once it is given up, that folder can never rejoin."
+        )
+    } else {
+        format!(
+            "The folder of {address} may lack saved records. If a later one can be found, start the node with that."
+        )
+    }];
+    if !stakes.partitions.is_empty() {
+        let names: Vec<_> =
+            stakes.partitions.iter().map(|(stream, id)| format!("{id} of `{stream}`")).collect();
+        lines.push(format!(
+            "These partitions will be sealed by force, and their offsets will jump: {}.",
+            output::list(&names)
+        ));
+    }
+    if stakes.has_metadata {
+        lines.push(
+            "The latest changes to streams and credentials, and groups' latest commits, may be undone."
+                .into(),
+        );
+    }
+    if stakes.only_copies > 0 {
+        lines.push(format!(
+            "It has the ONLY replica of {} partition(s), which will be lost.",
+            stakes.only_copies
+        ));
+    }
+    lines
+}

@@ -1,0 +1,117 @@
+//! Folders that may have gone back in time, and giving up the node that is waited for.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use crate::support::{TestCluster, eventually};
+
+/// Each node counts its writes in a folder of its own, which a boot of its machine would empty.
+fn cluster(nodes: usize) -> TestCluster {
+    let mut cluster = TestCluster::planned(nodes);
+    for node in 0..nodes {
+        let folder = run_folder(&cluster, node).display().to_string();
+        cluster.nodes_mut()[node].flags.extend(["--run-dir".into(), folder]);
+    }
+    cluster.up().unwrap();
+    cluster.tidelog(&format!("stream create s --partitions 2 --replicas {nodes}")).succeeds();
+    cluster
+}
+
+fn run_folder(cluster: &TestCluster, node: usize) -> PathBuf {
+    cluster.folder().join(format!("run-{node}"))
+}
+
+fn reboot(cluster: &TestCluster, node: usize) {
+    fs::remove_dir_all(run_folder(cluster, node)).unwrap();
+}
+
+/// Writes into the files that are there, as `cp` does, so that they keep their inodes.
+fn copy_files(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap).filter(|it| it.path().is_file()) {
+        fs::write(to.join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
+    }
+}
+
+fn expect_to_wait_for(cluster: &TestCluster, node: usize) {
+    let advice = format!("tidelog node give-up {}", cluster.nodes()[node].address());
+    eventually("the status says what is waited for", || {
+        cluster.tidelog("status --json").json()["problems"].to_string().contains(&advice).then_some(())
+    });
+    let answers = cluster
+        .tidelog("produce s --json --deadline 2")
+        .input("{\"key\":\"a\",\"value\":\"late\"}\n")
+        .lines();
+    assert_ne!(answers[0]["outcome"], "saved");
+}
+
+/// Nodes 0 and 1 save records that node 2 never gets. Then node 0 is away, and the folder of node 1 has gone back.
+fn roll_back(reboots: bool) -> TestCluster {
+    let mut cluster = cluster(3);
+    let (folder, backup) = (cluster.nodes()[1].dir.clone(), cluster.folder().join("backup"));
+    cluster.save_numbers(0..10);
+    [2, 1].into_iter().for_each(|node| cluster.kill(node).unwrap());
+    copy_files(&folder, &backup);
+    cluster.start(1).unwrap();
+    cluster.save_numbers(10..100);
+    [0, 1].into_iter().for_each(|node| cluster.kill(node).unwrap());
+    copy_files(&backup, &folder);
+    if reboots {
+        reboot(&cluster, 1);
+    }
+    [1, 2].into_iter().for_each(|node| cluster.start(node).unwrap());
+    expect_to_wait_for(&cluster, 0);
+    cluster
+}
+
+#[test]
+fn a_folder_that_is_put_back_over_its_files_waits_for_the_node_that_has_more() {
+    for reboots in [false, true] {
+        let mut cluster = roll_back(reboots);
+        cluster.start(0).unwrap();
+        cluster.expect_healthy();
+        assert_eq!(cluster.read_numbers(None).0, Vec::from_iter(0..100));
+    }
+}
+
+#[test]
+fn a_node_is_given_up_and_no_checkpoint_skips_what_is_saved_afterwards() {
+    let mut cluster = cluster(3);
+    cluster.save_numbers(0..100);
+    let (_, checkpoint) = cluster.read_numbers(None);
+    cluster.kill_all().unwrap();
+    (0..3).for_each(|node| reboot(&cluster, node));
+    [1, 2].into_iter().for_each(|node| cluster.start(node).unwrap());
+    expect_to_wait_for(&cluster, 0);
+
+    let give_up = |node: usize| format!("node give-up {} --json", cluster.nodes()[node].address());
+    cluster.tidelog(&format!("{} --accept-loss", give_up(1))).fails(1, "no group waits");
+    let stakes = cluster.tidelog(&give_up(0)).fails(1, "--accept-loss").json().remove(0);
+    assert_eq!(stakes["partitions"].as_array().map(Vec::len), Some(2), "{stakes}");
+    assert_eq!(cluster.tidelog(&format!("{} --accept-loss", give_up(0))).json()["outcome"], "done");
+    cluster.save_numbers(100..200);
+    assert_eq!(cluster.read_numbers(Some(&checkpoint)).0, Vec::from_iter(100..200));
+    assert_eq!(cluster.read_numbers(None).0, Vec::from_iter(0..200));
+
+    // It may be told before it has begun to listen.
+    let _ = cluster.start(0);
+    eventually("the node that was given up stops", || {
+        (cluster.pid(0).is_none() && cluster.log(0).contains("this node was given up")).then_some(())
+    });
+    fs::remove_dir_all(&cluster.nodes()[0].dir).unwrap();
+    cluster.start(0).unwrap();
+    cluster.expect_healthy();
+}
+
+#[test]
+fn with_one_node_dead_another_is_killed_and_then_reboots_cleanly() {
+    let mut cluster = cluster(3);
+    cluster.save_numbers(0..10);
+    [0, 1].into_iter().for_each(|node| cluster.kill(node).unwrap());
+    cluster.start(1).unwrap();
+    cluster.save_numbers(10..20);
+    cluster.stop(1).unwrap();
+    reboot(&cluster, 1);
+    cluster.start(1).unwrap();
+    cluster.save_numbers(20..30);
+}

@@ -1,0 +1,42 @@
+# An old disk voted, and saved records were lost
+
+**Showed as** 0 of 100 saved records. A and B saved them while C was down. B's folder was then put back with `cp -a backup/. folder/`, or its machine booted from a
+snapshot. B and C went on without A after a second.
+
+**Cause.** [A start was trusted unless there was a sign](../old-disks.md) of an old disk. `cp` into files that exist keeps their inodes, and a snapshot keeps everything.
+
+## The fix
+
+A start is now in [doubt](../../crates/node/src/doubt.rs) unless there is proof for it, and the doubt outlasts restarts.
+
+1. **The process has restarted.** After each sync, and before any ack, the node writes the number of that write to [a locked file](../../crates/storage/src/disk/run_file.rs) outside its folder.
+   The file names the kernel's boot. A folder that reaches it is trusted, and one that does not is demoted.
+2. **The machine has rebooted cleanly.** A stopping node falls silent in Raft, and tells the other members. Where a group cannot do without it, it names one that has answered as its
+   [witness](../../crates/node/src/witness.rs), on its own disk. The witness vouches to the next run that it meets, and to no other.
+3. **Enough others are sound.** A replica in doubt need hear only so many members, not in doubt themselves, that every majority has one. It first moves them on to a much later term.
+   Otherwise a leader that it cannot hear could still use an ack that it has forgotten.
+4. **Otherwise it waits,** and says for whom. [An operator can end that](one-lost-disk-ended-a-cluster.md).
+
+**Tests.** `doubt.rs` in the simulator's scenarios, and `old_disks.rs` in the process tests. Each rule has a mutant, named `doubt: …`. The random search now rolls disks back
+at a boot and in place, reboots after clean stops, and clones without any sign.
+
+## What it costs
+
+- **Availability.** If one of three replicas loses power while another is away, their groups wait for that one. No design avoids it. After a loss of power from which A never returns,
+  B and C have the same disks and inputs as when B was rolled back and A is late. A cut that keeps a rebooted node from one member does the same.
+- The first start after an upgrade has no proof, so it needs the other members. Rules 2 and 3 need cluster version 3.
+- Rule 3 costs one election in each group. A stop takes one more round trip and sync, or 0.7 s beside a silent member. Each sync is followed by one small write to memory.
+
+## Tests that had to change
+
+`one_node_is_dead_for_good_and_the_others_restart` and `every_client_has_been_driven_into_a_zone_that_is_cut_off` cut the power and demanded writes without the third replica. They now kill the processes in
+silence, with the same limits. `every_node_loses_power_and_one_never_returns` has the loss of power: nothing is acknowledged before the command, and writes resume within 5 s of it.
+`the_only_observer_restarts_and_forgets` cut A's power and rolled B back with its memory. It now plays each of the two by itself.
+The random search asks five seconds of a majority without the disks that have just lost power, or else of all nodes together.
+
+## What is left
+
+- A snapshot that includes the machine's memory, while every node that could tell is away. A node that has just lost power and cannot hear every member is no longer waited for in that case.
+- A witness that stays up, but is cut off for the whole of B's next run, vouches for a snapshot of that clean stop. A must have been down at the stop, back for the run, and away again. To the witness that is the same as a slow
+  reboot with A dead. It could be closed only by having a restart of B's process wait for the witness, which may be dead for good. To narrow it, a witness is named only where one is needed, and keeps nothing on disk.
+- A clean reboot waits too if the witness restarts meanwhile, or if the third member dies only after the stop.

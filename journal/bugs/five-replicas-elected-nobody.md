@@ -1,0 +1,16 @@
+# Five replicas elected nobody, though a majority was linked
+
+Writes waited for as long as the fault lasted. There were four causes. Each has a scenario in `five_replicas.rs`, and a mutant named `five: …`.
+
+| showed when | cause | fix |
+|---|---|---|
+| A follower restarted, and its only link was to the leader. Or the longest log counted on such a member | A restarted replica did not vote until it had itself heard a majority | If its disk is [proved current](an-old-disk-voted.md), it settles for whoever answers, after 1.5 s |
+| The others waited for a longer log that reached a majority only with a longer one still | It counted on a member that would never vote for it | A member that has just refused its pre-vote does not count |
+| Two were dead, and the disk of a third took 600 ms | Each leader resigned, in case the dead could help another | A leader resigns only once that follower's sync has taken 2 s |
+| The longest log was on a disk with no room at all | Its write was tried again and again, so it never seemed stalled | It says that it cannot lead |
+
+Calling a replica stranded after 2 s without a leader would have closed the first two at once. It was not built, since a log whose owner is only slow to campaign is the last guard against a snapshot that includes memory.
+
+**Cost.** A leader whose majority rests on a hung disk gives way up to 1.5 s later, and only where others that it cannot reach could do better.
+
+**Left.** A replica that has lost power must still hear three sound members itself. Answers are not passed on.
