@@ -7,12 +7,15 @@ went to another slot, in no order with the first.
 before it puts the key elsewhere, and a native write claims its own. The first claim decides for the whole partition, children inherit it, and the other side is refused.
 A flag in the map was rejected: native writes would have waited for the metadata group, or else one stray `kcat` could have shut a fleet out.
 
-**Tests.** `test_a_key_that_librdkafka_has_placed_is_found_and_not_put_in_a_second_slot` and `test_librdkafka_is_refused_where_it_would_put_a_native_producers_key_in_a_second_slot`.
+**Tests.** `whoever_places_a_key_first_keeps_its_slot_through_a_merge`,
+`test_a_key_that_librdkafka_has_placed_is_found_and_not_put_in_a_second_slot` and `test_librdkafka_is_refused_where_it_would_put_a_native_producers_key_in_a_second_slot`.
 The review's script stops at the native write, which is now refused.
 
 **Cost.** `--key` reads the whole topic. Native producers and such Kafka producers can no longer share a topic, even with different keys: to know each key would take memory without a bound.
 The short day did just that, so its librdkafka writers now choose by murmur2, and one more keeps the default in a topic of its own. A node's first batch with a key from
-another slot waits for that slot's partition. The refusal fails all of a native producer's open records, and those that were sent are reported as unknown.
+another slot waits for that slot's partition. 
+The first try failed all of a native producer's open records, as unknown. Now it sends fillers for those in flight to that partition, and so knows that they are refused.
+A client of 0aab3ce still reports them as unknown.
 
 **What is left.** Keys that were misplaced before version 3, or before a forced seal or a restore, are not known to the slot. A checkpoint that an earlier build gave for `--key`
 still reads one hash, and says so.

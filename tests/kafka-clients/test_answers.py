@@ -2,7 +2,6 @@
 
 import itertools
 import json
-import subprocess
 
 from by_hand import Connection, batch
 from confluent_kafka import Consumer, Producer, TopicPartition
@@ -83,12 +82,12 @@ def test_a_key_that_librdkafka_has_placed_is_found_and_not_put_in_a_second_slot(
     assert write_by_crc32(site, topic) == [None] * len(VANS)
     partition = site.nodes.json("stream", "describe", topic)[0]["partitions"][0]["id"]
     site.nodes.tidelog("partition", "split", topic, partition)
+    lines = "".join(json.dumps({"key": van, "value": "native"}) + "\n" for van in VANS * 500)
+    answers = site.nodes.json("produce", topic, input=lines)
+    assert len(answers) == 500 * len(VANS) and all("--partitioner" in str(it) for it in answers)
+    # One is unknown only if the ack that says so is lost.
+    assert sum(it["outcome"] == "refused" for it in answers) > len(answers) / 2
     for van in VANS[:4]:
-        try:
-            said = site.nodes.json("produce", topic, input=json.dumps({"key": van, "value": "native"}))
-        except subprocess.CalledProcessError as error:
-            said = error.stdout
-        assert "--partitioner" in str(said)
         assert values(site, topic, "--key", van) == ["kafka"]
 
 

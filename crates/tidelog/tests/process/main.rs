@@ -23,6 +23,7 @@ mod records;
 mod scaling;
 mod security;
 mod settings;
+mod slot_claims;
 mod slots;
 mod stale_entry;
 mod streams;

@@ -129,6 +129,13 @@ impl<T> Pool<T> {
                 let gone = Refusal::UnknownStream(producer.stream.name.clone());
                 self.abandon(owner, &Reason::StreamDeleted, gone);
             }
+            // A topic may refuse some keys and take others.
+            AckStatus::Invalid(why)
+                if self.producers[owner].target().is_some_and(|it| it.hash.slots().is_some()) =>
+            {
+                queue.withdraw_in_flight(Reason::Cluster(Box::new(Refusal::Invalid(why))));
+                self.hurry(now);
+            }
             AckStatus::Invalid(why) => self.refuse(owner, Refusal::Invalid(why)),
             AckStatus::StaleEpoch | AckStatus::Behind | AckStatus::NoRoomForProducer => {
                 self.refuse(owner, Refusal::Invalid(crate::Error::Protocol.to_string()))

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use tidelog_protocol::timing::{ACK_TIMEOUT, CONNECT_TIMEOUT};
 use tidelog_protocol::wire::Skip;
-use tidelog_protocol::{Instant, Offset, PartitionId, ProducerId, Random, marks};
+use tidelog_protocol::{Instant, Offset, PartitionId, ProducerId, Random, Record, marks};
 
 use super::ProducerHandle;
 use super::gaps::Gaps;
@@ -48,6 +48,8 @@ pub(super) struct Queue<T> {
     resent_below: u64,
     /// Fillers are outside the buffer's limit. So no new record is numbered until all below this are decided.
     fillers_below: u64,
+    /// The partition has refused one of the numbers below this, so fillers are sent for them all.
+    refusal: Option<Box<(u64, Reason)>>,
     /// One lost batch draws a gap for every batch behind it, and only the first is news.
     rewound_to: Option<u64>,
     in_flight_bytes: usize,
@@ -112,6 +114,7 @@ impl<T> Queue<T> {
             numbered: 0,
             resent_below: 0,
             fillers_below: 0,
+            refusal: None,
             rewound_to: None,
             in_flight_bytes: 0,
             was_busy: false,
@@ -256,7 +259,10 @@ impl<T> Queue<T> {
                 }
                 record.followed_gap |= follows_gap;
             }
-            batch.extend_from_slice(record.encoded());
+            match self.refusal.as_ref().filter(|it| self.next_seq + (self.cursor as u64) < it.0) {
+                Some(_) => Record::FILLER.encode_into(batch),
+                None => batch.extend_from_slice(record.encoded()),
+            }
             record.on_sent();
             self.in_flight_bytes += record.weight;
             self.cursor += 1;
@@ -303,6 +309,13 @@ impl<T> Queue<T> {
             Some(Ok(_) | Err(Skip::AlreadySaved | Skip::OutOfSequence { .. })) => buffer.gaps.close(&record),
             _ => buffer.gaps.open(&record),
         }
+        // The record has been counted already.
+        if let Some((_, reason)) = self.refusal.as_deref().filter(|(below, _)| self.next_seq <= *below)
+            && matches!(place, None | Some(Err(Skip::Filler)))
+        {
+            buffer.give_up(&mut record, place.is_none(), reason.clone());
+            return buffer.recycle(record);
+        }
         let outcome = match place {
             Some(Ok(offset)) => saved(Some(offset)),
             Some(Err(Skip::AlreadySaved)) => saved(None),
@@ -343,6 +356,16 @@ impl<T> Queue<T> {
             let lost = self.records.range(at as usize..self.cursor);
             self.in_flight_bytes -= lost.map(|record| record.weight).sum::<usize>();
             self.cursor = at as usize;
+        }
+    }
+
+    /// The partition will not take one of the batches in flight, and does not say which. Fillers are sent in the place of
+    /// all their records, so each is then known to be stored or refused, and later records can have their turn.
+    pub fn withdraw_in_flight(&mut self, reason: Reason) {
+        if self.refusal.as_ref().is_none_or(|it| it.0 <= self.next_seq) {
+            marks::reached("a topic refused a native producer's key");
+            (self.refusal, self.fillers_below) = (Some(Box::new((self.end_seq(), reason))), self.end_seq());
+            (self.cursor, self.in_flight_bytes, self.rewound_to) = (0, 0, None);
         }
     }
 
