@@ -6,6 +6,7 @@
 to clients that had the peer as an entry node, until they ask. Producers without an id are not prompted: they would send again what the frozen node may have stored.
 
 The first try prompted KafkaJS too, which then joined its group afresh and repeated records. The short day caught that. Requests in versions as old as its are now left alone.
+It also refused a single batch, and two runs of the audit had acks without an offset. If that batch is a repeat, librdkafka takes the next ack for it. So the batches behind it are now refused too, and those acks have not come back.
 
 **Test.** `test_idempotent_librdkafka_leaves_a_frozen_node_long_before_its_requests_time_out`.
 

@@ -9,8 +9,9 @@
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use tidelog_client::Sequence;
 use tidelog_protocol::timing::{ACK_TIMEOUT, BACKOFF};
-use tidelog_protocol::{Address, Brokers};
+use tidelog_protocol::{Address, Brokers, StreamId};
 
 use crate::brokers::Cluster;
 use crate::context::Context;
@@ -20,8 +21,8 @@ use crate::lock;
 const NEWS_FOR: Duration = Duration::from_secs(4);
 
 /// KafkaJS would join its group afresh, and repeat what it had not committed. It has a single entry node anyway.
-pub(crate) const FIRST_FETCH_TO_PROMPT: i16 = 12;
-pub(crate) const FIRST_PRODUCE_TO_PROMPT: i16 = 8;
+const FIRST_FETCH_TO_PROMPT: i16 = 12;
+const FIRST_PRODUCE_TO_PROMPT: i16 = 8;
 
 /// What a node has lately seen of the brokers.
 #[derive(Default)]
@@ -39,6 +40,8 @@ struct Seen {
 pub(crate) struct Prompts {
     pub informed_at: Option<Instant>,
     checked_at: Option<Instant>,
+    /// The batch that was refused for the last one, until it comes again, and when that was.
+    batch: Option<((StreamId, u32), Sequence, Instant)>,
 }
 
 impl Seen {
@@ -53,8 +56,30 @@ impl Seen {
     }
 }
 
+pub(crate) fn should_refuse_fetch(cx: &Context) -> bool {
+    should_prompt(cx, FIRST_FETCH_TO_PROMPT)
+}
+
+/// The batches behind one that is refused are refused too. It may be a repeat, and if the next were acknowledged,
+/// librdkafka would call it delivered without ever learning its offset.
+pub(crate) fn should_refuse_batch(cx: &Context, slot: (StreamId, u32), sequence: Sequence) -> bool {
+    let mut prompts = lock(&cx.connection.prompts);
+    match prompts.batch {
+        Some((_, _, at)) if at.elapsed() >= BACKOFF => prompts.batch = None,
+        Some((place, refused, _)) if place == slot && sequence.is_past(refused.first) => return true,
+        Some((place, ..)) if place == slot => prompts.batch = None,
+        _ => {}
+    }
+    drop(prompts);
+    let is_prompt = should_prompt(cx, FIRST_PRODUCE_TO_PROMPT);
+    if is_prompt {
+        lock(&cx.connection.prompts).batch = Some((slot, sequence, Instant::now()));
+    }
+    is_prompt
+}
+
 /// Whether this request should be refused, so that its client asks again who leads.
-pub(crate) fn should_prompt(cx: &Context, first_version: i16) -> bool {
+fn should_prompt(cx: &Context, first_version: i16) -> bool {
     if cx.version < first_version {
         return false;
     }

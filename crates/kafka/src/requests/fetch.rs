@@ -16,7 +16,7 @@ use tidelog_protocol::{FastSet, Slots, StreamId};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::context::Context;
-use crate::departures::{FIRST_FETCH_TO_PROMPT, should_prompt};
+use crate::departures::should_refuse_fetch;
 use crate::error::Error;
 use crate::readers::OpenReader;
 use crate::room::SMALL_BYTES;
@@ -43,10 +43,8 @@ pub(super) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
     for topic in request.topics {
         topics.push(Wanted::new(cx, topic, &mut seen).await);
     }
-    if let Some(topic) = topics
-        .iter_mut()
-        .find(|it| !it.fetches.is_empty())
-        .filter(|_| should_prompt(cx, FIRST_FETCH_TO_PROMPT))
+    if let Some(topic) =
+        topics.iter_mut().find(|it| !it.fetches.is_empty()).filter(|_| should_refuse_fetch(cx))
     {
         let last = topic.fetches.pop().map(|it| refusal(it.slot as i32, ResponseError::NotLeaderOrFollower));
         topic.refused.extend(last);

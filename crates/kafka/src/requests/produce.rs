@@ -16,7 +16,7 @@ use tidelog_protocol::{MAX_KEY_BYTES, Stream};
 use crate::PATIENCE;
 use crate::arrival::{Answer, Arrival, Pending};
 use crate::context::Context;
-use crate::departures::{FIRST_PRODUCE_TO_PROMPT, should_prompt};
+use crate::departures::should_refuse_batch;
 use crate::error::{Error, Result};
 use crate::gaps::Gaps;
 use crate::records::Batch;
@@ -89,15 +89,15 @@ async fn queue(
     data: &PartitionProduceData,
 ) -> Result<Queued> {
     let (slot, theirs) = (data.index as u32, Batch::decode(data.records.as_deref().unwrap_or_default()));
-    let (session, is_idempotent) = (&cx.session, theirs.as_ref().is_ok_and(|it| it.sequence.is_some()));
+    let (session, sequence) = (&cx.session, theirs.as_ref().ok().and_then(|it| it.sequence));
     let queued = match topic {
-        Ok(_) if is_idempotent && should_prompt(cx, FIRST_PRODUCE_TO_PROMPT) => {
+        Ok(topic) if sequence.is_some_and(|it| should_refuse_batch(cx, (topic.stream.id, slot), it)) => {
             Err(ResponseError::NotLeaderOrFollower.into())
         }
         Ok(topic) => append(session, topic, slot, &theirs).await,
         Err(error) => Err(error.clone()),
     };
-    if let (Err(_), Ok(Batch { sequence: Some(sequence), .. })) = (&queued, theirs) {
+    if let (Err(_), Some(sequence)) = (&queued, sequence) {
         session.writer.on_refused(name, slot, sequence);
     }
     queued

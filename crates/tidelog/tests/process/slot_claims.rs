@@ -16,7 +16,7 @@ async fn whoever_places_a_key_first_keeps_its_slot_through_a_merge() {
     let slot_of = |key: &String| topic.hash.slots().unwrap().of_key(key.as_bytes());
     let [theirs, ours] =
         [0, 1].map(|slot| (0..).map(|n| format!("van-{n}")).find(|it| slot_of(it) == slot).unwrap());
-    let write = async |key: &String| producer.send(Write::new(key.clone(), "native")).await.await;
+    let write = async |key: &String| producer.send(Write::new(key, "native")).await.await;
 
     for is_merged in [false, true] {
         if is_merged {
