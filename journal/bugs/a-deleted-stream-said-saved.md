@@ -14,3 +14,5 @@ look-ups to the controller instead would have kept new clients from starting whi
 **Cost.** `create` takes up to half a second longer just after `delete`. With most of an old partition's replicas down, it needs them started or removed.
 
 **What is left.** A node that is cut off can still give a new *reader* the deleted stream's records. One that is cut off for an hour is forgotten, which frees the name.
+
+The review's script now stops where it makes the stream again, since that is refused. The scenario demands the refusal, and a saved record once the cut has healed.

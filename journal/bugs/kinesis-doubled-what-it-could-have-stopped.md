@@ -13,3 +13,5 @@ The shard ids in its results are no longer the stream's, and one KPL holds itsel
 
 **What is left.** A retry at *another* node is stored again. Partitions would have to remember invocation ids, and hand them on to their children. Using the id as a producer's
 would do the first with no new format, but a producer's row lasts as long as its partition. An aggregate that fails in part is sent again whole.
+
+The review's script for the KPL has a proxy that drops the `User-Agent`, so it still shows doubles, as any such proxy would. With that header passed on, it doubled none of 10,900.

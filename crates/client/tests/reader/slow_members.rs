@@ -48,5 +48,7 @@ fn a_slow_member_gets_batches_that_it_can_finish_in_time() {
         output: Output::default(),
     });
     world.run_until(120_000, |world| world.app(slow).output.count >= 2000);
+    // It is told of an expulsion only when it next asks.
+    world.run_ms(120_000);
     assert!(world.clients[&slow].app.output.is_all_of(HashRange::ALL, &world.cluster.lineage));
 }
