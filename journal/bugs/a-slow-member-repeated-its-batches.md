@@ -8,4 +8,7 @@
 
 **Test.** `a_slow_member_gets_batches_that_it_can_finish_in_time`.
 
+**What failed.** At first any batch could raise the limit sixteenfold. In the review's script six records that happened to be quick were followed by 26,930.
+Now a batch earns at most sixteen times its own size: `a_small_batch_that_was_quick_does_not_make_the_next_one_huge`.
+
 **Cost.** Three more batches before a fast member has whole pages. An application that takes over 30 s for any batch, however small, gets single records.

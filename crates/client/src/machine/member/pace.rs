@@ -35,7 +35,26 @@ impl Pace {
     pub fn on_asked(&mut self, took: Duration) {
         if let Some(records) = self.in_hand.take() {
             let in_target = records as f64 * self.target.div_duration_f64(took);
-            self.records = (in_target as usize).clamp(1, self.records.saturating_mul(MOST_GROWTH));
+            // A few records that happened to be quick say little of many.
+            let most = self.records.max(records.saturating_mul(MOST_GROWTH));
+            self.records = (in_target as usize).clamp(1, most);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_batch_that_was_quick_does_not_make_the_next_one_huge() {
+        let mut pace = Pace::new(Duration::from_secs(300));
+        for (records, took_ms, next) in
+            [(16, 160, 256), (256, 2000, 3840), (6, 0, 3840), (3840, 60_000, 1920)]
+        {
+            pace.on_taken(records);
+            pace.on_asked(Duration::from_millis(took_ms));
+            assert_eq!(pace.records(), next);
         }
     }
 }
