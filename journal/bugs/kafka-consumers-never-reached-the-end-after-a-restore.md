@@ -7,3 +7,7 @@ reads to the end before it writes, never started.
 already reading searches again once its walk has come through a jump. The test is `consumers_reach_the_end_of_a_topic_that_is_quiet_after_a_forced_seal`.
 
 **Cost.** One more search for each slot and jump. No format has changed.
+
+**Still open.** Once retention has deleted all that a slot had before a jump, a consumer that had read all of it is told `OFFSET_OUT_OF_RANGE`, and by default then skips to the end.
+Nothing says any more where the slot ended, so it cannot be told from one that did miss records. Serving both from the jump would hide a real gap. Letting offsets run on after a salvage
+that lost nothing would cover only that case. The fix is to keep each slot's end from before the jump in the heir, with a request to ask for it, and the slots' table in every object.

@@ -42,4 +42,4 @@ often with one missing, and then nothing may be lost at all.
 
 ## Left out
 
-The key table is in no object, so after a restore one resend of a van's reading may be stored again. Groups' commits are not salvaged.
+At first the key table was in no object, and groups' commits were not salvaged. [Both are now](../bugs/numbers-were-forgotten-at-a-restore-or-a-forced-seal.md).

@@ -10,7 +10,7 @@ use tidelog_control::{Attempt, Folder, Map, Remains, Salvaged, Standing};
 use tidelog_protocol::{ClusterId, Ending, LogId, Partition, PartitionId, Random};
 use tidelog_replica::{Spec, SurvivingLog};
 use tidelog_storage::{Disk, Export, FileName, OpenError, Store, WriteError};
-use tidelog_tiering::{Bucket, Catalogue, salvage};
+use tidelog_tiering::{Bucket, Catalogue, salvage, unlisted};
 
 use crate::map_copy::MapCopy;
 use crate::partitions::remains_of;
@@ -129,6 +129,7 @@ impl Salvage {
             log.is_intact &= log.object.is_some() || log.remains.start.is_none();
             folder.logs.insert(id, log);
         }
+        self.put_back_missing_objects(bucket).await?;
         salvage::add_commits(bucket, self.cluster, &groups::surviving_commits(&mut self.store, &self.map))
             .await?;
         self.marker.boots.push(self.store.boot());
@@ -164,6 +165,30 @@ impl Salvage {
         folder.boots.splice(..0, self.marker.boots.iter().copied());
         self.publish(bucket, folder).await?;
         Ok(Marker::remove(&*self.disk)?)
+    }
+
+    /// The map takes these for archived, so each goes under the name that it has there.
+    async fn put_back_missing_objects(&mut self, bucket: &dyn Bucket) -> Result<(), SalvageError> {
+        let held: Vec<_> = self.map.placed_on(self.store.node()).collect();
+        for name @ (id, _) in unlisted(bucket, &self.map, held.into_iter()).await? {
+            // The object had no key table if it was made before the cluster had its safeguards.
+            for has_keys in [true, false] {
+                let Standing::Sealed(&Partition { ending: Some(ending), .. }) = self.map.standing(id) else {
+                    break;
+                };
+                let Some(Ok(export)) = self.store.export(id, self.chunk_bytes).map(|export| export()) else {
+                    break;
+                };
+                if has_keys && !salvage::is_missing(bucket, name).await? {
+                    break;
+                }
+                let export = if has_keys { export } else { export.with_keys(Default::default()) };
+                if salvage::upload(bucket, name, ending, export).await? == self.map.object(id) {
+                    break;
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn check_store(&self, bucket: &dyn Bucket) -> Result<(), SalvageError> {

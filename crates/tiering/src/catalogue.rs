@@ -97,7 +97,10 @@ pub(crate) async fn numbers(bucket: &dyn Bucket) -> Result<Vec<u64>, Error> {
         Name::Catalogue(number) => Some(number),
         _ => None,
     };
-    Ok(bucket.list_all(CATALOGUES).await?.iter().filter_map(number).collect())
+    let mut numbers: Vec<_> = bucket.list_all(CATALOGUES).await?.iter().filter_map(number).collect();
+    // Some stores list in no order.
+    numbers.sort_unstable();
+    Ok(numbers)
 }
 
 /// Fails unless this is still the store that was seen to have the catalogue `number`.

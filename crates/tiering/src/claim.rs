@@ -4,16 +4,16 @@
 //! newest, and has the restored map. So one conditional write both fences the old cluster and publishes the new
 //! offsets and ids, before any of them is used.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
 use tidelog_control::{Folder, Map};
-use tidelog_protocol::wire::{Bootstrap, Restored, StorePlan};
+use tidelog_protocol::wire::{Bootstrap, Loss, Restored, StorePlan};
 use tidelog_protocol::{ClusterId, NodeId, Timestamp, marks};
 
 use crate::catalogue::{self, Shards};
 use crate::name::DATA;
-use crate::{Bucket, Catalogue, Error, salvage};
+use crate::{Bucket, Catalogue, Error, salvage, unlisted};
 
 /// How many writes race for one name. Some stores honour the condition only when they are not busy.
 const RACERS: usize = 8;
@@ -93,11 +93,33 @@ async fn restore(
     let shards: Shards = old.shards.into_iter().map(|(shard, (_, commits))| (shard, (0, commits))).collect();
     let commits = shards.values().map(|(_, commits)| commits).collect();
     let (map, mut losses) = map.restored(bootstrap, (commits, &folders), now);
+    losses.extend(missing_objects(bucket, &map).await?);
     // What earlier restores lost is lost still.
     let earlier = old.restored.into_iter().flat_map(|restored| restored.losses);
     losses.extend(earlier.filter(|loss| map.stream_named(&loss.stream).is_some()));
     let restored = Restored { cluster: old.cluster, catalogued_at: old.written_at, salvaged_nodes, losses };
     Ok(Catalogue { restored: Some(restored), ..Catalogue::new(bootstrap.cluster, now, &map, shards) })
+}
+
+/// The partitions, other than those in pages, whose objects are gone. They stay in the map, so they can be put back.
+async fn missing_objects(bucket: &dyn Bucket, map: &Map) -> Result<Vec<Loss>, Error> {
+    let mut losses = BTreeMap::new();
+    for stream in map.streams() {
+        for (it, life) in map.history(stream.id, None, usize::MAX).into_iter().flat_map(|page| page.sealed) {
+            let (stream, since) = (stream.name.clone(), life.start);
+            if it.ending.is_some_and(|ending| ending.offset > it.start) {
+                losses.insert(
+                    it.id,
+                    Loss { stream, range: it.range, from: it.start, since, has_majority: false },
+                );
+            }
+        }
+    }
+    let missing = unlisted(bucket, map, losses.keys().copied().collect::<Vec<_>>().into_iter()).await?;
+    // A range's first loss stands for all its later ones.
+    let mut told = BTreeSet::new();
+    let lost = missing.iter().filter_map(|(id, _)| losses.remove(id));
+    Ok(lost.filter(|loss| told.insert((loss.stream.clone(), loss.range))).collect())
 }
 
 /// Everything rests on the store's letting only one of several writers have a name.

@@ -39,6 +39,7 @@ pub use catalogue::Catalogue;
 pub use job::Work;
 pub use name::Name;
 pub use pages::{Lookup, Pinned, read_page, write_page};
+pub use presence::unlisted;
 pub use reads::{Ask, Stored};
 pub use tiering::{Done, Event, Job, Options, Tiering};
 pub use uploads::verify;

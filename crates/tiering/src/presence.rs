@@ -3,12 +3,16 @@
 //! Their uploaders read them back. But an uploader may have seen another store under the same URL, and a store may
 //! have been emptied since.
 
+use std::collections::BTreeSet;
+
 use futures_util::future::join_all;
 use tidelog_control::{Attempt, Map};
 use tidelog_protocol::PartitionId;
 
+use crate::bucket::LISTING_LENGTH;
+use crate::name::DATA;
 use crate::reads::Source;
-use crate::{Bucket, Error, Stored, catalogue};
+use crate::{Bucket, Error, Name, Stored, catalogue};
 
 /// The most objects that one job looks for.
 const MAX_OBJECTS: usize = 4096;
@@ -55,6 +59,25 @@ pub(crate) async fn check(
         }
     }
     catalogue::confirm(bucket, number).await.map(|()| presence)
+}
+
+/// Those of these partitions whose objects `map` names, and the store does not list.
+pub async fn unlisted(
+    bucket: &dyn Bucket,
+    map: &Map,
+    ids: impl Iterator<Item = PartitionId>,
+) -> Result<Vec<(PartitionId, Attempt)>, Error> {
+    let wanted: BTreeSet<_> = ids.filter_map(|id| Some((id, map.object(id)?.attempt))).collect();
+    let (mut listed, mut is_last, mut missing) = (Vec::<String>::new(), false, Vec::new());
+    for (id, attempt) in wanted {
+        let name = Name::Data(id, attempt).to_string();
+        if !is_last && listed.last().is_none_or(|last| *last < name) {
+            listed = bucket.list(DATA, &name[..name.len() - 1], LISTING_LENGTH).await?;
+            is_last = listed.len() < LISTING_LENGTH;
+        }
+        missing.extend(listed.binary_search(&name).is_err().then_some((id, attempt)));
+    }
+    Ok(missing)
 }
 
 async fn look_for(bucket: &dyn Bucket, stored: Stored) -> Result<(), Error> {

@@ -43,6 +43,14 @@ pub async fn upload(
     }
 }
 
+/// Whether the store says outright that it has no such object.
+pub async fn is_missing(bucket: &dyn Bucket, (id, attempt): (PartitionId, Attempt)) -> Result<bool, Error> {
+    match bucket.get(&Name::Data(id, attempt).to_string(), Some(0..1)).await {
+        Err(Error::Missing(_)) => Ok(true),
+        got => got.map(|_| false),
+    }
+}
+
 /// Makes a folder's uploads count. They replace none that were made before, since this folder may be an old copy.
 pub async fn publish(
     bucket: &dyn Bucket,

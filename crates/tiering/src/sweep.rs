@@ -82,7 +82,6 @@ impl Sweep<'_> {
             }
             Name::Data(_, attempt) | Name::Page(attempt) if attempt > map.last_attempt() => false,
             Name::Page(attempt) => map.pending_page() != Some(attempt) && map.pages().all(|it| it != attempt),
-            Name::Data(id, attempt) if map.upload(id).is_some_and(|it| it.attempt == attempt) => false,
             Name::Data(id, attempt) => {
                 // The object that it is known to be safe in, if the partition is still kept.
                 let named = match map.page_of(id) {

@@ -90,11 +90,17 @@ impl World {
         self.objects.state().objects.keys().filter(|name| name.starts_with(folder)).cloned().collect()
     }
 
+    /// A number that rises whenever anything is written to the store, or deleted.
+    pub fn store_version(&self) -> u64 {
+        self.objects.state().version
+    }
+
     /// Replaces an object, or deletes it, and gives what it was. The store's checks end here.
     pub fn replace_object(&mut self, name: &str, bytes: Option<Vec<u8>>) -> Vec<u8> {
         self.checker.stored.is_excused = true;
         let mut state = self.objects.state();
         let before = state.objects.remove(name).unwrap_or_default();
+        state.writes.insert(name.into(), bytes.is_some().into());
         state.objects.extend(bytes.map(|bytes| (name.into(), bytes.into())));
         before.into()
     }

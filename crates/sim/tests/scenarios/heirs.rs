@@ -161,27 +161,38 @@ fn a_batch_that_was_stored_before_a_forced_seal_is_known_after_it() {
     });
 }
 
+/// The survivor has the producer's first batches, or none of them.
+fn lose_a_producers_last_batches(s: &mut Stage, has_first: bool) {
+    let ([a, b, c], voters) = (s.members(P1), s.members::<3>(METADATA));
+    s.assume(!voters.contains(&a) || !voters.contains(&b));
+    if !has_first {
+        s.hold(appends(P1).to(c));
+    }
+    let producer = s.add_idempotent_producer(Sending { loss: 0.0, ..LOSSY });
+    s.save_in_every_slot();
+    s.wait(ms(100));
+    s.hold(appends(P1).to(c));
+    s.wait(ms(100));
+    s.pause(producer);
+    [a, b].into_iter().for_each(|node| s.cut_power(node));
+    s.wait(secs(14));
+    s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+    s.wait(secs(1));
+    s.resume(producer);
+    // After three seconds it would begin a new epoch, which real clients do not all do.
+    let since = s.now();
+    let has_saved = s.comes_true(ms(2900), |world| world.has_every_slot_saved(since));
+    s.expect(Promise::Majority, has_saved, "the producer is refused");
+}
+
 #[test]
 fn a_producer_jumps_over_the_batches_that_a_forced_seal_lost() {
-    Scenario::of(7, 1).with_slots(2).losing_records().play(|s| {
-        let ([a, b, c], voters) = (s.members(P1), s.members::<3>(METADATA));
-        s.assume(!voters.contains(&a) || !voters.contains(&b));
-        let producer = s.add_idempotent_producer(Sending { loss: 0.0, ..LOSSY });
-        s.save_in_every_slot();
-        s.wait(ms(100));
-        s.hold(appends(P1).to(c));
-        s.wait(ms(100));
-        s.pause(producer);
-        [a, b].into_iter().for_each(|node| s.cut_power(node));
-        s.wait(secs(14));
-        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
-        s.wait(secs(1));
-        s.resume(producer);
-        // After three seconds it would begin a new epoch, which real clients do not all do.
-        let since = s.now();
-        let has_saved = s.comes_true(ms(2900), |world| world.has_every_slot_saved(since));
-        s.expect(Promise::Majority, has_saved, "the producer is refused");
-    });
+    Scenario::of(7, 1).with_slots(2).losing_records().play(|s| lose_a_producers_last_batches(s, true));
+}
+
+#[test]
+fn a_producer_carries_on_though_a_forced_seal_lost_all_its_batches() {
+    Scenario::of(7, 1).with_slots(2).losing_records().play(|s| lose_a_producers_last_batches(s, false));
 }
 
 #[test]

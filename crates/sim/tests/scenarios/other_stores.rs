@@ -104,11 +104,14 @@ fn a_backup_that_is_started_beside_the_cluster_changes_nothing_in_the_store() {
             until_released(s, child);
             s.nodes().for_each(|node| s.cut_power(node));
             s.wait(secs(1));
-            let (before, index) = (s.objects_in(""), s.map().index());
+            let (before, index) = (s.store_version(), s.map().index());
 
             s.set_store(if is_late { Service { delay: secs(600), ..Service::GOOD } } else { Service::GOOD });
+            // Each node finds that the store is its cluster's a moment before the leader can tell that it is not.
+            s.hold_store_requests("catalogue/", secs(4));
             s.start_backup_beside(&backups);
             let mut open = s.rolled(P1);
+            s.wait(secs(6));
             while is_late && s.map().index() <= index {
                 open = s.rolled(open);
             }
@@ -119,7 +122,7 @@ fn a_backup_that_is_started_beside_the_cluster_changes_nothing_in_the_store() {
             }
             s.administer(AdminChange::DeleteStream(STREAM.into()));
             s.wait(secs(5));
-            s.expect(Promise::Saved, s.objects_in("") == before, "the copy has changed the store");
+            s.expect(Promise::Saved, s.store_version() == before, "the copy has changed the store");
             s.until("it knows", |world| world.map().replaced_by().is_some());
             expect_problem(s, "this one is the copy");
         });

@@ -64,3 +64,29 @@ fn a_salvage_is_withdrawn_after_hundreds_of_failed_starts() {
         s.review_restore(|_| false);
     });
 }
+
+#[test]
+fn an_archived_object_that_is_gone_is_salvaged_or_listed_as_lost() {
+    for is_salvaged in [false, true] {
+        let scenario = archiving(3, 1).with_stream(|it| it.local_retention = secs(3600)).losing_records();
+        scenario.variant(format!("salvaged: {is_salvaged}")).play(|s| {
+            s.save_everywhere();
+            s.rolled(P1);
+            s.until("it is archived", |world| world.map().is_archived(P1));
+            s.wait(secs(1));
+            s.nodes().for_each(|node| s.cut_power(node));
+            let name = s.object_of(P1).unwrap();
+            s.replace_object(&name, None);
+            if is_salvaged {
+                s.salvage(0).unwrap();
+                s.expect(Promise::Saved, s.objects_in("data/").contains(&name), "the salvage passes its file over");
+                s.restore_beside(3);
+                return s.review_restore(|id| id == P1);
+            }
+            s.start(0);
+            let said = prepare(s, Bootstrap { cluster: ClusterId(7), restore_from: s.map().store_url().map(Into::into), ..s.map().bootstrap().unwrap().clone() });
+            let is_told = matches!(said, Some(Response::PrepareStore(Some(it))) if it.losses.iter().any(|it| it.from == 0));
+            s.expect(Promise::Saved, is_told, "the restore does not say that the object is gone");
+        });
+    }
+}

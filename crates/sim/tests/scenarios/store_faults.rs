@@ -97,3 +97,17 @@ fn a_kafka_consumer_finds_its_recent_offsets_without_the_store() {
         });
     }
 }
+
+/// The copy of a catalogue is written after it, and is listed before the objects are.
+#[test]
+fn a_sweep_goes_by_a_catalogue_from_before_the_seal() {
+    archiving(3, 1).play(|s| {
+        s.save_everywhere();
+        s.wait(secs(2));
+        s.hold_store_requests("catalogue-copy", secs(3));
+        s.create("other");
+        s.wait(secs(1));
+        s.rolled(P1);
+        s.wait(secs(8));
+    });
+}
