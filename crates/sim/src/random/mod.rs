@@ -6,6 +6,7 @@
 //! 4. Everything is healed, and everything must be answered, delivered and repaired.
 //! 5. At times one machine then dies for good, and the same two demands are made again. Or one disk is lost while
 //!    another machine loses power, and the operator must [give the first up](lost_disks).
+//! 6. Or else an operator reshapes the cluster, and holds it to its [`assurances`].
 //!
 //! Some clusters have an object store. For some of those the storm ends in a [`disaster`] instead.
 //!
@@ -14,12 +15,14 @@
 
 #![allow(rustdoc::private_intra_doc_links, reason = "the modules are private, and this is their map")]
 
+mod assurances;
 mod bad_disks;
 mod disaster;
 mod kafka_group;
 mod lost_disks;
 mod majorities;
 mod nemesis;
+mod reshaping;
 mod topic;
 mod upgrade;
 mod workload;
@@ -128,6 +131,8 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
         && random.chance(0.2)
     {
         lost_disks::strike(&mut world, &workload, &mut random)?;
+    } else if !setup.config.strict_recovery && random.chance(0.5) {
+        assurances::test(&mut world, &workload, &mut random)?;
     }
 
     Ok(summarize(&world, &nemesis))
