@@ -351,3 +351,20 @@ fn a_node_that_is_slow_for_a_while_after_its_start_is_not_quarantined() {
     assert!(cluster.map.slow().is_empty() && cluster.tally.rolls == 0);
     cluster.run_until(5, |cluster| open_on(cluster, 1) == 0);
 }
+
+/// `journal/bugs/a-full-cluster-kept-a-bad-disk.md`
+#[test]
+fn a_cluster_that_has_found_itself_full_still_empties_a_node_with_a_bad_disk() {
+    let mut cluster = busy(15, 0);
+    for n in 3..7 {
+        cluster.nodes[n].slow = true;
+        cluster.run(3);
+        cluster.nodes[n].slow = false;
+        cluster.run(3);
+    }
+    cluster.nodes[8].slow = true;
+    cluster.run(5);
+    assert!(cluster.map.slow().is_empty() && open_on(&cluster, 8) > 0);
+    cluster.nodes[8].sync_time = std::time::Duration::from_millis(300);
+    cluster.run_until(5, |cluster| open_on(cluster, 8) == 0);
+}

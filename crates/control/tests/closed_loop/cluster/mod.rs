@@ -41,6 +41,7 @@ pub struct Node {
     /// It is not full, and yet no sealed file fits.
     pub is_cramped: bool,
     pub slow: bool,
+    pub sync_time: Duration,
     pub overloaded: bool,
     pub clock_ahead_ms: u64,
     pub recovering: Vec<LogId>,
@@ -132,6 +133,7 @@ impl Cluster {
             free_bytes: 1 << 40,
             is_cramped: false,
             slow: false,
+            sync_time: Duration::ZERO,
             overloaded: false,
             clock_ahead_ms: 0,
             recovering: Vec::new(),

@@ -140,7 +140,7 @@ impl Cluster {
             overloaded: node.overloaded,
             lateness: Default::default(),
             busy_percent: 0,
-            sync_time: Default::default(),
+            sync_time: node.sync_time,
             capacity: Capacity { records_per_s: 20_000.0, key_table_share: 0.0, free_bytes: node.free_bytes },
             led,
             lacking: node.lacking.iter().copied().take(MAX_LACKING).collect(),
