@@ -90,7 +90,9 @@ impl Node {
         let lagging = laggards.find(&self.groups().collect::<Vec<_>>(), &self.cx);
         self.laggards = laggards;
         let (cx, files) = (&self.cx, self.partitions.files());
-        let groups_led = self.system_groups().filter(|group| group.leading_term().is_some());
+        // Until a change of members is over, the voter that has left may be needed for an election.
+        let groups_led =
+            self.system_groups().filter(|it| it.leading_term().is_some() && it.has_settled_members());
         Report {
             member: Member { id: cx.me, address: self.config.advertise.clone() },
             zone: self.config.zone.clone(),

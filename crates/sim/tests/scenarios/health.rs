@@ -1,6 +1,7 @@
 //! `healthy` and `safe-to-stop` beside a replica that is up, and of no use: `journal/bugs/healthy-beside-a-useless-replica.md`.
 
-use tidelog_protocol::wire::{AdminRequest, AdminResponse, Request, Response};
+use tidelog_protocol::LogId;
+use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Request, Response};
 
 use crate::script::*;
 
@@ -74,5 +75,32 @@ fn a_follower_answers_pings_and_gets_no_entries() {
         s.hold(appends(P1).to(starved));
         s.save(Van(1));
         expect_warnings_against_stopping(s, leader);
+    });
+}
+
+/// `journal/bugs/a-drain-ended-before-its-vote-had-gone.md`
+#[test]
+fn a_drain_waits_until_the_last_change_of_voters_is_over() {
+    Scenario::of(4, 1).play(|s| {
+        let shard = LogId::CoordinatorShard(0);
+        let [leader, leaver, _] = s.members(shard);
+        let (id, address) = (s.id_of(leaver), Host::Node(leaver).address());
+        s.change(AdminChange::Drain(address));
+        let is_unsettled = |world: &World| {
+            let mut own = world.replicas_on(leader).iter().filter(|it| it.log == shard);
+            own.any(|it| !it.has_settled_voters && it.voters.iter().all(|voter| Some(*voter) != id))
+        };
+        s.until("the voter is removed", is_unsettled);
+        s.hold(acks(shard));
+        for _ in 0..10 {
+            let Ok(Ok(Response::Admin(AdminResponse::Status(status)))) =
+                s.ask(Request::Admin(AdminRequest::Status))
+            else {
+                continue;
+            };
+            let is_early = status.nodes.iter().any(|it| it.drained) && is_unsettled(s);
+            s.expect(Promise::Majority, !is_early, "a node is drained while a group may need its vote");
+            s.wait(ms(200));
+        }
     });
 }
