@@ -1,7 +1,7 @@
 //! Where Kafka clients should be sent.
 
 use tidelog_control::{Map, NodeInfo};
-use tidelog_protocol::{Broker, Brokers};
+use tidelog_protocol::{Broker, Brokers, NodeId};
 
 use crate::clients;
 use crate::context::Context;
@@ -24,5 +24,17 @@ pub(crate) fn is_isolated(map: &Map, cx: &Context) -> bool {
         let lost = map.nodes().filter(|node| !health.is_reachable(node.member.id));
         lost.count() > health.connected().filter(|peer| health.is_reachable(*peer)).count()
     };
-    clients::is_cut_off(cx) && has_lost_most_peers()
+    let has_lost_most_witnesses = || {
+        let count = |is_so: &dyn Fn(&NodeId) -> bool| cx.router.witnesses().filter(is_so).count();
+        count(&|node| !health.is_reachable(*node)) > count(&|node| health.is_connected(*node))
+    };
+    clients::is_cut_off(cx) && (has_lost_most_peers() || has_lost_most_witnesses())
+}
+
+/// While most voters are out of reach, it keeps trying them and its witnesses. Otherwise it would forget that they are lost.
+pub(crate) fn check_isolation(map: &Map, cx: &mut Context) {
+    if !cx.peers.health().reaches_most_voters() {
+        let doubted: Vec<_> = cx.router.witnesses().chain(map.voters().iter().copied()).collect();
+        doubted.into_iter().for_each(|node| cx.peers.check(node));
+    }
 }

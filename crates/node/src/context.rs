@@ -118,10 +118,7 @@ impl Context {
             return None;
         }
         let member = self.router.referral(group, self.peers.health());
-        self.router
-            .doubted_members(group, self.peers.health())
-            .iter()
-            .for_each(|node| self.peers.check(*node));
+        self.check_doubted(self.router.doubted_members(group, self.peers.health()));
         Some(map.member(member?)?.address.clone())
     }
 
@@ -141,7 +138,15 @@ impl Context {
                 members,
                 self.peers.health(),
             );
-            relays.into_iter().for_each(|node| self.peers.check(node));
+            self.check_doubted(&relays);
+        }
+    }
+
+    fn check_doubted(&mut self, nodes: &[NodeId]) {
+        for node in nodes {
+            if self.router.may_check(self.now.instant, *node, self.peers.health()) {
+                self.peers.check(*node);
+            }
         }
     }
 
@@ -151,7 +156,7 @@ impl Context {
             self.refuse_if_bulky(to, &mut message);
             self.peers.post(to, message);
         } else if detours < MAX_DETOURS
-            && let Some(via) = self.router.detour(self.peers.health())
+            && let Some(via) = self.router.detour(to, self.peers.health())
         {
             self.refuse_if_bulky(via, &mut message);
             self.peers.post(via, PeerMessage::Detour(to, detours + 1, codec::encode(&message).into()));

@@ -111,6 +111,11 @@ impl Detector {
         self.peers.get(&node).is_some_and(|peer| peer.latency.has_stalled_disk)
     }
 
+    /// Whether `node` has been tried, or is being.
+    pub fn knows(&self, node: NodeId) -> bool {
+        self.peers.contains_key(&node)
+    }
+
     /// Whether `node` has been tried, and answers.
     pub fn is_connected(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.has_connection && !peer.liveness.is_down)
@@ -185,6 +190,8 @@ impl Detector {
         // An answer here outweighs that word, but a quiet link may not have been asked for long.
         let doubted: Vec<_> =
             silent.difference(&self.silent).copied().filter(|node| self.is_connected(*node)).collect();
+        let returned = self.silent.difference(silent).copied().filter(|node| !self.is_reachable(*node));
+        let doubted: Vec<_> = doubted.into_iter().chain(returned).collect();
         doubted.into_iter().for_each(|node| _ = self.want(node, Interest::Message));
         for (held, latest) in [(&mut self.quarantined, slow), (&mut self.silent, silent)] {
             if held != latest {
@@ -294,6 +301,9 @@ impl Detector {
                 self.changed.push(node);
             }
             self.is_watching |= liveness.is_watched(now) || lag.is_lagging();
+            if liveness.is_down && !*has_connection && self.silent.contains(&node) {
+                liveness.on_given_up();
+            }
             if liveness.is_idle(now) {
                 actions.push((node, Action::Forget));
             } else if *has_connection && silence >= CONNECT_TIMEOUT {

@@ -32,6 +32,8 @@ pub(super) struct Liveness {
     /// A peer is presumed up until it has been given the chance to answer and has not.
     pub is_down: bool,
     wanted_at: Instant,
+    /// The map calls it silent too, and will say when it is back.
+    is_given_up: bool,
     shared_until: Instant,
     watched_until: Instant,
     is_awaited: bool,
@@ -46,6 +48,7 @@ impl Liveness {
         Self {
             is_down: false,
             wanted_at: now,
+            is_given_up: false,
             shared_until: now,
             watched_until: now,
             is_awaited: true,
@@ -64,7 +67,12 @@ impl Liveness {
         if interest == Interest::Raft {
             self.watched_until = now + RECENT;
         }
-        self.wanted_at = now;
+        (self.wanted_at, self.is_given_up) = (now, false);
+    }
+
+    /// It is down, and the map calls it silent.
+    pub fn on_given_up(&mut self) {
+        self.is_given_up = true;
     }
 
     fn await_answer(&mut self, now: Instant) {
@@ -103,7 +111,7 @@ impl Liveness {
     /// A peer that is down is tried for longer, since nothing is sent to it that would renew the interest, and
     /// nothing will be until it has answered.
     pub fn is_wanted(&self, now: Instant) -> bool {
-        now - self.wanted_at < if self.is_down { IDLE_TIMEOUT } else { RECENT }
+        now - self.wanted_at < if self.is_down && !self.is_given_up { IDLE_TIMEOUT } else { RECENT }
     }
 
     pub fn is_shared(&self, now: Instant) -> bool {

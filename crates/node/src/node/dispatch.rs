@@ -154,6 +154,7 @@ impl Node {
             PeerMessage::Raft(log, message) => self.on_raft_message(from, log, message),
             PeerMessage::PartitionRequest(request) => {
                 self.batcher.on_request(from);
+                self.cx.router.on_request(now, request.caller.node, from);
                 self.route(request);
             }
             PeerMessage::Answer(caller, answer) => {
@@ -172,6 +173,7 @@ impl Node {
                 if let Ok(inner @ (PeerMessage::Answer(..) | PeerMessage::Signal(..))) =
                     codec::decode(&encoded)
                 {
+                    self.cx.peers.check(to);
                     self.cx.post_or_detour(to, detours, inner);
                 }
             }
@@ -435,6 +437,9 @@ impl Node {
         };
         if request.is_probe() {
             signals::on_probe(&request, replica, self.map.map(), cx);
+            // Acks are not followed by pings, so the link that they take may have died unnoticed.
+            let relay = caller.relay.filter(|relay| cx.peers.health().is_reachable(*relay));
+            cx.peers.check(relay.unwrap_or(caller.node));
         }
         let entries_in_flight = replica.group.can_propose().then(|| replica.group.entries_in_flight());
         if request.hops > 1 && entries_in_flight.is_some() {

@@ -36,7 +36,7 @@ use crate::routing::{Cells, Parking, Router};
 use crate::suspicion::Suspicion;
 use crate::version::VersionCheck;
 use crate::witness::{Claims, Farewell, LastWords};
-use crate::{Config, MAINTENANCE_EVERY, ReadBudget, Wait, bootstrap};
+use crate::{Config, MAINTENANCE_EVERY, ReadBudget, Wait, bootstrap, brokers};
 
 /// The map and group state change slowly, and are replayed in one go.
 const SMALL_SNAPSHOT_SHARE: u64 = 16;
@@ -221,6 +221,7 @@ impl Node {
         cx.peers.maintain(map, self.reporter.is_heard(cx.now.instant, map));
         cx.suspicion.save_watermarks(&mut cx.peers, &mut cx.store);
         cx.router.maintain(cx.now.instant);
+        brokers::check_isolation(map, cx);
         cx.store.save_commits();
         cx.store.tick();
         for conn in self.clients.maintain(map, cx) {

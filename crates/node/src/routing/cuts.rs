@@ -6,18 +6,53 @@
 //! member that it cannot reach. That is only advice, and the request goes on as it would have.
 
 use rand::seq::{IndexedRandom, IteratorRandom};
-use tidelog_protocol::{LogId, NodeId};
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tidelog_protocol::{Instant, LogId, NodeId};
 
 use super::Router;
 use crate::health::{Detector, Status};
 
 /// With half of the cluster cut off, one of so many relays is nearly always on this side.
 const CHECKED_AT_ONCE: usize = 5;
+/// In a small cluster, every node may be checked at once.
+const FEWEST_STRANGERS: usize = 16;
+const WITNESSES: usize = 12;
 
 impl Router {
-    /// A node to take a message to one that is down.
-    pub fn detour(&mut self, health: &Detector) -> Option<NodeId> {
-        health.connected().choose(&mut self.random)
+    /// A node to take a message to one that is down. One drawn at random is often on this side of the cut.
+    pub fn detour(&mut self, to: NodeId, health: &Detector) -> Option<NodeId> {
+        let way_back =
+            self.ways_back.get(&to).map(|(peer, _)| *peer).filter(|peer| health.is_connected(*peer));
+        way_back.or_else(|| health.connected().choose(&mut self.random))
+    }
+
+    /// `peer` has brought a request from a client of `entry`.
+    pub fn on_request(&mut self, now: Instant, entry: NodeId, peer: NodeId) {
+        match peer == entry {
+            true => self.ways_back.remove(&entry),
+            false => self.ways_back.insert(entry, (peer, now)),
+        };
+    }
+
+    /// A few other nodes, drawn evenly from the zones. A node's own peers are mostly in its cell, and so on its side.
+    pub fn witnesses(&self) -> impl Iterator<Item = NodeId> {
+        let others: Vec<_> = self.by_zone.iter().copied().filter(|node| *node != self.me).collect();
+        let (count, shift) = (WITNESSES.min(others.len()), self.me.0 as usize % others.len().max(1));
+        (0..count).map(move |n| others[(shift + n * others.len() / count) % others.len()])
+    }
+
+    /// Whether a doubted node may be checked now. When a zone is lost every partition has some, and checking them all would
+    /// have each entry node dial the whole cluster. So only as many strangers are dialled in a second as a cell has nodes.
+    pub fn may_check(&mut self, now: Instant, node: NodeId, health: &Detector) -> bool {
+        if health.knows(node) || seems_lost(node, health) {
+            return health.knows(node);
+        }
+        let (since, count) = &mut self.strangers_checked;
+        if now - *since >= REQUEST_TIMEOUT {
+            (*since, *count) = (now, 0);
+        }
+        *count += 1;
+        *count <= FEWEST_STRANGERS.max(self.nodes.len().isqrt())
     }
 
     /// Where to send a client whose business is with `group`, if most of that seems out of reach.
@@ -31,6 +66,14 @@ impl Router {
         let is_in_doubt =
             !health.reaches_most_voters() || group.iter().any(|member| seems_lost(*member, health));
         if is_in_doubt { group } else { &[] }
+    }
+
+    /// Whether this node has lost its first two relays to `node`, and is in touch with nobody in that cell.
+    pub(super) fn is_behind_a_cut(&self, node: NodeId, health: &Detector) -> bool {
+        let relays = self.topology.relays_to(node);
+        let answers = |relay: &NodeId| health.is_connected(*relay) && !seems_lost(*relay, health);
+        relays.iter().take_while(|relay| seems_lost(**relay, health)).count() >= 2
+            && !relays.iter().any(answers)
     }
 
     /// If a relay has been lost and the next has never answered, many may be behind one cut, and each would cost a

@@ -12,7 +12,7 @@ mod tests;
 use rand::Rng;
 use tidelog_consensus::Group;
 use tidelog_control::Map;
-use tidelog_protocol::timing::IDLE_TIMEOUT;
+use tidelog_protocol::timing::{IDLE_TIMEOUT, RECENT};
 use tidelog_protocol::{FastMap, Instant, LogId, NodeId, Random};
 use tidelog_replica::PartitionRequest;
 
@@ -65,18 +65,23 @@ pub(crate) struct Router {
     topology: Box<dyn Topology>,
     /// The nodes that the topology was built for, each with its zone.
     nodes: Vec<(String, NodeId)>,
+    by_zone: Vec<NodeId>,
     /// Who was last known to lead the groups that this node has no replica of.
     leaders: FastMap<LogId, NodeId>,
     /// Where the last probe for each of those went.
     probed: FastMap<LogId, NodeId>,
     /// When each peer last said that it could find no leader. It may be cut off from those that this node needs.
     refusals: FastMap<NodeId, Instant>,
+    /// For each entry node, the peer that last brought a request of its, and when.
+    ways_back: FastMap<NodeId, (NodeId, Instant)>,
+    /// How many nodes that were no peers have been up for a check, and since when.
+    strangers_checked: (Instant, usize),
 }
 
 impl Router {
     pub fn new(me: NodeId, topology: Box<dyn Topology>, random: Random) -> Self {
-        let (nodes, leaders, probed, refusals) = Default::default();
-        Self { me, random, topology, nodes, leaders, probed, refusals }
+        let (nodes, by_zone, leaders, probed, refusals, ways_back, strangers_checked) = Default::default();
+        Self { me, random, topology, nodes, by_zone, leaders, probed, refusals, ways_back, strangers_checked }
     }
 
     pub fn next_hop(
@@ -134,8 +139,18 @@ impl Router {
     }
 
     fn by_relay(&self, log: LogId, replicas: &[NodeId], health: &Detector) -> Option<Hop> {
-        let (leader, relays) = self.relays_for(log, replicas, health)?;
-        let relay = *relays.iter().find(|relay| health.status(**relay) == Status::Up)?;
+        // A replica in a cell that seems lost is not waited for. Any other would pass the request on.
+        let mut guesses = self.leaders.get(&log).into_iter().chain(replicas).copied();
+        let is_likely =
+            |node: &NodeId| health.status(*node) == Status::Up && !self.is_behind_a_cut(*node, health);
+        let (leader, relays) = match guesses.find(is_likely) {
+            Some(leader) => (leader, self.topology.relays_to(leader)),
+            None => self.relays_for(log, replicas, health)?,
+        };
+        // One that has found no leader may be cut off from the replicas.
+        let usable = relays.iter().filter(|relay| health.status(**relay) == Status::Up);
+        let unblemished = usable.clone().find(|relay| !self.refusals.contains_key(*relay));
+        let relay = *unblemished.or_else(|| usable.min_by_key(|relay| self.refusals.get(*relay)))?;
         (relay != leader).then_some(Hop::Relay(relay))
     }
 
@@ -209,7 +224,8 @@ impl Router {
             self.nodes = nodes().map(|it| (it.zone.clone(), it.member.id)).collect();
             let mut by_zone: Vec<_> = self.nodes.iter().collect();
             by_zone.sort_unstable();
-            self.topology.rebuild(&by_zone.into_iter().map(|(_, id)| *id).collect::<Vec<_>>());
+            self.by_zone = by_zone.into_iter().map(|(_, id)| *id).collect();
+            self.topology.rebuild(&self.by_zone);
         }
     }
 
@@ -243,5 +259,6 @@ impl Router {
     /// A refusal need not be forgotten soon. If the peers that are preferred lose their way too, they will say so.
     pub fn maintain(&mut self, now: Instant) {
         self.refusals.retain(|_, at| now - *at < IDLE_TIMEOUT);
+        self.ways_back.retain(|_, (_, at)| now - *at < RECENT);
     }
 }

@@ -288,7 +288,7 @@ fn the_node_that_restores_a_cluster_has_a_slow_clock() {
             s.save(Van(1));
             s.wait(secs(6));
             s.nodes().for_each(|node| s.salvage(node).expect("its folder is sound"));
-            s.restore_beside_with(3, |heir| heir.skew_clock(Host::Node(0), -YEAR_MS));
+            s.restore_beside_with(3, |heir| heir.skew_clock(Host::Node(2), -YEAR_MS));
             expect_it_kept(s);
         });
     }

@@ -44,6 +44,7 @@ mod object_store;
 mod other_stores;
 mod producers;
 mod readers;
+mod relays;
 mod restores;
 mod salvage;
 mod script;

@@ -1,0 +1,109 @@
+//! Cuts in a cluster that is large enough for relays, met by clients that cannot leave their node, as Kafka's cannot.
+//! See `journal/bugs/relays-went-the-dead-way.md`.
+
+use tidelog_sim::{Producer, WriteId};
+
+use crate::script::*;
+
+const ZONES: usize = 3;
+
+fn zone(s: &Stage, zone: usize) -> Vec<usize> {
+    s.nodes().filter(|node| node % ZONES == zone).collect()
+}
+
+fn hosts(nodes: &[usize]) -> Vec<Host> {
+    nodes.iter().copied().map(Host::Node).collect()
+}
+
+fn pinned_to(s: &mut Stage, nodes: &[usize]) -> Vec<Producer> {
+    nodes.iter().flat_map(|node| s.add_gateway(&[STREAM], Default::default(), Some(*node))).collect()
+}
+
+/// Has each producer write for so many vans, ten times a second, and returns the writes.
+fn write_for(s: &mut Stage, producers: &[Producer], vans: u32, seconds: u32) -> Vec<WriteId> {
+    let mut writes = Vec::new();
+    for round in 0..seconds * 10 {
+        for (producer, van) in producers.iter().flat_map(|it| (0..vans).map(move |van| (*it, van))) {
+            writes.extend(s.write(producer, Van(round * vans + van), None));
+        }
+        s.wait(ms(100));
+    }
+    writes
+}
+
+fn expect_no_long_wait(s: &mut Stage, writes: &[WriteId]) {
+    s.wait(secs(5));
+    let longest = writes.iter().map(|write| s.wait_of(*write).unwrap_or(secs(3600))).max();
+    s.expect(Promise::Majority, longest <= Some(secs(5)), format_args!("a write waits for {longest:?}"));
+}
+
+#[test]
+fn every_node_of_a_large_zone_knows_that_it_is_cut_off_and_remembers() {
+    Scenario::of(120, 16).in_zones(ZONES).variant("120 nodes".into()).play(|s| {
+        let (cut_off, rest) = (zone(s, 2), [zone(s, 0), zone(s, 1)].concat());
+        let producers = pinned_to(s, &cut_off);
+        write_for(s, &producers, 2, 1);
+        s.cut(&hosts(&cut_off), &hosts(&rest));
+        for wait in [5, 30, 10] {
+            s.wait(secs(wait));
+            let isolated: Vec<_> =
+                s.nodes().filter(|it| s.node(*it).is_some_and(|it| it.is_isolated())).collect();
+            s.expect(
+                Promise::Majority,
+                isolated == cut_off,
+                format_args!("only {isolated:?} send clients away"),
+            );
+        }
+    });
+}
+
+#[test]
+fn acks_find_their_way_back_across_a_cut_between_two_zones() {
+    Scenario::of(120, 32).in_zones(ZONES).variant("120 nodes".into()).play(|s| {
+        let (one, other) = (zone(s, 0), zone(s, 1));
+        let producers = pinned_to(s, &one[..12]);
+        write_for(s, &producers, 2, 1);
+        s.cut(&hosts(&one), &hosts(&other));
+        let writes = write_for(s, &producers, 2, 15);
+        expect_no_long_wait(s, &writes);
+    });
+}
+
+#[test]
+fn an_entry_node_leaves_a_relay_that_reaches_no_replica() {
+    Scenario::of(8, 1).with_nodes(|node| node.hop_cost = 0).play(|s| {
+        let replicas: [_; 3] = s.members(P1);
+        let mut nodes: Vec<_> = s.nodes().collect();
+        nodes.sort_by_key(|node| s.id_of(*node));
+        let (near, far) = nodes.split_at(4);
+        s.assume(replicas.iter().all(|replica| far.contains(replica)));
+        let relay = s.cast_one(far.iter().copied().filter(|node| !replicas.contains(node)));
+        s.cut(&[Host::Node(relay)], &hosts(&replicas));
+        let producers = pinned_to(s, near);
+        let writes = write_for(s, &producers, 1, 3);
+        expect_no_long_wait(s, &writes);
+    });
+}
+
+/// `journal/bugs/a-lost-zone-had-everyone-dialled.md`
+#[test]
+fn an_entry_node_does_not_dial_the_whole_cluster_when_a_zone_is_lost() {
+    const NODES: usize = 240;
+    Scenario::of(NODES, 256).in_zones(ZONES).losing_records().variant("240 nodes".into()).play(|s| {
+        let (lost, rest) = (zone(s, 2), [zone(s, 0), zone(s, 1)].concat());
+        let entries = &rest[rest.len() - 4..];
+        let producers = pinned_to(s, entries);
+        let dials_in = |s: &mut Stage, seconds| {
+            let dials = |s: &Stage| entries.iter().map(|node| s.dials_of(Host::Node(*node))).sum::<usize>();
+            let before = dials(s);
+            let writes = write_for(s, &producers, 100, seconds);
+            ((dials(s) - before) / entries.len(), writes)
+        };
+        dials_in(s, 2);
+        s.cut(&hosts(&lost), &hosts(&rest));
+        let ((first, writes), (later, _)) = (dials_in(s, 2), dials_in(s, 8));
+        let are_few = first < NODES / 2 && later < NODES;
+        s.expect(Promise::Majority, are_few, format_args!("it dials {first} times, and then {later}"));
+        expect_no_long_wait(s, &writes);
+    });
+}
