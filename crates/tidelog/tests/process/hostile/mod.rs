@@ -151,6 +151,7 @@ async fn no_request_brings_a_node_down_or_holds_up_another_stream() {
         assert!(answers.has(depth), "no attack got as far as {depth}");
     }
     println!("the slowest write took {slowest:?}, and the nodes peaked at {:?} MiB", peaks_mib(&mut cluster));
+    check_after_a_restart(&mut cluster, &victim).await;
 }
 
 /// The search finds this only now and then.
@@ -232,6 +233,15 @@ async fn check(cluster: &mut TestCluster, victim: &Producer) -> Duration {
     assert!(peaks.iter().all(|peak| *peak <= MEMORY_MIB), "the nodes have peaked at {peaks:?} MiB");
     assert!(outcome.is_saved(), "another stream's write was held up: {outcome:?}");
     took
+}
+
+/// Whatever the attacks have left in the logs and the map is read again at a start.
+async fn check_after_a_restart(cluster: &mut TestCluster, victim: &Producer) {
+    cluster.kill_all().unwrap();
+    (0..3).for_each(|node| cluster.start(node).unwrap());
+    check(cluster, victim).await;
+    cluster.expect_healthy();
+    check(cluster, victim).await;
 }
 
 fn peaks_mib(cluster: &mut TestCluster) -> Vec<u64> {

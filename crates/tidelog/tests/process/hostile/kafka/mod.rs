@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
+use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::{
     ApiKey, ApiVersionsRequest, ApiVersionsResponse, FetchRequest, SaslAuthenticateRequest,
@@ -22,7 +23,7 @@ use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio_rustls::client::TlsStream;
 
-use super::{MEMORY_MIB, Tally, check, connect, peaks_mib, setting};
+use super::{MEMORY_MIB, Tally, check, check_after_a_restart, connect, peaks_mib, setting};
 use crate::support::secured::{issue, secured_with};
 use crate::support::{PATIENCE, TestCluster};
 use inventor::NAME;
@@ -35,7 +36,7 @@ const ANSWER_TIME: Duration = Duration::from_secs(1);
 struct Site {
     cluster: TestCluster,
     victim: Producer,
-    /// It may do anything to the topic, and nothing else.
+    /// Who attacks. At first it may do anything to the topic, and nothing else.
     owner: Credentials,
 }
 
@@ -44,33 +45,50 @@ struct Connection(TlsStream<TcpStream>);
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_invented_request_harms_a_node() {
     let (mut site, mut random) = (Site::new().await, Random::seed_from_u64(setting("HOSTILE_SEED", 1)));
-    let mut connection = site.connect(0).await.unwrap();
-    let listing = connection.call(&frame_of(&ApiVersionsRequest::default(), 0)).await.unwrap();
-    let served = ApiVersionsResponse::decode(&mut Bytes::from(listing).slice(4..), 0).unwrap().api_keys;
+    let served = site.served().await;
 
     let answered = Tally::default();
     for api in (0..setting("HOSTILE_PASSES", 1)).flat_map(|_| &served) {
         site.make_topic();
-        let mut attacks = JoinSet::new();
-        for _ in 0..CONNECTIONS_AT_ONCE {
-            let version = random.random_range(api.min_version..=api.max_version);
-            let frame = frame(api.api_key, version, &inventor::body(api.api_key, version, &mut random));
-            let (connecting, answered) = (site.connect(random.random_range(0..3)), answered.clone());
-            let (name, repeats) = (name_of(api.api_key), *[1, 1, 20].choose(&mut random).unwrap());
-            attacks.spawn(async move {
-                let mut connection = connecting.await?;
-                tokio::time::timeout(ANSWER_TIME, connection.call(&frame.repeat(repeats))).await??;
-                answered.count(name);
-                anyhow::Ok(())
-            });
-        }
-        attacks.join_all().await;
-        site.check().await;
+        site.attack(api, CONNECTIONS_AT_ONCE, &answered, &mut random).await;
     }
     println!("{answered:#?}\nthe nodes peaked at {:?} MiB", peaks_mib(&mut site.cluster));
     for api in served {
         assert!(answered.has(&name_of(api.api_key)), "no {} was answered", name_of(api.api_key));
     }
+    check_after_a_restart(&mut site.cluster, &site.victim).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lesser_credentials_harm_no_node_and_change_only_what_they_may() {
+    let (mut site, mut random) = (Site::new().await, Random::seed_from_u64(setting("HOSTILE_SEED", 1)));
+    let (served, answered) = (site.served().await, Tally::default());
+    site.make_topic();
+    let topic = |site: &Site| {
+        let listed = site.cluster.tidelog("stream list --json").succeeds();
+        (listed, site.cluster.tidelog(&format!("consume {NAME} --until-end")).succeeds())
+    };
+    let before = topic(&site);
+    let (reader, writer) = (format!("--consume {NAME}"), format!("--produce {NAME}"));
+    for (name, rights) in [
+        ("revoked", "--admin *"),
+        ("monitor", "--monitor"),
+        ("neighbour", "--admin unrelated"),
+        ("reader", &reader),
+        ("writer", &writer),
+    ] {
+        site.owner = issue(&site.cluster, name, rights);
+        if name == "revoked" {
+            site.cluster.tidelog(&format!("credential revoke {}", site.owner.proof().id)).succeeds();
+        }
+        for api in (0..setting("HOSTILE_PASSES", 1)).flat_map(|_| &served) {
+            site.attack(api, CONNECTIONS_AT_ONCE / 10, &answered, &mut random).await;
+        }
+        let after = topic(&site);
+        assert_eq!(after.0, before.0, "the {name} has changed a stream");
+        assert!(name == "writer" || after.1 == before.1, "the {name} has written");
+    }
+    check_after_a_restart(&mut site.cluster, &site.victim).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -112,6 +130,31 @@ impl Site {
             Client::with_options(&cluster.addresses(), options).unwrap().producer("other").await.unwrap();
         let owner = issue(&cluster, "owner", &format!("--admin {NAME}"));
         Self { cluster, victim, owner }
+    }
+
+    /// Sends an invented request on each of so many connections.
+    async fn attack(&mut self, api: &ApiVersion, connections: usize, answered: &Tally, random: &mut Random) {
+        let mut attacks = JoinSet::new();
+        for _ in 0..connections {
+            let version = random.random_range(api.min_version..=api.max_version);
+            let frame = frame(api.api_key, version, &inventor::body(api.api_key, version, random));
+            let (connecting, answered) = (self.connect(random.random_range(0..3)), answered.clone());
+            let (name, repeats) = (name_of(api.api_key), *[1, 1, 20].choose(random).unwrap());
+            attacks.spawn(async move {
+                let mut connection = connecting.await?;
+                tokio::time::timeout(ANSWER_TIME, connection.call(&frame.repeat(repeats))).await??;
+                answered.count(name);
+                anyhow::Ok(())
+            });
+        }
+        attacks.join_all().await;
+        self.check().await;
+    }
+
+    async fn served(&self) -> Vec<ApiVersion> {
+        let mut connection = self.connect(0).await.unwrap();
+        let listing = connection.call(&frame_of(&ApiVersionsRequest::default(), 0)).await.unwrap();
+        ApiVersionsResponse::decode(&mut Bytes::from(listing).slice(4..), 0).unwrap().api_keys
     }
 
     /// Unless it is still there.
