@@ -9,7 +9,7 @@ The sockets now keep a running total of clients' outboxes (`server/src/net/backl
 when it has taken the last. At an eighth nothing more is begun, and readers wait in the queue of reads, in order. So a full link closes nobody.
 
 A total alone would let readers that are gone keep it all. When it is full, those that have taken nothing for 3 s may keep a quarter of it, and the rest of them are closed. With those that have not emptied their
-outbox in 10 s they may keep three quarters. The earliest are kept, so somebody finishes on any link.
+outbox in 10 s they may keep three quarters. The earliest are kept, so somebody finishes on any link. While it is only half full, the first rule takes 30 s.
 
 The same 600 readers now get 680 MB where ten get 714, and the node takes 167 MB. With the 800 it takes 131 MB.
 

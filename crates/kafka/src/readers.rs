@@ -41,14 +41,20 @@ pub(crate) struct ReaderRooms {
     read_ahead: Room,
     /// What they do hold.
     memory: ReaderMemory,
-    /// The oldest first.
-    open: Mutex<VecDeque<(Instant, Weak<Place>)>>,
+    turns: Turns,
 }
+
+/// Readers and when they were opened, the oldest first.
+#[derive(Default)]
+struct Turns(Mutex<VecDeque<(Instant, Weak<Place>)>>);
 
 /// Makes one caller's readers.
 pub(crate) struct ReaderSupply {
     client: Client,
     rooms: Arc<ReaderRooms>,
+    /// Most of the node's. A caller that wants more takes it from its own readers.
+    readers: Room,
+    turns: Turns,
     searches: Room,
 }
 
@@ -73,37 +79,35 @@ impl ReaderRooms {
             searches,
             read_ahead,
             memory: ReaderMemory::shared(memory_bytes / 4),
-            open: Mutex::default(),
+            turns: Turns::default(),
         }
     }
+}
 
-    /// Closes readers that have had their turn, until `take` succeeds. The error is one that consumers retry.
-    fn make_way<T>(&self, take: impl Fn() -> Option<T>) -> Result<T> {
-        loop {
-            if let Some(taken) = take() {
-                return Ok(taken);
-            }
-            WARNING.call_once(|| {
-                tracing::warn!(
-                    "Kafka's consumers are taking turns: raise --memory, and `ulimit -n` or LimitNOFILE"
-                );
-            });
-            let oldest = lock(&self.open).pop_front_if(|(opened_at, _)| opened_at.elapsed() >= TURN);
-            let (_, place) = oldest.ok_or(ResponseError::KafkaStorageError)?;
-            // One that is in use frees its room in a moment, and to close more meanwhile would be too many.
-            let closed = place.upgrade().and_then(|place| lock(&place).take());
-            if closed.is_some_and(|reader| Arc::into_inner(reader).is_none() || !has_descriptors()) {
-                return Err(ResponseError::KafkaStorageError.into());
-            }
-        }
-    }
-
-    fn remember(&self, place: &Arc<Place>) {
-        let mut open = lock(&self.open);
+impl Turns {
+    fn begin(&self, place: &Arc<Place>) {
+        let mut open = lock(&self.0);
         if open.len() == open.capacity() {
             open.retain(|(_, place)| place.strong_count() > 0);
         }
         open.push_back((Instant::now(), Arc::downgrade(place)));
+    }
+
+    /// Closes the oldest reader, if it has had its turn. The error is one that consumers retry.
+    fn end_oldest(&self) -> Result<()> {
+        WARNING.call_once(|| {
+            tracing::warn!(
+                "Kafka's consumers are taking turns: raise --memory, and `ulimit -n` or LimitNOFILE"
+            );
+        });
+        let oldest = lock(&self.0).pop_front_if(|(opened_at, _)| opened_at.elapsed() >= TURN);
+        let (_, place) = oldest.ok_or(ResponseError::KafkaStorageError)?;
+        // One that is in use frees its room in a moment, and to close more meanwhile would be too many.
+        let closed = place.upgrade().and_then(|place| lock(&place).take());
+        if closed.is_some_and(|reader| Arc::into_inner(reader).is_none() || !has_descriptors()) {
+            return Err(ResponseError::KafkaStorageError.into());
+        }
+        Ok(())
     }
 }
 
@@ -114,24 +118,47 @@ fn has_descriptors() -> bool {
 
 impl ReaderSupply {
     pub fn new(client: Client, rooms: Arc<ReaderRooms>) -> Self {
-        Self { client, searches: rooms.searches.part(rooms.searches.bytes() / 2), rooms }
+        let readers = rooms.readers.part(rooms.readers.bytes() / 8 * 7);
+        Self {
+            client,
+            readers,
+            turns: Turns::default(),
+            searches: rooms.searches.part(rooms.searches.bytes() / 2),
+            rooms,
+        }
     }
 
     /// One that is only to look for offsets, in so many slots. These have room of their own.
     pub fn for_searches(&self, topic: &Topic, slots: usize) -> Result<OpenReader> {
-        self.rooms.make_way(|| has_descriptors().then_some(()))?;
+        self.find_descriptors()?;
         let space = self.searches.try_reserve(bytes_of(topic) + slots * CURSOR_BYTES);
         self.reader(topic, 0, vec![space.ok_or(ResponseError::KafkaStorageError)?])
     }
 
     fn for_fetches(&self, topic: &Topic) -> Result<OpenReader> {
-        let ReaderRooms { readers, read_ahead, .. } = &*self.rooms;
-        let space =
-            self.rooms.make_way(|| readers.try_reserve(bytes_of(topic)).filter(|_| has_descriptors()))?;
+        self.find_descriptors()?;
+        let (space, read_ahead) = (self.reserve(bytes_of(topic))?, &self.rooms.read_ahead);
         let bytes = read_ahead.free_bytes() / SHARE;
         match read_ahead.try_reserve(bytes) {
             Some(more) => self.reader(topic, bytes, vec![space, more]),
             None => self.reader(topic, 0, vec![space]),
+        }
+    }
+
+    fn find_descriptors(&self) -> Result<()> {
+        while !has_descriptors() {
+            self.rooms.turns.end_oldest()?;
+        }
+        Ok(())
+    }
+
+    fn reserve(&self, bytes: usize) -> Result<Space> {
+        loop {
+            match self.readers.try_reserve(bytes) {
+                Some(space) => return Ok(space),
+                None if self.rooms.readers.free_bytes() >= bytes => self.turns.end_oldest()?,
+                None => self.rooms.turns.end_oldest()?,
+            }
         }
     }
 
@@ -163,10 +190,10 @@ impl Readers {
         });
         let is_new = known.is_none();
         let open = known.map_or_else(|| supply.for_fetches(topic).map(Arc::new), Ok)?;
-        open.pay_for(slots, &supply.rooms)?;
+        open.pay_for(slots, supply)?;
         if is_new {
             let place = Arc::new(Mutex::new(Some(open.clone())));
-            supply.rooms.remember(&place);
+            [&supply.turns, &supply.rooms.turns].into_iter().for_each(|turns| turns.begin(&place));
             lock(&self.0).insert(topic.stream.id, (place, Instant::now()));
         }
         Ok(open)
@@ -182,11 +209,11 @@ impl Readers {
 }
 
 impl OpenReader {
-    fn pay_for(&self, slots: impl Iterator<Item = usize> + Clone, rooms: &ReaderRooms) -> Result<()> {
+    fn pay_for(&self, slots: impl Iterator<Item = usize> + Clone, supply: &ReaderSupply) -> Result<()> {
         let (is_paid, spaces) = &mut *lock(&self.paid);
         let new = slots.clone().filter(|slot| is_paid.get(*slot) == Some(&false)).count().min(is_paid.len());
         if new > 0 {
-            spaces.push(rooms.make_way(|| rooms.readers.try_reserve(new * CURSOR_BYTES))?);
+            spaces.push(supply.reserve(new * CURSOR_BYTES)?);
             slots.for_each(|slot| is_paid.get_mut(slot).into_iter().for_each(|it| *it = true));
         }
         Ok(())

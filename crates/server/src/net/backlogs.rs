@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Pressure};
-use tidelog_protocol::timing::RECENT;
+use tidelog_protocol::timing::{IDLE_TIMEOUT, RECENT};
 use tidelog_protocol::{FastMap, Instant};
 
 /// With the outboxes full, a client is slow if it has not emptied its own in this time.
@@ -57,12 +57,19 @@ impl Backlogs {
 
     /// Whom to close when they are full. Those that take nothing may keep a quarter of the memory, and with those that
     /// are slow three quarters. The slow that began first are kept, so that on any link somebody finishes.
+    ///
+    /// Before that they only make others' pages small, so they are given much longer.
     pub fn to_shed(&self) -> Vec<ConnId> {
-        let is_stalled = |it: &Backlog| self.now - it.shrank_at >= RECENT;
+        let (stalled_after, slow_after) = match self.pressure(None) {
+            Pressure::Low => return Vec::new(),
+            Pressure::High => (IDLE_TIMEOUT, Duration::MAX),
+            Pressure::Full | Pressure::Overfull => (RECENT, SLOW_AFTER),
+        };
+        let is_stalled = |it: &Backlog| self.now - it.shrank_at >= stalled_after;
         let mut late: Vec<_> = self
             .by_conn
             .iter()
-            .filter(|(_, it)| is_stalled(it) || self.now - it.since >= SLOW_AFTER)
+            .filter(|(_, it)| is_stalled(it) || self.now - it.since >= slow_after)
             .collect();
         late.sort_unstable_by_key(|(conn, it)| (is_stalled(it), it.since, **conn));
         let (mut late_bytes, mut stalled_bytes, mut shed) = (0, 0, Vec::new());
@@ -91,6 +98,17 @@ mod tests {
         }
         assert_eq!(backlogs.pressure(None), Pressure::Full);
         backlogs.to_shed().into_iter().map(|conn| conn.0).collect()
+    }
+
+    #[test]
+    fn readers_that_are_gone_do_not_keep_pages_small_for_ever() {
+        let mut backlogs = Backlogs::new(10_000);
+        (0..6).for_each(|conn| backlogs.set(ConnId(conn), 1000));
+        let shed = [SLOW_AFTER, IDLE_TIMEOUT].map(|time| {
+            backlogs.now = Instant(0) + time;
+            backlogs.to_shed().len()
+        });
+        assert_eq!(shed, [0, 4]);
     }
 
     #[test]

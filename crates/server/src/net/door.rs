@@ -109,10 +109,10 @@ impl Door {
         self.expire_strangers(now, table);
         let moved_bytes = table.traffic.received_bytes + table.traffic.sent_bytes;
         let may_have_grown = moved_bytes - self.swept_bytes > self.limits.client_bytes as u64 / 4;
-        let is_full = table.pressure() >= Pressure::Full;
-        if (may_have_grown || is_full) && now - self.swept_at >= RETRY {
+        let is_pressed = table.pressure() > Pressure::Low;
+        if (may_have_grown || is_pressed) && now - self.swept_at >= RETRY {
             (self.swept_at, self.swept_bytes) = (now, moved_bytes);
-            for conn in if is_full { table.backlogs.to_shed() } else { Vec::new() } {
+            for conn in table.backlogs.to_shed() {
                 table.turn_away(conn, &NodeFrame::Goodbye(NOT_KEEPING_UP.into()));
             }
             self.shed_hoarders(table);
