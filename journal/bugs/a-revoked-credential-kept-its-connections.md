@@ -5,7 +5,8 @@ at all. Neither got a record, but both could take every place, and keep all othe
 
 - The gate looks at the credential at the greeting.
 - One that the map does not know is closed after 10 s. An administrator can work out the secrets of ids that are never issued, and those cannot be revoked.
-- Each Kafka connection watches the count of revocations, and asks the node again when it changes.
+- Each Kafka connection watches the count of revocations, and asks the node again when it changes. It is closed 10 s after that. At first it was closed at once, and `test_a_revoked_credential_stops_working` failed:
+  franz-go reports a refusal, but after a hang-up it dials again for ever and says nothing.
 
 Tests: `a_silent_connection_is_closed_if_its_credential_is_revoked_or_was_never_issued`, `a_revocation_closes_kafka_connections`.
 

@@ -61,13 +61,14 @@ impl KafkaNode {
         self.node.look(Node::brokers).await.flatten()
     }
 
-    /// Ends when the credential is revoked, or if the node does not come to know it in the time for a greeting.
+    /// Ends a little after the credential is revoked, or if the node does not come to know it in the time for a greeting.
     pub async fn until_refused(mut self, id: CredentialId) {
         let known_by = Instant::now() + GREETING_TIME;
         loop {
             self.revocations.mark_unchanged();
             match self.node.look_at_loop(move |it| it.gate.honours(id)).await {
-                Some(Some(false)) => return,
+                // Its requests are refused already. franz-go reports such an answer, but after a hang-up only dials for ever.
+                Some(Some(false)) => return tokio::time::sleep(GREETING_TIME).await,
                 Some(None) if Instant::now() >= known_by => return,
                 Some(None) | None => tokio::time::sleep(BACKOFF).await,
                 // The loop has ended, and the process is about to.
