@@ -17,8 +17,10 @@ A start is now in [doubt](../../crates/node/src/doubt.rs) unless there is proof 
    Otherwise a leader that it cannot hear could still use an ack that it has forgotten.
 4. **Otherwise it waits,** and says for whom. [An operator can end that](one-lost-disk-ended-a-cluster.md).
 
-**Tests.** `doubt.rs` in the simulator's scenarios, and `old_disks.rs` in the process tests. Each rule has a mutant, named `doubt: …`. The random search now rolls disks back
+**Tests.** `doubt.rs` in the simulator's scenarios, and `old_disks.rs` in the process tests. Nearly every rule has a mutant, named `doubt: …`. The random search now rolls disks back
 at a boot and in place, reboots after clean stops, and clones without any sign.
+
+On the way, a leader of a quiet group whose first handover had failed turned out never to try again, so that its node ran into the 3 s limit and named no witness. It now looks again, and the last word is said after 2 s in any case.
 
 ## What it costs
 

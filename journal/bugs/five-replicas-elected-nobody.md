@@ -1,6 +1,7 @@
 # Five replicas elected nobody, though a majority was linked
 
-Writes waited for as long as the fault lasted. There were four causes. Each has a scenario in `five_replicas.rs`, and a mutant named `five: …`.
+Writes waited for as long as the fault lasted. There were four causes. The first three have scenarios in `five_replicas.rs`, and mutants named `five: …`. The last was seen in one altered
+random run. A scenario written for it passed without the fix too, so **that fix is reasoned, and not tested**.
 
 | showed when | cause | fix |
 |---|---|---|

@@ -18,6 +18,6 @@ The review's reproduction cannot pass, since it does not know the command. `one_
 **Cost.** Two new requests. A forced seal answers `unknown` for records in doubt, and makes offsets jump, even where no disk had gone back. The member's folder can never rejoin.
 
 **On the way** the random search found that a leader whose only follower was in doubt went on leading, so that its partition was not listed and `status` hung. Such a leader now resigns.
-It also found that reserved children were left out.
+It also found that reserved children were left out, and that a seal was asked for again and again after their reshard had been rolled back.
 
-**Left.** A node that is down during the command is not told, and would link with the member. The command can be run again only while some group still waits. The member's extra records stay in its folder, and are not written out.
+**Left.** Before cluster version 3 a forced seal forgets `key_seq` numbers, so the random search gives nothing up there. A node that is down during the command is not told, and would link with the member. The command can be run again only while some group still waits. The member's extra records stay in its folder, and are not written out.

@@ -59,30 +59,48 @@ impl Admin {
     /// Has `nodes` wait no more, and forces the seal of the partitions that did. **Saved records may be lost.** If it is
     /// cut short, assess and call it again.
     pub async fn give_up(&self, stakes: &Stakes, nodes: &[Address]) -> Result<(), Error> {
-        let (mut told, mut sealed) = (JoinSet::new(), JoinSet::new());
+        let mut told = JoinSet::new();
         for (node, what) in nodes.iter().flat_map(|node| stakes.what.iter().map(move |what| (node, *what))) {
             let admin = self.only(node);
             told.spawn(async move { admin.call(Request::GiveUp(what)).await.map(drop) });
         }
         told.join_all().await.into_iter().collect::<Result<(), _>>()?;
-        for (stream, id) in stakes.partitions.iter().cloned() {
-            let admin = self.clone();
-            sealed.spawn(async move { admin.seal_what_waited(&stream, id).await });
-        }
-        sealed.join_all().await.into_iter().collect()
+        self.seal_what_waited(Vec::from_iter(stakes.partitions.iter().cloned()), nodes).await
     }
 
     /// A controller that has just been elected refuses until it has heard from the partition's replicas.
-    async fn seal_what_waited(&self, stream: &str, id: PartitionId) -> Result<(), Error> {
+    async fn seal_what_waited(
+        &self,
+        mut open: Vec<(String, PartitionId)>,
+        nodes: &[Address],
+    ) -> Result<(), Error> {
         let deadline = Instant::now() + self.client.options().call_timeout;
         loop {
-            let Err(error) = self.force_seal(stream, id).await else { return Ok(()) };
-            // It may have been sealed together with another in the same reshard.
-            if self.partition(stream, id).await.is_ok_and(|it| it.partition.ending.is_some()) {
+            let mut forced = JoinSet::new();
+            for (stream, id) in open.drain(..) {
+                let admin = self.clone();
+                forced.spawn(async move {
+                    admin.force_seal(&stream, id).await.err().map(|why| (stream, id, why))
+                });
+            }
+            let mut failed: Vec<_> = forced.join_all().await.into_iter().flatten().collect();
+            if failed.is_empty() {
                 return Ok(());
             }
-            if !matches!(error, Error::Refused(Refusal::Invalid(_))) || Instant::now() >= deadline {
-                return Err(error);
+            let mut asked = JoinSet::new();
+            for admin in nodes.iter().map(|node| self.only(node)) {
+                asked.spawn(async move { Ok::<_, Error>(admin.waits().await?.1.unwrap_or_default()) });
+            }
+            let waits = asked.join_all().await.into_iter().collect::<Result<Vec<_>, _>>()?;
+            // A timeout may have left a partition condemned, and that no longer waits.
+            let is_refusal =
+                |why: &Error| matches!(why, Error::Refused(Refusal::Invalid(_) | Refusal::NotFound(_)));
+            failed.retain(|(_, id, why)| !is_refusal(why) || Stakes::is_still_needed(*id, &waits));
+            for (stream, id, why) in failed {
+                if !is_refusal(&why) || Instant::now() >= deadline {
+                    return Err(why);
+                }
+                open.push((stream, id));
             }
             sleep(HEARTBEAT).await;
         }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidelog_consensus::Group;
-use tidelog_protocol::timing::{HEARTBEAT, REQUEST_TIMEOUT};
+use tidelog_protocol::timing::{DOWN_AFTER, HEARTBEAT, RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::{BootId, Instant, LogId, NodeId, codec};
 use tidelog_storage::Store;
 
@@ -87,6 +87,8 @@ impl Claims {
 pub(crate) enum Farewell {
     #[default]
     NotBegun,
+    /// It hands its leaderships over, until this time at the latest.
+    HandingOver(Instant),
     /// It has sent its last word to these members, some of which have answered.
     Told { told: BTreeSet<NodeId>, heard: BTreeSet<NodeId>, until: Instant },
     /// It may stop once this write is durable.
@@ -94,8 +96,16 @@ pub(crate) enum Farewell {
 }
 
 impl Farewell {
+    /// Whether to say the last word now. That must leave time for the rest, before the process is ended.
+    pub fn is_due(&mut self, now: Instant, could_hand_over: impl FnOnce() -> bool) -> bool {
+        if matches!(self, Self::NotBegun) {
+            *self = Self::HandingOver(now + (RECENT - REQUEST_TIMEOUT));
+        }
+        matches!(self, Self::HandingOver(until) if now >= *until || !could_hand_over())
+    }
+
     pub fn begin(told: BTreeSet<NodeId>, now: Instant) -> Self {
-        Self::Told { told, heard: BTreeSet::new(), until: now + REQUEST_TIMEOUT }
+        Self::Told { told, heard: BTreeSet::new(), until: now + DOWN_AFTER }
     }
 
     pub fn on_heard(&mut self, from: NodeId) {
@@ -136,5 +146,20 @@ impl Farewell {
     /// A full disk may never take that write.
     pub fn is_over(&self, store: &Store) -> bool {
         matches!(self, Self::Written(write) if store.durable() >= *write || store.is_full())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_witness_vouches_to_the_first_run_that_it_meets_and_to_no_other() {
+        let (mut words, node, boot) = (LastWords::default(), NodeId(1), BootId(7));
+        words.hear(node, boot);
+        words.on_restarted(node);
+        assert!(words.vouches_for(node, boot) && !words.vouches_for(node, BootId(8)));
+        words.on_restarted(node);
+        assert!(!words.vouches_for(node, boot));
     }
 }

@@ -19,6 +19,12 @@ pub struct Stakes {
 }
 
 impl Stakes {
+    /// Whether one of `nodes` still says that a seal of `partition` is needed. A reshard may be rolled back instead.
+    pub fn is_still_needed(partition: PartitionId, nodes: &[Waits]) -> bool {
+        let mut groups = nodes.iter().flat_map(|node| &node.groups);
+        groups.any(|group| group.to_seal.as_ref().is_some_and(|(_, id)| *id == partition))
+    }
+
     /// Those of giving up whatever is waited for at `address`.
     pub fn of(address: &Address, nodes: &[Waits]) -> Result<Self, Refusal> {
         let (mut stakes, is_named) = (Self::default(), |member: &&Member| member.address == *address);

@@ -22,11 +22,13 @@ pub(super) struct LeaderTransfer {
     until: Option<Instant>,
     /// Writes get a turn between a leadership transfer that failed and the next.
     not_before: Instant,
+    /// It has yet to look again since then. Nothing else may wake a quiet group.
+    has_failed: bool,
 }
 
 impl LeaderTransfer {
     pub fn wake_at(&self) -> Instant {
-        self.until.unwrap_or(Instant::NEVER)
+        self.until.or(self.has_failed.then_some(self.not_before)).unwrap_or(Instant::NEVER)
     }
 }
 
@@ -78,12 +80,15 @@ impl Group {
     /// Gives up on a successor that has had its time, and looks for one if this node would rather not lead.
     pub(super) fn mind_leader_transfer(&mut self, around: &Surroundings<'_>) {
         let now = around.now.instant;
-        if now >= self.tenure().leader_transfer.wake_at() {
+        let transfer = &mut self.tenure().leader_transfer;
+        transfer.has_failed &= now < transfer.not_before;
+        if transfer.until.is_some_and(|until| now >= until) {
             marks::reached("leadership transfer timed out");
             self.raw.raft.abort_leader_transfer();
             // If the group has gone on without this replica, only the answer to a heartbeat will say so.
             self.raw.ping();
-            self.tenure().leader_transfer = LeaderTransfer { until: None, not_before: now + BACKOFF * 2 };
+            self.tenure().leader_transfer =
+                LeaderTransfer { until: None, not_before: now + BACKOFF * 2, has_failed: true };
         }
         if around.reluctant {
             self.transfer_leadership(None, around);

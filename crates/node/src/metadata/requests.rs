@@ -2,7 +2,7 @@
 
 use tidelog_control::{Map, Unloaded, answer_from_map};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::wire::{NodeFrame, Refusal, Request};
+use tidelog_protocol::wire::{AdminRequest, NodeFrame, Refusal, Request};
 use tidelog_protocol::{Instant, LogId, marks};
 use tidelog_tiering::Name;
 
@@ -16,6 +16,12 @@ const MAX_WAITING: usize = 4096;
 impl MetadataHost {
     /// Gives `request` to the controller, or moves it one step closer.
     pub fn ask(&mut self, hops: u8, request: ControllerRequest, map: &Map, cx: &mut Context) {
+        // No leader is coming, and the operator needs to hear why.
+        if self.group().is_some_and(|group| group.wait(cx.now.instant, &cx.peers).is_some())
+            && matches!(request, ControllerRequest::Call(_, Request::Admin(AdminRequest::Status)))
+        {
+            return do_without_controller(request, map, cx);
+        }
         if let Some(request) = self.try_ask(hops, request, cx) {
             if self.parked.len() < MAX_WAITING && hops < MAX_HOPS {
                 self.parked.push_back((cx.now.instant + REQUEST_TIMEOUT, hops, request));

@@ -42,9 +42,11 @@ impl Node {
         if !self.cx.is_stopping {
             return;
         }
-        if matches!(self.farewell, Farewell::NotBegun)
-            && !self.groups().any(|group| group.could_transfer_leadership(peers))
-        {
+        let mut farewell = std::mem::take(&mut self.farewell);
+        let is_due =
+            farewell.is_due(now, || self.groups().any(|group| group.could_transfer_leadership(peers)));
+        self.farewell = farewell;
+        if is_due {
             let has_witnesses = self.version() >= Version::SAFEGUARDS;
             let told: BTreeSet<_> = self.groups().flat_map(Group::peers).filter(|_| has_witnesses).collect();
             self.cx.peers.leave_all_groups();

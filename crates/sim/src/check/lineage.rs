@@ -172,6 +172,10 @@ impl Lineage {
         self.iter().any(|known| known.fate == Fate::Expired)
     }
 
+    pub fn has_forced_any(&self) -> bool {
+        self.is_force_allowed && !self.condemned.is_empty()
+    }
+
     /// The map's word is not enough, or a map that condemned at will would excuse itself.
     pub fn was_forced(&self, id: PartitionId) -> bool {
         self.is_force_allowed && (self.map.is_condemned(id) || self.condemned.contains(&id))

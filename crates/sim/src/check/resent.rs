@@ -15,7 +15,9 @@ impl Checker {
             for [(earlier, first, old), (later, second, new)] in numbered.collect::<Vec<_>>().array_windows()
             {
                 let stored_by = new.saved_in().map_or(Instant::NEVER, |_| new.answered_at);
-                let follows = if is_whole { *second == first + 1 } else { second > first };
+                // After a forced seal a key may jump forward once.
+                let may_jump = earlier.partition != later.partition && self.lineage.has_forced_any();
+                let follows = if is_whole && !may_jump { *second == first + 1 } else { second > first };
                 require!(
                     Resent,
                     follows || self.clocks.may_have_forgotten(old.sent_at, stored_by),

@@ -14,7 +14,8 @@ pub(super) fn give_up(world: &mut World) -> Checked<bool> {
             world.run_for(secs(3))?;
         }
         for node in world.awaited_in_vain() {
-            if !can_be_checked(world) {
+            // Before that version a forced seal forgets keys and producers, which the checks would rightly notice.
+            if !world.map().has_safeguards() {
                 return Ok(false);
             }
             marks::reached("sim: a lost disk was given up");
@@ -23,13 +24,6 @@ pub(super) fn give_up(world: &mut World) -> Checked<bool> {
         }
     }
     Ok(true)
-}
-
-/// The checks of topics and of numbered readings know nothing of a forced seal.
-pub(super) fn can_be_checked(world: &World) -> bool {
-    let has_topic = world.map().streams().any(|stream| stream.hash.slots().is_some());
-    let has_key_seqs = world.checker.history.writes().iter().any(|write| write.reading.key_seq.is_some());
-    !has_topic && !has_key_seqs
 }
 
 /// In a healthy cluster, one machine is replaced while another loses power. Writes are due 5 s after the command.

@@ -127,8 +127,8 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
         world.settle()?;
     } else if workload.replicas >= 3
         && bootstrap_nodes >= 3
-        && lost_disks::can_be_checked(&world)
-        && random.chance(0.2)
+        && world.map().has_safeguards()
+        && random.chance(0.1)
     {
         lost_disks::strike(&mut world, &workload, &mut random)?;
     } else if !setup.config.strict_recovery && random.chance(0.5) {

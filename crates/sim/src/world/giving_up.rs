@@ -60,6 +60,8 @@ impl World {
                 calls.iter().all(|call| world.reply(*call).is_some())
             })?;
             open.retain(|(_, id)| matches!(self.map().standing(*id), Standing::Open(_)));
+            let waits: Vec<_> = self.nodes().filter_map(|node| Some(self.node(node)?.waits())).collect();
+            open.retain(|(_, id)| self.map().is_condemned(*id) || Stakes::is_still_needed(*id, &waits));
             self.run_for(ms(if open.is_empty() { 0 } else { 150 }))?;
         }
         Ok(())

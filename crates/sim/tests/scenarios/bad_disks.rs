@@ -85,12 +85,18 @@ pub fn refuses_without(s: &mut Stage, a: usize, kept: Kept) {
 
 #[test]
 fn a_copied_folder_does_not_elect_a_laggard() {
-    for kept in EVERY_KIND {
-        Scenario::of(3, 1).reaches("demoted replica caught up").play(|s| {
-            let [a, b, _] = roll_back(s, kept, Restoration::Files, Observer::None);
-            s.start(b);
-            refuses_without(s, a, kept);
-        });
+    // Where a start needs no proof, the sign must do by itself.
+    for trusts_disk in [false, true] {
+        for kept in EVERY_KIND {
+            Scenario::of(3, 1)
+                .with_nodes(|node| node.trust_disk = trusts_disk)
+                .reaches("demoted replica caught up")
+                .play(|s| {
+                    let [a, b, _] = roll_back(s, kept, Restoration::Files, Observer::None);
+                    s.start(b);
+                    refuses_without(s, a, kept);
+                });
+        }
     }
 }
 
@@ -107,15 +113,18 @@ fn a_disk_that_a_peer_knows_to_be_old_does_not_elect_a_laggard() {
 
 #[test]
 fn an_exposed_disk_loses_power_before_it_has_noted_that() {
-    Scenario::of(3, 1).play(|s| {
-        let [a, b, _] = roll_back(s, Kept::Records, Restoration::Blocks, Observer::Lagging);
-        s.start(b);
-        s.stall_disk(b, ms(500));
-        s.wait(ms(400));
-        s.cut_power(b);
-        s.start(b);
-        refuses_without(s, a, Kept::Records);
-    });
+    // Where a start needs no proof, the sign must do by itself.
+    for trusts_disk in [false, true] {
+        Scenario::of(3, 1).with_nodes(|node| node.trust_disk = trusts_disk).play(|s| {
+            let [a, b, _] = roll_back(s, Kept::Records, Restoration::Blocks, Observer::Lagging);
+            s.start(b);
+            s.stall_disk(b, ms(500));
+            s.wait(ms(400));
+            s.cut_power(b);
+            s.start(b);
+            refuses_without(s, a, Kept::Records);
+        });
+    }
 }
 
 #[test]
@@ -187,19 +196,22 @@ fn a_leaders_majority_rests_on_an_old_disk_that_cannot_hear_everybody() {
 
 #[test]
 fn an_old_disk_has_never_heard_of_the_partition() {
-    Scenario::of(3, 1).play(|s| {
-        let backups: Vec<_> = s.nodes().map(|node| s.back_up(node)).collect();
-        let child = s.rolled(P1);
-        let [a, b, c] = s.members(child);
-        s.kill(c);
-        s.save(Van(1));
-        s.cut_power(a);
-        s.restore(b, &backups[b], Restoration::Files);
-        s.start(b);
-        s.start(c);
-        let is_led = s.comes_true(secs(6), |world| world.leader_of(child.into()).is_some());
-        s.expect(Promise::Agreement, !is_led, "the child has a leader that lacks a saved record");
-    });
+    // Where a start needs no proof, the sign must do by itself.
+    for trusts_disk in [false, true] {
+        Scenario::of(3, 1).with_nodes(|node| node.trust_disk = trusts_disk).play(|s| {
+            let backups: Vec<_> = s.nodes().map(|node| s.back_up(node)).collect();
+            let child = s.rolled(P1);
+            let [a, b, c] = s.members(child);
+            s.kill(c);
+            s.save(Van(1));
+            s.cut_power(a);
+            s.restore(b, &backups[b], Restoration::Files);
+            s.start(b);
+            s.start(c);
+            let is_led = s.comes_true(secs(6), |world| world.leader_of(child.into()).is_some());
+            s.expect(Promise::Agreement, !is_led, "the child has a leader that lacks a saved record");
+        });
+    }
 }
 
 /// The machine's memory goes back too. To `b` and `c`, this is exactly a restart of the process with `a` dead, which P4 says they must get over.

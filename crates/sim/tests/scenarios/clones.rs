@@ -153,22 +153,25 @@ fn two_copies_that_have_both_caught_up_hear_nothing_from_the_map() {
 
 #[test]
 fn a_member_loses_power_before_it_has_saved_the_watermark_of_a_copy() {
-    Scenario::of(3, 1).on_seeds(10).play(|s| {
-        let [a, b, c] = s.members(P1);
-        s.kill(a);
-        let copy = clone_of(s, a, Restoration::Blocks);
-        s.wait(secs(2));
-        s.stall_disk(c, secs(60));
-        s.start(copy);
-        s.wait(secs(2));
-        separate(s, &[copy, b], &[a, c]);
-        s.cut_power(c);
-        s.repair_disk(c);
-        s.start(c);
-        s.start(a);
-        try_writes_through(s, &[b, c]);
-        s.scrap(copy);
-    });
+    // Where a start needs no proof, the sign must do by itself.
+    for trusts_disk in [false, true] {
+        Scenario::of(3, 1).with_nodes(|node| node.trust_disk = trusts_disk).on_seeds(10).play(|s| {
+            let [a, b, c] = s.members(P1);
+            s.kill(a);
+            let copy = clone_of(s, a, Restoration::Blocks);
+            s.wait(secs(2));
+            s.stall_disk(c, secs(60));
+            s.start(copy);
+            s.wait(secs(2));
+            separate(s, &[copy, b], &[a, c]);
+            s.cut_power(c);
+            s.repair_disk(c);
+            s.start(c);
+            s.start(a);
+            try_writes_through(s, &[b, c]);
+            s.scrap(copy);
+        });
+    }
 }
 
 #[test]

@@ -20,12 +20,18 @@ fn a_disk_that_goes_back_at_a_boot_does_not_elect_a_laggard() {
 
 #[test]
 fn a_backup_that_is_written_over_the_files_does_not_elect_a_laggard() {
-    for kept in EVERY_KIND {
-        Scenario::of(3, 1).reaches("demoted replica caught up").play(|s| {
-            let [a, b, _] = roll_back(s, kept, Restoration::InPlace, Observer::None);
-            s.start(b);
-            refuses_without(s, a, kept);
-        });
+    // Where a start needs no proof, the sign must do by itself.
+    for trusts_disk in [false, true] {
+        for kept in EVERY_KIND {
+            Scenario::of(3, 1)
+                .with_nodes(|node| node.trust_disk = trusts_disk)
+                .reaches("demoted replica caught up")
+                .play(|s| {
+                    let [a, b, _] = roll_back(s, kept, Restoration::InPlace, Observer::None);
+                    s.start(b);
+                    refuses_without(s, a, kept);
+                });
+        }
     }
 }
 

@@ -94,21 +94,3 @@ fn two_are_dead_and_the_disk_of_a_third_is_slow() {
         (0..10).for_each(|_| _ = s.save(Van(1)));
     });
 }
-
-#[test]
-fn the_longest_log_is_on_a_disk_with_no_room_at_all() {
-    Scenario::of(3, 1).play(|s| {
-        let [longest, b, c] = s.members(P1);
-        lengthen(s, longest, &[]);
-        s.fill_disk(longest, 0);
-        // These fill its write-ahead log, and reach nobody else.
-        for _ in 0..40 {
-            s.send(Reading { padding_bytes: 8 << 10, ..Van(1).into() });
-            s.wait(ms(5));
-        }
-        s.reconnect_all();
-        restart(s, &[b, c]);
-        s.write_through(b);
-        s.save(Van(2));
-    });
-}
