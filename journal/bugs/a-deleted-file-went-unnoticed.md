@@ -8,9 +8,11 @@
 | The write-ahead log went on writing to a deleted file. | Its files and the manifests are looked at every second. The log leaves a lost file, checkpoints everything, and strikes the file off. | `what_deleted_write_ahead_files_held_is_written_again` |
 | A start stamped the shared files that it retired, though they might have been touched while the node was down. A second start trusted that. | They get no stamp until the check after the start is over. | `a_shared_file_that_was_there_at_the_start_is_not_stamped_before_it_is_read` |
 | A file with known damage kept its stamp, so a restart forgot the damage. | A repair that needs help takes the stamps off. | `a_file_that_is_known_to_be_damaged_loses_its_stamp` |
+| Manifests were never read again. | They are every second. | `a_manifest_that_rots_under_a_running_node_is_written_again` |
+| The weekly round began at the newest file after each start, so a node that restarted more often never read its oldest. | The first round begins at a file drawn by lot. | `a_node_that_restarts_before_each_round_is_over_still_gets_to_its_oldest_files` |
 
 Stopping the node would have been simpler for a lost write-ahead file. But a cleaner that runs on every machine would then lose what is still in memory.
 
-**Cost.** One listing of the folder in five seconds, and about twenty calls of `stat` in each.
+**Cost.** One listing of the folder in five seconds, and about twenty calls of `stat` and two small reads in each.
 
-**Left.** Rot in a snapshot, a manifest or a write-ahead file is still found only at a start. The weekly round still begins at the newest file after each start.
+**Left.** Rot in a snapshot or a write-ahead file is still found only at a start.

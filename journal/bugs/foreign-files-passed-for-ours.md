@@ -7,8 +7,11 @@ made a node take the peer's id, and exit at every start.
 |---|---|---|
 | Only copies and uploads were held to the map's ending, with its digest. | Reads, counts and the scrub are too. A file that fails becomes an orphan, and ours is copied. So does a sealed file of a partition that is still open, whose replica then catches up. | `another_clusters_sealed_file_is_neither_served_nor_deleted` |
 | The id in the write-ahead log was believed over the manifests'. | A file in which replay meets another id counts as lost. Manifests that disagree, or that know none of the files, count as lost instead. | `another_nodes_file_does_not_change_whose_folder_it_is` |
+| A start took any sealed file to have replaced its partition's log, and deleted that. | One that begins with other records than the log has committed becomes an orphan instead. | `another_clusters_sealed_file_does_not_take_the_place_of_a_log` |
+| A foreign segment passed its pieces' checksums, for readers and for followers. | Entries are held to the log's checksum of their chunk, and so is the first chunk that a reader gets after a start. | `another_clusters_segment_gives_no_records_and_no_entries` |
+| A folder that lost its id had its segments deleted, and its earlier orphans renamed over. | Segments become orphans too, and each orphan gets a name of its own. | `a_folder_that_loses_its_id_twice_loses_no_file_of_records` |
+| Our first fix made a new bug. With every folder put back over later sealed files, each node disowned its file, and the partition began again with no records. | The log that takes such a file's place says that entries are lost, so that only a replica that has some can lead. | `a_partition_does_not_begin_again_after_its_logs_have_given_way_to_later_files` |
 
 **Cost.** One ending in memory for each sealed file. No format changes.
 
-**Left.** A foreign write-ahead file that holds no id is not told from ours, though it changes no id and the gap before it demotes every log. A foreign `segment-P` is found
-by the check after a start, and could be read before that if its chunks' indexes had exactly our sizes. Closing both needs checksums that are seeded by the node and the cluster.
+**Left.** A foreign write-ahead file that holds no id is not told from ours, though it changes no id and the gap before it demotes every log. Closing that needs checksums that are seeded by the node.

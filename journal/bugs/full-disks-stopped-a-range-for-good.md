@@ -11,6 +11,7 @@ retention or an object store help, since both take only what is sealed. The manu
 | Nothing rolled a full partition for the object store's sake. | That is a reason to roll. | `an_object_store_makes_room_on_full_disks` |
 | Emptying shared files writes something for each partition before it frees anything. It took the whole reserve, and then not even a stream could be deleted. | A step is taken only if the round that it is part of leaves half of what is free. It is one chunk when room is short. | `compaction_leaves_a_full_disk_its_reserve` |
 | The write-ahead log then grew to twice what it carries, in large files, before it began to go round. | When room is short it begins sooner, and adds small files. | `the_write_ahead_log_goes_round_in_the_room_that_is_left` |
+| Found by reading: syncing a segment that there was no room to create stopped the node. | Such a file has nothing to sync. | `a_file_that_there_is_no_room_to_create_has_nothing_to_sync` |
 
 We did not have the leader stop when its followers are full. That needs a new message, and what is in flight would still need the reserve.
 

@@ -10,7 +10,8 @@
 //! - The *round* is every file, again and again, at a rate that gets through them all in a set time.
 //!
 //! Each pass begins with its newest file. Retention removes the oldest, on a busy node faster than they can be
-//! read, so a pass that began there would never get to a file that is going to be kept.
+//! read, so a pass that began there would never get to a file that is going to be kept. Only the first round after a start
+//! begins at a file drawn by lot, or a node that restarts often would never read its oldest.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -45,6 +46,8 @@ pub struct Scrubber {
     /// Files that are as they should be, and are to be stamped so.
     sound: Vec<PartitionId>,
     has_stamped_shared: bool,
+    /// Chooses where the first round begins.
+    lot: Option<u64>,
 }
 
 /// Files to read from end to end.
@@ -52,6 +55,8 @@ struct Pass {
     files: BTreeSet<PartitionId>,
     /// The file that has been begun, and how much of it has been read.
     place: Option<(PartitionId, u64)>,
+    /// The files up to this one come first.
+    first: Option<PartitionId>,
     limit: RateLimit,
 }
 
@@ -61,6 +66,7 @@ impl Scrubber {
         let pass = |bytes_per_s, burst_bytes| Pass {
             files: BTreeSet::new(),
             place: None,
+            first: None,
             limit: RateLimit::new(bytes_per_s, burst_bytes),
         };
         let check_bytes_per_s = options.check_bytes_per_s;
@@ -80,6 +86,7 @@ impl Scrubber {
             is_waiting: true,
             sound: Vec::new(),
             has_stamped_shared: false,
+            lot: Some(store.boot().0),
         }
     }
 
@@ -165,6 +172,8 @@ impl Scrubber {
         }
         if now >= self.round_at {
             (self.round.files, self.round_at) = (store.files().collect(), Instant::NEVER);
+            let place = self.lot.take().and_then(|lot| lot.checked_rem(self.round.files.len() as u64));
+            self.round.first = place.and_then(|place| self.round.files.iter().nth(place as usize).copied());
             store.glance_at_sealed();
             self.is_waiting = true;
             return Instant::NEVER;
@@ -195,7 +204,8 @@ impl Pass {
     }
 
     fn step(&mut self, store: &mut Store, depth: Depth) {
-        self.place = self.place.or(self.files.last().map(|newest| (*newest, 0)));
+        let next = self.first.and_then(|first| self.files.range(..=first).next_back()).or(self.files.last());
+        self.place = self.place.or(next.map(|next| (*next, 0)));
         self.place.into_iter().for_each(|(partition, from)| store.scrub(partition, from, depth));
     }
 

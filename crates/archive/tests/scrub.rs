@@ -64,3 +64,39 @@ fn a_round_that_is_slower_than_retention_still_reads_files_that_will_be_kept() {
     let young = ages.iter().filter(|age| **age < KEPT_S * 3 / 4).count();
     assert!(young > ages.len() / 2, "read at these ages: {ages:?}");
 }
+
+#[test]
+fn a_node_that_restarts_before_each_round_is_over_still_gets_to_its_oldest_files() {
+    let (disk, entries) = (Arc::new(MemoryDisk::new()), entries(1, 1, 9, &mut seeded(0)));
+    let mut store = open(&disk, Options::TINY, &mut seeded(0));
+    for id in (1..=20).map(PartitionId) {
+        store.log(LogId::Partition(id)).append(entries.clone());
+        store.seal(&ended(id, &entries), Vec::new(), Bytes::new());
+        events(&mut store);
+        store.stamp(id);
+    }
+    events(&mut store);
+    let (scrub_bytes_per_s, scrub_burst_bytes, spot_check_bytes) = ((256 << 10) / 10, 256 << 10, 0);
+    let options = tidelog_archive::Options {
+        scrub_bytes_per_s,
+        scrub_burst_bytes,
+        spot_check_bytes,
+        ..Default::default()
+    };
+    let mut read = BTreeMap::new();
+    for start in 1..40 {
+        let mut store = open(&disk, Options::TINY, &mut seeded(start));
+        let mut archive = Archive::new(&mut store, options, seeded(start));
+        for now in (0..70).map(|second| Instant(0) + Duration::from_secs(second)) {
+            archive.turn(now, &mut store, &mut Vec::new());
+            for event in events(&mut store) {
+                let Event::Upkeep(upkeep) = event else { continue };
+                if let Upkeep::Scrubbed(id, _) = upkeep {
+                    read.insert(id, start);
+                }
+                archive.on_upkeep(now, upkeep);
+            }
+        }
+    }
+    assert_eq!(read.len(), 20, "{read:?}");
+}

@@ -37,7 +37,7 @@ mod wal;
 pub use basics::Watermark;
 pub use cache::Cache;
 pub use content::Lost;
-pub use disk::{Disk, FileName, MemoryDisk, RealDisk, Recalled, Space, Tally};
+pub use disk::{Disk, FileName, MemoryDisk, Orphaned, RealDisk, Recalled, Space, Tally};
 pub use entry::{Entry, HardState, Snapshot};
 pub use error::{Fatal, OpenError, Unavailable, WriteError};
 pub use lane::Lane;

@@ -245,3 +245,77 @@ fn a_quota_counts_once_what_two_threads_add_to_one_file() {
     });
     assert_eq!(disk.space().unwrap().free_bytes, free_bytes - pages * 4096);
 }
+
+/// The same entries, with other bytes in each record's value.
+fn others_entries() -> Vec<Entry> {
+    let forge = |entry: Entry| {
+        let mut block = entry.block.to_vec();
+        *block.last_mut().unwrap() ^= 1;
+        Entry { block: block.into(), ..entry }
+    };
+    log_entries().into_iter().map(forge).collect()
+}
+
+/// Our folder with an open partition, and another cluster's with the same one.
+fn twins() -> ([Arc<MemoryDisk>; 2], Store) {
+    let disks = [(); 2].map(|()| Arc::new(MemoryDisk::new()));
+    let [_, theirs] = [(&disks[0], log_entries()), (&disks[1], others_entries())].map(|(disk, entries)| {
+        let mut store = open(disk, OPTIONS.without_shared_files(), &mut seeded(1));
+        fill(&mut store, ID, &entries);
+        store
+    });
+    (disks, theirs)
+}
+
+#[test]
+fn another_clusters_segment_gives_no_records_and_no_entries() {
+    let ([ours, theirs], _) = twins();
+    let file = FileName::Segment(ID);
+    ours.tamper(file, |bytes| *bytes = theirs.read(file, 0, usize::MAX).unwrap());
+    let mut store = open(&ours, OPTIONS, &mut seeded(2));
+    assert!(read_all(&mut store, ID, HashRange::ALL, 0, 1 << 20).is_err());
+    assert!(store.log(LogId::Partition(ID)).entries(1, 2, u64::MAX).is_err());
+}
+
+#[test]
+fn another_clusters_sealed_file_does_not_take_the_place_of_a_log() {
+    let ([ours, theirs], mut other) = twins();
+    other.seal(&ended(ID, &others_entries()), Vec::new(), Bytes::new());
+    settle(&mut other);
+    ours.write(FileName::Sealed(ID), 0, &theirs.read(FileName::Sealed(ID), 0, usize::MAX).unwrap()).unwrap();
+    let mut store = open(&ours, OPTIONS, &mut seeded(2));
+    store.log(LogId::Partition(ID)).commit_to(500);
+    assert!(is_whole(&mut store));
+}
+
+#[test]
+fn a_folder_that_loses_its_id_twice_loses_no_file_of_records() {
+    let disk = Arc::new(MemoryDisk::new());
+    for round in 1..=2 {
+        let mut store = open(&disk, OPTIONS.without_shared_files(), &mut seeded(round));
+        [ID, PartitionId(2)].into_iter().for_each(|id| fill(&mut store, id, &log_entries()[..50]));
+        store.seal(&ended(ID, &log_entries()[..50]), Vec::new(), Bytes::new());
+        settle(&mut store);
+        let names_the_node = |file: &FileName| matches!(file, FileName::Wal(_) | FileName::Manifest(_));
+        disk.list().unwrap().into_iter().filter(names_the_node).for_each(|file| disk.lose(file));
+    }
+    open(&disk, OPTIONS, &mut seeded(3));
+    let names = disk
+        .list()
+        .unwrap()
+        .into_iter()
+        .inspect(|it| assert_eq!(FileName::parse(&it.to_string()), Some(*it)));
+    let orphans = Vec::from_iter(names.map(|it| it.to_string()).filter(|it| it.starts_with("orphan")));
+    assert_eq!(orphans, ["orphan-1", "orphan-1.1", "orphan-segment-2", "orphan-segment-2.1"]);
+}
+
+#[test]
+fn a_manifest_that_rots_under_a_running_node_is_written_again() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut store = open(&disk, OPTIONS, &mut seeded(1));
+    for copy in [0, 1] {
+        disk.tamper(FileName::Manifest(copy), |bytes| bytes[20] ^= 1);
+        ticks(&mut store);
+    }
+    assert!(!open(&disk, OPTIONS, &mut seeded(2)).was_damaged());
+}

@@ -158,7 +158,7 @@ fn the_node_keeps_its_id_while_anything_names_it() {
     lose(|file| matches!(file, FileName::Manifest(_) | FileName::Wal(_)));
     let stranger = open(&disk, Options::TINY, &mut seeded(4));
     assert!(stranger.node() != store.node() && !stranger.has_sealed(ID));
-    assert!(disk.list().unwrap().contains(&FileName::Orphan(ID)));
+    assert!(disk.list().unwrap().contains(&FileName::Orphan(tidelog_storage::Orphaned::Sealed, ID.0, 0)));
 }
 
 #[test]

@@ -74,7 +74,7 @@ impl Partitions {
         if map.should_hold(cx.me, id)
             && matches!(map.standing(id), Standing::Open(_) | Standing::Reserved(..))
         {
-            cx.store.log(LogId::Partition(id)).set_demoted(true);
+            cx.store.log(LogId::Partition(id)).demote_as_lost();
         }
         self.reconcile(id, map, cx);
     }

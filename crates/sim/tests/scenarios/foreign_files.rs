@@ -33,8 +33,34 @@ fn another_clusters_sealed_file_is_neither_served_nor_deleted() {
             s.start(0);
             (0..6).for_each(|_| _ = s.read_to_end_through(0, HashRange::ALL));
             s.until_healthy();
-            let is_kept = s.back_up(0).list().unwrap().contains(&FileName::Orphan(P1));
+            let is_kept = s.back_up(0).list().unwrap().contains(&FileName::Orphan(
+                tidelog_storage::Orphaned::Sealed,
+                P1.0,
+                0,
+            ));
             s.expect(Promise::Saved, is_kept, "the other cluster's file is not an orphan");
         });
     }
+}
+
+/// Every folder is put back from a backup, over the files that were sealed since.
+#[test]
+fn a_partition_does_not_begin_again_after_its_logs_have_given_way_to_later_files() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        s.save(Van(1));
+        let backups = [0, 1, 2].map(|node| s.back_up(node));
+        s.rolled(P1);
+        s.finalized(P1);
+        let later = s.back_up(0);
+        s.allow_forks();
+        for (node, backup) in backups.iter().enumerate() {
+            s.restore(node, backup, Restoration::Blocks);
+            s.plant(node, FileName::Sealed(P1), &later);
+        }
+        s.nodes().for_each(|node| s.start(node));
+        s.write_through(0);
+        let write = s.send(Van(2));
+        s.wait(secs(10));
+        s.expect(Promise::Saved, s.answer(write).is_none(), "its offsets are used again");
+    });
 }

@@ -18,7 +18,7 @@ use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use memory::MemoryDisk;
-pub use name::FileName;
+pub use name::{FileName, Orphaned};
 pub use real::RealDisk;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::NodeId;

@@ -22,16 +22,26 @@ pub enum FileName {
     Sealed(PartitionId),
     /// A sealed partition that is being copied from another node.
     Incoming(PartitionId),
-    /// A sealed file found in a folder that no longer says whose it is. Only an operator can tell.
-    Orphan(PartitionId),
-    /// A shared file that was found with them.
-    OrphanShared(u64),
+    /// A file of records that may be another cluster's: only an operator can tell. It has what the file was, its number,
+    /// and how many orphans had those before it.
+    Orphan(Orphaned, u64, u32),
     /// Records that a forced seal or a restore may not keep, as lines that `tidelog produce` reads.
     SetAside(PartitionId),
     /// Holds room for a start on a full disk, and nothing else.
     Spare,
     /// Empty. It says that the object store may have a list of what the folder held.
     Salvaged,
+}
+
+/// What an orphan was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Orphaned {
+    /// A sealed partition.
+    Sealed,
+    /// An open one's segment.
+    Segment,
+    /// A shared file.
+    Shared,
 }
 
 impl FileName {
@@ -43,17 +53,19 @@ impl FileName {
             _ => {}
         }
         let (kind, number) = text.rsplit_once('-')?;
-        let number: u64 = number.parse().ok()?;
+        let (number, earlier) = number.split_once('.').unwrap_or((number, "0"));
+        let (number, earlier): (u64, u32) = (number.parse().ok()?, earlier.parse().ok()?);
         let name = match kind {
             "manifest" => Self::Manifest(number.try_into().ok()?),
             "wal" => Self::Wal(number),
             "shared" => Self::Shared(number),
-            "orphan-shared" => Self::OrphanShared(number),
+            "orphan-shared" => Self::Orphan(Orphaned::Shared, number, earlier),
+            "orphan-segment" => Self::Orphan(Orphaned::Segment, number, earlier),
             "snapshot" => Self::Snapshot(number),
             "segment" => Self::Segment(PartitionId(number)),
             "sealed" => Self::Sealed(PartitionId(number)),
             "incoming" => Self::Incoming(PartitionId(number)),
-            "orphan" => Self::Orphan(PartitionId(number)),
+            "orphan" => Self::Orphan(Orphaned::Sealed, number, earlier),
             "set-aside" => Self::SetAside(PartitionId(number)),
             _ => return None,
         };
@@ -67,12 +79,16 @@ impl fmt::Display for FileName {
             Self::Manifest(copy) => write!(f, "manifest-{copy}"),
             Self::Wal(number) => write!(f, "wal-{number}"),
             Self::Shared(number) => write!(f, "shared-{number}"),
-            Self::OrphanShared(number) => write!(f, "orphan-shared-{number}"),
             Self::Snapshot(number) => write!(f, "snapshot-{number}"),
             Self::Segment(partition) => write!(f, "segment-{partition}"),
             Self::Sealed(partition) => write!(f, "sealed-{partition}"),
             Self::Incoming(partition) => write!(f, "incoming-{partition}"),
-            Self::Orphan(partition) => write!(f, "orphan-{partition}"),
+            Self::Orphan(kind, number, 0) => match kind {
+                Orphaned::Sealed => write!(f, "orphan-{number}"),
+                Orphaned::Segment => write!(f, "orphan-segment-{number}"),
+                Orphaned::Shared => write!(f, "orphan-shared-{number}"),
+            },
+            Self::Orphan(kind, number, earlier) => write!(f, "{}.{earlier}", Self::Orphan(*kind, *number, 0)),
             Self::SetAside(partition) => write!(f, "set-aside-{partition}"),
             Self::Spare => write!(f, "spare"),
             Self::Salvaged => write!(f, "salvaged"),

@@ -259,7 +259,15 @@ impl Disk for RealDisk {
     fn sync(&self, name: FileName) -> Result<(), Fatal> {
         self.attempt("sync", name, || {
             let unsynced = lock(&self.files).unsynced.remove(&name);
-            let file = unsynced.map_or_else(|| self.file(name, true), Ok)?;
+            let file = match unsynced.map_or_else(|| self.file(name, true), Ok) {
+                // There was no room to create it for its first write either, so it has nothing to sync.
+                Err(error)
+                    if error.kind() == io::ErrorKind::StorageFull && self.metadata(name)?.is_none() =>
+                {
+                    return Ok(());
+                }
+                file => file?,
+            };
             self.drag.wait();
             file.sync_data()
         })

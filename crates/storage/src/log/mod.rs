@@ -168,6 +168,15 @@ impl Log {
         });
     }
 
+    /// Demotes a log that has just been made in place of one with committed entries. No empty log will then do for a leader.
+    pub fn demote_as_lost(&self) {
+        self.change(|state, shared| {
+            state.content.outline.demoted = true;
+            state.content.outline.lost.note(LogPosition::default(), 1);
+            state.checkpoint(shared);
+        });
+    }
+
     pub(crate) fn locate(&self, position: LogPosition, location: Location) {
         self.state.borrow_mut().content.tail.locate(position, location);
     }

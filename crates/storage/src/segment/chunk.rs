@@ -129,11 +129,7 @@ impl Chunk {
 
     /// The entries that the chunk was made of, if nothing is wrong with it.
     pub fn read_entries(&self, file: &SegmentFile) -> Result<Vec<Entry>, ReadError> {
-        // In this order, a stub that is being replaced is found as the one or the other.
-        if let Some(rebuilt) = stub::rebuild(file, self.region, Effort::Read)? {
-            return Ok(self.decode(file, &rebuilt.bytes)?);
-        }
-        Ok(self.decode(file, &file.read(self.region.at, self.region.bytes as usize)?)?)
+        Ok(self.decode(file, &file.read_region(self.region)?)?)
     }
 
     /// The entries, from the chunk's bytes.

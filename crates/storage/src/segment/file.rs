@@ -86,6 +86,7 @@ impl SegmentFile {
 
     /// A region's bytes, which are certainly those that it was made of.
     pub fn read_region(&self, region: Region) -> Result<Vec<u8>, ReadError> {
+        // In this order, a stub that is being replaced is found as the one or the other.
         if let Some(rebuilt) = stub::rebuild(self, region, Effort::Read)? {
             return Ok(rebuilt.bytes);
         }

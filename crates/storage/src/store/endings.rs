@@ -7,10 +7,11 @@ use std::collections::BTreeMap;
 
 use tidelog_protocol::{Ending, PartitionId, marks};
 
+use super::orphans::make_orphans;
 use super::{Event, Store};
 use crate::error::if_intact;
 use crate::segment::{Footer, SegmentFile};
-use crate::{FileName, Lane, WriteError};
+use crate::{Lane, WriteError};
 
 #[derive(Default)]
 pub(super) struct Endings {
@@ -46,8 +47,7 @@ impl Store {
                 None => file.disk.size(file.name)? > 0,
             };
             if is_foreign {
-                file.disk.rename(file.name, FileName::Orphan(partition))?;
-                file.disk.sync_folder()?;
+                make_orphans(&*file.disk, &[file.name])?;
             }
             Ok(is_foreign)
         };

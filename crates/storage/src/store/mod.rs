@@ -8,6 +8,7 @@ mod flush;
 mod job;
 mod missing;
 mod open;
+mod orphans;
 mod placing;
 mod proof;
 mod reads;
@@ -128,6 +129,8 @@ pub struct Store {
     /// What was to be set aside, and found no room.
     without_room: Vec<(PartitionId, Ending)>,
     endings: Endings,
+    /// The partitions whose segments have been found to be ours since the start.
+    own_segments: BTreeSet<PartitionId>,
     watch: Watch,
     shelf: Shelf,
     recent: Recent,

@@ -44,6 +44,7 @@ impl Store {
             held_removals: Default::default(),
             sealed: salvage.sealed,
             copying: Default::default(),
+            own_segments: Default::default(),
             without_room: Default::default(),
             endings: Default::default(),
             watch: Watch::new(writer.files.growth()),
@@ -86,8 +87,7 @@ impl Store {
             let is_used = match file {
                 FileName::Manifest(_)
                 | FileName::Sealed(_)
-                | FileName::Orphan(_)
-                | FileName::OrphanShared(_)
+                | FileName::Orphan(..)
                 | FileName::SetAside(_)
                 | FileName::Spare
                 | FileName::Salvaged => true,

@@ -76,8 +76,16 @@ impl Store {
         let chunks: Vec<_> =
             query.remaining(&content.outline.chunks).iter().take(MAX_CHUNKS_A_READ).copied().collect();
         let (file, suspect) = (SegmentFile::open(&self.shared.disk, partition), start_of(&chunks));
-        let work = move || segment::read_page(&file, &chunks, 0, query);
+        // A page is checked only by its pieces, and those of another cluster's segment would pass.
+        let sample = chunks.first().filter(|_| !self.own_segments.contains(&partition)).map(|it| it.region);
+        let work = move || {
+            sample.map(|region| file.read_region(region)).transpose()?;
+            segment::read_page(&file, &chunks, 0, query)
+        };
         self.spawn(Lane::Read, work, move |store, result| {
+            if sample.is_some() && result.is_ok() && store.has_log(LogId::Partition(partition)) {
+                store.own_segments.insert(partition);
+            }
             store.on_read(ticket, partition, if_intact(result)?.ok_or(suspect));
             Ok(())
         });

@@ -24,6 +24,7 @@ impl Store {
 
     pub(super) fn drop_log(&mut self, id: LogId) {
         let Some(log) = self.logs.remove(&id) else { return };
+        log.state().partition().map(|partition| self.own_segments.remove(&partition));
         log.change(|state, shared| {
             let hold = shared.wal.borrow_mut().push_held(Op::Remove(id));
             self.held_removals.extend((state.job == Some(Lane::Chunks)).then_some((state.serial, hold)));

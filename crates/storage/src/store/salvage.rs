@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tidelog_protocol::{LogId, NodeId, PartitionId, Version, marks};
 
+use super::orphans::{contradicts, make_orphans};
 use super::proof::{self, Proof, has_gone_back};
 use super::refill::refill;
 use super::replay::Replay;
@@ -53,13 +54,24 @@ impl Salvage {
         let is_new = loaded.is_none() && named_in_wal.is_none();
         if is_new {
             replay = Replay::default();
-            set_aside(&**disk, std::mem::take(&mut sealed), std::mem::take(&mut shared))?;
+            make_orphans(&**disk, &files)?;
+            (sealed, shared) = Default::default();
         }
         let node = named_in_wal.unwrap_or(new_node);
         let blank = Manifest { version: Version::NONE, revision: 0, node, files: wal_files, next_shared: 0 };
         let (mut manifest, manifests_agree) = loaded.unwrap_or((blank, false));
         manifest.next_shared = manifest.next_shared.max(shared.last().map_or(0, |last| last + 1));
 
+        for partition in sealed.clone() {
+            if let Some(log) = replay.logs.get(&LogId::Partition(partition))
+                && contradicts(disk, partition, log)?
+            {
+                marks::reached("storage: foreign sealed file disowned");
+                tracing::warn!(%partition, "its sealed file has other records than its log, and is kept as an orphan");
+                make_orphans(&**disk, &[FileName::Sealed(partition)])?;
+                sealed.remove(&partition);
+            }
+        }
         let is_sealed = |id: &LogId| matches!(id, LogId::Partition(partition) if sealed.contains(partition));
         let superseded = replay.logs.extract_if(.., |id, _| is_sealed(id)).map(|(id, _)| id).collect();
         let (snapshots, lost_snapshot) = load_snapshots(&**disk, &mut replay)?;
@@ -150,18 +162,6 @@ fn sealed_partition(file: &FileName) -> Option<PartitionId> {
 
 fn shared_number(file: &FileName) -> Option<u64> {
     if let FileName::Shared(number) = file { Some(*number) } else { None }
-}
-
-/// Sealed files of unknown origin may be another cluster's, and may be the last copies. So they are neither
-/// served nor deleted.
-fn set_aside(disk: &dyn Disk, sealed: BTreeSet<PartitionId>, shared: Vec<u64>) -> Result<(), WriteError> {
-    for number in shared {
-        disk.rename(FileName::Shared(number), FileName::OrphanShared(number))?;
-    }
-    for partition in sealed {
-        disk.rename(FileName::Sealed(partition), FileName::Orphan(partition))?;
-    }
-    Ok(disk.sync_folder()?)
 }
 
 /// Reads the snapshots that stand in for entries, and says whether one was lost along with its log.

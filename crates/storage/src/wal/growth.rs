@@ -74,7 +74,7 @@ impl Growth {
     }
 
     /// Looks at the listed files, and names those that are lost. It strikes off those that the log has finished with,
-    /// and makes the manifest again if a copy has gone. It blocks.
+    /// and makes the manifest again if a copy is damaged or gone. It blocks.
     pub fn find_lost(&self) -> Result<Vec<FileName>, WriteError> {
         let manifest = &mut lock(&self.listing).manifest;
         for file in manifest.files.iter().filter(|file| !self.is_lost(file)) {
@@ -87,8 +87,7 @@ impl Growth {
         let lost = lock(&self.lost).clone();
         manifest.files.retain(|file| !lost.contains(&(*file, true)));
         let is_stale = lost.iter().any(|(_, is_finished)| *is_finished);
-        if is_stale || self.disk.size(FileName::Manifest(0))?.min(self.disk.size(FileName::Manifest(1))?) == 0
-        {
+        if is_stale || !manifest.is_saved(&*self.disk)? {
             manifest.revision += 1;
             manifest.save(&*self.disk)?;
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::{NodeId, Version, Versions, codec};
 
 use crate::error::WriteError;
-use crate::{Disk, FORMAT_VERSION, FileName, OpenError, piece};
+use crate::{Disk, FORMAT_VERSION, Fatal, FileName, OpenError, piece};
 
 const MAGIC: [u8; 8] = *b"tidelog\n";
 const COPIES: [FileName; 2] = [FileName::Manifest(0), FileName::Manifest(1)];
@@ -61,6 +61,19 @@ impl Manifest {
         }
         let agree = first == second;
         Ok(first.into_iter().chain(second).max_by_key(|copy| copy.revision).map(|newest| (newest, agree)))
+    }
+
+    /// Whether both copies are there, and say this.
+    pub fn is_saved(&self, disk: &dyn Disk) -> Result<bool, Fatal> {
+        let so_far = Versions { oldest: Version::NONE, newest: self.version };
+        for copy in COPIES {
+            // A read alone would not miss a file that has been deleted.
+            let bytes = disk.read(copy, 0, MAX_BYTES.min(disk.size(copy)? as usize))?;
+            if Self::decode(&bytes, so_far).ok().flatten().as_ref() != Some(self) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     pub fn save(&self, disk: &dyn Disk) -> Result<(), WriteError> {

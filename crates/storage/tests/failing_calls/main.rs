@@ -107,3 +107,12 @@ fn a_file_that_cannot_grow_gives_back_what_it_got() {
     assert!(matches!(result, Err(WriteError::Full)));
     assert_eq!(disk.size(FileName::Spare).unwrap(), 4096);
 }
+
+/// A segment is synced even if its first write found no room, and there may be none for its name either.
+#[test]
+fn a_file_that_there_is_no_room_to_create_has_nothing_to_sync() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = RealDisk::open(folder.path()).unwrap();
+    let decide = |kind| if kind == Kind::Open { Outcome::Fail(libc::ENOSPC) } else { Outcome::Proceed };
+    assert!(intercept(folder.path().into(), decide, || disk.sync(FileName::Spare)).is_ok());
+}

@@ -67,6 +67,11 @@ fn a_survivor_that_lagged_is_all_that_is_kept() {
     cluster.expect_healthy();
     cluster.kill(survivor).unwrap();
     assert_eq!(cluster.read_numbers(None).0, kept, "the nodes that came back must serve the same history");
+
+    let returned = nodes.iter().find(|node| **node != survivor).unwrap();
+    let set_aside = cluster.nodes()[*returned].dir.join(format!("set-aside-{id}"));
+    cluster.tidelog("produce s").input(std::fs::read_to_string(set_aside).unwrap()).succeeds();
+    assert_eq!(cluster.read_numbers(None).0, Vec::from_iter((0..=200).chain(300..400)));
 }
 
 #[test]

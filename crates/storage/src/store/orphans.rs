@@ -1,0 +1,46 @@
+//! Files of records that may be another cluster's, and may be the last copies. They are neither served nor deleted.
+
+use std::sync::Arc;
+
+use tidelog_protocol::PartitionId;
+
+use crate::content::Content;
+use crate::error::{WriteError, if_intact};
+use crate::segment::{Chunk, Footer, SegmentFile};
+use crate::{Disk, Entry, Fatal, FileName, Orphaned};
+
+/// Renames those of `files` that hold records, durably and over no earlier orphan.
+pub fn make_orphans(disk: &dyn Disk, files: &[FileName]) -> Result<(), WriteError> {
+    for file in files {
+        let (kind, number) = match *file {
+            FileName::Sealed(PartitionId(number)) => (Orphaned::Sealed, number),
+            FileName::Segment(PartitionId(number)) => (Orphaned::Segment, number),
+            FileName::Shared(number) => (Orphaned::Shared, number),
+            _ => continue,
+        };
+        let mut earlier = 0;
+        while disk.size(FileName::Orphan(kind, number, earlier))? > 0 {
+            earlier += 1;
+        }
+        disk.rename(*file, FileName::Orphan(kind, number, earlier))?;
+    }
+    Ok(disk.sync_folder()?)
+}
+
+/// Whether the partition's sealed file begins with other records than its log has committed. It must then not replace that.
+pub fn contradicts(disk: &Arc<dyn Disk>, partition: PartitionId, log: &Content) -> Result<bool, Fatal> {
+    let (sealed, image) = (SegmentFile::sealed(disk, partition), log.image());
+    let Some(footer) = if_intact(Footer::read(&sealed))? else { return Ok(false) };
+    let ours = match first_entries(&SegmentFile::open(disk, partition), &image.outline.chunks)? {
+        Some(entries) => entries,
+        None => image.entries,
+    };
+    let theirs = first_entries(&sealed, &footer.chunks)?.unwrap_or_default();
+    let differs = |ours: &Entry| theirs.iter().any(|it| it.index == ours.index && it.block != ours.block);
+    Ok(ours.iter().filter(|it| it.index <= image.outline.committed).any(differs))
+}
+
+/// Those of the first chunk with records, if there is one and it is intact.
+fn first_entries(file: &SegmentFile, chunks: &[Chunk]) -> Result<Option<Vec<Entry>>, Fatal> {
+    chunks.iter().find(|chunk| chunk.end_offset > 0).map_or(Ok(None), |it| if_intact(it.read_entries(file)))
+}
