@@ -6,6 +6,11 @@
 
 **Fix.** Once it has handed over, or a second before its time is up, it refuses new ones with `NOT_LEADER_OR_FOLLOWER`, and runs until those that it has begun are answered.
 
-**Test.** `test_a_node_that_is_told_to_stop_answers_every_write_that_it_stores`.
+That was not enough. On a starved machine the audit still had 77 records doubled, some of them sent after the node had exited. The likely cause: librdkafka hangs up on a broker
+that Metadata no longer lists, and sends again what it had in flight, and a node that is slow or has just restarted was left out. Now such a node leads nothing but
+[stays listed](../../crates/kafka/src/departures.rs), except for clients that can repeat themselves without harm.
+
+**Tests.** `test_a_node_that_is_told_to_stop_answers_every_write_that_it_stores` and `test_a_producer_without_an_id_is_not_made_to_hang_up_on_a_node`.
 
 **Cost.** A stop takes one commit longer, and the whole 3 s if a write is waiting for a partition without a majority. That write is then in doubt, as after a kill.
+A producer without an id waits for its answers from a slow or frozen node, where it might have left.

@@ -95,5 +95,8 @@ class Connection:
             (error, offset) for _, error, _, offset in struct.iter_unpack(">ihqq", answer[10 + len(topic) :])
         ]
 
+    def count_brokers(self, topic):
+        return struct.unpack_from(">i", self.ask(3, 0, array([text(topic)])))[0]
+
     def count_groups(self):
         return struct.unpack_from(">hi", self.ask(16, 0, b""))[1]

@@ -9,7 +9,7 @@ import pytest
 from by_hand import Connection, batch
 from confluent_kafka import Producer
 from nodes import Nodes
-from programs import Site
+from programs import Site, wait_for
 from test_failover import paused
 
 NOT_LEADER_OR_FOLLOWER = 6
@@ -86,3 +86,13 @@ def test_a_write_that_has_waited_through_a_long_pause_is_refused(site):
     assert [it["value"] for it in site.nodes.json("consume", topic, "--until-end") if "key" in it] == [
         "before"
     ]
+
+
+def test_a_producer_without_an_id_is_not_made_to_hang_up_on_a_node(site):
+    """librdkafka does that to a broker which is no longer listed, and sends its requests again."""
+    topic, plain, idempotent = site.create("listed", 1), Connection(site.nodes), Connection(site.nodes)
+    assert plain.produce(topic, batch("plain"))[0] == 0
+    assert idempotent.produce(topic, batch("idempotent", idempotent.producer_id(), 0))[0] == 0
+    with paused(site.nodes.nodes[1]):
+        wait_for(lambda: idempotent.count_brokers(topic) < 3, lambda: "the frozen node is still listed")
+        assert plain.count_brokers(topic) == 3

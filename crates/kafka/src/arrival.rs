@@ -52,7 +52,15 @@ impl Arrival {
         };
         let (Decoded { client_id, request, .. }, spaces) = (decoded, Mutex::new(vec![more_space]));
         Ok((
-            Context { version: label.version, client_id, connection, session, frame: space, spaces },
+            Context {
+                version: label.version,
+                client_id,
+                connection,
+                session,
+                frame: space,
+                spaces,
+                write: None,
+            },
             request,
         ))
     }

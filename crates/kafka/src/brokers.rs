@@ -40,6 +40,8 @@ pub(crate) struct Cluster {
     entry_nodes: Vec<usize>,
     /// Those that would be its entry nodes if they could be used.
     pub passed_over: Vec<Address>,
+    /// All that cannot be used, and whether each is up.
+    pub unusable: Vec<(Broker, bool)>,
 }
 
 impl Cluster {
@@ -60,13 +62,14 @@ impl Cluster {
         if client_id.ends_with(WIDE_SUFFIX) {
             entry_nodes = with_aliases(&entry_nodes, &mut brokers);
         }
+        let unusable = all.iter().filter(|it| !it.is_usable).map(|it| (it.into(), it.is_up)).collect();
         let mut usable = 0;
         let ranked = all.into_iter().take_while(|it| {
             usable += usize::from(it.is_usable);
             usable < ENTRY_NODES
         });
         let passed_over = ranked.filter(|it| !it.is_usable).map(|it| it.address).collect();
-        Self { id: cluster, own, entry_nodes, brokers, passed_over }
+        Self { id: cluster, own, entry_nodes, brokers, passed_over, unusable }
     }
 
     /// The broker for whatever concerns no slot.
@@ -134,6 +137,7 @@ mod tests {
             address: format!("host:{port}").as_str().into(),
             zone: String::new(),
             is_usable: !down.contains(&port),
+            is_up: true,
         };
         let brokers = Brokers { cluster: ClusterId(1), own: None, all: (0..nodes).map(broker).collect() };
         let cluster = Cluster::new(brokers, [10, 0, 0, 1].into(), client_id);

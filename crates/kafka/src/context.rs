@@ -37,6 +37,8 @@ pub(crate) struct Context {
     pub frame: Space,
     /// For the decoded request, and for the answer.
     pub spaces: Mutex<Vec<Space>>,
+    /// A write keeps a stopping node running.
+    pub write: Option<Box<dyn Send + Sync>>,
 }
 
 impl Context {

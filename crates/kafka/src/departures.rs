@@ -13,7 +13,7 @@ use tidelog_client::Sequence;
 use tidelog_protocol::timing::{ACK_TIMEOUT, BACKOFF};
 use tidelog_protocol::{Address, Brokers, StreamId};
 
-use crate::brokers::Cluster;
+use crate::brokers::{Broker, Cluster};
 use crate::context::Context;
 use crate::lock;
 
@@ -39,6 +39,8 @@ struct Seen {
 #[derive(Default)]
 pub(crate) struct Prompts {
     pub informed_at: Option<Instant>,
+    /// Whether its client can send again what it has in flight, with no harm. That is unknown until it reads or writes.
+    pub may_repeat: Option<bool>,
     checked_at: Option<Instant>,
     /// The batch that was refused for the last one, until it comes again, and when that was.
     batch: Option<((StreamId, u32), Sequence, Instant)>,
@@ -56,14 +58,28 @@ impl Seen {
     }
 }
 
+/// The brokers that a client is shown although they lead nothing.
+///
+/// librdkafka hangs up on a broker that is no longer listed, and sends again what it had in flight there. That frees it
+/// from a frozen node, but without a producer id it doubles records. So such a producer is left to wait for its answers.
+pub(crate) fn still_listed(cx: &Context, unusable: Vec<(Broker, bool)>, names_topics: bool) -> Vec<Broker> {
+    let may_repeat = lock(&cx.connection.prompts).may_repeat;
+    // An admin client names none, and asks something of every broker that it is shown.
+    let is_listed = |is_up| may_repeat.map_or(is_up && names_topics, |may_repeat| !may_repeat);
+    unusable.into_iter().filter(|(_, is_up)| is_listed(*is_up)).map(|(broker, _)| broker).collect()
+}
+
 pub(crate) fn should_refuse_fetch(cx: &Context) -> bool {
+    lock(&cx.connection.prompts).may_repeat.get_or_insert(true);
     should_prompt(cx, FIRST_FETCH_TO_PROMPT)
 }
 
 /// The batches behind one that is refused are refused too. It may be a repeat, and if the next were acknowledged,
 /// librdkafka would call it delivered without ever learning its offset.
-pub(crate) fn should_refuse_batch(cx: &Context, slot: (StreamId, u32), sequence: Sequence) -> bool {
+pub(crate) fn should_refuse_batch(cx: &Context, slot: (StreamId, u32), sequence: Option<Sequence>) -> bool {
     let mut prompts = lock(&cx.connection.prompts);
+    prompts.may_repeat = Some(sequence.is_some() && prompts.may_repeat != Some(false));
+    let Some(sequence) = sequence else { return false };
     match prompts.batch {
         Some((_, _, at)) if at.elapsed() >= BACKOFF => prompts.batch = None,
         Some((place, refused, _)) if place == slot && sequence.is_past(refused.first) => return true,

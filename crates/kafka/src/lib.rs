@@ -66,7 +66,7 @@ const READ_BUFFER_BYTES: usize = 4 << 10;
 pub type FindBrokers = Box<dyn Fn() -> BoxFuture<'static, Option<Brokers>> + Send + Sync>;
 
 /// Keeps a stopping node running until what it gives is dropped. It gives nothing once that is too late.
-pub type BeginWrite = Box<dyn Fn() -> Option<Box<dyn Send>> + Send + Sync>;
+pub type BeginWrite = Box<dyn Fn() -> Option<Box<dyn Send + Sync>> + Send + Sync>;
 
 /// What all of a node's Kafka connections share.
 pub struct Service {

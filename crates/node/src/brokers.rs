@@ -9,8 +9,9 @@ use crate::context::Context;
 pub(crate) fn list(map: &Map, cx: &Context) -> Option<Brokers> {
     let (cluster, health) = (map.bootstrap()?.cluster, cx.peers.health());
     let broker = |NodeInfo { member, zone, kafka, draining, .. }: &NodeInfo| {
-        let is_usable = !draining && health.is_reachable(member.id) && !health.is_slow(member.id);
-        Some(Broker { address: kafka.clone()?, zone: zone.clone(), is_usable })
+        let is_up = health.is_reachable(member.id);
+        let is_usable = is_up && !draining && !health.is_slow(member.id);
+        Some(Broker { address: kafka.clone()?, zone: zone.clone(), is_usable, is_up })
     };
     let all: Vec<_> = map.nodes().filter(|node| !node.superseded).filter_map(broker).collect();
     let own = map.node(cx.me).and_then(|node| node.kafka.clone());

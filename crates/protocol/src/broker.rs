@@ -22,4 +22,6 @@ pub struct Broker {
     pub zone: String,
     /// Whether they should be sent there.
     pub is_usable: bool,
+    /// Whether it answers at all. One that is slow or draining does.
+    pub is_up: bool,
 }

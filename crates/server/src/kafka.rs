@@ -80,7 +80,7 @@ impl KafkaNode {
 
     /// Keeps a stopping node running until the result is dropped, unless it is too late to begin a write. A client that
     /// gets no answer must send its records again, and without a producer id they are then stored twice.
-    pub fn begin_write(&self) -> Option<impl Send + use<>> {
+    pub fn begin_write(&self) -> Option<impl Send + Sync + use<>> {
         self.writes.begin(std::time::Instant::now())
     }
 }

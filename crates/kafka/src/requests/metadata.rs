@@ -17,6 +17,7 @@ use uuid::Uuid;
 
 use crate::brokers::{Broker, Cluster};
 use crate::context::Context;
+use crate::departures::still_listed;
 use crate::lock;
 use crate::topic::Topic;
 
@@ -37,6 +38,8 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
     if cx.version <= LATEST_OF_KAFKAJS {
         cluster.keep_one_entry_node();
     }
+    let names_topics = request.topics.as_ref().is_some_and(|named| !named.is_empty());
+    let idle = still_listed(cx, std::mem::take(&mut cluster.unusable), names_topics);
     let found = match request.topics.filter(|named| cx.version > 0 || !named.is_empty()) {
         Some(named) => find(cx, &cluster, named).await,
         None => all(cx).await.into_iter().map(Ok).collect(),
@@ -52,7 +55,7 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
         .with_topics(topics.collect())
         .with_cluster_id(Some(cluster.id.to_string().into()))
         .with_controller_id(cluster.entry_node().id)
-        .with_brokers(cluster.brokers.into_iter().map(broker).collect())
+        .with_brokers(cluster.brokers.into_iter().chain(idle).map(broker).collect())
 }
 
 pub(super) async fn describe_cluster(cx: &Context, _: DescribeClusterRequest) -> DescribeClusterResponse {

@@ -30,11 +30,12 @@ const LONG_BATCH: Duration = Duration::from_micros(200);
 pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     let label = arrival.label;
     let (mut cx, request) = arrival.decode::<ProduceRequest>().await?;
-    let (write, mut topics) = ((cx.connection.begin_write)(), Vec::with_capacity(request.topic_data.len()));
+    cx.write = (cx.connection.begin_write)();
+    let mut topics = Vec::with_capacity(request.topic_data.len());
     for data in request.topic_data {
         let topic = match (&request.transactional_id, request.acks) {
             (Some(_), _) => Err(ResponseError::TransactionalIdAuthorizationFailed.into()),
-            (None, _) if write.is_none() => Err(ResponseError::NotLeaderOrFollower.into()),
+            (None, _) if cx.write.is_none() => Err(ResponseError::NotLeaderOrFollower.into()),
             (None, -1..=1) => cx.session.topic(&data.name).await,
             (None, _) => Err(ResponseError::InvalidRequiredAcks.into()),
         };
@@ -72,7 +73,6 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
             }
             response.responses.push(topic);
         }
-        drop(write);
         if request.acks != 0 {
             return Ok(Answer { frame: label.encode(&response)?, context: Some(cx) });
         }
@@ -91,7 +91,7 @@ async fn queue(
     let (slot, theirs) = (data.index as u32, Batch::decode(data.records.as_deref().unwrap_or_default()));
     let (session, sequence) = (&cx.session, theirs.as_ref().ok().and_then(|it| it.sequence));
     let queued = match topic {
-        Ok(topic) if sequence.is_some_and(|it| should_refuse_batch(cx, (topic.stream.id, slot), it)) => {
+        Ok(topic) if should_refuse_batch(cx, (topic.stream.id, slot), sequence) => {
             Err(ResponseError::NotLeaderOrFollower.into())
         }
         Ok(topic) => append(session, topic, slot, &theirs).await,
