@@ -16,7 +16,7 @@ It takes its map only from nodes of its own cluster. While that map may have gon
 | A deleted stream | `DeleteStream`, by id, with a credential that is judged as it is applied | Nothing takes its place. |
 | History past retention | `ExpireUnder`, which names the retention that it was judged by | An age must have passed by the nodes' clocks and by [elapsed time](bugs/wrong-clocks-together-deleted-records.md). A size limit [leaves at least that much](bugs/a-size-limit-emptied-a-stream.md). |
 | A holder's file, after a move or fewer replicas | `MoveFiles`, which never goes below the count | Each holder that stays has reported the file since it was given it, with nothing unchecked. |
-| All holders' files | `Release`, of an archived partition only | The leader has [just read the object's footer](bugs/files-were-released-for-an-object-that-the-store-lacked.md), in the store that has its own catalogue, and most holders can use that store. |
+| All holders' files | `Release`, of an archived partition only | The leader has [just found the object](bugs/files-were-released-for-an-object-that-the-store-lacked.md), in the store that has its own catalogue, and most holders can use that store. |
 | Partitions' entries in the map | `EndPage` | The page has been read back, from a store that has the catalogues. |
 | A child that never opened | Its parent's committed `Abort` | It has no records. One that a forced seal drops is set aside, unless its stream has retention. |
 | A log's tail, at a forced seal | `ForcedSeal`, after `--accept-loss` | It is [set aside in a file](bugs/a-forced-seal-moved-hid-and-dropped-records.md) first. |
@@ -29,7 +29,7 @@ It takes its map only from nodes of its own cluster. While that map may have gon
 | Another object of a partition that is kept | The same | That catalogue shows the partition as archived, so the leader has seen the object that it names. |
 | An old catalogue | The same | There are four later ones, and a copy of each. |
 | A salvage list | The same, of a restored cluster | The list is of an earlier cluster. |
-| An object, by an upload of the same name | Attempts are never begun twice, and none begins before the leader has added to the chain. | A reader and a release compare the digest. A salvage writes under the map's name only if that object is missing. |
+| An object, by an upload of the same name | Attempts are never begun twice, and none begins before the leader has added to the chain. | A reader compares the digest. A salvage writes under the map's name only if that object is missing. |
 
 ## On one node
 
@@ -47,7 +47,7 @@ It takes its map only from nodes of its own cluster. While that map may have gon
   They now stay for as long as the partition does.
 - **Fixed.** A page, and a salvage's withdrawal, could be written to a bare mount point and believed.
 - **Fixed.** A salvage passed over files that the map called archived, though the store had lost them.
-- **Left.** A release checks an object's size and digest, and not the bytes between. Those were read back once, by the uploader.
+- **Left.** A release checks an object's size, and a large one's digest, but not its bytes. Those were read back once, by the uploader.
 - **Left.** A restored cluster sweeps the objects of partitions that were born after the map that it was restored from. It has no place for them. Salvaging the folders first
   gives it a later map, and a bucket with versioning keeps them.
 - **Left.** Open partitions' files are deleted at a start if the write-ahead log that named them is lost. They have no index without it. The node is demoted, and catches up from the others.

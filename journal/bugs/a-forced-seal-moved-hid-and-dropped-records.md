@@ -17,3 +17,6 @@ version 3, and reads its log twice. A salvage uploads a log with a tail twice. O
 
 **Left.** An old folder that shows no sign, and is not declared, can make a false majority. A node that returns after its partition has been paged out of the map, or with a child
 that the forced seal dropped from a stream that has retention, deletes its log. The count of records that were set aside is in the node's log, and not in `status`.
+
+**A bug of the fix.** Seed 5254 salvaged two whole logs of a parent whose child had opened, and 35 saved records were set aside. Both logs had a later leader's entry after the seal, so
+neither seemed to lead to the ending that the child knew. A log with that ending's records now counts: `a_log_that_has_had_another_leader_since_its_seal_is_the_real_one`.

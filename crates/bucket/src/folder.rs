@@ -71,6 +71,16 @@ pub(crate) async fn list(
     .await
 }
 
+pub(crate) async fn sizes(dir: &Path, names: Vec<String>) -> object_store::Result<Vec<(String, u64)>> {
+    let dir = dir.to_owned();
+    let measure = move |name: String| match fs::metadata(dir.join(&name)) {
+        // It has just been renamed or deleted. To leave it out would make this seem the end of the listing.
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok((name, 0)),
+        found => Ok((name, found?.len())),
+    };
+    blocking(move || names.into_iter().map(measure).collect()).await
+}
+
 pub(crate) async fn delete(dir: &Path, names: Vec<String>) -> object_store::Result<()> {
     let dir = dir.to_owned();
     let remove = move |name| match fs::remove_file(dir.join(name)) {

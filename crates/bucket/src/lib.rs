@@ -164,15 +164,23 @@ impl Bucket for Store {
     }
 
     async fn list(&self, folder: &str, after: &str, limit: usize) -> Result<Vec<String>, Error> {
+        match &self.dir {
+            Some(dir) => self.request(folder, 0, folder::list(dir, folder, after, limit)).await,
+            None => Ok(self.sizes(folder, after, limit).await?.into_iter().map(|(name, _)| name).collect()),
+        }
+    }
+
+    async fn sizes(&self, folder: &str, after: &str, limit: usize) -> Result<Vec<(String, u64)>, Error> {
         let (objects, path) = (self.objects()?, Path::from(folder));
         if let Some(dir) = &self.dir {
-            return self.request(folder, 0, folder::list(dir, folder, after, limit)).await;
+            return self.request(folder, 0, folder::sizes(dir, self.list(folder, after, limit).await?)).await;
         }
         let listing = match after {
             "" => objects.list(Some(&path)),
             _ => objects.list_with_offset(Some(&path), &after.into()),
         };
-        self.request(folder, 0, listing.take(limit).map_ok(|it| it.location.into()).try_collect()).await
+        self.request(folder, 0, listing.take(limit).map_ok(|it| (it.location.into(), it.size)).try_collect())
+            .await
     }
 
     async fn delete(&self, names: Vec<String>) -> Result<(), Error> {

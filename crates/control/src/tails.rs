@@ -14,7 +14,28 @@ pub(crate) fn meet_every_majority(sound: usize, replicas: usize) -> bool {
 }
 
 /// Whether `log` is the start of the one with the `real` ending. It is if its last entry is from the same leader.
+/// One that has just the same records will do too: a later leader may have added an entry after the seal.
 pub(crate) fn leads_to(log: &Remains, real: &Ending) -> bool {
     let last = log.ending.position;
-    last.term == real.position.term && last <= real.position
+    let has_the_same_records = (log.ending.offset, log.ending.digest) == (real.offset, real.digest);
+    has_the_same_records || last.term == real.position.term && last <= real.position
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::{Digest, LogPosition, PartitionId};
+
+    use super::*;
+
+    #[test]
+    fn a_log_that_has_had_another_leader_since_its_seal_is_the_real_one() {
+        let ending = |term, index, digest| Ending {
+            position: LogPosition { term, index },
+            digest: Digest(digest),
+            ..Ending::empty_at(137)
+        };
+        let log = |ending| Remains { partition: PartitionId(1), start: Some(0), is_sealed: true, ending };
+        assert!(leads_to(&log(ending(3, 29, 7)), &ending(2, 28, 7)));
+        assert!(!leads_to(&log(ending(3, 29, 8)), &ending(2, 28, 7)));
+    }
 }

@@ -197,6 +197,11 @@ impl Bucket for ObjectStore {
         self.request(folder, move |state| Ok(list(&state.objects, &owned, &after, limit))).await
     }
 
+    async fn sizes(&self, folder: &str, after: &str, limit: usize) -> Result<Vec<(String, u64)>, Error> {
+        let (owned, after) = (folder.to_owned(), after.to_owned());
+        self.request(folder, move |state| Ok(sizes(&state.objects, &owned, &after, limit))).await
+    }
+
     async fn delete(&self, names: Vec<String>) -> Result<(), Error> {
         self.request("", move |state| {
             tracing::debug!("the store deletes {names:?}");
@@ -216,6 +221,10 @@ impl Bucket for Snapshot<'_> {
 
     async fn list(&self, folder: &str, after: &str, limit: usize) -> Result<Vec<String>, Error> {
         Ok(list(self.0, folder, after, limit))
+    }
+
+    async fn sizes(&self, folder: &str, after: &str, limit: usize) -> Result<Vec<(String, u64)>, Error> {
+        Ok(sizes(self.0, folder, after, limit))
     }
 
     async fn upload(&self, _: &str, _: Parts<'_>) -> Result<(), Error> {
@@ -249,4 +258,11 @@ fn list(objects: &Objects, folder: &str, after: &str, limit: usize) -> Vec<Strin
     let start = format!("{folder}/");
     let inside = objects.range(start.clone()..).map(|(name, _)| name).take_while(|it| it.starts_with(&start));
     inside.filter(|name| name.as_str() > after).take(limit).cloned().collect()
+}
+
+fn sizes(objects: &Objects, folder: &str, after: &str, limit: usize) -> Vec<(String, u64)> {
+    list(objects, folder, after, limit)
+        .into_iter()
+        .map(|name| (name.clone(), objects[&name].len() as u64))
+        .collect()
 }

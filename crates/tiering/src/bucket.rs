@@ -50,6 +50,9 @@ pub trait Bucket: Send + Sync {
     /// The first `limit` names in a folder that are above `after`, in order.
     async fn list(&self, folder: &str, after: &str, limit: usize) -> Result<Vec<String>, Error>;
 
+    /// The same, with the size of each.
+    async fn sizes(&self, folder: &str, after: &str, limit: usize) -> Result<Vec<(String, u64)>, Error>;
+
     /// Deletes those of these objects that exist.
     async fn delete(&self, names: Vec<String>) -> Result<(), Error>;
 }

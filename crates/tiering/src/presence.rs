@@ -3,7 +3,7 @@
 //! Their uploaders read them back. But an uploader may have seen another store under the same URL, and a store may
 //! have been emptied since.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
 use tidelog_control::{Attempt, Map};
@@ -14,8 +14,9 @@ use crate::name::DATA;
 use crate::reads::Source;
 use crate::{Bucket, Error, Name, Stored, catalogue};
 
-/// The most objects that one job looks for.
-const MAX_OBJECTS: usize = 4096;
+/// The most footers that one job reads.
+const MAX_FOOTERS: usize = 1024;
+const SMALL_BYTES: u64 = 256 << 10;
 /// Above 30, `join_all` needs wakers, which the simulator has not.
 const AT_ONCE: usize = 24;
 /// One failure would otherwise hold up all of a partition's descendants until the next catalogue.
@@ -35,16 +36,24 @@ impl Presence {
     }
 }
 
-/// Reads the footers of the objects that `map` names for some partitions. `number` is the catalogue that has that map.
+/// Looks for the objects that `map` names for some partitions. `number` is the catalogue that has that map.
+///
+/// A small one need only be listed with its size, since there may be thousands. Any other has its footer read.
 pub(crate) async fn check(
     bucket: &dyn Bucket,
     (map, number): (&Map, u64),
     ids: &[PartitionId],
 ) -> Result<Presence, Error> {
-    let wanted: Vec<_> = ids.iter().filter_map(|id| Stored::in_map(map, *id)).take(MAX_OBJECTS).collect();
-    let mut presence = Presence::default();
     // Otherwise an object would seem to be missing because the whole store is.
     catalogue::confirm(bucket, number).await?;
+    let (mut presence, mut wanted) = (Presence::default(), Vec::new());
+    for (stored, size) in sizes(bucket, map, ids.iter().copied()).await? {
+        match size == Some(stored.object.bytes) && stored.object.bytes <= SMALL_BYTES {
+            true => presence.found.push(stored.id),
+            false => wanted.push(stored),
+        }
+    }
+    wanted.truncate(MAX_FOOTERS);
     for batch in wanted.chunks(AT_ONCE) {
         let results = join_all(batch.iter().map(|stored| look_for(bucket, *stored))).await;
         if results.iter().all(|result| matches!(result, Err(Error::Failed(_)))) {
@@ -67,17 +76,28 @@ pub async fn unlisted(
     map: &Map,
     ids: impl Iterator<Item = PartitionId>,
 ) -> Result<Vec<(PartitionId, Attempt)>, Error> {
-    let wanted: BTreeSet<_> = ids.filter_map(|id| Some((id, map.object(id)?.attempt))).collect();
-    let (mut listed, mut is_last, mut missing) = (Vec::<String>::new(), false, Vec::new());
-    for (id, attempt) in wanted {
-        let name = Name::Data(id, attempt).to_string();
-        if !is_last && listed.last().is_none_or(|last| *last < name) {
-            listed = bucket.list(DATA, &name[..name.len() - 1], LISTING_LENGTH).await?;
+    let missing = sizes(bucket, map, ids).await?.into_iter().filter(|(_, size)| size.is_none());
+    Ok(missing.map(|(stored, _)| (stored.id, stored.object.attempt)).collect())
+}
+
+/// The objects of these partitions in order, each with its size if it is listed.
+async fn sizes(
+    bucket: &dyn Bucket,
+    map: &Map,
+    ids: impl Iterator<Item = PartitionId>,
+) -> Result<Vec<(Stored, Option<u64>)>, Error> {
+    let wanted: Vec<_> =
+        BTreeSet::from_iter(ids).into_iter().filter_map(|id| Stored::in_map(map, id)).collect();
+    let (mut listed, mut is_last, mut sizes) = (BTreeMap::<String, u64>::new(), false, Vec::new());
+    for stored in wanted {
+        let name = Name::Data(stored.id, stored.object.attempt).to_string();
+        if !is_last && listed.last_key_value().is_none_or(|(last, _)| *last < name) {
+            listed = bucket.sizes(DATA, &name[..name.len() - 1], LISTING_LENGTH).await?.into_iter().collect();
             is_last = listed.len() < LISTING_LENGTH;
         }
-        missing.extend(listed.binary_search(&name).is_err().then_some((id, attempt)));
+        sizes.push((stored, listed.get(&name).copied()));
     }
-    Ok(missing)
+    Ok(sizes)
 }
 
 async fn look_for(bucket: &dyn Bucket, stored: Stored) -> Result<(), Error> {
