@@ -11,6 +11,8 @@ is not healthy until no file is short or crowded, or while the list is being mad
 Open partitions, sealed files and balancing share one measure of crowding, in `controller/spread.rs`. It counts pairs, so five replicas go 2-2-1, and three use both of two machines.
 A group whose voters are about to grow or spread is a problem too.
 
+At first no file was spread to a disk that was nine tenths full. An audit on such a machine was then never healthy again after it had lost a zone. Such a disk now takes files while it has 1 GiB to spare.
+
 **Tests.** `control/tests/closed_loop/spreading.rs`, and the operator of the random search.
 
 **Cost.** History is copied after a change of count, or when a machine or zone arrives, and the cluster is not healthy until then. It is not healthy either while a zone's only node is slow and has

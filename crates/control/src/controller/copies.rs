@@ -194,7 +194,9 @@ fn are_apart(survey: &Survey, holders: &[NodeId]) -> bool {
 fn has_room(survey: &Survey, node: NodeId, entry: &Entry) -> bool {
     survey.liveness.latest(survey.now, survey.map, node).is_some_and(|heard| {
         let Report { disk_filling, no_room_for, capacity, .. } = &heard.report;
-        !disk_filling && no_room_for.is_empty() && capacity.free_bytes / 2 > entry.bytes()
+        // The last tenth of a large disk is still a lot. But more may be on its way than a report shows.
+        let margin = if *disk_filling { 2 * survey.policy.max_copy_bytes } else { 0 };
+        no_room_for.is_empty() && capacity.free_bytes / 2 > entry.bytes().saturating_add(margin)
     })
 }
 

@@ -70,6 +70,18 @@ fn history_spreads_to_machines_and_zones_that_come_later() {
 }
 
 #[test]
+fn history_spreads_to_a_disk_that_is_nine_tenths_full_unless_little_is_left() {
+    let mut cluster = Cluster::bootstrap_at(&[("m0", "a"), ("m1", "a"), ("m2", "b")]);
+    make_history(&mut cluster, 3);
+    cluster.add_node_at("m3", "c");
+    (cluster.nodes[3].disk_filling, cluster.nodes[3].free_bytes) = (true, 100 << 20);
+    cluster.run(30);
+    assert!(cluster.tally.copies == 0 && !cluster.is_healthy());
+    cluster.nodes[3].free_bytes = 20 << 30;
+    cluster.run_until(20, Cluster::is_healthy);
+}
+
+#[test]
 fn five_replicas_leave_no_zone_of_three_a_majority() {
     let mut cluster =
         Cluster::bootstrap_at(&[("m0", "a"), ("m1", "b"), ("m2", "c"), ("m3", "a"), ("m4", "a")]);

@@ -37,6 +37,7 @@ pub struct Node {
     pub zone: String,
     pub up: bool,
     pub disk_full: bool,
+    pub disk_filling: bool,
     pub free_bytes: u64,
     /// It is not full, and yet no sealed file fits.
     pub is_cramped: bool,
@@ -130,6 +131,7 @@ impl Cluster {
             zone: format!("zone{}", n % 3),
             up: true,
             disk_full: false,
+            disk_filling: false,
             free_bytes: 1 << 40,
             is_cramped: false,
             slow: false,

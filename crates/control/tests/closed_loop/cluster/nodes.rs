@@ -135,7 +135,7 @@ impl Cluster {
             clock: Timestamp(self.now.wall.0 + node.clock_ahead_ms),
             map_index: self.map.index(),
             disk_full: node.disk_full,
-            disk_filling: node.disk_full,
+            disk_filling: node.disk_filling || node.disk_full,
             stopping: false,
             overloaded: node.overloaded,
             lateness: Default::default(),
