@@ -17,7 +17,10 @@ def fit(nodes, folder):
 
 
 def behave(node, delay_ms=0, fails=False, lies_about=""):
-    """Each sync takes from half the delay to one and a half times it, so that those of two files race."""
+    """Each sync takes from half the delay to one and a half times it, so that those of two files race.
+
+    While the delay is negative, syncs hang.
+    """
     with open(_orders(node), "r+b") as file:
         file.write(struct.pack("ii16s", delay_ms, fails, lies_about.encode()))
 

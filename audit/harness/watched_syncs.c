@@ -69,6 +69,7 @@ ssize_t pwrite64(int file, const void *bytes, size_t size, off64_t place) {
 
 /* The delay comes first, so a node that is killed during it has synced nothing. */
 static int carry_out(const struct sync *sync) {
+    while (orders->delay_ms < 0) usleep(10000);
     if (orders->delay_ms) usleep(orders->delay_ms * (500 + random() % 1000));
     if (orders->fails) return errno = EIO, -1;
     int failed = syscall(sync->call, sync->file);

@@ -2,7 +2,7 @@
 
 import time
 
-from harness import disks
+from harness import disks, syncs
 from harness.record import within
 from harness.side import Side
 from harness.stage import scenario
@@ -28,18 +28,17 @@ def _stop_if_allowed(s, node):
     return allowed_by
 
 
-@scenario(nodes=3, is_long=True)
+@scenario(nodes=3, prepare=lambda s: syncs.fit(s.cluster.nodes, s.folder), is_long=True)
 def healthy_beside_a_hung_disk(s):
     s.resharder.stop()
     leader = s.cluster.at(s.cluster.status()["metadata"]["leader"])
     hung, other = s.random.sample([node for node in s.cluster.nodes if node is not leader], 2)
     s.cluster.note("a disk hangs", impaired=[hung])
-    (hung.dir / "sync-delay-ms").write_text("30000")
+    syncs.behave(hung, delay_ms=-1)
     time.sleep(NOTICED_S)
-    (hung.dir / "sync-delay-ms").unlink()  # The sync that has begun takes its time.
     allowed_by = _stop_if_allowed(s, other)
     s.expect("O12", not allowed_by, "beside a hung disk, no other node of three may stop", allowed_by)
-    time.sleep(30 - NOTICED_S)
+    syncs.behave(hung)
     s.cluster.await_healthy()
     s.cluster.note("the disk is well", well=[hung])
 
