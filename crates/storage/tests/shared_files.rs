@@ -327,3 +327,24 @@ fn the_write_ahead_log_goes_round_in_the_room_that_is_left() {
         assert_eq!(store.durable(), store.written(), "change {change} finds no room");
     }
 }
+
+#[test]
+fn the_write_ahead_log_goes_on_whenever_the_last_byte_is_taken() {
+    let options = Options { wal_bytes: 16 << 20, ..OPTIONS };
+    for filled_at in (0..1200).step_by(20) {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut store = open(&disk, options, &mut seeded(1));
+        for change in 0..filled_at + 1000u64 {
+            if change == filled_at {
+                disk.set_capacity(Some(disk.used_bytes()));
+            }
+            store.set_note("change", change.to_le_bytes().to_vec().into());
+            settle(&mut store);
+            if store.is_full() {
+                store.tick();
+                settle(&mut store);
+            }
+            assert_eq!(store.durable(), store.written(), "filled at {filled_at}, it stops at {change}");
+        }
+    }
+}

@@ -102,7 +102,7 @@ impl Store {
 
     /// Sets room aside for a few write-ahead files. If there is none, the next start tries again.
     pub(super) fn keep_spare_room(&self) -> Result<(), Fatal> {
-        let bytes = (self.shared.options.wal_bytes / 64).max(48 << 10);
+        let bytes = self.spare_bytes();
         match (!self.is_full()).then(|| self.shared.disk.resize(FileName::Spare, bytes)) {
             Some(Err(WriteError::Fatal(fatal))) => Err(fatal),
             _ => Ok(()),
@@ -121,7 +121,12 @@ impl Store {
         let low = space.free_bytes < if self.room.low { reserve + reserve / 8 } else { reserve };
         match (self.room.low, low) {
             (false, true) => tracing::warn!(space.free_bytes, "the disk is full: refusing records"),
-            (true, false) => tracing::info!(space.free_bytes, "the disk has room again"),
+            (true, false) => {
+                tracing::info!(space.free_bytes, "the disk has room again");
+                let (disk, bytes) = (self.shared.disk.clone(), self.spare_bytes());
+                let work = move || disk.resize(FileName::Spare, bytes);
+                self.spawn(Lane::Write, work, |store, result| store.unless_full(result).map(drop));
+            }
             _ => {}
         }
         (self.room.low, self.room.total_bytes) = (low, space.total_bytes);
@@ -147,6 +152,10 @@ impl Store {
                 Ok(None)
             }
         }
+    }
+
+    fn spare_bytes(&self) -> u64 {
+        (self.shared.options.wal_bytes / 64).max(48 << 10)
     }
 
     fn written_bytes(&self) -> u64 {

@@ -136,6 +136,13 @@ impl Growth {
         let file = match create(&*self.disk, name, capacity.min(most).max(least)) {
             Err(WriteError::Full) => create(&*self.disk, name, least),
             result => result,
+        };
+        // Only a write that is waiting is worth the spare. The log must write its checkpoints before it can go round.
+        let file = match file {
+            Err(WriteError::Full) if wanted.least_bytes > 0 => {
+                take_spare(&*self.disk, name, wanted.least_bytes)
+            }
+            result => result,
         }?;
         manifest.next_shared += u64::from(wanted.is_shared);
         Ok(file)
@@ -153,6 +160,19 @@ pub fn create(disk: &dyn Disk, name: FileName, bytes: u64) -> Result<WalFile, Wr
         disk.remove(name)?;
         return Err(error);
     }
+    disk.sync(name)?;
+    disk.sync_folder()?;
+    Ok(WalFile::new(name, bytes, disk.fingerprint(name)?).expect("it has a write-ahead file's name"))
+}
+
+/// Makes a write-ahead file of the room that was set aside, which takes no more.
+fn take_spare(disk: &dyn Disk, name: FileName, least_bytes: u64) -> Result<WalFile, WriteError> {
+    let bytes = disk.size(FileName::Spare)?;
+    if bytes < least_bytes {
+        return Err(WriteError::Full);
+    }
+    tidelog_protocol::marks::reached("storage: spare room used for the write-ahead log");
+    disk.rename(FileName::Spare, name)?;
     disk.sync(name)?;
     disk.sync_folder()?;
     Ok(WalFile::new(name, bytes, disk.fingerprint(name)?).expect("it has a write-ahead file's name"))
