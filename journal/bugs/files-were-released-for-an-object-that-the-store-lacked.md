@@ -8,17 +8,18 @@ their files, and `status` said healthy. The same came of a folder that each mach
 | fix | test |
 |---|---|
 | The metadata leader finds each object, with its size, before it is called archived, and again before its release, between two looks at the chain. One above 256 KiB has its footer read too. A missing one is forgotten by the map and uploaded again. | `a_node_uploads_to_a_store_that_only_it_sees`, `an_object_that_vanishes_before_its_release_is_uploaded_again` |
-| A page or an upload counts only if that store still has catalogues afterwards. In a burst of uploads, one in 32 looks. | the first of those |
+| A page or an upload counts only if that store still has catalogues afterwards. | the first of those |
 | Nothing is released while most of a file's holders say that they cannot use the store. | `nothing_is_released_to_a_store_that_only_the_leader_sees` |
 | `init` has every other node see the claim. It asks whether a stranger could have the store, which older nodes answer too. | `init_refuses_a_folder_that_each_machine_has_for_itself` |
 | `init --object-store` begins a new chain in an emptied store, and all held partitions are then looked for. | `nothing_is_released_to_an_emptied_store_until_it_is_claimed_and_filled_again` |
 | A node that cannot use the store fails the attempts that it has not begun, so other holders get them. | the first |
 
-**Cost.** A few listings for each catalogue and each release, and two small requests for each large partition. While the store is down nothing is released, so a leaving node's files are copied
+**Cost.** A listing for each upload, a few for each catalogue and each release, and two small requests for each large partition. While the store is down nothing is released, so a leaving node's files are copied
 instead. A repeated `init --object-store` now needs the store. Uploading again needs cluster version 3: below it the files stay, and `status` names the object.
 
 **Not checked at a release:** the middle of an object. Its uploader read all of it back, and reading it again would put every byte through the leader.
 
 **On the way.** Looking for 32 objects at once hung in the simulator, whose futures have no wakers: seeds 96 and 136.
-At first every footer was read twice, and every upload listed the catalogues. With 30,000 small partitions on a busy machine, the audit's `paged-history` then
-released too few to write a page. So small objects are now only listed.
+At first every footer was read twice. With 30,000 small partitions on a busy machine, the audit's `paged-history` then
+released too few to write a page. So small objects are now only listed. Letting most uploads of a burst skip their look at the catalogues was tried too. The map then named an
+object that the store lacked for a moment, which the simulator forbids.

@@ -12,8 +12,6 @@ use crate::{Bucket, Error, Name, Options, Stored, catalogue};
 
 /// Small files wait for the store and not for the processor, so several go at once.
 const MAX_RUNNING: usize = 8;
-/// While it has many uploads, one in this many sees that the store still has catalogues.
-const CONFIRM_EVERY: u64 = 32;
 
 #[derive(Default)]
 pub(crate) struct Uploads {
@@ -25,7 +23,6 @@ pub(crate) struct Uploads {
     idle_at: Option<u64>,
     /// The index of the map whose attempts it last gave up.
     given_up_at: Option<u64>,
-    started: u64,
 }
 
 pub(crate) type Uploaded = (PartitionId, Attempt, Result<Object, Failure>);
@@ -57,19 +54,11 @@ impl Uploads {
                 continue;
             };
             self.running.insert(attempt, ending.bytes.min(chunk_bytes as u64) as usize);
-            // The leader finds any other that goes astray, and with the safeguards it has that made again.
-            let must_confirm = self.started.is_multiple_of(CONFIRM_EVERY)
-                || self.running.len() == 1
-                || !map.has_safeguards();
-            self.started += 1;
             jobs.spawn_blocking(async move |bucket| {
                 let result = async {
                     let object = write(&*bucket, (id, attempt), ending, export()?).await?;
                     // A folder that is no longer mounted takes writes, and gives them back.
-                    if must_confirm {
-                        catalogue::confirm(&*bucket, 1).await.map_err(Failure::Store)?;
-                    }
-                    Ok(object)
+                    catalogue::confirm(&*bucket, 1).await.map(|()| object).map_err(Failure::Store)
                 };
                 (id, attempt, result.await)
             });
