@@ -48,7 +48,10 @@ impl Cluster {
     pub fn new(Brokers { cluster, own, mut all }: Brokers, peer: IpAddr, client_id: &str) -> Self {
         let client = XxHash3_64::oneshot(format!("{peer} {client_id}").as_bytes());
         all.sort_by_cached_key(|it| XxHash3_64::oneshot_with_seed(client, it.address.as_str().as_bytes()));
-        // Clients cope better with brokers that fail them than with none.
+        // Slow ones are better than one that is down. And clients cope better with brokers that fail them than with none.
+        if !all.iter().any(|it| it.is_usable) {
+            all.iter_mut().for_each(|it| it.is_usable = it.is_up);
+        }
         if !all.iter().any(|it| it.is_usable) {
             all.iter_mut().for_each(|it| it.is_usable = true);
         }
@@ -137,7 +140,7 @@ mod tests {
             address: format!("host:{port}").as_str().into(),
             zone: String::new(),
             is_usable: !down.contains(&port),
-            is_up: true,
+            is_up: !down.contains(&port),
         };
         let brokers = Brokers { cluster: ClusterId(1), own: None, all: (0..nodes).map(broker).collect() };
         let cluster = Cluster::new(brokers, [10, 0, 0, 1].into(), client_id);
@@ -160,6 +163,19 @@ mod tests {
     fn clients_are_spread_over_all_the_nodes() {
         let used: BTreeSet<_> = (0..100).flat_map(|n| leaders(20, &[], &format!("van-{n}"))).collect();
         assert_eq!(used.len(), 20);
+    }
+
+    #[test]
+    fn a_node_that_is_down_leads_nothing_even_if_all_the_others_are_slow() {
+        let broker = |port| tidelog_protocol::Broker {
+            address: format!("host:{port}").as_str().into(),
+            zone: String::new(),
+            is_usable: false,
+            is_up: port > 0,
+        };
+        let brokers = Brokers { cluster: ClusterId(1), own: None, all: (0..3).map(broker).collect() };
+        let cluster = Cluster::new(brokers, [10, 0, 0, 1].into(), "van");
+        assert!((0..6).all(|slot| cluster.leader(slot, 6).port > 0));
     }
 
     #[test]

@@ -48,10 +48,13 @@ pub(crate) struct Prompts {
 
 impl Seen {
     fn update(&mut self, brokers: Brokers) {
-        let was_usable = |address: &Address| {
-            self.brokers.iter().flat_map(|it| &it.all).any(|it| it.is_usable && it.address == *address)
+        // One that has been slow for a while is news again when it goes down.
+        let was_better = |now: &tidelog_protocol::Broker| {
+            let mut before =
+                self.brokers.iter().flat_map(|it| &it.all).filter(|it| it.address == now.address);
+            before.any(|it| it.is_usable || it.is_up && !now.is_up)
         };
-        let lost = brokers.all.iter().filter(|it| !it.is_usable && was_usable(&it.address));
+        let lost = brokers.all.iter().filter(|it| !it.is_usable && was_better(it));
         let lost: Vec<_> = lost.map(|it| (it.address.clone(), Instant::now())).collect();
         self.lost.extend(lost);
         self.brokers = Some(brokers.into());
