@@ -22,6 +22,8 @@ at a boot and in place, reboots after clean stops, and clones without any sign.
 
 On the way, a leader of a quiet group whose first handover had failed turned out never to try again, so that its node ran into the 3 s limit and named no witness. It now looks again, and the last word is said after 2 s in any case.
 
+Seed 2294 found a deadlock. Two replicas in doubt waited for the longest log, whose file only they could repair, with entries that they did not know to be committed. They now take its word for that.
+
 ## What it costs
 
 - **Availability.** If one of three replicas loses power while another is away, their groups wait for that one. No design avoids it. After a loss of power from which A never returns,

@@ -73,7 +73,7 @@ impl Group {
         self.is_leader() && self.members.has_majority(listens)
     }
 
-    /// A leader that stayed would hold every question for as long as the doubt lasts, even that of how the cluster is.
+    /// A leader that stayed would hold every question for as long as the doubt lasts.
     pub(super) fn has_long_gone_unheard(&mut self, now: Instant, peers: &dyn Peers) -> bool {
         if !self.is_leader() {
             return false;

@@ -112,6 +112,10 @@ impl Group {
 
     /// An answer to an earlier inquiry is void. Its sender may have dealt with another copy of this node since.
     pub(super) fn on_log_report(&mut self, from: NodeId, id: InquiryId, report: LogReport, footing: Footing) {
+        // The log that it waits for may be damaged, and a repair can borrow only entries that are known to be committed.
+        if report.is_stranded && self.is_in_doubt() && matches!(self.id, LogId::Partition(_)) {
+            self.learn_committed(report.committed);
+        }
         if let Some(inquiry) = self.inquiry.as_mut().filter(|inquiry| inquiry.id == id) {
             inquiry.on_answer(from, report, footing);
         }

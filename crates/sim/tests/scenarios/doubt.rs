@@ -1,5 +1,8 @@
 //! A start is in doubt unless there is proof for it.
 
+use tidelog_sim::Damage;
+use tidelog_storage::FileName;
+
 use crate::bad_disks::{EVERY_KIND, Kept, Observer, refuses_without, roll_back};
 use crate::script::*;
 
@@ -80,6 +83,25 @@ fn every_node_loses_power_and_one_dies_once_all_have_returned() {
             kept.commit(s);
         });
     }
+}
+
+/// Only the follower can repair the leader's file, and it has not heard that those entries are committed.
+#[test]
+fn every_node_loses_power_and_the_longest_log_needs_repairing() {
+    Scenario::of(3, 1).with_nodes(|node| node.storage.chunk_entries = 1).play(|s| {
+        let [a, b, c] = s.members(P1);
+        s.kill(c);
+        s.write_through(a);
+        s.save(Van(1));
+        s.cut(&[Host::Node(a)], &[Host::Node(b)]);
+        s.send(Van(1));
+        s.wait(secs(3));
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.damage(a, Some(FileName::Segment(P1)), Damage::Lose);
+        s.reconnect_all();
+        s.nodes().for_each(|node| s.start(node));
+        s.save(Van(2));
+    });
 }
 
 #[test]

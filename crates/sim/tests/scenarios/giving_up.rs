@@ -53,6 +53,11 @@ fn a_leader_is_left_with_only_a_follower_that_has_lost_power() {
         s.cut_power(rebooted);
         [lost, rebooted].into_iter().for_each(|node| s.start(node));
         waits_for(s, lost);
+        s.expect(
+            Promise::Recovery,
+            s.leader_of(METADATA).is_none(),
+            "a leader stays, and holds every question",
+        );
         s.give_up_and_save(lost);
     });
 }
