@@ -23,6 +23,9 @@ at a boot and in place, reboots after clean stops, and clones without any sign.
 On the way, a leader of a quiet group whose first handover had failed turned out never to try again, so that its node ran into the 3 s limit and named no witness. It now looks again, and the last word is said after 2 s in any case.
 
 Seed 2294 found a deadlock. Two replicas in doubt waited for the longest log, whose file only they could repair, with entries that they did not know to be committed. They now take its word for that.
+That seed then passed, but the scenario written for it passes without the fix too, so no test holds it.
+
+Seed 6305 found that a kill between a run's first write and its count left the next start in doubt. A run that is proved is now counted from its start.
 
 ## What it costs
 

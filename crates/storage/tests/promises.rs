@@ -67,6 +67,20 @@ fn a_last_write_that_the_machine_remembers_is_not_taken_for_a_torn_one() {
 }
 
 #[test]
+fn a_kill_during_the_first_write_of_a_run_leaves_the_next_start_proved() {
+    let (disk, _) = five_writes();
+    let (mut store, mut jobs) = (open(&disk, Options::default(), &mut seeded(2)), Vec::new());
+    store.set_note("note", vec![1].into());
+    store.take_jobs(&mut jobs).unwrap();
+    // The write is made, and the process ends before its sync returns.
+    disk.fail_after(1);
+    jobs.into_iter().filter(|job| job.lane() == tidelog_storage::Lane::Wal).for_each(|job| drop(job.run()));
+    disk.fail_after(u64::MAX);
+    let store = open(&disk, Options::default(), &mut seeded(3));
+    assert_eq!((store.note("note").is_some(), store.proof()), (true, tidelog_storage::Proof::Complete));
+}
+
+#[test]
 fn a_garbled_last_write_is_not_taken_for_a_torn_one() {
     for sectors in 2..=4 {
         let (disk, ends) = five_writes();

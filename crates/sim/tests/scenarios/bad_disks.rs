@@ -180,18 +180,24 @@ fn an_observer_of_an_earlier_boot_has_no_reason_to_call_until_a_node_dies() {
 
 #[test]
 fn a_leaders_majority_rests_on_an_old_disk_that_cannot_hear_everybody() {
-    let scenario = Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5);
-    scenario.play(|s| {
-        let [leader, loyal, old, c, d] = s.members(P1);
-        let backup = s.back_up(old);
-        s.save(Van(1));
-        s.restore(old, &backup, Restoration::Files);
-        s.cut(&[Host::Node(leader)], &[Host::Node(c), Host::Node(d)]);
-        s.cut(&[Host::Node(old)], &[Host::Node(loyal)]);
-        s.start(old);
-        s.write_through(c);
-        s.save(Van(1));
-    });
+    // Three sound members would end its doubt.
+    for hears_three in [true, false] {
+        let scenario = Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5);
+        scenario.play(|s| {
+            let [leader, loyal, old, c, d] = s.members(P1);
+            let backup = s.back_up(old);
+            s.save(Van(1));
+            s.restore(old, &backup, Restoration::Files);
+            s.cut(&[Host::Node(leader)], &[Host::Node(c), Host::Node(d)]);
+            s.cut(&[Host::Node(old)], &[Host::Node(loyal)]);
+            if !hears_three {
+                s.cut(&[Host::Node(old)], &[Host::Node(d)]);
+            }
+            s.start(old);
+            s.write_through(c);
+            s.save(Van(1));
+        });
+    }
 }
 
 #[test]

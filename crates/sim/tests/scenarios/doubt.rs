@@ -85,7 +85,6 @@ fn every_node_loses_power_and_one_dies_once_all_have_returned() {
     }
 }
 
-/// Only the follower can repair the leader's file, and it has not heard that those entries are committed.
 #[test]
 fn every_node_loses_power_and_the_longest_log_needs_repairing() {
     Scenario::of(3, 1).with_nodes(|node| node.storage.chunk_entries = 1).play(|s| {

@@ -225,22 +225,28 @@ fn the_longest_log_reaches_a_majority_only_with_a_stalled_disk() {
 
 #[test]
 fn the_longest_log_reaches_a_majority_only_with_a_replica_that_may_not_vote() {
-    Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5).play(|s| {
-        let [ahead, doubted, a, b, c] = s.members(P1);
-        s.write_through(ahead);
-        s.save(Van(1));
-        let (entry, backup) = (s.hold(appends(P1)), s.back_up(doubted));
-        s.send(Van(1));
-        s.wait(ms(20));
-        s.nodes().for_each(|node| s.kill(node));
-        s.restore(doubted, &backup, Restoration::Files);
-        s.lift(entry);
-        s.cut(&[Host::Node(ahead)], &[Host::Node(b), Host::Node(c)]);
-        s.cut(&[Host::Node(doubted)], &[Host::Node(c)]);
-        s.nodes().for_each(|node| s.start(node));
-        s.write_through(a);
-        s.save(Van(2));
-    });
+    // Three sound members would end its doubt.
+    for hears_three in [true, false] {
+        Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5).play(|s| {
+            let [ahead, doubted, a, b, c] = s.members(P1);
+            s.write_through(ahead);
+            s.save(Van(1));
+            let (entry, backup) = (s.hold(appends(P1)), s.back_up(doubted));
+            s.send(Van(1));
+            s.wait(ms(20));
+            s.nodes().for_each(|node| s.kill(node));
+            s.restore(doubted, &backup, Restoration::Files);
+            s.lift(entry);
+            s.cut(&[Host::Node(ahead)], &[Host::Node(b), Host::Node(c)]);
+            s.cut(&[Host::Node(doubted)], &[Host::Node(c)]);
+            if !hears_three {
+                s.cut(&[Host::Node(doubted)], &[Host::Node(b)]);
+            }
+            s.nodes().for_each(|node| s.start(node));
+            s.write_through(a);
+            s.save(Van(2));
+        });
+    }
 }
 
 fn nine_nodes_with_a_short_quarantine() -> Scenario {

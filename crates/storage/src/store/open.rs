@@ -19,7 +19,7 @@ use crate::basics::{Basics, Boot};
 use crate::error::WriteError;
 use crate::log::Shared;
 use crate::wal::{Op, Queue, Writer};
-use crate::{Disk, Fatal, FileName, Log, OpenError, Options, Recalled, Watermark};
+use crate::{Disk, Fatal, FileName, Log, OpenError, Options, Proof, Recalled, Tally, Watermark};
 
 impl Store {
     /// Reads the folder and durably records a new boot. It blocks. An empty folder becomes a new node, and
@@ -70,6 +70,13 @@ impl Store {
             events,
             counters,
         };
+        // A kill may come between the first write and its count, which must not look like a run elsewhere.
+        if proof == Proof::Complete {
+            store
+                .shared
+                .disk
+                .remember(Tally { last: store.watermark(), last_with_entries: store.last_with_entries })?;
+        }
         store.sweep_folder()?;
         store.note_short_segments()?;
         // A quota holds only from here on, so that it cannot keep the node from starting.
