@@ -1,3 +1,67 @@
 # Checks of the promises
 
 [The audit](../audit/README.md) is held against [the checklist](../audit/CHECKLIST.md) after each batch of fixes, by someone who wrote none of the system.
+The numbers are the checklist's. **Held** means only as far as that line is checked: the checklist says what is left out.
+Each run had nine or ten scenarios at once on eight cores, which that fills, of a machine that was busy building. The programs after 0aab3ce were release builds without LTO.
+
+## 768bb47, seed 730315
+
+All 162 scenarios were run once, and 152 passed. `rolling-upgrade` began from 0aab3ce, and passed. No saved record was lost, doubled or reordered in any log, but for the losses that scenarios bring about.
+
+| verdict | promises |
+|---|---|
+| broken | 12, 106, 120, 121 |
+| broken at f099870, and passed here with no fix in between | 51, 60, 104 |
+| not checked | 16, 118, and 15, 17 and 119 at their counts and speeds. Of 79, a restore from pages |
+| held | 1 to 11, 13, 14, 18 to 50, 52 to 59, 61 to 103, 105, 107 to 117 |
+
+| failed | promise | what was seen |
+|---|---|---|
+| `kafka-stale-requests`, `kafka-cuts`, `kafka-reset-connections`, `kafka-old-and-empty-disks`, `kafka-storm`, `kafka-with-a-store`, `safe-to-stop` | 120 | An idempotent librdkafka had 1 to 15 acks without an offset, most within a second or two of sending. 0aab3ce had none. 07b8727 is meant to fix it. |
+| `every-api-restore` | 106, 121 | A record with a `key_seq` was in doubt in a partition that the restore lost. Its producer sent it again, and answered `saved`. The log has it once, but running readers got it at two offsets. |
+| `paged-history` | 12 | A write waited 8.87 s with no fault, at a load average of 150. No page was written in 240 s: 4,552 of 30,930 partitions were archived. A new reader had 18,290 of 187,126 records after 60 s, and was killed, so other checks reported losses. The reader at the tail had every saved record. It passed at 0aab3ce. dff5793 is meant to speed up releases. |
+| `delayed-syncs-large` | 12 | A write waited 6.69 s after syncs were quick again, at a load average of 77. It has failed in all three runs. |
+
+## f099870, seed 730255
+
+It was stopped after 134 scenarios, to make way for the run above. 115 passed.
+
+| failed | promise | what was seen |
+|---|---|---|
+| seven `kafka-…` scenarios, `safe-to-stop` | 120 | Acks without an offset, as above. |
+| `kafka-planned-stops` | 104 | One stop of nine doubled 77 records of a producer that was not idempotent, at a load average of 189. 0f156a4, which is later than both runs, may fix it. |
+| `lost-zones`, `cut-off-zones`, `cut-off-zone-of-many`, `growing-into-zones` | 51, 60 | Sealed files that shared a zone never moved, so the cluster stayed unhealthy. ffa435b, which is later than both runs, puts that down to a disk that is filling. |
+| `every-api-restore`, `every-api-salvage` | 21, 106 | Kafka's consumers never reached the end of a quiet slot, and a salvage doubled a record with a `key_seq`. d20d684 then fixed both. |
+| `paged-history` | 12 | No page in 240 s, and a wait of 5.55 s at a load average of 153. |
+| `delayed-syncs-large` | 12 | A wait of 5.43 s, at a load average of 128. |
+| `damaged-shared-files` | 29 | A reader had no checkpoint for 1.56 s, at a load average of 116. |
+| `healthy-beside-a-hung-disk` | none | Its disk stayed stalled for 80 s after `sync-delay-ms`, of 30 s, was removed. The scenario had counted on one such sync. |
+
+## 0aab3ce, seeds 11, 12 and 187144
+
+This was to see the new scenarios fail. These did, each for its known bug:
+
+- `retention-by-size`, `settings-change-together`, `full-disks-and-retention`, `full-disks-and-new-nodes`, `emptied-store`, `backup-beside-the-cluster`
+- `healthy-beside-a-hung-disk`, `healthy-beside-a-cut-link`, `raised-replicas`, `growing-into-zones`, `shrinking`, `surplus-nodes`
+- `stranger-at-a-dead-nodes-address`, `new-cluster-at-the-same-addresses`, `stream-made-again-in-a-cut`, `two-wrong-clocks`
+- `put-back-with-cp`, `rollback-after-a-reboot`, `moved-folders`, `cut-files-on-two`, `restarts-in-a-partial-cut`
+- `every-api-restore`, `every-api-salvage`, `every-api-forced-seal`, `kafka-planned-stops`, `kafka-questions`
+- `starting-places`, `copies-and-headers`, `careless-requests`, `first-readings-in-an-outage`
+
+Four of them passed as first written, and were sharpened until they met their bug. `every-api-forced-seal-of-a-leader` passed, so it has never been seen to fail.
+Nor did any real run show a stated loss to be too small: only the check's own tests do.
+
+Of the older scenarios, `delayed-syncs-large` had a wait of 5.38 s and a late checkpoint, and `safe-to-stop` a Kafka write that waited 6.03 s, all at a load average of 147.
+`billing-example` was started without its programs, and gave no verdict.
+
+## Scenarios that were changed
+
+No limit was.
+
+| | change | why |
+|---|---|---|
+| `busy-old-and-empty-disks`, `damaged-shared-files` | More load, until nodes have the shared files that the fault needs. | They had failed their own set-up. They have not since, in four runs each. |
+| `documented-loss`, `rollback-and-laggard`, `rollback-without-trace` | The machine's `/run` goes back with its disk. | A disk that goes back alone is now caught, as `put-back-with-cp` and `rollback-after-a-reboot` demand. |
+| all that use every API | Their Kafka producers have `partitioner=murmur2_random`. | A topic now refuses a producer that places keys otherwise than the native ones beside it. Unchanged, `every-api-kills-and-pauses` had 507 records refused, though no key was shared. |
+| `healthy-beside-a-hung-disk` | Its syncs hang until they are told to go on. | So the end of the fault is known. |
+| `rolling-upgrade` | It also asks for the upgrade while a node is down. | That was not checked. |
