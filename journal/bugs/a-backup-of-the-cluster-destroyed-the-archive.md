@@ -22,3 +22,6 @@ Below it only the index is compared, which misses a copy that was busy before it
 **What has no fix.** A copy of a stopped cluster that is started first *is* the cluster, as far as any byte shows. The original then finds itself replaced, and keeps its files.
 
 **Rejected.** Comparing nodes' boots needs no new format, but the map keeps only five. Recording a catalogue after it is written leaves a moment in which a new leader cannot tell it from a stranger's.
+
+**A second reader** found that a restored cluster kept the old one's stamps: the line that cleared them came before the one that copied them. Its index begins again, so every stamp of its own looked
+old enough to pass, and a backup of it was not told from it. Test: `a_copy_of_a_restored_cluster_does_not_follow_from_its_later_catalogue`.

@@ -23,3 +23,12 @@ Kinesis's shares go by stream and size, not by shard. So a shard that is down ca
 the 32 MiB, other streams' requests fail after 20 s.
 
 The cost: one partition has half of the buffer to itself, and a Kafka batch can be refused after a second without an answer where it used to wait. With over 64 MiB of Kinesis requests arriving or waiting at one node, some are throttled where they used to wait. A stranger who sends faster than the honest callers can still have their large requests throttled.
+
+**A second reader** found two wrong answers.
+
+- **The refusal reordered records.** Sixteen librdkafka producers on their defaults wrote 16 MB a second through a stall of 2.5 s. All sixteen had records stored out of order, where release 0.2 had none. None was doubled, and idempotent
+  producers kept their order. A batch without a producer id now waits until its partition has been stuck for 4 s, unless others wait for the room that its request holds. That costs the other slots of its connection as long.
+  It can still be overtaken after a longer stall, or when more is waiting than a credential's rooms hold (about 48 MB by default).
+  Test: `kafka_batches_without_a_producer_id_wait_out_a_failover_while_they_hold_up_nobody`.
+- **Kinesis told an SDK's retry "not stored"** when it was throttled before its call was looked up, or when its first attempt had gone to another node. That attempt may be stored. By the number in `amz-sdk-request`, a retry
+  now gets `InternalFailure` unless this node has seen every attempt fail. Tests: `a_retry_that_makes_way_as_it_arrives_is_left_in_doubt`, `a_retry_whose_first_attempt_went_to_another_node_is_left_in_doubt`.

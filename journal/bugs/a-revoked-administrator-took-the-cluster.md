@@ -13,4 +13,13 @@ A node without a map let `admin.toml` do both, since that is how a cluster begin
 Tests: `a_node_whose_seed_is_silent_founds_no_cluster_and_touches_no_store`, `a_node_that_has_only_borrowed_the_clusters_id_is_refused`.
 
 It costs this: to `init` a secured cluster, all of its nodes' seeds must be running, and the error names the one that is not. A node whose only seeds are other new nodes can still be
-founded by the holder, until one of them has joined. Give new nodes an old one among their seeds.
+founded by the holder, until one of them has joined. It must then be wiped. Give new nodes an old one among their seeds.
+
+**A second reader** used such a node, which has no seed with a cluster. Nothing tells it from the first node of a new cluster, so it can still be founded. But it led to the real cluster's store in two ways:
+
+- `init --restore` with the revoked file took the store from the running cluster. The catalogue knows of the revocation, so that claim is now refused unless the node was started with `--allow-restore`.
+  A real restore of such a cluster needs that flag too, and the error says so. Test: `a_revoked_administrator_restores_only_onto_nodes_that_were_started_for_it`.
+- Below cluster version 3, a cluster with the borrowed id and a higher index could have added to the catalogues, and then swept the objects away. Catalogues are now told by the first voters too.
+  Test: `a_cluster_that_has_only_borrowed_the_id_does_not_follow_from_the_catalogue`. A restored cluster's first map is checked in the same way, with no test of its own.
+
+A revocation guards the store only once it is in a catalogue, which takes a few seconds.

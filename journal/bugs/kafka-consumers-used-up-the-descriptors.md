@@ -9,5 +9,7 @@ services dial come last. A consumer whose reader would find none gets `KAFKA_STO
 
 Test: `kafka_consumers_leave_descriptors_for_files`.
 
-It costs two system calls for each connection. Readers still do not share connections, so a node needs about consumers x topics x nodes descriptors to serve them all at once. And if the whole
-machine runs out (`ENFILE`), a failed open still ends the node.
+It costs two system calls for each connection. Readers still do not share connections, so a node needs about consumers x topics x nodes descriptors to serve them all at once.
+
+**A second reader** took what was left: when the whole machine ran out (`ENFILE`), one failed open ended the node. The data folder's files are now tried again for ten seconds, during which the disk is merely slow.
+After that the node still stops, and loses nothing. Test: `a_file_waits_while_the_whole_machine_is_out_of_descriptors`.

@@ -20,3 +20,6 @@ Test: `a_restart_replays_only_a_few_small_records_for_each_key`.
 under 128 bytes write more snapshots: about 20 bytes a record, where it was as little as 3.
 
 **What remains.** A partition whose keys change by more than a whole piece (16,000 rows) in the time of one commit still cannot be resharded until that falls.
+
+**A second reader** killed the leader, or every node, at four steps of a split and of a merge, at cluster versions 2 and 3, with keys changing fast, and then sent every reading again. None was stored twice:
+`large_tables_that_change_fast_are_handed_on_whole_through_a_crash_at_any_step`.

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
-use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
@@ -40,9 +40,9 @@ impl<K: Ord + Clone> Shares<K> {
         Arc::new(Self { buffer_bytes, held, on_release: Notify::new() })
     }
 
-    /// Waits until `key` may take more. It gives up, with `false`, if that has given nothing back for a second: whoever
+    /// Waits until `key` may take more. It gives up, with `false`, if that has given nothing back for `patience`: whoever
     /// waited for it would hold up others in turn.
-    pub async fn room_for(&self, key: &K) -> bool {
+    pub async fn room_for(&self, key: &K, patience: Duration) -> bool {
         loop {
             let released = self.on_release.notified();
             let moved_at = {
@@ -53,10 +53,10 @@ impl<K: Ord + Clone> Shares<K> {
                 }
                 moved_at
             };
-            if moved_at.elapsed() >= REQUEST_TIMEOUT {
+            if moved_at.elapsed() >= patience {
                 return false;
             }
-            _ = timeout_at(moved_at + REQUEST_TIMEOUT, released).await;
+            _ = timeout_at(moved_at + patience, released).await;
         }
     }
 

@@ -147,11 +147,11 @@ impl SlotWriter {
         }
     }
 
-    /// Waits until the slot's partition may have more of the buffer. It says `false` if that holds its share and is not
-    /// answering, so that the caller can refuse the batch and go on to those for other partitions.
-    pub async fn room_for(&self, topic: &Stream, slot: u32) -> bool {
+    /// Waits until the slot's partition may have more of the buffer. It says `false` if that holds its share and has not
+    /// answered for `patience`, so that the caller can refuse the batch and go on to those for other partitions.
+    pub async fn room_for(&self, topic: &Stream, slot: u32, patience: Duration) -> bool {
         let partition = self.driver.peek(|Dispatcher(it)| it.partition_of(topic.id, slot));
-        self.shares.room_for(&(topic.id, partition)).await
+        self.shares.room_for(&(topic.id, partition), patience).await
     }
 }
 

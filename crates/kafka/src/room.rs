@@ -67,8 +67,12 @@ impl Rooms {
 
     /// Whether anyone waits for room that this credential's connections could give back.
     pub fn are_short(&self) -> bool {
-        let pools = [&self.frames, &self.decoded, &self.answers, &self.fetches].map(|room| &room.pools);
-        pools.into_iter().flatten().any(|pool| pool.waiting.load(Relaxed) > 0)
+        self.are_short_for_requests() || self.answers.is_awaited() || self.fetches.is_awaited()
+    }
+
+    /// The same, of the room that a request holds until it has been begun.
+    pub fn are_short_for_requests(&self) -> bool {
+        self.frames.is_awaited() || self.decoded.is_awaited()
     }
 }
 
@@ -87,6 +91,10 @@ impl Room {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.pools.iter().any(|pool| pool.waiting.load(Relaxed) > 0)
     }
 
     pub fn free_bytes(&self) -> usize {

@@ -31,6 +31,12 @@ impl CallId {
     }
 }
 
+/// Which attempt at its call a request is, by an `amz-sdk-request` such as `attempt=2; max=3`.
+pub(crate) fn attempt_number(header: Option<&str>) -> u32 {
+    let mut fields = header.unwrap_or_default().split(';');
+    fields.find_map(|field| field.trim().strip_prefix("attempt=")?.parse().ok()).unwrap_or(1)
+}
+
 /// One attempt at a time has it.
 pub(crate) type SharedCall = Arc<tokio::sync::Mutex<Call>>;
 
@@ -86,9 +92,16 @@ pub(crate) struct Call {
     wanted: Vec<usize>,
     on_their_way: Vec<Delivery>,
     answered: usize,
+    attempts_seen: u32,
 }
 
 impl Call {
+    /// Counts an attempt, and says whether an earlier one is unknown here. It may have gone to another node.
+    pub fn has_missed_any_before(&mut self, attempt: u32) -> bool {
+        self.attempts_seen = self.attempts_seen.saturating_add(1);
+        self.attempts_seen < attempt
+    }
+
     /// Whether an earlier attempt may have stored any record.
     pub fn has_begun(&self) -> bool {
         !self.outcomes.is_empty()

@@ -57,6 +57,15 @@ impl Serialize for Kind {
 }
 
 impl Error {
+    /// For a write that an earlier attempt may have stored. Throttling would say that it is not stored.
+    pub fn in_doubt(self) -> Self {
+        match self.kind {
+            Kind::ProvisionedThroughputExceeded => Kind::InternalFailure
+                .because(format!("perhaps stored by an earlier attempt. This one was {}", self.message)),
+            _ => self,
+        }
+    }
+
     pub fn status(&self) -> StatusCode {
         match self.kind {
             Kind::InternalFailure => StatusCode::INTERNAL_SERVER_ERROR,

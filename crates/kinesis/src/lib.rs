@@ -106,15 +106,19 @@ impl Service {
             let session = self.deputy.session(caller);
             Ok((session.requests.reserve(arrival.bytes).await?, session, body))
         };
-        let (_space, session, body) = self.arrivals.run(admit).await?;
         let target = text(&head.headers, "x-amz-target").unwrap_or_default();
+        let attempt = calls::attempt_number(text(&head.headers, "amz-sdk-request"));
+        let may_be_stored = attempt > 1 && target.contains("PutRecord");
+        let admitted = self.arrivals.run(admit).await;
+        let (_space, session, body) =
+            admitted.map_err(|it| if may_be_stored { it.in_doubt() } else { it })?;
         let operation = Operation::decode(target, encoding, &body)?;
         let subject: Subject = encoding.decode(&body)?;
         let call = text(&head.headers, "amz-sdk-invocation-id").map(|id| CallId::of(id, &body));
         let is_from_kpl = text(&head.headers, header::USER_AGENT.as_str()).is_some_and(kpl::is_named_in);
         drop(body);
         let region = signature.map_or(DEFAULT_REGION, |signature| signature.region);
-        operation.run(Context::new(session, subject, region, call, is_from_kpl), encoding).await
+        operation.run(Context::new(session, subject, region, (call, attempt), is_from_kpl), encoding).await
     }
 }
 

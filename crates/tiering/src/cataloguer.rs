@@ -131,8 +131,8 @@ impl Cataloguer {
         if self.due_at <= now.instant || self.stamp.1 && is_stamped {
             (self.due_at, self.stamp.1) = (Instant::NEVER, false);
             if let Some(url) = restore_from {
-                let cluster = bootstrap.cluster;
-                let work = async move |it: Arc<dyn Bucket>| Outcome::Round(first_map(&*it, cluster).await);
+                let ours = bootstrap.clone();
+                let work = async move |it: Arc<dyn Bucket>| Outcome::Round(first_map(&*it, &ours).await);
                 jobs.spawn_blocking(work).aim_at(url);
                 return Instant::NEVER;
             }
@@ -307,9 +307,12 @@ async fn round(
     Ok(Round::Written(Arc::new(Written { number, map, map_bytes, shards, restored, begins_a_chain })))
 }
 
-async fn first_map(bucket: &dyn Bucket, cluster: ClusterId) -> Result<Round, Error> {
-    match Catalogue::newest(bucket).await?.ok_or_else(catalogue::none_found)? {
-        (_, claim) if claim.cluster == cluster => Ok(Round::FirstMap(Box::new(claim.map()?))),
-        (_, other) => Err(Error::Failed(format!("cluster {} has taken it over", other.cluster))),
+async fn first_map(bucket: &dyn Bucket, ours: &Bootstrap) -> Result<Round, Error> {
+    let (_, claim) = Catalogue::newest(bucket).await?.ok_or_else(catalogue::none_found)?;
+    match claim.map()? {
+        map if map.bootstrap().is_some_and(|it| it.is_of_same_cluster(ours)) => {
+            Ok(Round::FirstMap(Box::new(map)))
+        }
+        _ => Err(Error::Failed(format!("cluster {} has taken it over", claim.cluster))),
     }
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::future::join_all;
 use tidelog_control::{Folder, Map};
 use tidelog_protocol::wire::{Bootstrap, Loss, Restored, StorePlan};
-use tidelog_protocol::{ClusterId, NodeId, Timestamp, marks};
+use tidelog_protocol::{ClusterId, CredentialId, NodeId, Timestamp, marks};
 
 use crate::catalogue::{self, Shards};
 use crate::name::DATA;
@@ -26,6 +26,7 @@ pub(crate) async fn prepare(
     StorePlan { url, bootstrap, claim }: &StorePlan,
     racer: (NodeId, Timestamp),
     is_running: bool,
+    allows_restore: bool,
 ) -> Result<Option<Restored>, Error> {
     let is_restore = bootstrap.restore_from.as_ref() == Some(url);
     for _ in 0..CLAIM_TRIES {
@@ -53,6 +54,11 @@ pub(crate) async fn prepare(
         };
         if !claim {
             return race(bucket, &format!("probe-{}-{}", racer.0, racer.1.0)).await.map(|()| None);
+        }
+        // An empty node honours `admin.toml`, and only here can it learn that it should not.
+        if !allows_restore && draft.map()?.is_revoked(CredentialId::FIRST) {
+            let why = "its cluster has revoked admin.toml: to restore that cluster, start this node with --allow-restore";
+            return Err(Error::Failed(why.into()));
         }
         match draft.append(bucket, number).await {
             Err(Error::Taken(_)) => marks::reached("a claim lost a race"),

@@ -30,11 +30,19 @@ pub struct Options {
     pub page_bytes: usize,
     /// The most memory for what has been fetched.
     pub cache_bytes: usize,
+    /// The node's operator lets it restore a cluster that has revoked its first administrator.
+    pub allows_restore: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { chunk_bytes: 16 << 20, small_bytes: 256 << 10, page_bytes: 128 << 10, cache_bytes: 4 << 30 }
+        Self {
+            chunk_bytes: 16 << 20,
+            small_bytes: 256 << 10,
+            page_bytes: 128 << 10,
+            cache_bytes: 4 << 30,
+            allows_restore: false,
+        }
     }
 }
 
@@ -118,8 +126,10 @@ impl Tiering {
     pub fn prepare(&mut self, now: Now, me: NodeId, call: Call, plan: StorePlan) {
         if !std::mem::replace(&mut self.is_preparing, true) {
             let (url, is_running) = (plan.url.clone(), *self.jobs.url == *plan.url);
+            let allows_restore = self.options.allows_restore;
             let job = self.jobs.spawn_blocking(async move |bucket| {
-                Outcome::Prepared(call, claim::prepare(&*bucket, &plan, (me, now.wall), is_running).await)
+                let preparing = claim::prepare(&*bucket, &plan, (me, now.wall), is_running, allows_restore);
+                Outcome::Prepared(call, preparing.await)
             });
             job.aim_at(&url);
         }

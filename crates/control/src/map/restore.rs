@@ -147,9 +147,10 @@ impl Map {
             (bootstrap.restore_from.clone(), archive.last_attempt.0 + JUMP);
         (self.last_stream.0, self.last_partition.0) = (old.last_stream.0 + JUMP, old.last_partition.0 + JUMP);
         self.last_intent = old.last_intent;
-        (self.safeguards.stamps, self.safeguards.heirs) = Default::default();
         // Its objects may be in the formats of that version.
         (self.version, self.safeguards) = (old.version, old.safeguards);
+        // They go by the map's index, which begins again.
+        self.safeguards.stamps = Default::default();
         self.last_producer = old.last_producer + JUMP;
         self.last_producer_at_deletion = self.last_producer;
         // A producer that knows the old routes takes only those of a later epoch.

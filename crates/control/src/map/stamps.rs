@@ -27,7 +27,11 @@ impl Map {
         let Stamps { stored, recent } = &self.safeguards.stamps;
         // One from before a catalogue of its own is in a store that has been put back.
         let is_ours = |stamp: (u64, u64)| stamp.0 < *stored || recent.contains(&stamp);
-        catalogued.index <= self.index && catalogued.last_stamp().is_none_or(is_ours)
+        // Whoever founds a cluster chooses its id.
+        let founders = self.bootstrap().zip(catalogued.bootstrap());
+        founders.is_none_or(|(ours, theirs)| ours.is_of_same_cluster(theirs))
+            && catalogued.index <= self.index
+            && catalogued.last_stamp().is_none_or(is_ours)
     }
 
     pub(super) fn stamp(&mut self, stamp: u64, stored: u64) {
@@ -37,5 +41,48 @@ impl Map {
             stamps.recent.retain(|(index, _)| *index >= stamps.stored);
             stamps.recent.push((self.index, stamp));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::wire::Bootstrap;
+    use tidelog_protocol::{ClusterId, Member, NodeId, Timestamp, Version};
+
+    use super::*;
+
+    fn bootstrap(voter: u64, version: Version) -> Bootstrap {
+        let voters = vec![Member { id: NodeId(voter), address: "127.0.0.1:1".into() }];
+        Bootstrap { cluster: ClusterId(7), voters, restore_from: None, version }
+    }
+
+    fn founded(bootstrap: &Bootstrap, index: u64) -> Map {
+        let mut map = Map { index, ..Map::default() };
+        map.apply_bootstrap(bootstrap);
+        map
+    }
+
+    fn stamped(mut map: Map, index: u64, stamp: u64) -> Map {
+        let stored = map.last_stamp().map_or(0, |(index, _)| index);
+        map.index = index;
+        map.stamp(stamp, stored);
+        map
+    }
+
+    #[test]
+    fn a_cluster_that_has_only_borrowed_the_id_does_not_follow_from_the_catalogue() {
+        let [real, other] = [1, 2].map(|voter| bootstrap(voter, Version::FIRST));
+        assert!(founded(&real, 9).follows(&founded(&real, 5)) && founded(&real, 9).follows(&Map::default()));
+        assert!(!founded(&other, 9).follows(&founded(&real, 5)));
+    }
+
+    #[test]
+    fn a_copy_of_a_restored_cluster_does_not_follow_from_its_later_catalogue() {
+        let old = stamped(stamped(founded(&bootstrap(1, Version::SAFEGUARDS), 1), 1000, 1), 1001, 2);
+        let (claim, _) = old.restored(&bootstrap(2, Version::SAFEGUARDS), Default::default(), Timestamp(0));
+        let backup = stamped(claim.clone(), 5, 3);
+        let (real, copy) = (stamped(backup.clone(), 6, 4), stamped(backup.clone(), 7, 5));
+        assert!(backup.follows(&claim) && real.follows(&backup));
+        assert!(!copy.follows(&real));
     }
 }

@@ -1,5 +1,6 @@
 //! Writing: Produce and InitProducerId.
 
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
@@ -10,6 +11,7 @@ use kafka_protocol::messages::{
     InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse, ProducerId, TopicName,
 };
 use tidelog_client::{AppendError, Appending, SlotBatch};
+use tidelog_protocol::timing::{REQUEST_TIMEOUT, RETRY};
 use tidelog_protocol::wire::Refusal;
 use tidelog_protocol::{MAX_KEY_BYTES, Stream};
 
@@ -25,6 +27,8 @@ use crate::topic::Topic;
 
 /// After one that takes this long to copy, other connections have their turn.
 const LONG_BATCH: Duration = Duration::from_micros(200);
+/// It outlasts a failover, and leaves the connection's other slots their five seconds.
+const PATIENCE_FOR_ORDER: Duration = Duration::from_secs(4);
 
 /// Queues the request's batches, so that they are stored before those of the connection's next request.
 pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
@@ -42,7 +46,7 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         let mut slots = Vec::with_capacity(data.partition_data.len());
         for slot in data.partition_data {
             let has_room = match &topic {
-                Ok(topic) => cx.session.writer.room_for(&topic.stream, slot.index as u32).await,
+                Ok(topic) => wait_for_room(&cx.session, topic, &slot).await,
                 Err(_) => true,
             };
             let stuck = Err(ResponseError::NotEnoughReplicas.into());
@@ -81,6 +85,22 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         ensure!(outcomes.all(|it| it.error_code == 0), "a batch that wanted no ack has failed");
         Ok(Answer { frame: Vec::new(), context: Some(cx) })
     }))
+}
+
+/// Says `false` if the slot's partition holds its share of the buffer, and is stuck.
+///
+/// A batch that is refused comes again behind later ones. Without a producer id it is then stored out of order, so such a
+/// batch waits longer, unless others need the room that its request holds.
+async fn wait_for_room(session: &Session, topic: &Topic, data: &PartitionProduceData) -> bool {
+    let (records, mut patience) = (data.records.as_deref().unwrap_or_default(), REQUEST_TIMEOUT);
+    let is_unnumbered = LazyLock::new(|| Batch::decode(records).is_ok_and(|it| it.sequence.is_none()));
+    while !session.writer.room_for(&topic.stream, data.index as u32, patience).await {
+        if patience >= PATIENCE_FOR_ORDER || session.rooms.are_short_for_requests() || !*is_unnumbered {
+            return false;
+        }
+        patience += RETRY;
+    }
+    true
 }
 
 async fn queue(

@@ -135,6 +135,8 @@ pub(crate) struct Context {
     region: String,
     /// What an SDK's retries of it have in common.
     call: Option<CallId>,
+    /// Which of those attempts it is, from 1.
+    attempt: u32,
     is_from_kpl: bool,
     /// For an answer that may be long.
     space: Mutex<Option<Space>>,
@@ -145,10 +147,10 @@ impl Context {
         session: Arc<Session>,
         subject: Subject,
         region: &str,
-        call: Option<CallId>,
+        (call, attempt): (Option<CallId>, u32),
         is_from_kpl: bool,
     ) -> Self {
-        Self { session, subject, region: region.into(), call, is_from_kpl, space: Mutex::default() }
+        Self { session, subject, region: region.into(), call, attempt, is_from_kpl, space: Mutex::default() }
     }
 
     /// An operation calls this before it fetches what may make a long answer.

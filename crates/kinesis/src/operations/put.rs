@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidelog_client::{Outcome, Reason, Write};
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::End;
 use tidelog_protocol::{HashFunction, MAX_VALUE_BYTES, PartitionId, Stream};
 
@@ -164,20 +165,24 @@ async fn store(
     let call =
         context.call.map_or_else(SharedCall::default, |id| context.session.calls.join(id, records.len()));
     let mut call = call.lock().await;
-    let (mut stream, mut outcomes) = send((records, grace_seconds), &mut call, &writer, context).await?;
+    let has_missed_any = call.has_missed_any_before(context.attempt);
+    let doubted = |error: Error| if has_missed_any { error.in_doubt() } else { error };
+    let (mut stream, mut outcomes) =
+        send((records, grace_seconds), &mut call, &writer, context).await.map_err(doubted)?;
     // The producer outlives requests, so it may have been aiming at an earlier stream of this name.
     let was_deleted = |it: &Outcome| {
         matches!(it, Outcome::Refused(Reason::StreamDeleted) | Outcome::Unknown(Reason::StreamDeleted))
     };
     if outcomes.iter().all(was_deleted) {
         *call = Call::default();
-        (stream, outcomes) = send((records, grace_seconds), &mut call, &writer, context).await?;
+        (stream, outcomes) =
+            send((records, grace_seconds), &mut call, &writer, context).await.map_err(doubted)?;
     }
     let contents: Vec<_> = records.iter().map(|it| (it.key.as_bytes(), it.data)).collect();
     placing::find_offsets(&contents, &mut outcomes, context).await;
     let (mut results, mut bounds) = (Vec::new(), Vec::new());
     for outcome in outcomes {
-        let number = sequence_number(outcome, &mut bounds, context).await;
+        let number = sequence_number(outcome, &mut bounds, context).await.map_err(doubted);
         results.push(
             number
                 .map(|it| Placed { shard_id: Layout::of(&stream).shard(it.partition), sequence_number: it }),
@@ -204,7 +209,7 @@ async fn send(
         records.iter().map(|record| record.write(Layout::of(&stream), grace_seconds)).collect();
     let bytes = records.iter().map(|it| RECORD_BYTES + it.key.len() + it.data.len()).sum();
     let (writing, kind) = (&context.session.writing, (stream.id, bytes <= SMALL_BYTES));
-    if !writing.room_for(&kind).await {
+    if !writing.room_for(&kind, REQUEST_TIMEOUT).await {
         let why = "too many records are waiting for a shard of this stream";
         return Err(match call.has_begun() {
             true => Kind::InternalFailure.because(format!("perhaps stored by an earlier attempt: {why}")),

@@ -138,6 +138,7 @@ impl Setup {
             small_bytes: random.magnitude(16, 4 << 10),
             page_bytes: random.magnitude(32, 4 << 10) as usize,
             cache_bytes: random.magnitude(16 << 10, 1 << 20) as usize,
+            allows_restore: false,
         };
         let control = &mut self.config.control;
         control.catalogue_every = random.span(ms(200), secs(2));

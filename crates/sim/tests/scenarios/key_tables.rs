@@ -1,5 +1,7 @@
 //! Key tables that are large, or change fast, beside the pieces that they are handed on in.
 
+use tidelog_protocol::Versions;
+
 use crate::script::*;
 
 fn numbered(van: u32, key_seq: u64) -> Reading {
@@ -70,4 +72,43 @@ fn a_restart_replays_only_a_few_small_records_for_each_key() {
             s.expect(Promise::Majority, is_recent, "over three records of each key would be replayed");
         }
     });
+}
+
+#[test]
+fn large_tables_that_change_fast_are_handed_on_whole_through_a_crash_at_any_step() {
+    let steps = [Step::Inheriting, Step::Sealing, Step::Sealed, Step::Opening];
+    for (is_merge, kills_all) in [(false, false), (false, true), (true, false), (true, true)] {
+        for (build, step) in [Versions::OF_THE_LAST_RELEASE, Versions::OF_THIS_BUILD]
+            .into_iter()
+            .flat_map(|build| steps.map(|step| (build, step)))
+        {
+            Scenario::of(3, 2)
+                .with_nodes(|node| (node.tuning.piece_bytes, node.storage.versions) = (1024, build))
+                .variant(format!("merge {is_merge}, all {kills_all}, {step:?}, version {}", build.newest))
+                .on_seeds(2)
+                .play(|s| crash_at(s, step, is_merge, kills_all));
+        }
+    }
+}
+
+fn crash_at(s: &mut Stage, step: Step, is_merge: bool, kills_all: bool) {
+    const KEYS: u32 = 1500;
+    save_keys(s, KEYS, 0);
+    s.slow_all_disks(ms(20));
+    let reshard = if is_merge { s.merge(P1, P2) } else { s.split(P1) };
+    let mut writes = Vec::new();
+    while writes.len() < KEYS as usize && !s.comes_true(ms(4), |world| reshard.has_reached(step, world)) {
+        writes.push(s.send(numbered(writes.len() as u32, 1)));
+    }
+    s.assume(reshard.has_reached(step, s));
+    let victims = if kills_all { vec![0, 1, 2] } else { vec![s.leader(P1)] };
+    victims.iter().for_each(|node| s.kill(*node));
+    s.wait(secs(1));
+    victims.iter().for_each(|node| s.start(*node));
+    s.slow_all_disks(ms(1));
+    s.ends(&reshard);
+    writes.iter().for_each(|write| _ = s.saved(*write));
+    // A row that the children lack would have its reading stored again.
+    save_keys(s, writes.len() as u32, 1);
+    save_keys(s, KEYS, 0);
 }

@@ -6,6 +6,7 @@
 mod drag;
 mod memory;
 mod name;
+mod opening;
 mod quota;
 mod real;
 mod run_file;

@@ -6,6 +6,7 @@ use std::{fs, io};
 
 use tidelog_protocol::FastMap;
 
+use super::opening::patiently;
 use super::trash::is_trash;
 use super::unless_missing;
 use super::{FileName, Space};
@@ -31,10 +32,10 @@ pub struct Quota {
 impl Quota {
     /// Reads the limit again. The folder is measured only when the limit has changed.
     pub fn refresh(&mut self, folder: &Path) -> io::Result<()> {
-        let text = unless_missing(fs::read_to_string(folder.join(FILE)))?.unwrap_or_default();
+        let text = unless_missing(patiently(|| fs::read_to_string(folder.join(FILE))))?.unwrap_or_default();
         let limit_bytes = text.trim().parse().ok();
         if limit_bytes.is_some() && limit_bytes != self.limit_bytes {
-            let files = fs::read_dir(folder)?.flatten().filter(|file| !is_trash(file));
+            let files = patiently(|| fs::read_dir(folder))?.flatten().filter(|file| !is_trash(file));
             (self.used_bytes, self.counted) = Default::default();
             for file in files {
                 let bytes = file.metadata().map_or(0, |file| used_by(&file));

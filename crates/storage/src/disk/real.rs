@@ -11,6 +11,7 @@ use tidelog_protocol::{FastMap, NodeId, codec};
 use twox_hash::XxHash3_64;
 
 use super::drag::Drag;
+use super::opening::patiently;
 use super::quota::{self, Quota};
 use super::run_file::RunFile;
 use super::staging::Staging;
@@ -126,8 +127,8 @@ impl RealDisk {
         }
         let forgotten = files.forgotten;
         drop(files);
-        let file =
-            Arc::new(OpenOptions::new().read(true).write(true).create(create).open(self.path_of(name))?);
+        let open = || OpenOptions::new().read(true).write(true).create(create).open(self.path_of(name));
+        let file = Arc::new(patiently(open)?);
         match name {
             FileName::Wal(_) => system::bypass_cache(&file),
             FileName::Shared(_) => system::read_no_further(&file),
@@ -152,7 +153,7 @@ impl RealDisk {
     /// Whole pages need not pass through the page cache, which would cost more than all else in writing them.
     /// The cached descriptor cannot be used, since it is read from at any alignment.
     fn write_past_cache(&self, name: FileName, at: u64, bytes: &[u8]) -> io::Result<()> {
-        let file = OpenOptions::new().write(true).open(self.path_of(name))?;
+        let file = patiently(|| OpenOptions::new().write(true).open(self.path_of(name)))?;
         system::bypass_cache(&file);
         self.staging.aligned(bytes, |bytes| file.write_all_at(bytes, at))
     }
@@ -190,7 +191,7 @@ impl RealDisk {
 
 impl Disk for RealDisk {
     fn list(&self) -> Result<Vec<FileName>, Fatal> {
-        let files = fs::read_dir(&self.path).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let files = patiently(|| fs::read_dir(&self.path)).and_then(Iterator::collect::<io::Result<Vec<_>>>);
         let files = files.map_err(|reason| Fatal::new("list", &self.path, reason))?;
         let mut names: Vec<_> =
             files.iter().filter_map(|file| FileName::parse(file.file_name().to_str()?)).collect();
@@ -227,7 +228,7 @@ impl Disk for RealDisk {
         self.attempt("read", name, || {
             let file = match name {
                 // The cached descriptor would want an aligned buffer.
-                FileName::Wal(_) => File::open(self.path_of(name)).map(Arc::new),
+                FileName::Wal(_) => patiently(|| File::open(self.path_of(name))).map(Arc::new),
                 _ => self.file(name, false),
             };
             unless_missing(file)?.map_or(Ok(Vec::new()), |file| read_up_to(&file, at, bytes))

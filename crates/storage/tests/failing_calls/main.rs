@@ -80,6 +80,21 @@ fn descriptors_run_out() {
 }
 
 #[test]
+fn a_file_waits_while_the_whole_machine_is_out_of_descriptors() {
+    let folder = tempfile::tempdir().unwrap();
+    let (disk, mut opens) = (RealDisk::open(folder.path()).unwrap(), 0..);
+    let decide = move |kind| match kind == Kind::Open && opens.next().is_some_and(|n| n % 3 < 2) {
+        true => Outcome::Fail(libc::ENFILE),
+        false => Outcome::Proceed,
+    };
+    intercept(folder.path().into(), decide, || {
+        disk.write(FileName::Spare, 0, b"van").unwrap();
+        assert_eq!(disk.read(FileName::Spare, 0, 3).unwrap(), b"van");
+        assert!(disk.list().unwrap().contains(&FileName::Spare));
+    });
+}
+
+#[test]
 fn the_device_fails_in_reading() {
     use Kind::*;
     fail_each_in_turn(libc::EIO, &[Open, Examine, List, Lock, Read, Measure]);

@@ -79,6 +79,9 @@ pub struct Args {
     /// The disk was put back from a snapshot, so catch up before voting. Give it for one start only
     #[arg(long, env = "TIDELOG_RESTORED", value_parser = BoolishValueParser::new())]
     restored: bool,
+    /// Let admin.toml restore onto this node a cluster that has revoked it. Give it for that restore only
+    #[arg(long, env = "TIDELOG_ALLOW_RESTORE", value_parser = BoolishValueParser::new())]
+    allow_restore: bool,
     /// This node's file from `tidelog certs`. It turns on TLS and credentials, and may be replaced while the node runs
     #[arg(long, env = "TIDELOG_IDENTITY", value_name = "FILE")]
     identity: Option<PathBuf>,
@@ -186,6 +189,7 @@ impl Args {
         config.strict_recovery = self.strict_recovery;
         config.trust_disk = self.trust_disk;
         config.suspect_disk = self.restored;
+        config.tiering.allows_restore = self.allow_restore;
         Ok(config)
     }
 

@@ -9,7 +9,7 @@ use kafka_protocol::messages::{FetchRequest, ProduceRequest, TopicName};
 use super::kafka::{Kafka, decode, fetch, frame};
 use crate::support::{TestCluster, eventually, exchange};
 
-fn start(nodes: usize, memory: &str) -> TestCluster {
+pub(super) fn start(nodes: usize, memory: &str) -> TestCluster {
     let mut cluster = TestCluster::planned(nodes);
     cluster.nodes_mut().iter_mut().for_each(|node| node.flags = vec![format!("--memory={memory}")]);
     cluster.listen_for_kafka().unwrap();
@@ -47,7 +47,7 @@ fn consumers_of_many_slots_take_turns_within_the_memory() {
 }
 
 /// A topic, the only node that has it, which is not the first, and a topic that some other node has.
-fn two_topics(cluster: &TestCluster) -> (&'static str, usize, &'static str) {
+pub(super) fn two_topics(cluster: &TestCluster) -> (&'static str, usize, &'static str) {
     let holder_of = |topic: &&str| {
         cluster.tidelog(&format!("stream create {topic} --slots 1 --replicas 1")).succeeds();
         cluster.nodes_named(
@@ -107,7 +107,11 @@ fn kafka_writes_for_a_partition_that_is_down_hold_up_no_others() {
 
 /// The answer to a `PutRecords` of so many records of 600 KB.
 fn put(http: &str, stream: &str, records: usize) -> String {
-    let record = format!(r#"{{"PartitionKey": "k", "Data": "{}"}}"#, "A".repeat(800_000));
+    put_under(http, (stream, "k"), records)
+}
+
+fn put_under(http: &str, (stream, key): (&str, &str), records: usize) -> String {
+    let record = format!(r#"{{"PartitionKey": "{key}", "Data": "{}"}}"#, "A".repeat(800_000));
     let body = format!(r#"{{"StreamName": "{stream}", "Records": [{}]}}"#, vec![record; records].join(","));
     let kind = "Content-Type: application/x-amz-json-1.1\r\nX-Amz-Target: Kinesis_20131202.PutRecords";
     exchange(
@@ -135,4 +139,51 @@ fn kinesis_writes_for_a_shard_that_is_down_hold_up_no_other_stream() {
     assert!(first.contains("waiting for a shard"), "{first}");
     save(fine);
     assert!(answers.try_iter().all(|answer| answer.contains("waiting for a shard")));
+}
+
+/// One that is refused comes again behind later ones, and only a producer id would put that right.
+#[test]
+fn kafka_batches_without_a_producer_id_wait_out_a_failover_while_they_hold_up_nobody() {
+    let mut cluster = start(3, "512MiB");
+    let (stuck, down, _) = two_topics(&cluster);
+    let mut writers: Vec<_> = (0..24).map(|_| Kafka::plain(&cluster)).collect();
+    eventually("it is saved", || {
+        let answer = decode::<ProduceRequest>(writers[0].call(&produce(stuck, 1)).unwrap(), 3);
+        (answer.responses[0].partition_responses[0].error_code == 0).then_some(())
+    });
+    cluster.kill(down).unwrap();
+
+    // This is more than the partition's share of the buffer.
+    let (request, began) = (produce(stuck, 1_000_000), Instant::now());
+    let soonest = std::thread::scope(|scope| {
+        let calls: Vec<_> =
+            writers.iter_mut().map(|it| scope.spawn(|| it.call(&request).map(|_| began.elapsed()))).collect();
+        calls.into_iter().map(|call| call.join().unwrap().unwrap()).min().unwrap()
+    });
+    assert!(soonest >= Duration::from_secs(4), "one was refused after {soonest:?}");
+}
+
+#[test]
+#[should_panic(expected = "a shard that is up was throttled")]
+fn known_issue_kinesis_writes_for_a_shard_that_is_down_hold_up_its_streams_other_shards() {
+    let mut cluster = start(3, "512MiB");
+    cluster.tidelog("stream create s --partitions 6 --replicas 1").succeeds();
+    let http = cluster.nodes()[0].http.clone();
+    let holder_of = |key: &String| {
+        let saved =
+            cluster.tidelog("produce s --json").input(format!(r#"{{"key": "{key}", "value": ""}}"#)).json();
+        let partition = cluster.open().into_iter().find(|it| it["id"] == saved["partition"]).unwrap();
+        cluster.nodes_named(&partition["replicas"])[0]
+    };
+    let mut keys = (0..).map(|n| format!("k{n}")).map(|key| (holder_of(&key), key));
+    let (down, stuck) = keys.find(|(holder, _)| *holder != 0).unwrap();
+    let (_, fine) = keys.find(|(holder, _)| *holder != down).unwrap();
+    cluster.kill(down).unwrap();
+
+    let (answered, answers) = std::sync::mpsc::channel();
+    for (http, stuck, answered) in vec![(http.clone(), stuck, answered); 8] {
+        std::thread::spawn(move || answered.send(put_under(&http, ("s", &stuck), 7)));
+    }
+    answers.recv().unwrap();
+    assert!(put_under(&http, ("s", &fine), 1).contains("SequenceNumber"), "a shard that is up was throttled");
 }

@@ -3,6 +3,8 @@
 mod crowds;
 mod kafka;
 mod process;
+mod restoring;
+mod retries;
 mod revocation;
 mod sizes;
 mod stalls;

@@ -7,7 +7,7 @@ use tidelog_security::{Credentials, NodeIdentity};
 use super::kafka::Kafka;
 use super::{ask, is_hang_up};
 use crate::support::secured::{Connection, file_of, issue, make_certs, secured};
-use crate::support::{eventually, tidelog};
+use crate::support::{TestCluster, eventually, tidelog};
 
 #[test]
 fn a_node_whose_seed_is_silent_founds_no_cluster_and_touches_no_store() {
@@ -35,6 +35,19 @@ fn a_node_whose_seed_is_silent_founds_no_cluster_and_touches_no_store() {
         let answer = ask(new, &revoked, request);
         assert!(matches!(&answer, Err(Refusal::Unavailable(why)) if why.contains("--seeds")), "{answer:?}");
     }
+}
+
+/// Nothing tells such a node from the first of a new cluster.
+#[test]
+#[should_panic(expected = "a revoked administrator has founded a cluster")]
+fn known_issue_a_node_that_has_no_seed_with_a_cluster_honours_a_revoked_administrator() {
+    let old = secured(1);
+    issue(&old, "ops", "--admin *");
+    old.tidelog("credential revoke 0").succeeds();
+    let mut new = TestCluster::planned(1);
+    new.nodes_mut()[0].flags = old.nodes()[0].flags.clone();
+    new.use_credentials(file_of(&old, "admin"));
+    assert!(new.up().is_err(), "a revoked administrator has founded a cluster");
 }
 
 #[test]
