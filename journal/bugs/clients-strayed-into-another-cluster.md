@@ -18,5 +18,10 @@ A client that outlives its cluster waits, and says why, until it is started agai
 
 **What failed.** Holding subscriptions back until the node had answered cost a round trip at each reshard, which a test noticed. Their pages are held instead.
 
-**What is left.** A `tl1_` token, and a client of the last release, cannot tell. A restored cluster has a new id and does not say whose place it took, so a
-client takes any restored cluster that it meets as its entry node for its own. A client whose very first contact is a stranger stays with it.
+**What is left.** A `tl1_` token, and a client of the last release, cannot tell. An old token has nothing in it to tell by, and must stay valid:
+`known_issue_an_undated_checkpoint_of_another_cluster_is_accepted`. A producer, reader or administrator whose very first contact is a stranger stays with it, even if
+others of the same `Client` are at home. One that has looked up no stream takes any restored cluster for its own, and none can tell a restored copy of its own cluster.
+
+**A second reader** found that any cluster that had ever been restored was taken for the client's own, and saved its records. A client now remembers up to eight
+streams that it has looked up, and a restored cluster must show one of them, with the same id and time of birth: `a_cluster_that_was_restored_from_another_is_sent_no_record`.
+That costs a round trip after a restore. A client whose streams were all made too late to be restored must be started again.

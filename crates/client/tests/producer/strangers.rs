@@ -42,3 +42,17 @@ fn a_producer_goes_on_in_a_restored_cluster() {
     world.run_ms(1000);
     assert!(world.outcomes[&0].is_saved());
 }
+
+#[test]
+fn a_cluster_that_was_restored_from_another_is_sent_no_record() {
+    let (mut world, producer) = replaced();
+    (world.strangers_are_restored, world.strangers_are_unrelated) = (true, true);
+    world.submit(producer, Write::new("van", "x"));
+    world.run_ms(5000);
+    assert!(world.heard.iter().all(|(_, frame)| matches!(frame, ClientFrame::Ping | ClientFrame::Call(..))));
+    assert!(world.pool.trouble().contains("was restored"), "{}", world.pool.trouble());
+
+    world.strangers.remove(&NODES[2].into());
+    world.run_ms(2000);
+    assert!(world.outcomes[&0].is_saved());
+}

@@ -59,6 +59,8 @@ pub struct World {
     /// Nodes that say that they are of another cluster.
     pub strangers: BTreeSet<Address>,
     pub strangers_are_restored: bool,
+    /// Their stream has the name and the id of ours, and was made at another time.
+    pub strangers_are_unrelated: bool,
     /// Partitions that nothing reaches.
     pub unreachable: BTreeSet<PartitionId>,
     pub outcomes: BTreeMap<u64, Outcome>,
@@ -88,6 +90,7 @@ impl World {
             cut_off,
             strangers: BTreeSet::new(),
             strangers_are_restored: false,
+            strangers_are_unrelated: false,
             unreachable,
             outcomes,
             heard,
@@ -193,7 +196,14 @@ impl World {
                             version: Versions::OF_THIS_BUILD.newest,
                         }),
                     })),
-                    Request::Resolve(name) => self.model.resolve(&name),
+                    Request::Resolve(name) => {
+                        let mut answer = self.model.resolve(&name);
+                        if let Ok(Response::Resolve(stream, _)) = &mut answer {
+                            stream.created_at.0 +=
+                                u64::from(self.strangers_are_unrelated && self.strangers.contains(node));
+                        }
+                        answer
+                    }
                     other => panic!("a pool has no business with {other:?}"),
                 },
             ),

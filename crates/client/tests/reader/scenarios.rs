@@ -307,3 +307,16 @@ fn a_reader_leaves_a_holder_that_answers_pings_and_has_nothing_of_the_tail() {
     world.cluster.lineage.write(10);
     world.run_until(5000, |world| world.has_read_all(reader, ALL));
 }
+
+/// The last release's tokens must stay valid, and have nothing in them to tell clusters by.
+#[test]
+#[should_panic(expected = "it passed over records")]
+fn known_issue_an_undated_checkpoint_of_another_cluster_is_accepted() {
+    let mut theirs = merged();
+    let reader = theirs.read(until_end());
+    theirs.ending(reader).unwrap();
+    let place = Checkpoint { stream_created_at: None, ..theirs.app(reader).reader.checkpoint().unwrap() };
+    let mut ours = merged();
+    let reader = ours.read(from(place.to_string().parse().unwrap()));
+    assert!(ours.ending(reader).is_err(), "it passed over records");
+}

@@ -3,12 +3,22 @@
 //! Addresses are used again, and every cluster numbers its partitions from 1. So each connection begins by asking who the
 //! node is. The first cluster to be named is the client's own. From then on a node is sent no call or record, and its pages
 //! are not used, until it has named that one.
+//!
+//! A restored cluster has a new name, and does not say whose place it took. It is taken for the client's once it has shown
+//! a stream that the client knows, with the same id and time of birth.
 
-use tidelog_protocol::ClusterId;
-use tidelog_protocol::wire::{Bootstrap, CallId};
+use tidelog_protocol::net::ConnId;
+use tidelog_protocol::wire::{Bootstrap, CallId, Request, Response};
+use tidelog_protocol::{ClusterId, Instant, Stream, StreamId, Timestamp};
+
+use super::Answer;
 
 /// The question that each connection begins with.
 pub(super) const IDENTITY_CALL: CallId = CallId(u64::MAX);
+/// The question that a restored cluster is then asked.
+pub(super) const PROOF_CALL: CallId = CallId(u64::MAX - 1);
+/// More than one, since a stream may have been deleted, or made too late to be restored.
+const MAX_LANDMARKS: usize = 8;
 
 /// How far a node's word goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,19 +32,72 @@ pub(super) enum Say {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Home(Option<ClusterId>);
+pub(super) struct Home {
+    cluster: Option<ClusterId>,
+    /// Some streams that the client has looked up. The first is the next to be asked for.
+    landmarks: Vec<(String, StreamId, Timestamp)>,
+    trial: Option<Trial>,
+}
+
+/// A restored cluster that has been asked for a landmark.
+#[derive(Debug)]
+struct Trial {
+    conn: ConnId,
+    cluster: ClusterId,
+    due: Instant,
+}
 
 impl Home {
     pub fn is_known(&self) -> bool {
-        self.0.is_some()
+        self.cluster.is_some()
+    }
+
+    /// The client's own cluster has this stream.
+    pub fn note(&mut self, Stream { name, id, created_at, .. }: &Stream) {
+        if let Some(known) = self.landmarks.iter_mut().find(|(known, ..)| known == name) {
+            (known.1, known.2) = (known.1, known.2).max((*id, *created_at));
+        } else if self.landmarks.len() < MAX_LANDMARKS {
+            self.landmarks.reserve_exact(1);
+            self.landmarks.push((name.clone(), *id, *created_at));
+        }
+    }
+
+    /// What the entry node must answer by `due`, if it is of a restored cluster that is not yet the client's.
+    pub fn begin_trial(&mut self, conn: ConnId, theirs: Option<&Bootstrap>, due: Instant) -> Option<Request> {
+        let is_new = |it: &&Bootstrap| self.cluster.is_some_and(|ours| ours != it.cluster);
+        let cluster = theirs.filter(is_new).filter(|it| it.restore_from.is_some())?.cluster;
+        let name = self.landmarks.first()?.0.clone();
+        self.landmarks.rotate_left(1);
+        self.trial = Some(Trial { conn, cluster, due });
+        Some(Request::Resolve(name))
+    }
+
+    /// By when the node on `conn` must answer, if it is on trial.
+    pub fn trial_due(&self, conn: ConnId) -> Instant {
+        self.trial.as_ref().filter(|trial| trial.conn == conn).map_or(Instant::NEVER, |trial| trial.due)
+    }
+
+    /// Takes in its answer. If it is not to be used, this says why.
+    pub fn end_trial(&mut self, conn: ConnId, answer: Answer) -> Result<(), String> {
+        let Trial { cluster, .. } = self.trial.take_if(|trial| trial.conn == conn).ok_or("answers twice")?;
+        let is_known = |it: &Stream| self.landmarks.contains(&(it.name.clone(), it.id, it.created_at));
+        if !matches!(&answer, Ok(Response::Resolve(stream, _)) if is_known(stream)) {
+            return Err(format!(
+                "is in cluster {cluster}, which was restored and has shown no stream that this client knows: \
+                 if it has taken the old one's place, start the client again"
+            ));
+        }
+        self.cluster = Some(cluster);
+        Ok(())
     }
 
     /// Takes in what a node says of its cluster. If it is not to be used, this says why.
     pub fn admit(&mut self, theirs: Option<&Bootstrap>, say: Say) -> Result<(), String> {
-        match (self.0, theirs) {
+        match (self.cluster, theirs) {
             (None, _) => {}
             _ if say == Say::Final => {}
             (Some(ours), Some(theirs)) if ours == theirs.cluster => {}
+            // A client that knows no stream has nothing to tell it by.
             (Some(_), Some(theirs)) if say == Say::Entry && theirs.restore_from.is_some() => {}
             (Some(ours), Some(Bootstrap { cluster, .. })) => {
                 return Err(format!(
@@ -43,7 +106,7 @@ impl Home {
             }
             (Some(_), None) => return Err("is not part of a cluster yet".into()),
         }
-        self.0 = theirs.map(|bootstrap| bootstrap.cluster);
+        self.cluster = theirs.map(|bootstrap| bootstrap.cluster);
         Ok(())
     }
 }

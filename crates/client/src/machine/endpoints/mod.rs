@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::timing::RECENT;
+use tidelog_protocol::timing::{ACK_TIMEOUT, RECENT};
 use tidelog_protocol::wire::{AdminResponse, CallId, ClientFrame, NodeFrame, Refusal, Request, Response};
 use tidelog_protocol::{Address, Instant, Now, PartitionId, Random, codec, marks};
 
@@ -36,7 +36,7 @@ use detours::Detours;
 use directory::Directory;
 pub use directory::Score;
 use entry::{Discovery, Entry, MEMBERS_CALL};
-use home::{Home, IDENTITY_CALL, Say};
+use home::{Home, IDENTITY_CALL, PROOF_CALL, Say};
 use links::{Links, Purpose};
 
 /// A client's way into the cluster.
@@ -187,7 +187,11 @@ impl Endpoints {
             return self.tend(now, is_writing, net);
         }
         let entry_due = match self.entry.conn {
-            Some(conn) if self.may_roam() && !self.is_at_home(conn) => Instant::NEVER,
+            Some(conn) if self.home.trial_due(conn) <= now => {
+                self.fail(now, conn, "is in a restored cluster, and does not say what streams it has", net);
+                return self.tend(now, is_writing, net);
+            }
+            Some(conn) if self.may_roam() && !self.is_at_home(conn) => self.home.trial_due(conn),
             Some(conn) => self.calls.ask(now, conn, self.links.slack(now, conn), &mut self.random, net),
             None if is_waiting => self.entry.dial_due(),
             None => Instant::NEVER,
@@ -196,7 +200,7 @@ impl Endpoints {
     }
 
     fn on_identity(&mut self, now: Instant, conn: ConnId, answer: Answer, net: &mut dyn Network) {
-        let may_roam = self.may_roam();
+        let (may_roam, due) = (self.may_roam(), now + 2 * (ACK_TIMEOUT + self.links.slack(now, conn)));
         let Some(link) = self.links.on_identity(now, conn) else { return };
         let say = match link.purpose {
             Purpose::Entry if may_roam => Say::Entry,
@@ -204,6 +208,11 @@ impl Endpoints {
             Purpose::Detour | Purpose::Reads => Say::None,
             Purpose::Timing => return self.close(conn, net),
         };
+        if let (Say::Entry, Ok(Response::Identify(identity))) = (say, &answer)
+            && let Some(request) = self.home.begin_trial(conn, identity.bootstrap.as_ref(), due)
+        {
+            return net.send(conn, &ClientFrame::Call(PROOF_CALL, request));
+        }
         // Only a secured node that is busy refuses, and that has accepted this client's credentials.
         if let Ok(Response::Identify(identity)) = answer
             && let Err(why) = self.home.admit(identity.bootstrap.as_ref(), say)
@@ -236,6 +245,13 @@ impl Endpoints {
                     self.close(conn, net);
                 }
             }
+            NodeFrame::Reply(PROOF_CALL, answer) => match self.home.end_trial(conn, answer) {
+                Ok(()) => {
+                    self.links.get_mut(conn).into_iter().for_each(|link| link.is_identified = true);
+                    self.has_changed = true;
+                }
+                Err(why) => self.fail(now, conn, &why, net),
+            },
             NodeFrame::Reply(id, Err(Refusal::Unavailable(reason))) => {
                 self.trouble = Some(reason);
                 self.calls.retry_soon(now, id, &mut self.random);
@@ -243,6 +259,9 @@ impl Endpoints {
             NodeFrame::Reply(id, answer) => {
                 if matches!(&answer, Ok(Response::Admin(AdminResponse::Status(it))) if it.leader.is_none()) {
                     self.entry.on_stale_status(&self.directory, net);
+                }
+                if let Ok(Response::Resolve(stream, _)) = &answer {
+                    self.home.note(stream);
                 }
                 self.calls.on_answer(now, id, answer)
             }
