@@ -14,4 +14,9 @@ takes nothing more from a producer that has yet to hear of a refusal: it answers
 **Cost.** One bit of a batch's flags, which the last release ignores. About 48 bytes for each key that has a failure, up to the size of the buffer again. An
 application that means to skip a first reading is now refused, as it always was for any other.
 
-**What is left.** A producer knows nothing of another's failures. And a leader that takes over just as memory comes free does not know of the last one's refusals.
+**What is left.** A producer knows nothing of another's failures, and no node can, since the record may never have reached one and a key may begin at any number:
+`known_issue_a_first_reading_that_failed_at_another_producer_is_locked_out`.
+
+**A second reader** locked a first reading out by changing the leader just as memory came free: `a_first_reading_that_the_last_leader_refused_is_not_locked_out`.
+A new leader now supposes that the last one refused whatever a producer has yet to hear of. Only batches that have a new key are turned back for that. It costs a
+leader one byte for each producer that it inherits.

@@ -36,8 +36,10 @@ pub(crate) struct Appender {
     drafts: u64,
     /// What each key with records in flight has had, and the offset of its last.
     keys_ahead: FastMap<Box<[u8]>, (Span, Offset)>,
-    /// The last number of each producer that was refused for want of memory.
+    /// The last number of each producer that was refused for want of memory, or may have been by an earlier leader.
     last_refusals: FastMap<ProducerId, u64>,
+    /// For each row that earlier leaders made, whether its producer has yet to send this one a batch.
+    unmet: Vec<bool>,
     stamper: Stamper,
     /// One past the last record in flight.
     next_offset: Offset,
@@ -68,6 +70,9 @@ impl Appender {
     pub fn draft(&mut self, state: &State, bytes: usize, outlook: &Outlook<'_>) -> Draft {
         assert!(state.phase == Phase::Open, "only an open partition takes records");
         self.next_offset = self.next_offset.max(state.next_offset);
+        if self.drafts == 0 {
+            self.unmet = vec![true; state.producers.len()];
+        }
         if self.in_flight.is_empty() {
             assert_eq!(self.next_offset, state.next_offset, "offsets are taken only by entries in flight");
             assert!(self.ahead.is_empty() && self.keys_ahead.is_empty(), "only entries in flight are ahead");
@@ -135,8 +140,20 @@ impl Appender {
         }
 
         let (first_offset, mut next_seq, mut skipped) = (draft.block.next_offset(), expected_seq, Vec::new());
+        let is_unmet = row.and_then(|row| self.unmet.get_mut(row.place as usize)).is_some_and(std::mem::take);
+        if is_unmet && batch.expected_seq(0) < expected_seq {
+            self.last_refusals.insert(producer, expected_seq - 1);
+        }
         let is_unheard = |refused: &u64| *refused >= batch.expected_seq(0);
-        if !draft.refuses_new_keys && self.last_refusals.get(&producer).is_some_and(is_unheard) {
+        let is_of_new_key = |(record, _): (Record<'_>, _)| {
+            record.key_seq.is_some()
+                && !self.keys_ahead.contains_key(record.key)
+                && state.keys.get(record.key).is_none()
+        };
+        if !draft.refuses_new_keys
+            && self.last_refusals.get(&producer).is_some_and(is_unheard)
+            && Records(batch.records).flatten().any(is_of_new_key)
+        {
             // One of its records might be stored as its key's first, ahead of the one that was refused. So it only
             // gets the ack of what came before, and is sent again.
             marks::reached("batch was sent before its producer heard of a refused key");

@@ -15,7 +15,7 @@ pub(crate) struct ProducerTable(IndexMap<ProducerId, u64, KeyedHasher>);
 /// What the table holds for one producer.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Row {
-    place: u32,
+    pub place: u32,
     pub next_seq: u64,
 }
 

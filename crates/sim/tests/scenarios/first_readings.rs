@@ -48,3 +48,53 @@ fn a_first_reading_that_found_no_memory_is_not_locked_out() {
         s.save(numbered(9000, 0));
     });
 }
+
+/// The same, but the second reading arrives at a leader that knows nothing of the refusal. About half of the seeds get it there.
+#[test]
+fn a_first_reading_that_the_last_leader_refused_is_not_locked_out() {
+    Scenario::of(5, 1).on_seeds(10).play(|s| {
+        let (follower, entry_node) = (limit_a_followers_memory(s), s.outsider(P1));
+        s.write_through(entry_node);
+        fill_with_keys(s);
+        let (gateway, leader) = (s.gateway(), s.leader(P1));
+        let refusal = s.hold(answers().from(leader));
+        s.send(numbered(9000, 0));
+        s.catch(refusal);
+        s.cut(&[gateway], &[Host::Node(entry_node)]);
+        s.send(numbered(9000, 1));
+        s.wait(ms(20));
+        s.pause(gateway);
+        s.kill(follower);
+        s.reconfigure(follower, |node| node.memory_bytes = 64 << 20);
+        s.start(follower);
+        s.wait(secs(1));
+        s.kill(leader);
+        s.successor(P1, leader);
+        s.lift(refusal);
+        s.wait(secs(1));
+        s.reconnect_all();
+        s.wait(secs(4));
+        s.resume(gateway);
+        s.wait(secs(2));
+        s.save(numbered(9000, 0));
+    });
+}
+
+/// A key's first record may have any number, and only the producer that gave one up knows of it.
+#[test]
+#[should_panic(expected = "OutOfSequence")]
+fn known_issue_a_first_reading_that_failed_at_another_producer_is_locked_out() {
+    Scenario::of(5, 1).play(|s| {
+        let entry_node = s.outsider(P1);
+        s.write_through(entry_node);
+        s.save(Van(1));
+        let lost = s.hold(requests(P1));
+        let first = s.send_with(numbered(2, 0), Some(ms(100)));
+        s.answer_to(first);
+        s.lift(lost);
+        s.write_through(entry_node);
+        let second = s.send(numbered(2, 1));
+        s.answer_to(second);
+        s.save(numbered(2, 0));
+    });
+}
