@@ -11,7 +11,12 @@ there. A plain `consume` stops likewise, with an exact checkpoint.
 **Tests.** `lines_that_a_dead_reader_left_in_the_pipe_are_not_committed`, `a_member_that_is_terminated_within_a_batch_commits_just_what_it_printed` and
 `a_reader_that_is_terminated_within_a_batch_ends_with_an_exact_checkpoint`.
 
-**Cost.** A `poll` for each 4 KB written to a pipe, and up to 2 s when keys change hands while the pipe has lines.
+**Cost.** A `poll` for each 4 KB written to a pipe, and a wait for the pipe's reader when keys change hands, or at the end of `--until-end`. A parent
+that waits for that exit before it reads now waits for ever, as it always did with more than a pipe holds.
 
-**What is left.** A pipe cannot say what its reader has done with a line. Nor can lines be taken back from it. So when keys change hands and a live reader
-is slower than those 2 s, the rest is committed: otherwise it would be printed twice.
+**What is left.** A pipe cannot say what its reader has done with a line. Nor can lines be taken back from it. So after a signal, or on a pipe that others write to, a live reader
+gets 2 s and the rest is then committed: otherwise it would be printed twice at every such stop. `known_issue_a_member_that_is_terminated_commits_what_a_live_reader_never_takes` shows it.
+
+**A second reader** lost all of a pipe's lines with a reader that was busy for some seconds and then died, since those 2 s applied whenever keys changed hands, and 10 s at the end.
+Both now wait for the reader: `lines_that_a_busy_reader_has_yet_to_take_are_not_committed_at_the_end` and `..._when_keys_change_hands`. Three members with slow readers
+printed each of 12,000 records once, on three pipes and on one.

@@ -55,7 +55,12 @@ impl Printer {
 
     /// How much of that is known to have left the pipe, if it writes to one.
     pub fn taken(&self) -> io::Result<u64> {
-        Ok(self.written.saturating_sub(if self.is_pipe { ioctl_fionread(&*self.stdout)? } else { 0 }))
+        Ok(self.written.saturating_sub(self.waiting()?))
+    }
+
+    /// How much is in the pipe, whoever wrote it.
+    pub fn waiting(&self) -> io::Result<u64> {
+        Ok(if self.is_pipe { ioctl_fionread(&*self.stdout)? } else { 0 })
     }
 
     /// Whether it writes to a pipe that nobody can read any more.

@@ -97,7 +97,9 @@ fn a_checkpoint_that_is_damaged_or_for_something_else_is_an_error() {
         cluster.tidelog(&format!("consume s --checkpoint {damaged}")).fails(1, "damaged");
     }
     cluster.tidelog(&format!("consume other --checkpoint {token}")).fails(1, "checkpoint");
-    cluster.tidelog(&format!("consume s --range 0..7 --checkpoint {token}")).fails(1, "checkpoint");
+    cluster
+        .tidelog(&format!("consume s --range 0..7fffffffffffffff --checkpoint {token}"))
+        .fails(1, "checkpoint");
 }
 
 #[test]
@@ -133,6 +135,7 @@ fn wrong_usage_exits_with_2_and_a_missing_cluster_with_1() {
         ("stream create s --retention 30", "unit"),
         ("stream configure s", "--retention"),
         ("consume s --range 9..2", "FIRST..LAST"),
+        ("consume s --range 0..7f", "16 hex digits"),
         ("partition split s 1 --at xyz", "hex"),
         ("node", "--dir"),
         ("node --dir d --log verbose", "--log"),

@@ -1,7 +1,5 @@
 //! Reading as a member of a group, which keeps the place.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result};
 use tidelog_client::{Client, GroupEvent, GroupOptions};
 use tidelog_protocol::HashRange;
@@ -12,11 +10,6 @@ use super::unread::{LOOK_INTERVAL, Unread};
 use super::{Args, WAIT_NOTE_INTERVAL, every, open};
 use crate::interrupt::Interrupt;
 use crate::output;
-
-/// How long the reader of its pipe gets to empty that, while other members wait.
-const HANDING_OVER: Duration = Duration::from_secs(2);
-/// The same at the end of a read, when nobody does.
-const FINISHING: Duration = Duration::from_secs(10);
 
 pub async fn run(
     args: &Args,
@@ -77,18 +70,15 @@ pub async fn run(
                 true
             }
             Some(GroupEvent::Gained { .. }) => true,
-            Some(GroupEvent::Lost(_)) => unread.hand_over(HANDING_OVER, &mut member, lines.printer()).await?,
+            Some(GroupEvent::Lost(_)) => unread.hand_over(interrupt, &mut member, lines.printer()).await?,
             // With lines to commit, it has only got to the end of its own share.
             None if unread.is_empty() => false,
-            None => tokio::select! {
-                is_read = unread.hand_over(FINISHING, &mut member, lines.printer()) => is_read?,
-                () = interrupt.raised() => false,
-            },
+            None => unread.hand_over(interrupt, &mut member, lines.printer()).await?,
         };
         if !goes_on {
             break;
         }
     }
-    unread.hand_over(HANDING_OVER, &mut member, lines.printer()).await?;
+    unread.hand_over(interrupt, &mut member, lines.printer()).await?;
     member.leave().await.context("the last records that were printed may not be committed")
 }

@@ -7,7 +7,7 @@ mod unread;
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tidelog_client::{Client, Error};
 use tidelog_protocol::HashRange;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
@@ -28,7 +28,7 @@ pub struct Args {
     #[command(flatten)]
     place: Place,
     /// Read only the keys whose hashes are in this range, in hex
-    #[arg(long, value_name = "FIRST..LAST")]
+    #[arg(long, value_name = "FIRST..LAST", value_parser = parse_range)]
     range: Option<HashRange>,
     /// Read only this key's records
     #[arg(long, conflicts_with = "range")]
@@ -47,6 +47,14 @@ pub struct Args {
     eager: bool,
     #[command(flatten)]
     session: Session,
+}
+
+/// Whoever writes `0..7f` means half of the hashes, and would be given none of their records.
+fn parse_range(text: &str) -> Result<HashRange> {
+    let range = text.parse()?;
+    let is_cut_short = text.split_once("..").is_some_and(|(_, last)| last.len() <= 8);
+    ensure!(!is_cut_short, "a hash is 16 hex digits: the lower half is 0..7fffffffffffffff");
+    Ok(range)
 }
 
 pub async fn run(args: Args) -> Result<()> {

@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Stdio};
+use std::time::Duration;
 
 use rustix::io::ioctl_fionread;
 use rustix::process::{Pid, Signal, kill_process};
@@ -65,4 +66,45 @@ fn a_reader_that_is_terminated_within_a_batch_ends_with_an_exact_checkpoint() {
     assert!(reader.wait().unwrap().success());
     let rest = cluster.read_numbers(lines.last().unwrap()["checkpoint"].as_str()).0;
     assert_eq!(count_records(&lines) + rest.len(), 20_000);
+}
+
+#[test]
+fn lines_that_a_busy_reader_has_yet_to_take_are_not_committed_at_the_end() {
+    let cluster = TestCluster::with_stream(1, 1);
+    cluster.save_numbers(0..10);
+    let mut member = unread(&cluster, &["--group", "g", "--until-end"], 1);
+    std::thread::sleep(Duration::from_secs(12));
+    drop(member.stdout.take());
+    member.wait().unwrap();
+    assert_eq!(cluster.tidelog("consume s --json --group g --until-end").lines().len(), 10);
+}
+
+#[test]
+fn lines_that_a_busy_reader_has_yet_to_take_are_not_committed_when_keys_change_hands() {
+    let cluster = TestCluster::with_stream(1, 1);
+    cluster.save_numbers(0..10);
+    let mut member = unread(&cluster, &["--group", "g"], 1);
+    let joiner = std::thread::scope(|scope| {
+        let joiner = scope.spawn(|| cluster.tidelog("consume s --json --group g --until-end").lines().len());
+        std::thread::sleep(Duration::from_secs(5));
+        drop(member.stdout.take());
+        terminate(&member);
+        member.wait().unwrap();
+        joiner.join().unwrap()
+    });
+    assert_eq!(joiner + cluster.tidelog("consume s --json --group g --until-end").lines().len(), 10);
+}
+
+/// It must end, and cannot know whether its reader will go on. Not to commit would repeat lines at every such stop.
+#[test]
+#[should_panic(expected = "lines that nobody read were committed")]
+fn known_issue_a_member_that_is_terminated_commits_what_a_live_reader_never_takes() {
+    let cluster = TestCluster::with_stream(1, 1);
+    cluster.save_numbers(0..10);
+    let mut member = unread(&cluster, &["--group", "g"], 1);
+    terminate(&member);
+    member.wait().unwrap();
+    drop(member.stdout.take());
+    let rest = cluster.tidelog("consume s --json --group g --until-end").lines();
+    assert_eq!(rest.len(), 10, "lines that nobody read were committed");
 }
