@@ -18,6 +18,11 @@ pub(super) fn is_awaited(survey: &Survey, name: &str) -> bool {
     holding(survey, name).any(|node| !is_warm || survey.is_up(node))
 }
 
+/// Whether a name is kept for this node. Time does not show that it has stopped, so only an operator may remove it.
+pub(super) fn waits_for(survey: &Survey, node: NodeId) -> bool {
+    survey.map.deletions().any(|(_, deletion)| unaware(survey, deletion).contains(&node))
+}
+
 pub(super) fn check_name_is_free(survey: &Survey, name: &str) -> Result<(), Refusal> {
     let Some(node) = holding(survey, name).find_map(|node| survey.map.node(node)) else { return Ok(()) };
     Err(Refusal::Invalid(format!(

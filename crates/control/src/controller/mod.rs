@@ -303,7 +303,8 @@ impl Controller {
             changes.extend(retention::changes(&survey));
             changes.extend(archiving::changes(&survey));
         }
-        changes.extend(self.liveness.forgettable(now.instant, map).map(Change::Forget));
+        let forgettable = self.liveness.forgettable(now.instant, map);
+        changes.extend(forgettable.filter(|id| !deletions::waits_for(&survey, *id)).map(Change::Forget));
         let wanted_nodes = self.sizer.wanted(&survey, elapsed);
         changes.extend((wanted_nodes != map.wanted_nodes()).then_some(Change::WantedNodes(wanted_nodes)));
         for change in changes {

@@ -13,7 +13,6 @@ fn a_name_is_not_used_again_while_the_deleted_stream_can_save_records() {
         let island = &replicas[..2];
         s.assume(2 * voters.iter().filter(|node| !island.contains(node)).count() > voters.len());
         let mainland: Vec<_> = s.nodes().filter(|node| !island.contains(node)).collect();
-        let hosts = |nodes: &[usize]| nodes.iter().copied().map(Host::Node).collect::<Vec<_>>();
         s.cut(&hosts(island), &hosts(&mainland));
         s.connect_operator(Some(mainland[0]));
         s.wait(secs(2));
@@ -33,4 +32,81 @@ fn a_name_is_not_used_again_while_the_deleted_stream_can_save_records() {
         s.write_through(island[0]);
         s.save(Van(1));
     });
+}
+
+#[test]
+fn replicas_that_have_not_heard_of_a_deletion_are_not_forgotten_until_they_are_removed() {
+    Scenario::of(7, 1).with_nodes(|config| config.control.forget_after = secs(15)).play(|s| {
+        let (voters, mut replicas) = (s.nodes_of(s.map().voters()), s.members::<3>(P1));
+        replicas.sort_by_key(|node| voters.contains(node));
+        let island = &replicas[..2];
+        s.assume(island.iter().all(|node| !voters.contains(node)));
+        let mainland: Vec<_> = s.nodes().filter(|node| !island.contains(node)).collect();
+        let addresses: Vec<_> = (s.map().nodes().map(|node| &node.member))
+            .filter(|member| island.contains(&s.nodes_of(&[member.id])[0]))
+            .map(|member| member.address.clone())
+            .collect();
+        s.cut(&hosts(island), &hosts(&mainland));
+        s.connect_operator(Some(mainland[0]));
+        s.wait(secs(2));
+        s.administer(AdminChange::DeleteStream(STREAM.into()));
+        s.wait(secs(90));
+
+        let (hash, settings) = Default::default();
+        let create = AdminChange::CreateStream { name: STREAM.into(), partitions: 1, hash, settings };
+        let answer = s.ask(Request::Admin(AdminRequest::Change(Nonce(1), create, None)));
+        let is_refused = matches!(answer, Ok(Err(Refusal::Invalid(why))) if why.contains("have not heard"));
+        s.expect(Promise::Saved, is_refused, "two streams of one name can save records");
+
+        s.administer(AdminChange::RemoveNode(addresses[0].clone()));
+        s.wait(secs(1));
+        s.create(STREAM);
+    });
+}
+
+/// The replicas have said that they have heard, and then start again where nobody can tell them a second time.
+#[test]
+fn replicas_that_restart_just_after_hearing_of_a_deletion_save_nothing_for_it() {
+    Scenario::of(7, 1).on_seeds(12).play(|s| {
+        let (voters, mut replicas) = (s.nodes_of(s.map().voters()), s.members::<3>(P1));
+        replicas.sort_by_key(|node| voters.contains(node));
+        let island = &replicas[..2];
+        let mainland: Vec<_> = s.nodes().filter(|node| !island.contains(node)).collect();
+        s.save(Van(1));
+        s.administer(AdminChange::DeleteStream(STREAM.into()));
+        s.create(STREAM);
+        island.iter().for_each(|node| s.kill(*node));
+        s.cut(&hosts(island), &hosts(&mainland));
+        island.iter().for_each(|node| s.start(*node));
+        s.write_through(island[0]);
+        let write = s.send(Van(1));
+        s.wait(secs(10));
+        let is_misled = s.place(write).is_some_and(|place| place.partition == P1);
+        s.expect(Promise::Saved, !is_misled, "the deleted stream saved a record");
+    });
+}
+
+/// A node answers a reader from its own map, so that reading goes on while the metadata group is down.
+#[test]
+#[should_panic(expected = "was given a record of the deleted stream")]
+fn known_issue_a_node_that_is_cut_off_gives_a_new_reader_a_deleted_stream() {
+    Scenario::of(6, 1).play(|s| {
+        let [_, stale, _] = s.members(P1);
+        let old = s.send(Van(1));
+        s.saved(old);
+        s.wait(secs(1));
+        let others: Vec<_> = s.nodes().filter(|node| *node != stale).collect();
+        s.cut(&hosts(&[stale]), &hosts(&others));
+        s.connect_operator(Some(others[0]));
+        s.wait(secs(2));
+        s.administer(AdminChange::DeleteStream(STREAM.into()));
+        s.create(STREAM);
+        let reader = s.add_consumer(STREAM, ReaderOptions::default(), ms(0), Some(stale));
+        let is_misled = s.comes_true(secs(5), |world| world.output(reader).contains(&old));
+        s.expect(Promise::Saved, !is_misled, "a new reader was given a record of the deleted stream");
+    });
+}
+
+fn hosts(nodes: &[usize]) -> Vec<Host> {
+    nodes.iter().copied().map(Host::Node).collect()
 }
