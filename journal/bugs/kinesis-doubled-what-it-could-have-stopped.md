@@ -15,3 +15,7 @@ The shard ids in its results are no longer the stream's, and one KPL holds itsel
 would do the first with no new format, but a producer's row lasts as long as its partition. An aggregate that fails in part is sent again whole.
 
 The review's script for the KPL has a proxy that drops the `User-Agent`, so it still shows doubles, as any such proxy would. With that header passed on, it doubled none of 10,900.
+
+**A second reader** found the KPL's test as strict as that script: the real KPL, through reshards, with no record doubled, lost or sent again.
+`test_known_issue_a_call_that_an_sdk_retries_at_another_node_is_stored_twice` shows what is left. Passing a call to a node that its id picks would not help, since a
+retry goes elsewhere mostly when a node has died. From reading: a retried `PutRecords` also sends again the records that it gave up in doubt after 20 s.

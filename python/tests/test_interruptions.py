@@ -235,6 +235,25 @@ def test_a_signal_handler_can_close_a_producer_whose_send_is_waiting(client, str
     run_apart(script, stream)
 
 
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="the read that is waiting holds the member")
+def test_known_issue_a_signal_handler_cannot_leave_a_group_while_a_read_waits(client, stream):
+    def aim():
+        while not done.wait(0.2):
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+
+    def leave(*_):
+        done.set()
+        member.leave()
+
+    done, aimer = threading.Event(), threading.Thread(target=aim)
+    with client.join(stream, "group") as member:
+        member.next_event(timeout=1)
+        signal.signal(signal.SIGUSR1, leave)
+        aimer.start()
+        member.next_event(timeout=30)
+    aimer.join()
+
+
 def test_a_forked_child_leaves_its_parents_producer_alone(client, stream, capfd):
     script = """
         import os, sys, tidelog

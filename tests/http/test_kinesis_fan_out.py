@@ -85,6 +85,15 @@ def test_a_subscription_follows_its_shard_to_the_end(nodes, kinesis, name, arn):
     assert [child["ParentShards"] for child in last["ChildShards"]] == [[FIRST, FIRST]]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sequence number cannot carry a time")
+def test_known_issue_a_continued_subscription_forgets_a_time_that_is_yet_to_come(kinesis, name, arn):
+    consumer = register(kinesis, arn, "app")
+    event = next(subscribe(kinesis, consumer, Type="AT_TIMESTAMP", Timestamp=time.time() + 3600))
+    kinesis.put_record(StreamName=name, PartitionKey="k", Data=b"too early")
+    position = dict(Type="AFTER_SEQUENCE_NUMBER", SequenceNumber=event["ContinuationSequenceNumber"])
+    assert data(next(subscribe(kinesis, consumer, **position))) == []
+
+
 def test_a_subscription_says_when_its_stream_is_deleted(kinesis, name, arn):
     events = subscribe(kinesis, register(kinesis, arn, "app"), Type="LATEST")
     kinesis.delete_stream(StreamName=name, EnforceConsumerDeletion=True)

@@ -6,7 +6,7 @@ import signal
 import threading
 
 import pytest
-from nodes import Nodes
+from nodes import Nodes, SecuredNodes
 from shards import iterator
 
 
@@ -71,3 +71,34 @@ def test_a_record_whose_ack_is_lost_gets_its_own_sequence_number(own, name):
     answers = writer.put_records(StreamName=name, Records=records)["Records"]
     read = kinesis.get_records(ShardIterator=iterator(kinesis, name, answers[0]["ShardId"]))["Records"]
     assert [it["SequenceNumber"] for it in answers] == [it["SequenceNumber"] for it in read[1:]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the node that had a call remembers it")
+def test_known_issue_a_call_that_an_sdk_retries_at_another_node_is_stored_twice(nodes, stream):
+    def as_one_call(request, **_):
+        request.headers["amz-sdk-invocation-id"] = stream
+
+    for node in range(2):
+        kinesis = nodes.kinesis(node)
+        kinesis.meta.events.register("before-send.kinesis", as_one_call)
+        kinesis.put_record(StreamName=stream, PartitionKey="k", Data=b"one")
+    assert values(nodes, stream) == ["one"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a reader can look for its record")
+def test_known_issue_a_caller_that_may_only_write_gets_the_shards_end_when_an_ack_is_lost(tmp_path, name):
+    with SecuredNodes(tmp_path) as own:
+        kinesis = own.kinesis(credential=own.admin)
+        kinesis.create_stream(StreamName=name, ShardCount=1)
+        credential = own.issue("writer", "--produce", name)
+        # An ack is lost only if the next leader keeps the record, which is up to the election.
+        for attempt in range(8):
+            leader = own.json("stream", "describe", name)[0]["partitions"][0]["leader"]
+            leader = [node["listen"] for node in own.nodes].index(leader)
+            writer = own.kinesis(leader, credential)
+            writer.put_record(StreamName=name, PartitionKey="k", Data=b"warm")
+            signal_all(own, signal.SIGSTOP, but=leader)
+            threading.Timer(4, signal_all, (own, signal.SIGCONT, leader)).start()
+            answer = writer.put_record(StreamName=name, PartitionKey="k", Data=b"%d" % attempt)
+            read = kinesis.get_records(ShardIterator=iterator(kinesis, name, answer["ShardId"]))["Records"]
+            assert answer["SequenceNumber"] == read[-1]["SequenceNumber"]
