@@ -16,3 +16,4 @@ Stopping the node would have been simpler for a lost write-ahead file. But a cle
 **Cost.** One listing of the folder in five seconds, and about twenty calls of `stat` and two small reads in each.
 
 **Left.** Rot in a snapshot or a write-ahead file is still found only at a start.
+A second reader confirmed that: `known_issue_rot_in_a_write_ahead_file_is_found_only_at_a_start`.

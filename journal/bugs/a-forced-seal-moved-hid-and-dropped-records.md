@@ -15,8 +15,15 @@ repeated. So only the operator can decide, and it goes to a file.
 **Cost.** Without a majority, the last moments of saved records now leave the log, where they were usually kept. A survivor tells the controller more, in a message of cluster
 version 3, and reads its log twice. A salvage uploads a log with a tail twice. Objects and lists keep their formats.
 
-**Left.** An old folder that shows no sign, and is not declared, can make a false majority. A node that returns after its partition has been paged out of the map, or with a child
-that the forced seal dropped from a stream that has retention, deletes its log. The count of records that were set aside is in the node's log, and not in `status`.
+**Left.** Each has a test whose name begins `known_issue_`.
+- An old folder that shows no sign, and is not declared, can make a false majority. No rule can tell: a leader with a tail, beside a follower that lacks it, is also
+  what is left when the lost third replica had saved that tail. To set it aside always would take saved records from every cluster that has lost one disk and had its power cut.
+- The count of records that were set aside is in the node's log, and not in `status`.
 
 **A bug of the fix.** Seed 5254 salvaged two whole logs of a parent whose child had opened, and 35 saved records were set aside. Both logs had a later leader's entry after the seal, so
 neither seemed to lead to the ending that the child knew. A log with that ending's records now counts: `a_log_that_has_had_another_leader_since_its_seal_is_the_real_one`.
+
+**A second reader** ran the search of `force_seal.rs` on 4,800 more seeds, half of them with a survivor that loses power and starts in doubt, and gave a partition up
+two minutes after its holder was lost. Those held. But a node that returned after its partition had been moved to a page deleted records that it had saved, and so did one
+with a dropped child, in a stream with retention. The map now keeps the ending of each such partition, until its page expires or its stream is deleted. That costs some 60 bytes for each, from version 3 on.
+Tests: `a_node_that_returns_after_its_partition_is_in_a_page_sets_its_records_aside` and `a_node_that_returns_with_a_dropped_child_sets_its_records_aside`.

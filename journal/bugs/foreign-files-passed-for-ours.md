@@ -12,6 +12,10 @@ made a node take the peer's id, and exit at every start.
 | A folder that lost its id had its segments deleted, and its earlier orphans renamed over. | Segments become orphans too, and each orphan gets a name of its own. | `a_folder_that_loses_its_id_twice_loses_no_file_of_records` |
 | Our first fix made a new bug. With every folder put back over later sealed files, each node disowned its file, and the partition began again with no records. | The log that takes such a file's place says that entries are lost, so that only a replica that has some can lead. | `a_partition_does_not_begin_again_after_its_logs_have_given_way_to_later_files` |
 
-**Cost.** One ending in memory for each sealed file. No format changes.
+**Cost.** One ending in memory for each sealed file.
 
-**Left.** A foreign write-ahead file that holds no id is not told from ours, though it changes no id and the gap before it demotes every log. Closing that needs checksums that are seeded by the node.
+**A second reader** gave a node each write-ahead file of a busier one in turn. One that held no id was believed, since its writes had the highest numbers: the node
+dropped all its own logs and took up the other's. Now every write ends with its node's id, which costs about ten bytes and needs cluster version 3.
+Test: `no_write_ahead_file_of_another_node_gives_entries_or_hides_ours`.
+
+**Left.** A file that was written before version 3 may hold no id, and nothing else in it says whose it is.

@@ -11,6 +11,7 @@ Test: `a_chunk_is_made_whole_from_stubs_that_have_each_lost_another_entry`.
 **Cost.** A new question between nodes, from cluster version 3 on, and one round trip for each chunk.
 
 **Left.** If only two copies are left, one a stub and one written out, and both are damaged in the same chunk, it is not repaired.
+A second reader confirmed that: `known_issue_a_damaged_stub_and_a_damaged_chunk_that_is_written_out_do_not_repair_each_other`.
 
 ## Two races with a seal
 

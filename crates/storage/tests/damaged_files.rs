@@ -111,6 +111,40 @@ fn a_chunk_is_made_whole_from_stubs_that_have_each_lost_another_entry() {
     assert!(is_whole(&mut stores[0]));
 }
 
+/// The one has lost an entry, and the other a few bytes that are not of that entry.
+#[test]
+#[should_panic(expected = "neither copy is whole")]
+fn known_issue_a_damaged_stub_and_a_damaged_chunk_that_is_written_out_do_not_repair_each_other() {
+    let [stubs, written_out] = [(); 2].map(|()| Arc::new(MemoryDisk::new()));
+    let mut stores = [sealed(&stubs), open(&written_out, OPTIONS.without_shared_files(), &mut seeded(1))];
+    stores[1].raise_version(Version::SAFEGUARDS);
+    fill(&mut stores[1], ID, &log_entries());
+    stores[1].seal(&ended(ID, &log_entries()), Vec::new(), Bytes::new());
+    events(&mut stores[1]);
+    lose_entry(&stubs, &log_entries()[305]);
+    written_out.tamper(FileName::Sealed(ID), |file| {
+        let block = &log_entries()[306].block;
+        let find = |bytes: &[u8]| file.windows(32).position(|it| it == bytes);
+        let at = block[1500..].chunks_exact(32).find_map(find).unwrap();
+        file[at..][..32].fill(0);
+    });
+    assert!(!stores.iter_mut().any(is_whole), "both are damaged");
+    for node in [0, 1, 0] {
+        let (mut repair, mut answer) = (stores[node].plan_repair(ID, None).unwrap(), None);
+        for _ in 0..100 {
+            stores[node].advance(repair, answer.take());
+            let (next, progress) = advanced(&mut stores[node]);
+            repair = next;
+            match progress {
+                Progress::Needs(part) => answer = lend(&mut stores[1 - node], part),
+                Progress::Paused => {}
+                _ => break,
+            }
+        }
+    }
+    assert!(stores.iter_mut().any(is_whole), "neither copy is whole");
+}
+
 #[test]
 fn a_seal_does_not_replace_a_copy_that_has_just_finished() {
     let (lenders_disk, partition) = (Arc::new(MemoryDisk::new()), ended(ID, &log_entries()));
@@ -229,6 +263,38 @@ fn another_nodes_file_does_not_change_whose_folder_it_is() {
             assert!(store.node() == node && store.was_damaged() && store.logs().is_empty(), "{stray}");
         }
     }
+}
+
+#[test]
+fn no_write_ahead_file_of_another_node_gives_entries_or_hides_ours() {
+    let options = Options { wal_bytes: 1 << 20, ..OPTIONS.without_shared_files() };
+    let folder = |seed, id, entries: &[Entry]| {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut store = open(&disk, options, &mut seeded(seed));
+        store.raise_version(Version::SAFEGUARDS);
+        fill(&mut store, id, entries);
+        disk
+    };
+    let theirs = folder(2, PartitionId(2), &log_entries());
+    for stray in theirs.list().unwrap().into_iter().filter(|file| matches!(file, FileName::Wal(_))) {
+        // Our own writes are all in the first file.
+        let ours = folder(1, ID, &log_entries()[..1]);
+        ours.tamper(FileName::Wal(1), |file| *file = theirs.read(stray, 0, usize::MAX).unwrap());
+        assert_eq!(open(&ours, options, &mut seeded(3)).logs(), [LogId::Partition(ID)], "{stray}");
+    }
+}
+
+/// All that the file holds is still in memory, and could be written again.
+#[test]
+#[should_panic(expected = "the rot was left for the start")]
+fn known_issue_rot_in_a_write_ahead_file_is_found_only_at_a_start() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut store = open(&disk, OPTIONS, &mut seeded(1));
+    fill(&mut store, ID, &log_entries()[..3]);
+    disk.tamper(FileName::Wal(0), |file| file[4096..8192].fill(1));
+    (0..100).for_each(|_| _ = ticks(&mut store));
+    drop(store);
+    assert!(!open(&disk, OPTIONS, &mut seeded(2)).was_damaged(), "the rot was left for the start");
 }
 
 #[test]

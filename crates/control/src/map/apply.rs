@@ -187,6 +187,7 @@ impl Map {
             self.end(intent, Err(Refusal::UnknownStream(lineage.stream.name.clone())), applied);
         }
         lineage.pages.iter().for_each(|page| self.forcing.forget_page(page));
+        self.safeguards.kept_endings.retain(|_, (stream, _)| *stream != id);
         for id in lineage.all() {
             self.remove(id, applied);
         }

@@ -11,7 +11,10 @@ impl Map {
         let last = lineage.sealed().position(|id| id == through);
         let last_page = lineage.pages.iter().position(|page| page.last == through);
         let pages = if last.is_some() { lineage.pages.len() } else { last_page.map_or(0, |page| page + 1) };
-        (0..pages).filter_map(|_| lineage.expire_page()).for_each(|page| self.forcing.forget_page(&page));
+        for page in (0..pages).filter_map(|_| lineage.expire_page()) {
+            self.forcing.forget_page(&page);
+            self.safeguards.kept_endings.retain(|id, _| !page.has(*id));
+        }
         let Some(last) = last else { return };
         for id in lineage.sealed().take(last + 1).collect::<Vec<_>>() {
             if let (Some(partition), Some(lineage)) =

@@ -12,7 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{AdminResponse, Nonce, Refusal, ReshardOutcome};
-use tidelog_protocol::{Decision, Ending, Intent, NodeId, Offset, Partition, PartitionId, Timestamp, marks};
+use tidelog_protocol::{
+    Decision, Ending, Intent, NodeId, Offset, Partition, PartitionId, StreamId, Timestamp, marks,
+};
 
 use super::apply::just_deleted;
 use super::pages::PageSummary;
@@ -32,6 +34,9 @@ pub(super) struct Forcing {
     /// The partitions that forced seals opened.
     successors: BTreeSet<PartitionId>,
 }
+
+/// What was kept of the condemned partitions that the map shows no more: those in pages, and children that were dropped.
+pub(super) type KeptEndings = BTreeMap<PartitionId, (StreamId, Ending)>;
 
 impl Forcing {
     pub fn forget(&mut self, id: PartitionId) {
@@ -59,6 +64,17 @@ impl Map {
     /// its group, and what it stored of a producer's records is unknown.
     pub fn is_condemned(&self, id: PartitionId) -> bool {
         self.forcing.condemned.contains(&id)
+    }
+
+    /// How much a forced seal kept of a partition that is now paged or gone. A node that has been away may have more.
+    pub fn kept_ending(&self, id: PartitionId) -> Option<Ending> {
+        self.safeguards.kept_endings.get(&id).map(|(_, ending)| *ending)
+    }
+
+    pub(super) fn note_kept_ending(&mut self, id: PartitionId, stream: StreamId, ending: Ending) {
+        if self.has_safeguards() {
+            self.safeguards.kept_endings.insert(id, (stream, ending));
+        }
     }
 
     /// Whether a partition was open from its first moment, with no parent to open it.
@@ -122,7 +138,13 @@ impl Map {
         let Some(nonce) = self.forcing.pending.remove(partition) else { return };
         marks::reached("partition sealed by force");
         let last = match self.intent_of(*partition).cloned() {
-            Some(intent) => self.settle(&intent, remains, *at, applied),
+            Some(intent) => {
+                let left_open = self.settle(&intent, remains, *at, applied);
+                for child in intent.children.iter().filter(|child| !left_open.contains(&child.id)) {
+                    self.note_kept_ending(child.id, intent.stream, Ending::empty_at(0));
+                }
+                left_open
+            }
             None => vec![*partition],
         };
         let endings: Vec<_> = last.iter().map(|id| self.best_ending(*id, remains)).collect();

@@ -204,8 +204,14 @@ impl Map {
         let summary = PageSummary::of(attempt, &self.oldest_sealed(paging));
         if let Some((lineage, summary)) = self.streams.get_mut(&paging.stream).zip(summary) {
             marks::reached("partitions were moved to a page");
-            summary.ids.iter().for_each(|id| drop(self.partitions.remove(&PartitionId(id))));
+            let paged =
+                Vec::from_iter(summary.ids.iter().filter_map(|id| self.partitions.remove(&PartitionId(id))));
             lineage.add_page(summary, paging.count);
+            for Partition { id, stream, ending, .. } in paged.into_iter().map(|entry| entry.partition) {
+                if let Some(ending) = ending.filter(|_| self.is_condemned(id)) {
+                    self.note_kept_ending(id, stream, ending);
+                }
+            }
         }
     }
 

@@ -18,6 +18,7 @@ pub struct Safeguards {
     pub(super) ages: super::ages::Ages,
     pub(super) deletions: std::collections::BTreeMap<tidelog_protocol::StreamId, super::Deletion>,
     pub(super) heirs: Heirs,
+    pub(super) kept_endings: super::force_seal::KeptEndings,
 }
 
 impl Map {

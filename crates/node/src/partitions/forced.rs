@@ -62,14 +62,15 @@ impl Partitions {
 
     /// Whether the partition must be left as it is here, until the records that the map has given up are in a file of their own.
     pub(super) fn sets_aside_first(&mut self, id: PartitionId, map: &Map, cx: &mut Context) -> bool {
-        // A forced seal drops a child that no survivor knew to have opened. Nothing else takes records from such a stream.
+        // An older map does not name the children that a forced seal has dropped. Nothing else takes records from such a stream.
         let keeps_everything = || {
             let stream = map.stream(self.replicas.get(id)?.spec().stream)?;
             (stream.settings.retention == Retention::default()).then_some(Ending::empty_at(0))
         };
         let kept = match map.standing(id) {
             Standing::Sealed(partition) if map.is_condemned(id) => partition.ending,
-            Standing::Gone => keeps_everything(),
+            Standing::Paged => map.kept_ending(id),
+            Standing::Gone => map.kept_ending(id).or_else(keeps_everything),
             _ => None,
         };
         if let Some(kept) = kept

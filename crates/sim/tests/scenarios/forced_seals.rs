@@ -1,7 +1,7 @@
 //! What a forced seal keeps in the log, and what it sets aside.
 
 use tidelog_control::Standing;
-use tidelog_protocol::wire::AdminChange;
+use tidelog_protocol::wire::{AdminChange, AdminRequest, Request};
 use tidelog_protocol::{Offset, PartitionId};
 use tidelog_sim::Progress;
 use tidelog_storage::{Disk, FileName};
@@ -99,6 +99,70 @@ fn a_deposed_leaders_tail_does_not_hide_the_records_of_a_child() {
 }
 
 #[test]
+fn a_node_that_returns_after_its_partition_is_in_a_page_sets_its_records_aside() {
+    archiving(7, 1).losing_records().play(|s| {
+        let [a, b, c] = members(s);
+        die_with_a_tail(s, a, 3);
+        (0..2).for_each(|_| _ = s.save(Van(2)));
+        [b, c].into_iter().for_each(|node| s.cut_power(node));
+        s.start(a);
+        force(s, P1);
+        let stream = s.map().stream_named(STREAM).unwrap().id;
+        let successor = s.map().open_partitions(stream).next().unwrap().id;
+        s.rolled(successor);
+        s.until("there is a page", |world| world.map().page_of(P1).is_some());
+
+        [b, c].into_iter().for_each(|node| s.start(node));
+        s.wait(secs(5));
+        [b, c].into_iter().for_each(|node| expect_set_aside(s, node, P1, 2));
+    });
+}
+
+#[test]
+fn a_node_that_returns_with_a_dropped_child_sets_its_records_aside() {
+    let scenario = Scenario::of(9, 1).with_stream(|it| it.retention.age = Some(secs(86_400)));
+    scenario.losing_records().reaches("forced seal rolled an intent back").play(|s| {
+        let [a, b, c] = members(s);
+        s.write_through(a);
+        s.save(Van(1));
+        s.hold(outcomes());
+        s.hold(appends(P1).to(c));
+        let roll = s.roll(P1);
+        s.reach(&roll, Step::Opened);
+        let (heirs, voters) = (s.nodes_of(&roll.0.children[0].replicas), s.members::<3>(METADATA));
+        let mut lost = heirs.clone();
+        lost.extend([a, b].into_iter().filter(|node| !heirs.contains(node)));
+        s.assume(!lost.contains(&c) && lost.iter().filter(|node| voters.contains(node)).count() <= 1);
+        let write = s.send(Van(1));
+        s.saved(write);
+        s.wait(ms(20));
+        s.assume(s.map().intent_of(P1).is_some());
+        lost.iter().for_each(|node| s.cut_power(*node));
+        force(s, P1);
+
+        lost.iter().for_each(|node| s.start(*node));
+        s.wait(secs(5));
+        heirs.into_iter().for_each(|node| expect_set_aside(s, node, roll.child(), 1));
+    });
+}
+
+/// The operator has to look in each node's log, or in its folder.
+#[test]
+#[should_panic(expected = "the status does not tell")]
+fn known_issue_the_status_does_not_tell_of_records_that_are_set_aside() {
+    Scenario::of(7, 1).losing_records().play(|s| {
+        let [a, b, c] = members(s);
+        die_with_a_tail(s, a, 3);
+        [b, c].into_iter().for_each(|node| s.cut_power(node));
+        s.start(a);
+        force(s, P1);
+        expect_set_aside(s, a, P1, 3);
+        let status = format!("{:?}", s.ask(Request::Admin(AdminRequest::Status)));
+        s.expect(Promise::Saved, status.contains("set-aside"), "the status does not tell of them");
+    });
+}
+
+#[test]
 fn a_partition_that_is_damaged_everywhere_keeps_what_is_intact() {
     Scenario::of(3, 1).losing_records().play(|s| {
         lose_the_only_copies(s);
@@ -135,6 +199,34 @@ fn a_sealed_partition_that_has_lost_its_holders_is_given_up() {
     });
 }
 
+#[test]
+fn a_sealed_partition_can_be_given_up_long_after_its_holder_was_lost() {
+    Scenario::of(5, 1).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
+        let [holder] = s.members(P1);
+        s.save(Van(1));
+        let child = s.rolled(P1);
+        let [heir] = s.members(child);
+        s.assume(heir != holder);
+        s.finalized(P1);
+        let later = s.send(Van(1));
+        s.saved(later);
+        s.cut_power(holder);
+        s.wait(secs(120));
+        let address = s
+            .map()
+            .nodes()
+            .map(|it| &it.member)
+            .find(|it| s.node_of(it.id) == Some(holder))
+            .unwrap()
+            .address
+            .clone();
+        s.change(AdminChange::RemoveNode(address));
+        force(s, P1);
+        let reader = s.read(ReaderOptions::default());
+        s.delivered(reader, later);
+    });
+}
+
 /// In the second case the other folder is from before the next leader, and the operator says so.
 #[test]
 fn a_restore_leaves_out_a_deposed_leaders_tail() {
@@ -161,4 +253,21 @@ fn a_restore_leaves_out_a_deposed_leaders_tail() {
             );
         });
     }
+}
+
+/// Nobody says that the second folder is old. Its bytes are those of a follower that lagged behind a tail which was saved.
+#[test]
+#[should_panic(expected = "p1 ends at")]
+fn known_issue_an_old_folder_that_is_not_declared_lets_a_deposed_leaders_tail_be_kept() {
+    archiving(3, 1).losing_records().play(|s| {
+        let [a, b, _] = s.members(P1);
+        let backup = s.back_up(b);
+        die_with_a_tail(s, a, 3);
+        s.save(Van(2));
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.restore(b, &backup, Restoration::Rebooted);
+        [a, b].into_iter().for_each(|node| _ = s.salvage(node).unwrap());
+        s.restore_beside(3);
+        expect_end(s, P1, 1);
+    });
 }

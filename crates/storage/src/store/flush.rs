@@ -1,6 +1,6 @@
 //! Writing the write-ahead log, and keeping it short.
 
-use tidelog_protocol::LogId;
+use tidelog_protocol::{LogId, Version};
 
 use super::Store;
 use crate::error::WriteError;
@@ -48,10 +48,14 @@ impl Store {
 
     pub(super) fn start_wal_write(&mut self) {
         let Some(mut writer) = self.writer.take_if(|_| !self.room.wal_refused) else { return };
-        let Some((batch, bytes)) = self.shared.wal.borrow_mut().take() else {
+        let Some((mut batch, bytes)) = self.shared.wal.borrow_mut().take() else {
             self.writer = Some(writer);
             return;
         };
+        // A write that found no room has it already.
+        if self.version >= Version::SAFEGUARDS && !matches!(batch.ops.last(), Some(Op::Owner(_))) {
+            batch.ops.push(Op::Owner(self.node()));
+        }
         let write = self.durable() + 1;
         self.syncs_of_write = writer.syncs_for(&batch);
         let (may_share, version) = (self.may_share(), self.version);

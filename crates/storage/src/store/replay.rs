@@ -18,7 +18,7 @@ pub struct Replay {
     /// For each subject, the write that last checkpointed it and how far into the replay that was.
     pub pins: BTreeMap<Subject, (u64, u64)>,
     pub travelled_bytes: u64,
-    /// Each node that some basics have named, and the last write that did.
+    /// Each node that some write has named, and the last write that did.
     pub owners: BTreeMap<NodeId, u64>,
     /// The last write that was needed and could not be read.
     pub last_lost: Option<u64>,
@@ -61,6 +61,7 @@ impl Replay {
                 self.owners.insert(basics.node, write);
                 self.basics = Some(basics);
             }
+            Op::Owner(node) => _ = self.owners.insert(node, write),
             Op::Note(key, value) => {
                 self.basics
                     .as_mut()

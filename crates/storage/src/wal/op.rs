@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{LogId, PartitionId};
+use tidelog_protocol::{LogId, NodeId, PartitionId};
 
 use crate::basics::{Basics, References};
 use crate::content::{Image, StoredSnapshot};
@@ -40,6 +40,8 @@ pub enum Op {
         last_term: u64,
         chunks: Vec<Chunk>,
     },
+    /// Whose write this is. It ends each one, from [`Version::SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS) on.
+    Owner(NodeId),
 }
 
 /// What one write holds.
@@ -67,7 +69,11 @@ impl Op {
             Self::Append { entries, .. } => entries.iter().map(Entry::bytes).sum(),
             Self::Snapshot(_, snapshot) => snapshot.inline_bytes(),
             Self::Placed(_, chunks) | Self::Settled { chunks, .. } => size_of_val(&chunks[..]),
-            Self::References(..) | Self::HardState(..) | Self::Demoted(..) | Self::Remove(_) => 0,
+            Self::References(..)
+            | Self::HardState(..)
+            | Self::Demoted(..)
+            | Self::Remove(_)
+            | Self::Owner(_) => 0,
         }
     }
 }

@@ -70,7 +70,11 @@ fn a_survivor_that_lagged_is_all_that_is_kept() {
 
     let returned = nodes.iter().find(|node| **node != survivor).unwrap();
     let set_aside = cluster.nodes()[*returned].dir.join(format!("set-aside-{id}"));
-    cluster.tidelog("produce s").input(std::fs::read_to_string(set_aside).unwrap()).succeeds();
+    // Health does not wait for this if the node is no longer one of the holders.
+    let is_complete = |lines: &String| lines.matches('\n').count() >= 101;
+    let lines =
+        eventually("it is set aside", || std::fs::read_to_string(&set_aside).ok().filter(is_complete));
+    cluster.tidelog("produce s").input(lines).succeeds();
     assert_eq!(cluster.read_numbers(None).0, Vec::from_iter((0..=200).chain(300..400)));
 }
 
