@@ -24,6 +24,7 @@ version 3, and reads its log twice. A salvage uploads a log with a tail twice. O
 neither seemed to lead to the ending that the child knew. A log with that ending's records now counts: `a_log_that_has_had_another_leader_since_its_seal_is_the_real_one`.
 
 **A second reader** ran the search of `force_seal.rs` on 4,800 more seeds, half of them with a survivor that loses power and starts in doubt, and gave a partition up
-two minutes after its holder was lost. Those held. But a node that returned after its partition had been moved to a page deleted records that it had saved, and so did one
+two minutes after its holder was lost. Those held, as did the scenarios of `given_up_history.rs`.
+A survivor with no room for its file keeps its log until it has some, and the next partition waits up to a minute for its keys. But a node that returned after its partition had been moved to a page deleted records that it had saved, and so did one
 with a dropped child, in a stream with retention. The map now keeps the ending of each such partition, until its page expires or its stream is deleted. That costs some 60 bytes for each, from version 3 on.
 Tests: `a_node_that_returns_after_its_partition_is_in_a_page_sets_its_records_aside` and `a_node_that_returns_with_a_dropped_child_sets_its_records_aside`.

@@ -10,7 +10,7 @@ use crate::damage::lose_the_only_copies;
 use crate::object_store::archiving;
 use crate::script::*;
 
-fn force(s: &mut Stage, id: PartitionId) {
+pub fn force(s: &mut Stage, id: PartitionId) {
     s.wait(secs(14));
     s.administer(AdminChange::ForceSeal(STREAM.into(), id));
     s.wait(secs(1));
@@ -27,7 +27,7 @@ fn expect_end(s: &Stage, id: PartitionId, offset: Offset) {
 }
 
 #[track_caller]
-fn expect_set_aside(s: &Stage, node: usize, id: PartitionId, records: usize) {
+pub fn expect_set_aside(s: &Stage, node: usize, id: PartitionId, records: usize) {
     let file = s.back_up(node).read(FileName::SetAside(id), 0, usize::MAX).unwrap();
     let lines = file.iter().filter(|byte| **byte == b'\n').count();
     s.expect(Promise::Saved, lines == records, format_args!("n{node} has set aside {lines} records"));
@@ -72,6 +72,26 @@ fn a_deposed_leaders_tail_is_set_aside_and_so_is_what_the_lost_nodes_bring_back(
         s.start(c);
         s.until_healthy();
         [b, c].into_iter().for_each(|node| expect_set_aside(s, node, P1, 2));
+    });
+}
+
+#[test]
+fn a_survivor_with_no_room_keeps_its_tail_until_it_can_set_it_aside() {
+    Scenario::of(7, 1).losing_records().play(|s| {
+        let [a, b, c] = members(s);
+        die_with_a_tail(s, a, 300);
+        [b, c].into_iter().for_each(|node| s.cut_power(node));
+        s.start(a);
+        s.wait(secs(1));
+        s.fill_disk(a, 8 << 10);
+        force(s, P1);
+        s.wait(secs(5));
+        expect_set_aside(s, a, P1, 0);
+        s.repair_disk(a);
+        s.wait(secs(5));
+        expect_set_aside(s, a, P1, 300);
+        s.write_through(a);
+        s.save(Van(2));
     });
 }
 
@@ -266,7 +286,7 @@ fn known_issue_an_old_folder_that_is_not_declared_lets_a_deposed_leaders_tail_be
         s.save(Van(2));
         s.nodes().for_each(|node| s.cut_power(node));
         s.restore(b, &backup, Restoration::Rebooted);
-        [a, b].into_iter().for_each(|node| _ = s.salvage(node).unwrap());
+        [a, b].into_iter().for_each(|node| s.salvage(node).unwrap());
         s.restore_beside(3);
         expect_end(s, P1, 1);
     });

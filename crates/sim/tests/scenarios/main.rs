@@ -26,6 +26,7 @@ mod forced_seals;
 mod foreign_files;
 mod forks;
 mod full_disks;
+mod given_up_history;
 mod giving_up;
 mod groups;
 mod health;

@@ -53,7 +53,7 @@ impl Store {
             return;
         };
         // A write that found no room has it already.
-        if self.version >= Version::SAFEGUARDS && !matches!(batch.ops.last(), Some(Op::Owner(_))) {
+        if self.version() >= Version::SAFEGUARDS && !matches!(batch.ops.last(), Some(Op::Owner(_))) {
             batch.ops.push(Op::Owner(self.node()));
         }
         let write = self.durable() + 1;
