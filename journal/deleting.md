@@ -16,7 +16,7 @@ It takes its map only from nodes of its own cluster. While that map may have gon
 | A deleted stream | `DeleteStream`, by id, with a credential that is judged as it is applied | Nothing takes its place. |
 | History past retention | `ExpireUnder`, which names the retention that it was judged by | An age must have passed by the nodes' clocks and by [elapsed time](bugs/wrong-clocks-together-deleted-records.md). A size limit [leaves at least that much](bugs/a-size-limit-emptied-a-stream.md). |
 | A holder's file, after a move or fewer replicas | `MoveFiles`, which never goes below the count | Each holder that stays has reported the file since it was given it, with nothing unchecked. |
-| All holders' files | `Release`, of an archived partition only | The leader has [just found the object](bugs/files-were-released-for-an-object-that-the-store-lacked.md), in the store that has its own catalogue, and most holders can use that store. |
+| All holders' files | `Release`, of an archived partition only | The leader has [just found the object](bugs/files-were-released-for-an-object-that-the-store-lacked.md), in the store that has its own catalogue, and has reread it unless it is too busy. Most holders can use that store. |
 | Partitions' entries in the map | `EndPage` | The page has been read back, from a store that has the catalogues. |
 | A child that never opened | Its parent's committed `Abort` | It has no records. One that a forced seal drops is set aside, unless its stream has retention. |
 | A log's tail, at a forced seal | `ForcedSeal`, after `--accept-loss` | It is [set aside in a file](bugs/a-forced-seal-moved-hid-and-dropped-records.md) first. |
@@ -25,7 +25,7 @@ It takes its map only from nodes of its own cluster. While that map may have gon
 
 | what goes | the decision | the fresh check |
 |---|---|---|
-| An object of a partition that has expired or been deleted | A catalogue that this leader wrote, and that [follows from the one before](bugs/a-backup-of-the-cluster-destroyed-the-archive.md) | Nothing takes its place. |
+| An object of a partition that has expired or been deleted | A catalogue that this leader wrote, and that [follows from the one before](bugs/a-backup-of-the-cluster-destroyed-the-archive.md) | Nothing takes its place. One that is later than a restore's map stays. |
 | Another object of a partition that is kept | The same | That catalogue shows the partition as archived, so the leader has seen the object that it names. |
 | An old catalogue | The same | There are four later ones, and a copy of each. |
 | A salvage list | The same, of a restored cluster | The list is of an earlier cluster. |
@@ -39,7 +39,7 @@ It takes its map only from nodes of its own cluster. While that map may have gon
 | A log, as it becomes a sealed file | The published seal | Its digest is the map's, and the file is synced before the rename. A log that falls short stays until the copy is whole. |
 | Bytes of a file, in a repair | None is needed | Nothing is written until it has the checksum of the footer or the log. |
 | A write-ahead or shared file | None is needed | What needed it is synced elsewhere, or no reference covers it. |
-| Files that nothing refers to, at a start | None | Sealed and shared files are never among them. Those of unknown origin are renamed, and kept. |
+| Files that nothing refers to, at a start | None | Sealed and shared files are never among them. Those of unknown origin are renamed, and kept. So are segments, if the write-ahead log is damaged. |
 
 ## What making the list found
 
@@ -47,7 +47,16 @@ It takes its map only from nodes of its own cluster. While that map may have gon
   They now stay for as long as the partition does.
 - **Fixed.** A page, and a salvage's withdrawal, could be written to a bare mount point and believed.
 - **Fixed.** A salvage passed over files that the map called archived, though the store had lost them.
-- **Left.** A release checks an object's size, and a large one's digest, but not its bytes. Those were read back once, by the uploader.
-- **Left.** A restored cluster sweeps the objects of partitions that were born after the map that it was restored from. It has no place for them. Salvaging the folders first
-  gives it a later map, and a bucket with versioning keeps them.
-- **Left.** Open partitions' files are deleted at a start if the write-ahead log that named them is lost. They have no index without it. The node is demoted, and catches up from the others.
+
+## A second reader
+
+Each of these had been left, and a test showed each to delete the last good copy.
+
+- **A release did not read an object's bytes.** The leader now rereads them. One node cannot reread all that a large cluster writes, so it spends at most one minute in two on that,
+  and otherwise checks the size and the footer as before. That is still open: `known_issue_a_leader_that_cannot_keep_up_releases_without_rereading`. The whole fix is for holders to share the work.
+  It costs one more read of each object, and a release may wait a minute or so. The test is `an_object_that_rots_before_its_release_is_uploaded_again`.
+- **A restored cluster swept objects that were later than its map.** A restore now writes where that map ended, as the name of an empty object in `restored-from/`, and the sweep leaves what
+  the old cluster began afterwards. Nothing reads those objects, and retention does not reach those of unknown partitions. The simulator's check for orphans allows just these.
+  The test is `a_restored_cluster_keeps_the_objects_that_are_later_than_its_map`.
+- **A start deleted open partitions' files if the write-ahead log that named them was lost.** They are now orphans, which take room until an operator deletes them. Nothing reads them, and
+  the shared files that their stubs refer to are not kept for them. The test is `a_segment_whose_write_ahead_log_is_lost_is_kept`.

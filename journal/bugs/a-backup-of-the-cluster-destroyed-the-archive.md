@@ -25,3 +25,6 @@ Below it only the index is compared, which misses a copy that was busy before it
 
 **A second reader** found that a restored cluster kept the old one's stamps: the line that cleared them came before the one that copied them. Its index begins again, so every stamp of its own looked
 old enough to pass, and a backup of it was not told from it. Test: `a_copy_of_a_restored_cluster_does_not_follow_from_its_later_catalogue`.
+
+Failovers, pauses and restarts were never taken for a copy (`archiving_outlasts_failovers_and_restarts_with_a_slow_store`), nor was
+a rolling upgrade from the last release. What has no fix is shown by `known_issue_a_backup_of_a_stopped_cluster_that_starts_first_has_the_store`. Such a copy can delete archived history.

@@ -22,6 +22,9 @@ use crate::{Bucket, Catalogue, Error, Stored, sweep, write_page};
 const BYTES_A_PERIOD: usize = 1 << 20;
 /// And one that has not changed is written this seldom, so that any older backup is behind the store.
 const MAX_PERIODS: usize = 12;
+/// Of each so many periods, half may go on rereading objects before their release. One node cannot reread all that a
+/// large cluster writes, and the disks must not fill for that.
+const PERIODS_OF_A_RATION: u32 = 24;
 
 pub(crate) struct Cataloguer {
     pub term: u64,
@@ -42,6 +45,9 @@ pub(crate) struct Cataloguer {
     releases: Vec<PartitionId>,
     /// Whether objects are being looked for, for each [`Purpose`].
     is_checking: [bool; 2],
+    /// When the ration for rereading is next renewed, and what is left of it.
+    ration: (Instant, Duration),
+    release_checked_from: Instant,
     /// For the metadata group.
     pub proposals: Vec<Change>,
     round_error: Option<Error>,
@@ -99,6 +105,8 @@ impl Cataloguer {
             uploads: None,
             releases: Vec::new(),
             is_checking: [false; 2],
+            ration: (now, Duration::ZERO),
+            release_checked_from: now,
             proposals: Vec::new(),
             round_error: None,
             sweep_error: None,
@@ -152,6 +160,13 @@ impl Cataloguer {
                 jobs.spawn_blocking(async move |it| Outcome::Round(round(&*it, written, draft).await));
             }
         }
+        if !self.is_checking[Purpose::Release as usize] {
+            if self.ration.0 <= now.instant {
+                let span = self.period * PERIODS_OF_A_RATION;
+                self.ration = (now.instant + span, span / 2);
+            }
+            self.release_checked_from = now.instant;
+        }
         if let Some(written) = self.written.clone() {
             self.see_to_wishes(map, written, jobs);
         }
@@ -187,8 +202,13 @@ impl Cataloguer {
         jobs: &mut Jobs<Outcome>,
     ) {
         if !ids.is_empty() && !std::mem::replace(&mut self.is_checking[purpose as usize], true) {
+            let rereads = matches!(purpose, Purpose::Release) && !self.ration.1.is_zero();
             jobs.spawn_blocking(async move |bucket| {
-                let presence = presence::check(&*bucket, (&written.map, written.number), &ids).await;
+                let catalogue = (&written.map, written.number);
+                let presence = match rereads {
+                    true => presence::reread(&*bucket, catalogue, &ids).await,
+                    false => presence::check(&*bucket, catalogue, &ids).await,
+                };
                 Outcome::Checked(purpose, written, presence)
             });
         }
@@ -205,6 +225,10 @@ impl Cataloguer {
             }
             Outcome::Checked(purpose, written, presence) => {
                 self.is_checking[purpose as usize] = false;
+                // An outage does not use it up.
+                if let (Purpose::Release, Ok(_)) = (purpose, &presence) {
+                    self.ration.1 = self.ration.1.saturating_sub(now - self.release_checked_from);
+                }
                 match presence {
                     Ok(presence) => return self.on_checked(purpose, &written.map, presence),
                     Err(error) => self.round_error = Some(error),

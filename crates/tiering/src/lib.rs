@@ -23,6 +23,7 @@ mod cataloguer;
 mod claim;
 #[cfg(test)]
 mod golden;
+mod horizon;
 mod job;
 mod name;
 mod pages;
@@ -36,6 +37,7 @@ mod uploads;
 
 pub use bucket::{Bucket, Error, Parts};
 pub use catalogue::Catalogue;
+pub use horizon::Horizon;
 pub use job::Work;
 pub use name::Name;
 pub use pages::{Lookup, Pinned, read_page, write_page};

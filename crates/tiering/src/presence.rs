@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
-use tidelog_control::{Attempt, Map};
+use tidelog_control::{Attempt, Map, Standing};
 use tidelog_protocol::PartitionId;
 
 use crate::bucket::LISTING_LENGTH;
 use crate::name::DATA;
 use crate::reads::Source;
-use crate::{Bucket, Error, Name, Stored, catalogue};
+use crate::{Bucket, Error, Name, Stored, catalogue, verify};
 
 /// The most footers that one job reads.
 const MAX_FOOTERS: usize = 1024;
@@ -21,6 +21,8 @@ const SMALL_BYTES: u64 = 256 << 10;
 const AT_ONCE: usize = 24;
 /// One failure would otherwise hold up all of a partition's descendants until the next catalogue.
 const TRIES: usize = 3;
+/// One job stops rereading once it has read this much. The rest are asked for again.
+const MAX_REREAD_BYTES: u64 = 256 << 20;
 
 /// What was seen in the store that has the cluster's catalogues. Any object that is in neither list is in doubt.
 #[derive(Default)]
@@ -31,6 +33,18 @@ pub(crate) struct Presence {
 }
 
 impl Presence {
+    /// Says whether the store answered for any.
+    fn note(&mut self, batch: &[Stored], results: Vec<Result<(), Error>>) -> bool {
+        for (stored, result) in batch.iter().zip(&results) {
+            match result {
+                Ok(()) => self.found.push(stored.id),
+                Err(error) if error.bad_object().is_some() => self.missing.push(*stored),
+                Err(_) => {}
+            }
+        }
+        !results.iter().all(|result| matches!(result, Err(Error::Failed(_))))
+    }
+
     pub fn missing_attempts(&self) -> Vec<(PartitionId, Attempt)> {
         self.missing.iter().map(|it| (it.id, it.object.attempt)).collect()
     }
@@ -56,18 +70,44 @@ pub(crate) async fn check(
     wanted.truncate(MAX_FOOTERS);
     for batch in wanted.chunks(AT_ONCE) {
         let results = join_all(batch.iter().map(|stored| look_for(bucket, *stored))).await;
-        if results.iter().all(|result| matches!(result, Err(Error::Failed(_)))) {
+        if !presence.note(batch, results) {
             break;
-        }
-        for (stored, result) in batch.iter().zip(results) {
-            match result {
-                Ok(()) => presence.found.push(stored.id),
-                Err(error) if error.bad_object().is_some() => presence.missing.push(*stored),
-                Err(_) => {}
-            }
         }
     }
     catalogue::confirm(bucket, number).await.map(|()| presence)
+}
+
+/// The same, but it reads every byte.
+pub(crate) async fn reread(
+    bucket: &dyn Bucket,
+    (map, number): (&Map, u64),
+    ids: &[PartitionId],
+) -> Result<Presence, Error> {
+    catalogue::confirm(bucket, number).await?;
+    let wanted = BTreeSet::from_iter(ids).into_iter().filter_map(|id| Stored::in_map(map, *id));
+    let (small, large): (Vec<_>, Vec<_>) =
+        wanted.take(MAX_FOOTERS).partition(|it| it.object.bytes <= SMALL_BYTES);
+    let (mut presence, mut bytes) = (Presence::default(), 0);
+    // A large one has a chunk in memory.
+    for batch in small.chunks(AT_ONCE).chain(large.chunks(1)) {
+        let results = join_all(batch.iter().map(|stored| read_whole(bucket, map, *stored))).await;
+        bytes += batch.iter().map(|it| it.object.bytes).sum::<u64>();
+        if !presence.note(batch, results) || bytes >= MAX_REREAD_BYTES {
+            break;
+        }
+    }
+    catalogue::confirm(bucket, number).await.map(|()| presence)
+}
+
+async fn read_whole(bucket: &dyn Bucket, map: &Map, Stored { id, object, .. }: Stored) -> Result<(), Error> {
+    let Standing::Sealed(partition) = map.standing(id) else { unreachable!("it has an object") };
+    let read = || verify(bucket, id, object, partition.ending.expect("it is sealed"));
+    for _ in 1..TRIES {
+        if read().await.is_ok() {
+            return Ok(());
+        }
+    }
+    read().await
 }
 
 /// Those of these partitions whose objects `map` names, and the store does not list.

@@ -14,7 +14,7 @@ use tidelog_protocol::marks;
 
 use crate::bucket::LISTING_LENGTH;
 use crate::name::{CATALOGUE_COPIES, CATALOGUES, DATA, PAGES, SALVAGE};
-use crate::{Bucket, Error, Name, record};
+use crate::{Bucket, Error, Horizon, Name, record};
 
 /// A listing that is not atomic must not miss the newest catalogue because that was replaced as it went.
 const KEPT_CATALOGUES: u64 = 4;
@@ -23,6 +23,7 @@ struct Sweep<'a> {
     bucket: &'a dyn Bucket,
     map: &'a Map,
     number: u64,
+    horizons: Vec<Horizon>,
     /// Those that one listing has needed. `None` is one that cannot be read.
     pages: BTreeMap<Attempt, Option<MapPage>>,
 }
@@ -34,7 +35,8 @@ pub(crate) async fn sweep(
     number: u64,
     mut cursor: String,
 ) -> Result<String, Error> {
-    let mut sweep = Sweep { bucket, map, number, pages: BTreeMap::new() };
+    let horizons = Horizon::behind(bucket, map).await?;
+    let mut sweep = Sweep { bucket, map, number, horizons, pages: BTreeMap::new() };
     sweep.delete_garbage_among(&bucket.list_all(CATALOGUES).await?).await?;
     sweep.delete_garbage_among(&bucket.list_all(CATALOGUE_COPIES).await?).await?;
     loop {
@@ -94,6 +96,9 @@ impl Sweep<'_> {
                         None => return Ok(false),
                     },
                 };
+                if self.horizons.iter().any(|it| it.is_before((id, attempt), named.is_some())) {
+                    return Ok(false);
+                }
                 let is_garbage = named.is_none_or(|it| it.is_some_and(|object| object.attempt != attempt));
                 if is_garbage && named.is_some() {
                     marks::reached("the object of a failed upload was swept");

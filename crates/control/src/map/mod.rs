@@ -242,6 +242,11 @@ impl Map {
         self.names.values().filter_map(|id| self.stream(*id))
     }
 
+    /// The highest id that has been given to a partition.
+    pub fn last_partition(&self) -> PartitionId {
+        self.last_partition
+    }
+
     /// Where `id` is in its life.
     pub fn standing(&self, id: PartitionId) -> Standing<'_> {
         if let Some(Entry { partition, .. }) = self.entry(id) {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tidelog_control::{Attempt, Map, MapPage, Pages, Unloaded};
 use tidelog_protocol::{ClusterId, PartitionId};
-use tidelog_tiering::{Catalogue, Name};
+use tidelog_tiering::{Catalogue, Horizon, Name};
 
 use crate::objects::{Objects, Snapshot, State, at_once};
 use crate::{Checked, broken, require};
@@ -64,11 +64,20 @@ impl Stored {
     }
 
     /// An object that nothing names. One is kept if a restore has emptied its partition, since no other has its records.
+    /// So is one that the old cluster wrote after the map that was restored.
     pub fn orphan(&mut self, objects: &Objects, map: &Map) -> Checked<Option<String>> {
         let (named, mut pages) = (self.check_names(map, objects, "the map")?, self.pages(objects));
+        let horizons = at_once(Horizon::behind(&Snapshot(objects), map)).expect("a snapshot can be listed");
         let is_orphan = |text: &&String| match Name::parse(text) {
             Some(Name::Catalogue(_) | Name::CatalogueCopy(_)) | None => false,
             Some(Name::Data(id, _)) if matches!(map.recall(id, &mut pages), Ok(Some((_, None)))) => false,
+            Some(Name::Data(id, attempt))
+                if horizons.iter().any(|it| {
+                    it.is_before((id, attempt), matches!(map.recall(id, &mut pages), Ok(Some(_))))
+                }) =>
+            {
+                false
+            }
             Some(name) => !named.contains(&name),
         };
         Ok(objects.keys().find(is_orphan).cloned())

@@ -36,6 +36,7 @@ mod kafka_producers;
 mod key_tables;
 mod large;
 mod large_map;
+mod last_copies;
 mod late_signals;
 mod lifelines;
 mod links;

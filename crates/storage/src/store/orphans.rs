@@ -27,6 +27,19 @@ pub fn make_orphans(disk: &dyn Disk, files: &[FileName]) -> Result<(), WriteErro
     Ok(disk.sync_folder()?)
 }
 
+/// Makes orphans of the segments that a damaged write-ahead log does not name. It may only have forgotten them.
+pub fn keep_unnamed_segments(
+    disk: &dyn Disk,
+    files: &[FileName],
+    is_named: impl Fn(PartitionId) -> bool,
+) -> Result<(), WriteError> {
+    for file in files.iter().filter(|file| matches!(file, FileName::Segment(id) if !is_named(*id))) {
+        tracing::warn!(%file, "the write-ahead log is damaged and does not name it, so it is kept as an orphan");
+        make_orphans(disk, &[*file])?;
+    }
+    Ok(())
+}
+
 /// Whether the partition's sealed file begins with other records than its log has committed. It must then not replace that.
 pub fn contradicts(disk: &Arc<dyn Disk>, partition: PartitionId, log: &Content) -> Result<bool, Fatal> {
     let (sealed, image) = (SegmentFile::sealed(disk, partition), log.image());

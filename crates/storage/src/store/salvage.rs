@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidelog_protocol::{LogId, NodeId, PartitionId, Version, marks};
 
-use super::orphans::{contradicts, make_orphans};
+use super::orphans::{contradicts, keep_unnamed_segments, make_orphans};
 use super::proof::{self, Proof, has_gone_back};
 use super::refill::refill;
 use super::replay::Replay;
@@ -81,6 +81,11 @@ impl Salvage {
         demote(&mut replay, is_suspect);
         let lost_a_write = is_suspect || replay.last_lost.is_some();
         let is_broken = lost_a_write || replay.basics.is_none() || lost_snapshot || lost_entries;
+        if is_broken && !is_new {
+            keep_unnamed_segments(&**disk, &files, |id| {
+                sealed.contains(&id) || replay.logs.contains_key(&LogId::Partition(id))
+            })?;
+        }
         Ok(Self {
             manifest,
             manifests_agree,

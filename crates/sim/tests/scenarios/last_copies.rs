@@ -1,0 +1,122 @@
+//! The store has, or is about to have, the last copy of some records.
+
+use tidelog_sim::{Host, Service};
+
+use crate::object_store::{archiving, until_released};
+use crate::script::*;
+
+fn without_pages() -> Scenario {
+    archiving(3, 1).with_nodes(|config| config.control.page_partitions = 1000)
+}
+
+/// Flips a bit of an object's first chunk.
+fn spoil(s: &mut Stage, name: &str) {
+    let mut bytes = s.replace_object(name, None);
+    bytes[20] ^= 1;
+    s.replace_object(name, Some(bytes));
+}
+
+#[test]
+fn an_object_that_rots_before_its_release_is_uploaded_again() {
+    without_pages().with_stream(|it| it.local_retention = secs(4)).play(|s| {
+        s.save_everywhere();
+        s.rolled(P1);
+        s.until("it is archived", |world| world.map().is_archived(P1));
+        let name = s.object_of(P1).unwrap();
+        spoil(s, &name);
+        until_released(s, P1);
+        s.expect(Promise::Saved, s.object_of(P1) != Some(name), "the only copy is damaged");
+    });
+}
+
+#[test]
+fn a_restored_cluster_keeps_the_objects_that_are_later_than_its_map() {
+    let scenario = without_pages().with_nodes(|config| config.control.catalogue_every = secs(5));
+    scenario.losing_records().play(|s| {
+        s.wait(secs(6));
+        s.save_everywhere();
+        let child = s.rolled(P1);
+        s.save_everywhere();
+        s.rolled(child);
+        s.until("both are uploaded", |world| [P1, child].iter().all(|id| world.object_of(*id).is_some()));
+        s.assume(!s.map().is_archived(P1));
+        s.nodes().for_each(|node| s.cut_power(node));
+        let before = s.objects_in("data/");
+        s.restore_beside(3);
+        s.wait(secs(12));
+        let gone: Vec<_> = before.iter().filter(|name| !s.objects_in("data/").contains(name)).collect();
+        s.expect(Promise::Saved, gone.is_empty(), format_args!("{gone:?} had the last copies"));
+        s.review_restore(|_| false);
+    });
+}
+
+/// No byte tells such a copy from the cluster itself, moved to other machines. Whatever it deletes in the store is gone.
+#[test]
+#[should_panic(expected = "the copy has taken the store")]
+fn known_issue_a_backup_of_a_stopped_cluster_that_starts_first_has_the_store() {
+    without_pages().losing_records().play(|s| {
+        s.wait(secs(1));
+        s.nodes().for_each(|node| s.kill(node));
+        let backups: Vec<_> = s.nodes().map(|node| s.back_up(node)).collect();
+        s.start_backup_beside(&backups);
+        s.wait(secs(5));
+        s.nodes().for_each(|node| s.old().start(node).unwrap());
+        s.wait(secs(8));
+        let is_archiving = s.old().map().is_archiving();
+        s.expect(Promise::Saved, is_archiving, "the copy has taken the store");
+    });
+}
+
+/// The leader spends at most half its time on that.
+#[test]
+#[should_panic(expected = "the only copy is damaged")]
+fn known_issue_a_leader_that_cannot_keep_up_releases_without_rereading() {
+    without_pages().with_stream(|it| it.local_retention = secs(40)).play(|s| {
+        let (mut open, mut names) = (P1, Vec::new());
+        for _ in 0..20 {
+            s.save_everywhere();
+            let id = open;
+            open = s.rolled(id);
+            s.until("it is archived", |world| world.map().is_archived(id));
+            names.push((id, s.object_of(id).unwrap()));
+        }
+        names.iter().for_each(|(_, name)| spoil(s, name));
+        s.set_store(Service { delay: ms(400), ..Service::GOOD });
+        s.wait(secs(60));
+        for (id, name) in names {
+            let is_lost = s.is_released(id) && s.object_of(id) == Some(name);
+            s.expect(Promise::Saved, !is_lost, "the only copy is damaged");
+        }
+    });
+}
+
+/// Each leader's catalogue may land long after it has gone, and none of that is a copy's doing.
+#[test]
+fn archiving_outlasts_failovers_and_restarts_with_a_slow_store() {
+    for delay in [ms(1), ms(150), ms(900)] {
+        without_pages().variant(format!("{delay:?}")).play(|s| {
+            let mut open = P1;
+            s.set_store(Service { delay, ..Service::GOOD });
+            for round in 0..12 {
+                s.save_everywhere();
+                open = s.rolled(open);
+                s.wait(ms(130) * round);
+                let leader = s.leader(METADATA);
+                let victims = if round % 3 == 2 { Vec::from_iter(s.nodes()) } else { vec![leader] };
+                if round % 3 == 1 {
+                    s.pause(Host::Node(leader));
+                    s.successor(METADATA, leader);
+                    s.wait(secs(3));
+                    s.resume(Host::Node(leader));
+                } else {
+                    victims.iter().for_each(|node| s.kill(*node));
+                    victims.iter().for_each(|node| s.start(*node));
+                }
+                s.wait(secs(1));
+            }
+            s.set_store(Service::GOOD);
+            s.rolled(open);
+            until_released(s, open);
+        });
+    }
+}
