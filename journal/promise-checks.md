@@ -56,7 +56,7 @@ Of the older scenarios, `delayed-syncs-large` had a wait of 5.38 s and a late ch
 
 ## Scenarios that were changed
 
-No limit was.
+No limit was. [A second reader](#what-a-second-reader-made-of-them) has been through each.
 
 | | change | why |
 |---|---|---|
@@ -65,3 +65,16 @@ No limit was.
 | all that use every API | Their Kafka producers have `partitioner=murmur2_random`. | A topic now refuses a producer that places keys otherwise than the native ones beside it. Unchanged, `every-api-kills-and-pauses` had 507 records refused, though no key was shared. |
 | `healthy-beside-a-hung-disk` | Its syncs hang until they are told to go on. | So the end of the fault is known. |
 | `rolling-upgrade` | It also asks for the upgrade while a node is down. | That was not checked. |
+
+### What a second reader made of them
+
+That was someone who wrote neither the changes nor the system, and who read all that differs from 0aab3ce in the audit's older files.
+
+| change | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| `partitioner=murmur2_random` | **No.** The documents asked for it only to share keys, and none was shared. The workload was changed to suit a fix. | **No.** So the old workload is back, as `every-api-default-partitioner`. It passes at 0aab3ce and **fails now**, which breaks 115. The other scenarios keep the setting, or they would test no Kafka write under their faults. |
+| `/run` goes back, in `rollback-and-laggard` and `rollback-without-trace` | No, but they had stopped needing what they are for: the witness, `--restored` and `--strict-recovery`. | Stricter. But a disk that goes back alone, while C lags and partitions split, was no longer played. The old forms are back as `disk-rollback-and-laggard` and `disk-rollback-without-trace`, and pass. |
+| `/run` goes back, in `documented-loss` | Yes. It demanded a loss that is now prevented. | Yes. It still demands that the audit notices. |
+| more load in `busy-old-and-empty-disks` and `damaged-shared-files` | Yes. They could miss their own set-up. | Yes. Faults, limits and the demand for shared files are as they were, and every added key is read back. |
+| `healthy-beside-a-hung-disk` | Yes. A node rereads `sync-delay-ms` only when it measures its disk, so more than one sync could take 30 s, and the fault's end was not known. | Yes. The new form fails at 0aab3ce, where `healthy` allows the stop. |
+| `rolling-upgrade`, four more checks, and the harness | They only add. | Yes. The wait for every API's readers now compares records, where it compared counts. |

@@ -36,8 +36,12 @@ class EveryApi:
 
     KIND = "mixed"
 
-    def __init__(self, s, with_changes=False):
-        """`with_changes` adds writers of what is not a record: streams, groups' places, and Kafka's commits."""
+    def __init__(self, s, with_changes=False, partitioner="murmur2_random"):
+        """`with_changes` adds writers of what is not a record: streams, groups' places, and Kafka's commits.
+
+        Kafka's producers choose slots by `partitioner`, which by default is as the native ones do.
+        """
+        self._partitioner = partitioner
         self._s, self._cli, self._record, self._with_changes = s, s.cli, s.record, with_changes
         self._marks, self._is_writing = itertools.count(), True
         self.size, self.writes, self._reads = SMALL, {}, {}
@@ -95,7 +99,7 @@ class EveryApi:
     def _kafka_settings(self):
         nodes = self._s.cluster.nodes
         yield "bootstrap.servers=" + ",".join(f"{node.host}:{KAFKA_PORT}" for node in nodes)
-        yield "partitioner=murmur2_random"  # As the native clients choose. A topic takes no mixture.
+        yield f"partitioner={self._partitioner}"
         yield "reconnect.backoff.max.ms=1000"
         if secrets := nodes[0].secrets:
             yield from ("security.protocol=SASL_SSL", "sasl.mechanism=PLAIN", f"ssl.ca.location={secrets / 'ca.pem'}")

@@ -29,7 +29,7 @@ def _status_of(node, path, patience_s=10):
 
 
 @contextlib.contextmanager
-def every_api(s):
+def every_api(s, **how):
     """The dashboard's requests are those of its page, each through any node."""
     shown, stop = [], threading.Event()
 
@@ -42,7 +42,7 @@ def every_api(s):
                 shown.extend((each["value"], each["partition"], int(each["offset"])) for each in page["records"])
                 question["after"] = page["checkpoint"]
 
-    with EveryApi(s) as apis:
+    with EveryApi(s, **how) as apis:
         s.record.background(follow)
         yield apis
     lines = s.cli.call("consume", STREAM, "--key", KEY, "--until-end").objects
@@ -55,6 +55,13 @@ def every_api(s):
 @scenario(**WITH_KAFKA)
 def every_api_kills_and_pauses(s):
     with every_api(s):
+        kills_and_pauses(s)
+
+
+@scenario(**WITH_KAFKA)
+def every_api_default_partitioner(s):
+    """librdkafka chooses slots as it comes, for keys that no other producer has. That is refused, so this fails."""
+    with every_api(s, partitioner="consistent_random"):
         kills_and_pauses(s)
 
 

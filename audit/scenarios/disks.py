@@ -105,9 +105,21 @@ def rollback_without_trace(s):
     _old_disk_meets_laggard(s, disks.restore_in_place, with_memory=True)
 
 
+@scenario(nodes=3)
+def disk_rollback_and_laggard(s):
+    """This and the next are the two above, with only the disk going back."""
+    _old_disk_meets_laggard(s, disks.restore_in_place, witness_s=3)
+    _old_disk_meets_laggard(s, disks.restore_in_place, flags=["--restored"])
+
+
+@scenario(nodes=3, node_flags=("--strict-recovery",))
+def disk_rollback_without_trace(s):
+    _old_disk_meets_laggard(s, disks.restore_in_place)
+
+
 @scenario(nodes=3, must_break="saved_is_never_lost")
 def documented_loss(s):
-    """The same without the strict setting, which the documents say loses records. The audit must notice.
+    """Memory goes back too, with no strict setting. The documents say that this loses records. The audit must notice.
 
     The log is read before A returns. A exposes B's disk and then stops, so B may be left waiting for it.
     """
