@@ -14,3 +14,8 @@ that Metadata no longer lists, and sends again what it had in flight, and a node
 
 **Cost.** A stop takes one commit longer, and the whole 3 s if a write is waiting for a partition without a majority. That write is then in doubt, as after a kill.
 A producer without an id waits for its answers from a slow or frozen node, where it might have left.
+
+**A second reader** looked into a run that had 24 records out of order, and none doubled. Nine more stops, with librdkafka's log on, reordered one of 146,520, with no error and no retry.
+The client had kept a stand-in from an earlier stop. At this one it asked who leads, and moved the slot back, between two healthy nodes. Its batch at the first was still waiting, probably for the
+handover, and it went on at the second without waiting for the answer. Nothing in a batch without a producer id says what it follows, so no node can put that right. Idempotent producers are not affected.
+`test_a_producer_without_an_id_keeps_its_order_when_its_slot_moves_to_another_node` is expected to fail.

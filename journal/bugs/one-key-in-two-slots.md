@@ -3,7 +3,7 @@
 **Found by** a review. librdkafka chooses slots by CRC32, and a topic by murmur2. `consume --key` printed nothing and succeeded, and a native write of that key
 went to another slot, in no order with the first.
 
-**Fix.** On a topic, `--key` and the dashboard read every slot. From cluster version 3, a gateway [claims](../../crates/replica/src/slots/placer.rs) the slot that a key belongs in
+**Fix.** On a topic, `--key` and the dashboard read every slot. From cluster version 3, a gateway [claims](../../crates/replica/src/slots/placer/mod.rs) the slot that a key belongs in
 before it puts the key elsewhere, and a native write claims its own. The first claim decides for the whole partition, children inherit it, and the other side is refused.
 A flag in the map was rejected: native writes would have waited for the metadata group, or else one stray `kcat` could have shut a fleet out.
 
@@ -19,3 +19,12 @@ A client of 0aab3ce still reports them as unknown.
 
 **What is left.** Keys that were misplaced before version 3, or before a forced seal or a restore, are not known to the slot. A checkpoint that an earlier build gave for `--key`
 still reads one hash, and says so.
+
+**A second reader** found two bugs in this fix, on real nodes. A batch that was *refused* had still claimed the partitions that native producers had not reached:
+after an upgrade, librdkafka had all of 300 records refused, and the native producer 204 of 300, for good. And in a topic that only librdkafka wrote, two dead partitions of six held up
+all of 300 records, where 0aab3ce saved 201. Now a gateway [asks every slot](../../crates/kafka/src/claims.rs) before it takes any, takes all or none, and tells each slot that it has. Later gateways
+need one answer from any partition. The tests are in `test_partitioners.py`. The cost is three rounds to every slot, once in a topic's life, and that one stray record on a topic that no native producer
+has written since version 3 keeps all of it. Two kinds that begin within the same round trip can still divide a topic.
+
+A topic that librdkafka wrote before version 3, and has not written since, goes to the first native write, which may put a key in a second slot. Only a read of the whole topic could tell, and that was not tried.
+The test is `known_issue_a_key_that_was_misplaced_before_the_upgrade_is_not_put_in_a_second_slot`.

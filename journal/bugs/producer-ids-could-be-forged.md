@@ -11,3 +11,6 @@ A row from before is copied by whoever goes on from it. Refusing ids that were n
 
 **Cost.** The gate copies a frame that has such batches. A running producer that changes its credential is a stranger to its slots, and is refused until it raises its epoch.
 Holders of one credential can still disturb each other.
+
+**A second reader** upgraded a cluster from 0aab3ce, secured and with planned stops, and then open and with kills. One node went back once, and the topics resharded. Java, franz-go, librdkafka,
+KafkaJS (when open) and a native producer of 0aab3ce wrote throughout, and four groups read. Nothing was lost, doubled or reordered, and no client stuck. At each step, a producer's last four batches were sent again through every node, and got their first offsets.

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tidelog_protocol::wire::{AdminChange, AdminResponse, Sequence};
+use tidelog_protocol::wire::{AdminChange, AdminResponse, ClaimStep, Sequence};
 use tidelog_protocol::{PartitionId, Stream, StreamId};
 use tokio::sync::{Mutex, oneshot};
 
@@ -50,6 +50,10 @@ pub struct Appending(oneshot::Receiver<Result<u64, AppendError>>);
 pub enum SlotClaim {
     /// Its keys may be put anywhere.
     Granted,
+    /// So may those of all its topic's slots.
+    GrantedEverywhere,
+    /// It was only asked, and nobody has it yet.
+    Free,
     /// Native producers write there, so its keys must stay in it.
     Refused,
     /// The cluster is at a version that keeps no claims.
@@ -137,13 +141,29 @@ impl SlotWriter {
         slot: u32,
         timeout: Duration,
     ) -> Result<SlotClaim, AppendError> {
+        self.claim_step(topic, slot, ClaimStep::Take, timeout).await
+    }
+
+    /// Any step of a [claim](Self::claim). It goes ahead whether or not this is polled.
+    pub fn claim_step(
+        &self,
+        topic: &Stream,
+        slot: u32,
+        step: ClaimStep,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<SlotClaim, AppendError>> + use<> {
         let (sender, receiver) = oneshot::channel();
-        self.driver.with(|Dispatcher(it), now| it.claim((sender, None), topic, slot, now.instant + timeout));
-        match Appending(receiver).await {
-            Ok(_) => Ok(SlotClaim::Granted),
-            Err(AppendError::Behind) => Ok(SlotClaim::Refused),
-            Err(AppendError::AlreadyStored) => Ok(SlotClaim::NotKept),
-            Err(error) => Err(error),
+        self.driver
+            .with(|Dispatcher(it), now| it.claim((sender, None), topic, (slot, step), now.instant + timeout));
+        async move {
+            match Appending(receiver).await {
+                Ok(ClaimStep::TAKEN) => Ok(SlotClaim::Granted),
+                Ok(ClaimStep::ALL_TAKEN) => Ok(SlotClaim::GrantedEverywhere),
+                Ok(_) => Ok(SlotClaim::Free),
+                Err(AppendError::Behind) => Ok(SlotClaim::Refused),
+                Err(AppendError::AlreadyStored) => Ok(SlotClaim::NotKept),
+                Err(error) => Err(error),
+            }
         }
     }
 

@@ -142,7 +142,7 @@ async fn append(
     copied.inspect_err(|_| on_refused())?;
     if !ours.misplaced().is_empty() {
         session.on_misplaced_keys(topic);
-        let claimed = Box::pin(session.claims.make(&session.writer, topic, ours.misplaced())).await;
+        let claimed = Box::pin(session.claims.make(&session.writer, topic, slot, ours.misplaced())).await;
         if claimed.as_ref().is_err_and(|error| error.kind == ResponseError::InvalidRecord) {
             on_refused();
         }

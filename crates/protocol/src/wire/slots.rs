@@ -107,7 +107,7 @@ impl Batch<'_> {
         Self { producer, first_seq: self.first_seq | u64::from(former.first) << 32, ..self }
     }
 
-    /// The slot whose keys this probe asks to put in other slots. An ack that covers a number grants that, and
+    /// The slot whose keys this probe asks to put in other slots. An ack that covers a number [answers](ClaimStep), and
     /// [`Behind`](super::AckStatus::Behind) refuses it. Any other ack is from a cluster that keeps no claims.
     pub fn claimed_slot(&self) -> Option<u32> {
         (self.producer.0 & Self::CLAIMS != 0).then_some(self.producer.0 as u32)
@@ -117,6 +117,31 @@ impl Batch<'_> {
     #[must_use]
     pub fn claiming(self, slot: u32) -> Self {
         Self { producer: ProducerId(Self::CLAIMS | u128::from(slot)), ..self }
+    }
+}
+
+/// What a [claim](Batch::claimed_slot) wants. It is the probe's first number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClaimStep {
+    /// The slot, unless native producers have it.
+    Take,
+    /// Only to know who has it.
+    Ask,
+    /// That the slot remember that all of its topic's have been taken.
+    Confirm,
+}
+
+impl ClaimStep {
+    /// The offset in an ack for a slot that Kafka's producers have.
+    pub const TAKEN: u64 = 0;
+    /// For one that nobody has yet.
+    pub const FREE: u64 = 1;
+    /// For one that knows that they have the whole topic.
+    pub const ALL_TAKEN: u64 = 2;
+
+    /// That of a claim.
+    pub fn of(batch: &Batch<'_>) -> Self {
+        [Self::Take, Self::Confirm].into_iter().find(|it| *it as u64 == batch.first_seq).unwrap_or(Self::Ask)
     }
 }
 

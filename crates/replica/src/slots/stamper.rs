@@ -1,6 +1,6 @@
 //! A leader's view of its slots: the committed table, and its own entries that are in flight.
 
-use tidelog_protocol::wire::{AckStatus, Batch, Sequence};
+use tidelog_protocol::wire::{AckStatus, Batch, ClaimStep, Sequence};
 use tidelog_protocol::{FastMap, Records, Slots, marks};
 
 use super::checks::{Check, Contents};
@@ -79,9 +79,11 @@ impl Stamper {
         };
         let said = |status| Ok(Placement { status, is_new: false });
         if batch.is_probe() {
-            let is_granted =
-                batch.claimed_slot().map(|slot| self.claim(slot, table, drafting)).transpose()?;
-            return said(committed(0, sequence.first + u32::from(is_granted == Some(true))));
+            let answer = match batch.claimed_slot() {
+                Some(slot) => self.claim((slot, ClaimStep::of(batch)), table, drafting)?,
+                None => None,
+            };
+            return said(committed(answer.unwrap_or(0), sequence.first + u32::from(answer.is_some())));
         }
         let invalid = |why: &str| AckStatus::Invalid(why.into());
         let slots = spec.hash.slots().ok_or_else(|| invalid("the stream is not a topic"))?;
@@ -134,14 +136,29 @@ impl Stamper {
         Ok(Placement { status: committed(slot_offset, next), is_new })
     }
 
-    /// Leaves the placing of a slot's keys to Kafka's producers. It says no while the cluster cannot keep that.
-    fn claim(&mut self, slot: u32, table: &SlotTable, drafting: Drafting) -> Result<bool, AckStatus> {
+    /// Leaves the placing of a slot's keys to Kafka's producers, or says who has it. There is no answer while the
+    /// cluster cannot keep that.
+    fn claim(
+        &mut self,
+        (slot, step): (u32, ClaimStep),
+        table: &SlotTable,
+        drafting: Drafting,
+    ) -> Result<Option<u64>, AckStatus> {
         if !table.numbers().contains(&slot) {
             return Err(AckStatus::Invalid("the slot is not this partition's".into()));
         }
-        match self.placer_of(slot, Placer::Producers, table, drafting) {
+        let wanted = if step == ClaimStep::Ask { Placer::Undecided } else { Placer::Producers };
+        match self.placer_of(slot, wanted, table, drafting) {
             Placer::Partitioner => Err(AckStatus::Behind),
-            placer => Ok(placer == Placer::Producers),
+            Placer::Undecided => Ok(drafting.has_safeguards.then_some(ClaimStep::FREE)),
+            Placer::Producers => {
+                let all = Placer::ProducersEverywhere;
+                if step == ClaimStep::Confirm && all.replaces(self.placer) {
+                    (self.placer, self.checks.placer) = (all, all);
+                }
+                Ok(Some(ClaimStep::TAKEN))
+            }
+            Placer::ProducersEverywhere => Ok(Some(ClaimStep::ALL_TAKEN)),
         }
     }
 
@@ -154,7 +171,7 @@ impl Stamper {
     ) -> Result<(), AckStatus> {
         for (record, _) in Records(batch.records).flatten() {
             let (slot, is_by_key) = (slots.of_hash(record.hash), !record.filler && !record.explicit_hash);
-            if is_by_key && self.placer_of(slot, Placer::Partitioner, table, drafting) == Placer::Producers {
+            if is_by_key && self.placer_of(slot, Placer::Partitioner, table, drafting) >= Placer::Producers {
                 return Err(AckStatus::Invalid(NOT_FOR_NATIVE_PRODUCERS.into()));
             }
         }

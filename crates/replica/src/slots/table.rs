@@ -50,6 +50,7 @@ mod stored {
                 Placer::Undecided => Self { next, forgotten },
                 Placer::Partitioner => Self { next: next | TOP, forgotten },
                 Placer::Producers => Self { next, forgotten: forgotten | TOP },
+                Placer::ProducersEverywhere => Self { next: next | TOP, forgotten: forgotten | TOP },
             }
         }
     }
@@ -59,7 +60,8 @@ mod stored {
             let placer = match (next & TOP, forgotten & TOP) {
                 (0, 0) => Placer::Undecided,
                 (_, 0) => Placer::Partitioner,
-                _ => Placer::Producers,
+                (0, _) => Placer::Producers,
+                _ => Placer::ProducersEverywhere,
             };
             Self { next: next & !TOP, forgotten: forgotten & !TOP, placer }
         }
@@ -79,7 +81,7 @@ pub(crate) struct SlotAdvances {
 pub(crate) struct SlotChecks {
     /// One for each of its batches.
     pub(super) batches: Vec<Option<Check>>,
-    /// For every slot of the partition that has none yet.
+    /// For every slot of the partition whose own it [replaces](Placer::replaces).
     pub(super) placer: Placer,
 }
 
@@ -140,8 +142,8 @@ impl SlotTable {
             slot.next = next;
         }
         if checks.placer != Placer::Undecided {
-            let undecided = self.slots.iter_mut().filter(|slot| slot.placer == Placer::Undecided);
-            undecided.for_each(|slot| slot.placer = checks.placer);
+            let changed = self.slots.iter_mut().filter(|slot| checks.placer.replaces(slot.placer));
+            changed.for_each(|slot| slot.placer = checks.placer);
         }
         for (number, batch) in batches.into_iter().enumerate() {
             let ((slot, producer), check) = (batch.key, checks.batches.get(number).copied().flatten());

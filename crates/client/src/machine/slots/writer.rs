@@ -8,7 +8,7 @@ use rand::Rng;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::{ACK_TIMEOUT, POLL, RECENT};
 use tidelog_protocol::wire::{
-    Ack, AckStatus, Acks, Batch, Batches, ClientFrame, NodeFrame, Refusal, Sequence, Tag,
+    Ack, AckStatus, Acks, Batch, Batches, ClaimStep, ClientFrame, NodeFrame, Refusal, Sequence, Tag,
 };
 use tidelog_protocol::{FastMap, Instant, Now, Slots, Stream, StreamId};
 
@@ -140,7 +140,7 @@ impl<T> SlotWriter<T> {
 
     /// Asks that keys which belong in `slot` may be put in others. It is refused as [`Behind`](AppendError::Behind) if
     /// native producers write there, and a cluster that keeps no claims says [`AlreadyStored`](AppendError::AlreadyStored).
-    pub fn claim(&mut self, token: T, stream: &Stream, slot: u32, deadline: Instant) {
+    pub fn claim(&mut self, token: T, stream: &Stream, (slot, step): (u32, ClaimStep), deadline: Instant) {
         let Some((slots, empty)) = stream.hash.slots().and_then(|it| Some((it, SlotBatch::new(it, slot)?)))
         else {
             return self
@@ -148,7 +148,7 @@ impl<T> SlotWriter<T> {
                 .answers
                 .push_back((token, Err(AppendError::Invalid("no such slot".into()))));
         };
-        let nobodys = Sequence { producer: 0, epoch: 0, first: 0 };
+        let nobodys = Sequence { producer: 0, epoch: 0, first: step as u32 };
         self.enqueue(token, (stream, slots), (empty, Some(nobodys)), deadline);
     }
 

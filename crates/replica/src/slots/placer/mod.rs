@@ -2,7 +2,7 @@
 //!
 //! A Kafka producer may put a key in any slot, and a native one always follows the topic's partitioner. If both wrote
 //! one key, its records would be in two slots and in no order. So before a gateway puts a key elsewhere, it claims the
-//! slot that the key belongs in. Whichever side comes first keeps the slot, and the other is refused.
+//! topic's slots. Whichever side comes first keeps a slot, and the other is refused.
 
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +16,20 @@ pub(super) enum Placer {
     Partitioner,
     /// A Kafka producer has been allowed to put one of them in another slot.
     Producers,
+    /// The same is true of every slot of the topic, so a gateway need not hear from the others.
+    ProducersEverywhere,
+}
+
+impl Placer {
+    /// Whether an entry that names it changes a slot that has `present`.
+    pub fn replaces(self, present: Self) -> bool {
+        present == Self::Undecided || (present, self) == (Self::Producers, Self::ProducersEverywhere)
+    }
 }
 
 pub(super) const NOT_FOR_NATIVE_PRODUCERS: &str = "Kafka producers put this topic's keys in other slots than its \
     partitioner does, so this write would leave a key in two slots and in no order: write through Kafka as they do, \
     or make a topic with their --partitioner (crc32 for librdkafka)";
+
+#[cfg(test)]
+mod tests;
