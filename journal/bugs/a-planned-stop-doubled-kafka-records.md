@@ -19,3 +19,4 @@ A producer without an id waits for its answers from a slow or frozen node, where
 The client had kept a stand-in from an earlier stop. At this one it asked who leads, and moved the slot back, between two healthy nodes. Its batch at the first was still waiting, probably for the
 handover, and it went on at the second without waiting for the answer. Nothing in a batch without a producer id says what it follows, so no node can put that right. Idempotent producers are not affected.
 `test_a_producer_without_an_id_keeps_its_order_when_its_slot_moves_to_another_node` is expected to fail.
+The first test above failed if its client was held up for as long as the node lingers, since it gave up at a failed send with answers still unread. It now reads them.

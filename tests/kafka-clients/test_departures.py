@@ -26,7 +26,9 @@ def test_a_node_that_is_told_to_stop_answers_every_write_that_it_stores(site):
     topic, connection, saved = site.create("drained", 1), Connection(site.nodes), []
     with contextlib.suppress(ConnectionError):
         for n in range(10**6):
-            connection.begin_produce(topic, batch(str(n)))
+            # The node may be gone while its last answers are still unread.
+            with contextlib.suppress(ConnectionError):
+                connection.begin_produce(topic, batch(str(n)))
             if n == 100:
                 os.kill(site.nodes.nodes[0]["pid"], signal.SIGTERM)
             if n >= 50:
