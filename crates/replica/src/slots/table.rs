@@ -142,8 +142,8 @@ impl SlotTable {
             slot.next = next;
         }
         if checks.placer != Placer::Undecided {
-            let changed = self.slots.iter_mut().filter(|slot| checks.placer.replaces(slot.placer));
-            changed.for_each(|slot| slot.placer = checks.placer);
+            let replaced = self.slots.iter_mut().filter(|slot| checks.placer.replaces(slot.placer));
+            replaced.for_each(|slot| slot.placer = checks.placer);
         }
         for (number, batch) in batches.into_iter().enumerate() {
             let ((slot, producer), check) = (batch.key, checks.batches.get(number).copied().flatten());

@@ -1,7 +1,7 @@
 //! Native producers, and Kafka producers that place keys in their own way, never share a key.
 
 use tidelog_client::{Client, Outcome, SlotClaim, Write};
-use tidelog_protocol::wire::Reshard;
+use tidelog_protocol::wire::{ClaimStep, Reshard};
 
 use crate::support::{PATIENCE, TestCluster};
 
@@ -23,6 +23,7 @@ async fn whoever_places_a_key_first_keeps_its_slot_through_a_merge() {
             let open = admin.describe("s", false).await.unwrap().partitions;
             admin.reshard("s", Reshard::Merge(open[0].partition.id, open[1].partition.id)).await.unwrap();
         } else {
+            assert_eq!(writer.claim_step(&topic, 1, ClaimStep::Ask, PATIENCE).await, Ok(SlotClaim::Free));
             assert_eq!(writer.claim(&topic, 0, PATIENCE).await, Ok(SlotClaim::Granted));
         }
         // It is unknown, and no less refused, if an ack is lost.
