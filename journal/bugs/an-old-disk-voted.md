@@ -38,12 +38,24 @@ Seed 6305 found that a kill between a run's first write and its count left the n
 
 `one_node_is_dead_for_good_and_the_others_restart` and `every_client_has_been_driven_into_a_zone_that_is_cut_off` cut the power and demanded writes without the third replica. They now kill the processes in
 silence, with the same limits. `every_node_loses_power_and_one_never_returns` has the loss of power: nothing is acknowledged before the command, and writes resume within 5 s of it.
-`the_only_observer_restarts_and_forgets` cut A's power and rolled B back with its memory. It now plays each of the two by itself.
+`the_only_observer_restarts_and_forgets` cut A's power and rolled B back with its memory. It was split, and has been put back as it was: see below.
 The random search asks five seconds of a majority without the disks that have just lost power, or else of all nodes together.
 
 ## What is left
 
-- A snapshot that includes the machine's memory, while every node that could tell is away. A node that has just lost power and cannot hear every member is no longer waited for in that case.
+- A snapshot that includes the machine's memory, while every node that could tell is away. Or while the one that could has just lost power, cannot hear every member, and has missed the start of a later term.
 - A witness that stays up, but is cut off for the whole of B's next run, vouches for a snapshot of that clean stop. A must have been down at the stop, back for the run, and away again. To the witness that is the same as a slow
   reboot with A dead. It could be closed only by having a restart of B's process wait for the witness, which may be dead for good. To narrow it, a witness is named only where one is needed, and keeps nothing on disk.
 - A clean reboot waits too if the witness restarts meanwhile, or if the third member dies only after the stop.
+
+## A second reader
+
+**The fix had lost a record that the last release kept,** and splitting `the_only_observer_restarts_and_forgets` had hidden that. A has the record, has lost power, and cannot hear C. B has gone back with its memory.
+A may not lead now, so B elected C. Waiting for A would stop two sound replicas for as long as the cut lasts. So A [sends its last entries to B](../../crates/consensus/src/group/tail.rs), as the append that their leader
+could have sent, and B waits up to 1.5 s for them. That needs no new message. The test is as it was, and fails without this. The split one stays, as `the_only_observer_restarts_in_other_ways`.
+
+It does not help once a later term has begun without an entry that A has. That case and the witness that was cut off are `known_issue_…` scenarios in `doubt_left.rs`.
+The mutant of a leader whose followers wait had survived, since its test did not cast the metadata group's leader. It now does.
+
+`--trust-disk` did not end a doubt that an earlier start had noted, so it was of no use once the wait had begun. Before version 3 that left only a forced seal, which forgets `key_seq` numbers there.
+It now does: `a_wait_before_the_cluster_has_been_upgraded_is_ended_by_trusting_the_disks` failed before.

@@ -15,3 +15,5 @@ after the point at which the folder ends, by its watermark or by a longer log.
 **Cost.** A cluster whose folders are all put back from backups, and a damaged group of one, now need the command. No format changes.
 
 **Left.** If the sound member saw the first of the lost writes and missed the last, the group goes on without those. After a boot nothing says how far the lost writes went.
+
+**A second reader** showed what is left, as a `known_issue_…` scenario in `doubt_left.rs`.

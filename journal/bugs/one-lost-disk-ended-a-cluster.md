@@ -21,3 +21,6 @@ The review's reproduction cannot pass, since it does not know the command. `one_
 It also found that reserved children were left out, and that a seal was asked for again and again after their reshard had been rolled back.
 
 **Left.** Before cluster version 3 a forced seal forgets `key_seq` numbers, so the random search gives nothing up there. A node that is down during the command is not told, and would link with the member. The command can be run again only while some group still waits. The member's extra records stay in its folder, and are not written out.
+
+**A second reader** gave a node up at cluster version 2, and cut the command short after one node and after two, with and without a loss of power before the second try. Writes resumed each time: `giving_up_late.rs`.
+A producer that still had the old routes got `unknown` for its first records afterwards. The node that was not told, and the records that are not written out, are `known_issue_…` scenarios in `doubt_left.rs`.

@@ -12,3 +12,5 @@ A sole replica that has no proof and shows a sign of being a copy waits for [`no
 **Cost.** A sole replica that is moved to another machine needs the command, and its offsets jump: `a_sole_replica_that_has_moved_goes_on_at_the_operators_word`.
 
 **Left.** A sole replica that is copied beneath the file system, and keeps its address, has the same disk and inputs as one that has lost power. A copy that includes the machine's memory is the same as a restart.
+
+**A second reader** showed what is left, as a `known_issue_…` scenario in `doubt_left.rs`.

@@ -101,6 +101,8 @@ pub(crate) struct Inquiry {
     /// When it began to think of doing without a majority.
     answered_at: Option<Instant>,
     given_up: BTreeSet<NodeId>,
+    /// The latest inquiry of each other member, and when its first question came.
+    askers: BTreeMap<NodeId, (InquiryId, Instant)>,
     /// The term that it moves the others on to, if it must do without some of them.
     fence: Option<u64>,
     /// Enough members have answered for the replica to follow a leader.
@@ -127,6 +129,7 @@ impl Inquiry {
             footings: BTreeMap::new(),
             answered_at: None,
             given_up: BTreeSet::new(),
+            askers: BTreeMap::new(),
             fence: None,
             concluded: false,
         }
@@ -165,6 +168,13 @@ impl Inquiry {
         self.answers.remove(&member);
         self.footings.remove(&member);
         self.given_up.insert(member);
+    }
+
+    /// When `member` first asked a question of its inquiry `id`, given that it has just asked one.
+    pub fn first_asked_by(&mut self, member: NodeId, id: InquiryId, now: Instant) -> Instant {
+        let since = self.askers.get(&member).filter(|(asked, _)| *asked == id).map_or(now, |(_, at)| *at);
+        self.askers.insert(member, (id, since));
+        since
     }
 
     pub fn answer_of(&self, member: NodeId) -> Option<&LogReport> {

@@ -59,7 +59,12 @@ pub(crate) enum Exposed {
 impl Suspicion {
     pub fn at_start(config: &Config, store: &mut Store) -> Self {
         let proof = store.proof();
-        let doubt = Doubt::at_start(proof == Proof::Complete || config.trust_disk, store);
+        let mut doubt = Doubt::at_start(proof == Proof::Complete || config.trust_disk, store);
+        // The setting is most likely to be given once the wait has begun.
+        if config.trust_disk && !doubt.is_over() {
+            doubt = Doubt::default();
+            doubt.save(store);
+        }
         let misgivings =
             store.note(MISGIVINGS_NOTE).and_then(|it| codec::decode(&it).ok()).unwrap_or_default();
         let mut suspicion = Self { strict: config.strict_recovery, doubt, misgivings, ..Self::default() };

@@ -96,6 +96,11 @@ impl Group {
         self.members_are_vouched_for
     }
 
+    /// Whether it has proposed members that it has yet to apply.
+    pub fn is_changing_members(&self) -> bool {
+        self.tenure.as_ref().is_some_and(|tenure| tenure.last_change_of_members > self.applied.index)
+    }
+
     /// Tells a node that is looking for the group that it is no member, if that is so.
     pub(super) fn dismiss_if_removed(&self, node: NodeId, peers: &mut dyn Peers) {
         if !self.members.contains(node) && self.members_are_vouched_for {

@@ -14,6 +14,7 @@ mod members;
 mod progress;
 mod recovery;
 mod snapshots;
+mod tail;
 #[cfg(test)]
 mod tests;
 

@@ -67,13 +67,16 @@ impl Group {
         }
         let has_refused = |node| self.refusals.get(&node).is_some_and(|at| now - *at < REQUEST_TIMEOUT);
         let would_back = |node| is_able(node, peers) && !self.falls_short_for(node) && !has_refused(node);
-        let is_stranded = !self.members.has_majority(|node| node == self.me || would_back(node))
-            || (self.is_in_doubt() && self.misses_a_member(peers))
+        let is_unfit = !self.members.has_majority(|node| node == self.me || would_back(node))
             || self.awaits_repairing(now)
             || self.has_stalled_disk(now)
             // A write that finds no room is tried again and again, so no one sync of it seems slow.
             || (around.store.is_full() && peers.sync_time(self.me) >= REQUEST_TIMEOUT)
             || now < self.stands_aside_until;
+        let is_cut_off = self.is_in_doubt() && self.misses_a_member(peers);
+        // An asker that is in doubt waits for the longest log in any case.
+        let is_sound = demand == LogPosition::default();
+        let is_stranded = is_unfit || (is_cut_off && !(is_sound && self.pass_tail_on(from, id, now, peers)));
         let log = &self.raw.raft.raft_log;
         let report = LogReport {
             term: self.raw.raft.term,

@@ -41,6 +41,10 @@ pub(super) struct Liveness {
     pub given_up: BTreeSet<NodeId>,
     /// No sealed file has been given a new holder since this index.
     holder_added_at: Option<u64>,
+    /// No group has been given other voters to aim for since this index.
+    voters_set_at: Option<u64>,
+    /// How far the map had got on the leader that last reported each group's voters.
+    voters_known_at: BTreeMap<LogId, u64>,
 }
 
 #[derive(Debug)]
@@ -65,6 +69,8 @@ impl Liveness {
             quarantine,
             given_up: BTreeSet::new(),
             holder_added_at: None,
+            voters_set_at: None,
+            voters_known_at: BTreeMap::new(),
         }
     }
 
@@ -77,6 +83,7 @@ impl Liveness {
         for (group, voters) in report.groups_led.drain(..) {
             if group != LogId::Metadata || report.member.id == self.me {
                 self.voters.insert(group, (now, report.member.id, voters));
+                self.voters_known_at.insert(group, report.map_index);
             }
         }
         report.lacking.sort_unstable();
@@ -92,6 +99,7 @@ impl Liveness {
     pub fn on_applied(&mut self, map: &Map, change: &Change) {
         match change {
             Change::MoveFiles { add, .. } if !add.is_empty() => self.holder_added_at = Some(map.index()),
+            Change::SetVoters(..) => self.voters_set_at = Some(map.index()),
             Change::Forget(node) | Change::Asked(_, Ok(Edit::RemoveNode(node)), ..) => {
                 _ = self.heard.remove(node)
             }
@@ -104,6 +112,7 @@ impl Liveness {
             self.listening_since = now;
         }
         self.holder_added_at.get_or_insert(map.index());
+        self.voters_set_at.get_or_insert(map.index());
         let up: Vec<_> = self.heard.values().filter(|it| self.is_up(now, map, it.report.member.id)).collect();
         let fewest = self.fewest_clocks(now, map);
         self.clock.set(now, up.iter().map(|it| (it.report.clock, it.at)), fewest);
@@ -225,7 +234,9 @@ impl Liveness {
     /// Whether nothing names a node, in the map or in a group's Raft membership.
     pub fn is_idle(&self, now: Instant, map: &Map, id: NodeId) -> bool {
         let is_out = |group| self.voters(now, map, group).is_some_and(|voters| !voters.contains(&id));
-        !map.needs(id) && map.groups().all(|(group, _)| is_out(group))
+        // Since an earlier report, the group may have given the node a vote that the map has taken away again.
+        let is_current = |group| self.voters_known_at.get(&group).copied() >= self.voters_set_at;
+        !map.needs(id) && map.groups().all(|(group, _)| is_out(group) && is_current(group))
     }
 
     /// The nodes that can leave the map.

@@ -270,6 +270,27 @@ fn strict_recovery_survives_a_rollback_that_leaves_no_trace() {
 
 #[test]
 fn the_only_observer_restarts_and_forgets() {
+    Scenario::of(3, 1).play(|s| {
+        let [a, b, c] = s.members(P1);
+        s.kill(c);
+        let backup = s.back_up(b);
+        s.save(Van(1));
+        s.cut_power(a);
+        s.restore(b, &backup, Restoration::Blocks);
+
+        // Only `c` gets to ask for votes.
+        let candidacies =
+            s.hold(raft_to(Purpose::Campaign, P1).from(a).or(raft_to(Purpose::Campaign, P1).from(b)));
+        s.cut(&[Host::Node(a)], &[Host::Node(c)]);
+        [a, b, c].into_iter().for_each(|node| s.start(node));
+        s.wait(secs(3));
+        s.lift(candidacies);
+        s.save(Van(1));
+    });
+}
+
+#[test]
+fn the_only_observer_restarts_in_other_ways() {
     for is_rebooted in [false, true] {
         Scenario::of(3, 1).play(|s| {
             let [a, b, c] = s.members(P1);

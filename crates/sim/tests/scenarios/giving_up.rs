@@ -8,7 +8,7 @@ use crate::script::*;
 
 /// Demands that nothing is acknowledged, and that `status` says what to do about `node`.
 #[track_caller]
-fn waits_for(s: &mut Stage, node: usize) {
+pub fn waits_for(s: &mut Stage, node: usize) {
     let write = s.send(Van(1));
     s.wait(secs(6));
     s.expect(Promise::Agreement, s.answer(write).is_none(), "it goes on by itself");
@@ -47,19 +47,21 @@ fn every_node_loses_power_and_one_never_returns() {
 
 #[test]
 fn a_leader_is_left_with_only_a_follower_that_has_lost_power() {
-    Scenario::of(3, 1).play(|s| {
-        let [_, lost, rebooted] = s.members(P1);
-        s.wipe(lost);
-        s.cut_power(rebooted);
-        [lost, rebooted].into_iter().for_each(|node| s.start(node));
-        waits_for(s, lost);
-        s.expect(
-            Promise::Recovery,
-            s.leader_of(METADATA).is_none(),
-            "a leader stays, and holds every question",
-        );
-        s.give_up_and_save(lost);
-    });
+    for log in [P1.into(), METADATA] {
+        Scenario::of(3, 1).play(|s| {
+            let [_, lost, rebooted] = s.members(log);
+            s.wipe(lost);
+            s.cut_power(rebooted);
+            [lost, rebooted].into_iter().for_each(|node| s.start(node));
+            waits_for(s, lost);
+            s.expect(
+                Promise::Recovery,
+                s.leader_of(METADATA).is_none(),
+                "a leader stays, and holds every question",
+            );
+            s.give_up_and_save(lost);
+        });
+    }
 }
 
 #[test]

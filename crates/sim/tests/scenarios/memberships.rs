@@ -344,7 +344,8 @@ fn a_draining_leader_has_one_slow_follower_and_one_that_lags() {
             let news = s.hold(appends(METADATA).to(laggard));
             (0..70).for_each(|n| s.create(&format!("other-{n}")));
             drain(s, leader);
-            s.wait(ms(500));
+            let is_heir = s.comes_true(ms(500), |world| world.leader_of(METADATA) == Some(slow));
+            s.expect(Promise::Recovery, !is_heir, "the slow node has been given the lead");
             s.create("another");
             s.release(news);
         });

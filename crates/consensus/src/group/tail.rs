@@ -1,0 +1,58 @@
+//! A replica in doubt that may not lead passes the end of its log on, to a member that may.
+//!
+//! It cannot lead until it has heard every member, so a cut link would have the others go on without its last entries.
+//! Those may be saved ones, if a snapshot has taken a member back together with its memory.
+//!
+//! Its log is a prefix of that of the leader which made its last entry. So what it sends in that term is an append that
+//! the leader could have sent, and Raft is safe with one of those however late it comes.
+
+use raft::eraftpb::{self, MessageType};
+use raft::{GetEntriesContext, Storage};
+use tidelog_protocol::timing::CONNECT_TIMEOUT;
+use tidelog_protocol::{Instant, LogPosition, NodeId, marks};
+
+use super::{Group, MAX_APPEND_BYTES};
+use crate::Peers;
+use crate::inquiry::InquiryId;
+use crate::message::{Body, Raft};
+
+impl Group {
+    /// Sends `member`, which has just asked, what it lacks. Returns whether it should wait for that.
+    pub(super) fn pass_tail_on(
+        &mut self,
+        member: NodeId,
+        id: InquiryId,
+        now: Instant,
+        peers: &mut dyn Peers,
+    ) -> bool {
+        let last = self.last();
+        let Some(inquiry) = &mut self.inquiry else { return false };
+        // The entries may be unreadable, or the member may have no room for them.
+        let is_patient = now - inquiry.first_asked_by(member, id, now) < CONNECT_TIMEOUT;
+        let Some(theirs) = inquiry.answer_of(member) else { return is_patient };
+        if theirs.has_leader || theirs.term > last.term || theirs.last >= last {
+            return false;
+        }
+        let is_shared = |at: &LogPosition| self.raw.store().term(at.index) == Ok(at.term);
+        let after = [theirs.last, theirs.committed].into_iter().find(is_shared);
+        if let Some(append) = after.and_then(|after| self.tail_after(after)) {
+            marks::reached("a replica in doubt passed its last entries on");
+            self.send(member, Body::Raft(last.term, append), peers);
+            self.send(member, Body::Resigned, peers);
+        }
+        is_patient
+    }
+
+    fn tail_after(&self, after: LogPosition) -> Option<Raft> {
+        let (low, high) = (after.index + 1, self.log.last_index() + 1);
+        let context = GetEntriesContext::empty(false);
+        let entries = (low < high).then(|| self.raw.store().entries(low, high, MAX_APPEND_BYTES, context))?;
+        Raft::from_library(eraftpb::Message {
+            msg_type: MessageType::MsgAppend,
+            log_term: after.term,
+            index: after.index,
+            entries: entries.ok()?.into(),
+            ..Default::default()
+        })
+    }
+}

@@ -1,0 +1,139 @@
+//! Old disks that still get past the doubt of a start. Each of these is expected to fail.
+
+use tidelog_node::Purpose;
+use tidelog_storage::{Disk, FileName};
+
+use crate::bad_disks::{Kept, refuses_without};
+use crate::script::*;
+
+/// To the witness this is a slow reboot of `b`, with `a` dead.
+#[test]
+#[should_panic(expected = "has a leader that lacks a committed entry")]
+fn known_issue_a_witness_that_was_cut_off_for_a_whole_run_vouches_for_an_old_disk() {
+    Scenario::of(3, 1).play(|s| {
+        s.allow_forks();
+        let [a, b, witness] = s.members(P1);
+        s.kill(a);
+        s.stop(b);
+        let backup = s.back_up(b);
+        s.isolate(witness);
+        [a, b].into_iter().for_each(|node| s.start(node));
+        s.write_through(a);
+        s.save(Van(1));
+        s.kill(a);
+        s.restore(b, &backup, Restoration::Rebooted);
+        s.reconnect_all();
+        s.start(b);
+        refuses_without(s, a, Kept::Records);
+    });
+}
+
+#[test]
+#[should_panic(expected = "has a leader that lacks a saved record")]
+fn known_issue_two_logs_are_cut_and_the_third_member_saw_only_the_first_of_the_lost_writes() {
+    Scenario::of(3, 1).play(|s| {
+        s.allow_forks();
+        let [a, b, c] = s.members(P1);
+        s.save(Van(1));
+        s.wait(secs(2));
+        let backups = [a, b].map(|node| s.back_up(node));
+        s.save(Van(1));
+        s.wait(secs(2));
+        s.kill(c);
+        s.save(Van(1));
+        for (node, backup) in [a, b].into_iter().zip(&backups) {
+            let file =
+                backup.list().unwrap_or_default().into_iter().rfind(|it| matches!(it, FileName::Wal(_)));
+            file.into_iter().for_each(|file| backup.tamper(file, |bytes| _ = bytes.pop()));
+            s.restore(node, backup, Restoration::Rebooted);
+        }
+        s.nodes().for_each(|node| s.start(node));
+        let is_led = s.comes_true(secs(6), |world| world.leader_of(P1.into()).is_some());
+        s.expect(Promise::Agreement, !is_led, "it has a leader that lacks a saved record");
+    });
+}
+
+/// The copy has the same disk and inputs as an original that has lost power.
+#[test]
+#[should_panic(expected = "both copies lead")]
+fn known_issue_a_copy_of_a_sole_replicas_blocks_keeps_its_address() {
+    Scenario::of(4, 1).with_stream(|stream| stream.replicas = 1).play(|s| {
+        s.allow_forks();
+        let [original] = s.members(P1);
+        s.save(Van(1));
+        let backup = s.back_up(original);
+        let copy = s.clone_machine(original, &backup, Restoration::Rebooted);
+        s.reconfigure(copy, |config| config.advertise = Host::Node(original).address());
+        s.isolate(copy);
+        s.start(copy);
+        let leads = |world: &World, node| {
+            world.replicas_on(node).iter().any(|it| it.log == P1.into() && it.leading_term.is_some())
+        };
+        let do_both = s.comes_true(secs(6), |world| leads(world, copy) && leads(world, original));
+        s.expect(Promise::Agreement, !do_both, "both copies lead");
+        s.scrap(copy);
+    });
+}
+
+/// The member that was down links with it, and takes it for a running node.
+#[test]
+#[should_panic(expected = "it takes part again")]
+fn known_issue_a_node_that_was_down_is_not_told_of_one_that_was_given_up() {
+    Scenario::of(4, 1).play(|s| {
+        let [lost, b, c] = s.members(METADATA);
+        let absent = s.cast_one(s.nodes().filter(|it| ![lost, b, c].contains(it)));
+        let replicas: [_; 3] = s.members(P1);
+        s.assume(!replicas.contains(&absent));
+        s.nodes().for_each(|node| s.cut_power(node));
+        [b, c].into_iter().for_each(|node| s.start(node));
+        s.wait(secs(3));
+        s.give_up_and_save(lost);
+        s.start(absent);
+        s.wait(secs(5));
+        s.cut(&[Host::Node(lost)], &[Host::Node(b), Host::Node(c)]);
+        s.start(lost);
+        s.wait(secs(6));
+        s.expect(Promise::Agreement, !s.is_running(lost), "it takes part again");
+    });
+}
+
+#[test]
+#[should_panic(expected = "nothing is set aside")]
+fn known_issue_a_node_that_was_given_up_does_not_set_its_records_aside() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        s.allow_forks();
+        let how = Restoration::Rebooted;
+        let [a, b, _] = crate::bad_disks::roll_back(s, Kept::Records, how, crate::bad_disks::Observer::None);
+        s.start(b);
+        s.wait(secs(3));
+        s.give_up_and_save(a);
+        s.start(a);
+        s.wait(secs(6));
+        let files = s.back_up(a).list().unwrap_or_default();
+        s.expect(Promise::Saved, files.contains(&FileName::SetAside(P1)), "nothing is set aside");
+    });
+}
+
+/// `a` may not lead, and can pass its last entries on only in the term in which they were made.
+#[test]
+#[should_panic(expected = "has a leader that lacks a saved record")]
+fn known_issue_the_only_observer_loses_power_before_an_election_and_is_cut_off_from_one_member() {
+    Scenario::of(3, 1).play(|s| {
+        s.allow_forks();
+        let [a, b, c] = s.members(P1);
+        let (backup, lag) = (s.back_up(b), s.hold(appends(P1).to(c)));
+        s.save(Van(1));
+        // Both are gone before they have saved a commit index, or a watermark that would expose `b`.
+        let votes = s.hold(raft_to(Purpose::Vote, P1));
+        s.kill(a);
+        s.reboot(a);
+        s.catch(votes);
+        s.kill(c);
+        s.restore(b, &backup, Restoration::Blocks);
+        [lag, votes].into_iter().for_each(|trap| s.lift(trap));
+        s.cut(&[Host::Node(a)], &[Host::Node(c)]);
+        [a, b, c].into_iter().for_each(|node| s.start(node));
+        let is_led = s.comes_true(secs(6), |world| world.leader_of(P1.into()).is_some());
+        s.expect(Promise::Agreement, !is_led, "it has a leader that lacks a saved record");
+    });
+}
