@@ -13,3 +13,7 @@ again every 3 s until it has heard itself.
 
 **Cost.** A node that is killed, wiped and started at once joins up to 2 s later. A first start takes 1.5 s longer where a node's packets to its own address are dropped, as later starts already did.
 A newcomer that starts while the holder is down still replaces it, since that is what a replacement is. It exits when the holder answers again.
+
+**A second reader** found that the wait had blunted an older test. A drained node that is killed and wiped is now forgotten before it can be superseded, so the mutant "a drain ends when its node is superseded" survived.
+`a_drained_node_is_stopped_and_wiped_and_then_gets_its_old_disk_back` catches it again.
+It also kept the newcomer out of `a_voter_is_wiped_and_replaced_before_its_silence_is_noticed` for too long, so that test has a twin whose voter first says that it is stopping.

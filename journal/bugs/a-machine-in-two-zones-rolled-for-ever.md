@@ -9,3 +9,5 @@
 **Test.** `a_cluster_settles_whichever_machines_are_in_whichever_zones`.
 
 **Cost.** None to speak of. Where machines straddle zones, a better spread that takes two swaps at once is not looked for.
+
+**A second reader** saw the test fail both when the rolls ask for more than any node could give, and when placement gives less than they ask. Each is now a mutant.

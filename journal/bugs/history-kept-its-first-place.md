@@ -17,3 +17,6 @@ At first no file was spread to a disk that was nine tenths full. An audit on suc
 
 **Cost.** History is copied after a change of count, or when a machine or zone arrives, and the cluster is not healthy until then. It is not healthy either while a zone's only node is slow and has
 lost its replicas. A grown cluster is healthy some 3 s later than before. Lowering a count needs a new entry, `Recount`, and so cluster version 3. Raising one works at once.
+
+**A second reader** confirmed the cause of the audit's failure. On a disk that was 91% full, a build from before that change failed `lost-zones` with the same 12 files, though it passes with more room.
+On the same disk the mended build passed that and the three other zone scenarios. The test of a lowered count fails without its rule, which now has a mutant.

@@ -23,3 +23,5 @@ under 128 bytes write more snapshots: about 20 bytes a record, where it was as l
 
 **A second reader** killed the leader, or every node, at four steps of a split and of a merge, at cluster versions 2 and 3, with keys changing fast, and then sent every reading again. None was stored twice:
 `large_tables_that_change_fast_are_handed_on_whole_through_a_crash_at_any_step`.
+
+**A second reader** found that `a_key_table_must_be_sent_again_to_a_leader_that_is_left_with_one_follower` no longer sent its table again, since the seal now carries it. So its mutant survived. It is now played at cluster version 2 as well.

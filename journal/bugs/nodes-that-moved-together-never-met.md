@@ -10,3 +10,5 @@ Taking turns alone was too slow where the old address drops packets.
 **Test.** `most_nodes_change_their_addresses_at_once`.
 
 **Cost.** None. Nodes that have all moved find each other only through their seeds, so those must name the metadata group's voters.
+
+**A second reader** had real nodes take each other's addresses: all three in a ring, two after a kill of all, and two while the third ran on. Each cluster was healthy within seconds, with every record.

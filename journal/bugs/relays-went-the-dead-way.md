@@ -22,7 +22,7 @@ A probe now has that link checked, and so does a detour.
 
 **Cost.** A dozen more connections for each node while the metadata majority is out of reach. After a refusal an entry node may use a second relay for 30 s.
 
-**Left.** If the controller is in one of two zones that are cut from each other, the other's reports reach it only now and then. Those nodes are called down, and some replicas move off them for nothing.
-
-And until the controller calls a lost zone silent, which takes over 4 s among 120 nodes, the others still name its untried nodes as brokers. With 120 real nodes on three very busy cores, every port
+**Left.** Until the controller calls a lost zone silent, which takes over 4 s among 120 nodes, the others still name its untried nodes as brokers. With 120 real nodes on three very busy cores, every port
 of the zone closed, and yet 2% of Kafka's writes waited between 5 and 8.6 s. We tried naming no broker of a zone in which several peers are lost. A node has tried too few of them, 2 s after the cut, for that to be sure.
+
+**A second reader** mended [the reports that stopped at such a cut](reports-stopped-at-a-cut.md).

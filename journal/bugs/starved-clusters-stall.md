@@ -81,3 +81,5 @@ We also tried a least window of 4 lanes instead of 16, with 4,000 pools. It wast
   a wipe, at 12 s, while the shared disk stalled under every node. On three cores it passed, within 4.1 s.
 - **One of the runs at the full rate missed it too**, with 7.3 s, when the shared disk stalled as a node was killed. An election takes
   four syncs. The next two, with seeds 1 and 2 on ten shared cores, passed: writes resumed within 2.4 s.
+
+Two scenarios in `starving.rs` show the missed limit, and are expected to fail: one for processors and one for disks. Their names begin with `known_issue_`.

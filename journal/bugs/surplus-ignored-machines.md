@@ -10,3 +10,5 @@ counts those that are still on their way through the log.
 **Tests.** `the_surplus_leaves_a_machine_for_each_replica`, `the_last_node_of_a_machine_that_is_needed_is_drained_only_once_it_is_down` and `drains_that_are_asked_for_together_leave_enough_nodes`.
 
 **Cost.** To go from three machines to two on purpose, an operator must first stop the node, or lower `--replicas` in a cluster with fewer than three voters.
+
+**A second reader** saw each of the two tests of drains fail without its rule. Both rules now have mutants.

@@ -18,3 +18,6 @@ The random search no longer excuses an early deletion when several clocks are wr
 controller does not count, nor does the time since the last reading at an election, so records and keys live that much longer. Keys do not expire while the metadata group is down.
 
 **Left.** What was sealed before the upgrade keeps its date, or the upgrade would double its life. So the clocks must be right at that one moment.
+
+**A second reader** saw the test of keys fail, with a doubled reading, both with the old clock put back and with a steady time that follows the wall. The second is now a mutant. The older mutants of clocks are all still caught.
+The test that a deletion needs the retention that it was decided by had lost its bite, since no age grows while nothing is committed. It now has a limit on size too.

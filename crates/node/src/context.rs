@@ -142,7 +142,8 @@ impl Context {
         }
     }
 
-    fn check_doubted(&mut self, nodes: &[NodeId]) {
+    /// Finds out whether these answer, as far as that takes only a few dials.
+    pub fn check_doubted(&mut self, nodes: &[NodeId]) {
         for node in nodes {
             if self.router.may_check(self.now.instant, *node, self.peers.health()) {
                 self.peers.check(*node);

@@ -368,3 +368,15 @@ fn a_cluster_that_has_found_itself_full_still_empties_a_node_with_a_bad_disk() {
     cluster.nodes[8].sync_time = std::time::Duration::from_millis(300);
     cluster.run_until(5, |cluster| open_on(cluster, 8) == 0);
 }
+
+#[test]
+fn the_busiest_node_is_emptied_only_if_the_others_have_room_for_its_work() {
+    for (others_percent, has_room) in [(40, true), (60, false)] {
+        let mut cluster = busy(3, 0);
+        cluster.nodes.iter_mut().for_each(|node| node.busy_percent = others_percent);
+        let busiest = &mut cluster.nodes[1];
+        (busiest.slow, busiest.overloaded, busiest.busy_percent) = (true, true, 99);
+        cluster.run(10);
+        assert_eq!(cluster.map.slow().len(), usize::from(has_room));
+    }
+}

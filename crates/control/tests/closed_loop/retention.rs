@@ -64,7 +64,13 @@ fn a_limit_on_the_size_of_a_stream_that_is_just_over_it_deletes_nothing() {
 
 #[test]
 fn a_deletion_that_follows_the_end_of_retention_in_the_log_does_nothing() {
-    let mut cluster = retaining(Retention { age: Some(Duration::from_secs(20)), bytes: None });
+    end_retention_ahead_of_a_deletion(Retention { age: Some(Duration::from_secs(20)), bytes: None });
+    // No age grows while nothing is committed, but sizes do.
+    end_retention_ahead_of_a_deletion(Retention { age: None, bytes: Some(2 << 20) });
+}
+
+fn end_retention_ahead_of_a_deletion(retention: Retention) {
+    let mut cluster = retaining(retention);
     cluster.change(AdminChange::Upgrade(Version::SAFEGUARDS)).unwrap();
     cluster.run(60);
     let (before, keep_all) = (lineage(&mut cluster)[0].partition.id, StreamSettings::default());

@@ -55,7 +55,9 @@ impl MetadataHost {
         let is_adrift = membership.group().is_some_and(|group| group.is_adrift(cx.now.instant));
         let detour = || {
             let voter = cx.likely_leader(LogId::Metadata, membership.wanted());
-            voter.filter(|_| is_adrift && hops == 0)
+            // Nodes on its side of the cut send it their reports, and would be called down.
+            let is_report = matches!(request, ControllerRequest::Report(_));
+            voter.filter(|_| is_adrift && hops == 0 || is_adrift && hops == 1 && is_report)
         };
         let next = membership.route(cx).or_else(guide).or_else(detour);
         match next.filter(|next| *next != cx.me && hops < MAX_HOPS) {

@@ -355,6 +355,10 @@ impl Node {
         if replica.is_some_and(|replica| replica.is_final()) {
             return self.partitions.redirect(request, map, cx);
         }
+        // The ack may have to leave from here. Each dead link on its way would otherwise cost a probe of its own to find.
+        if request.is_probe() && request.hops > 0 {
+            cx.check_doubted(&[request.caller.node]);
+        }
         let standing = map.standing(id);
         let members = match standing {
             Standing::Open(partition) | Standing::Sealed(partition) => &partition.replicas[..],

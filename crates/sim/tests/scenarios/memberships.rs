@@ -369,6 +369,25 @@ fn a_drained_node_is_wiped_and_then_gets_its_old_disk_back() {
     });
 }
 
+/// One that is killed is forgotten before its address can be taken. One that says that it is stopping is not.
+#[test]
+fn a_drained_node_is_stopped_and_wiped_and_then_gets_its_old_disk_back() {
+    Scenario::of(4, 1).reaches("node superseded").play(|s| {
+        let (id, backup) = (s.id_of(3).unwrap(), s.back_up(3));
+        drain(s, 3);
+        s.wait(secs(1));
+        s.stop(3);
+        s.wipe(3);
+        s.start(3);
+        s.until("it is superseded", |world| world.map().node(id).is_none_or(|node| node.superseded));
+        s.restore(3, &backup, Restoration::Files);
+        s.start(3);
+        s.until("it is back", |world| world.map().node(id).is_some_and(|node| !node.superseded));
+        let is_draining = s.map().node(id).is_some_and(|node| node.draining);
+        s.expect(Promise::Recovery, !is_draining, "a drain that had ended has begun again");
+    });
+}
+
 #[test]
 fn every_node_that_a_producer_has_heard_of_is_replaced() {
     Scenario::of(3, 1).play(|s| {
@@ -435,6 +454,27 @@ fn a_voter_is_wiped_and_replaced_before_its_silence_is_noticed() {
         s.reconnect_all();
         s.start(wiped);
         let has_four = s.comes_true(secs(2), |world| world.nodes().any(|node| voters_on(world, node) == 4));
+        s.expect(Promise::Majority, !has_four, "a newcomer votes beside the lost disk that it replaces");
+    });
+}
+
+/// Only a node that has said that it is stopping is superseded so soon.
+#[test]
+fn a_stopping_voter_is_wiped_and_replaced_before_its_silence_is_noticed() {
+    let scenario = Scenario::of(3, 1).with_nodes(|node| node.control.tick = ms(20));
+    scenario.reaches("node superseded").play(|s| {
+        let [.., wiped] = s.members::<3>(METADATA);
+        let answers = s.count(Mail::about(|gist| matches!(gist, tidelog_node::Gist::Time)).to(wiped));
+        s.shut_down(wiped);
+        // One that has nothing to hand over may be gone before that report is answered.
+        let has_reported = s.comes_true(ms(500), |_| answers.get() > 0);
+        s.assume(has_reported);
+        s.isolate(wiped);
+        s.wipe(wiped);
+        s.wait(ms(280));
+        s.reconnect_all();
+        s.start(wiped);
+        let has_four = s.comes_true(secs(5), |world| world.nodes().any(|node| voters_on(world, node) == 4));
         s.expect(Promise::Majority, !has_four, "a newcomer votes beside the lost disk that it replaces");
     });
 }

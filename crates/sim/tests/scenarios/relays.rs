@@ -107,3 +107,33 @@ fn an_entry_node_does_not_dial_the_whole_cluster_when_a_zone_is_lost() {
         expect_no_long_wait(s, &writes);
     });
 }
+
+/// `journal/bugs/reports-stopped-at-a-cut.md`
+#[test]
+fn nodes_that_are_cut_off_from_the_controllers_zone_alone_are_not_called_down() {
+    for nodes in [9, 30] {
+        Scenario::of(nodes, 8).in_zones(ZONES).play(|s| {
+            let home = s.leader(METADATA) % ZONES;
+            let (one, other) = (zone(s, home), zone(s, (home + 1) % ZONES));
+            s.cut(&hosts(&one), &hosts(&other));
+            s.wait(secs(6));
+            s.comes_true(secs(70), |world| !world.map().silent().is_empty());
+            let silent = s.map().silent();
+            s.expect(Promise::Recovery, silent.is_empty(), format_args!("{silent:?} are called down"));
+        });
+    }
+}
+
+/// `journal/bugs/reports-stopped-at-a-cut.md`, under "Left". It ends at the first seed that shows it.
+#[test]
+#[should_panic(expected = "a write waits for")]
+fn known_issue_a_cut_between_two_large_zones_can_hold_a_write_for_over_five_seconds() {
+    Scenario::of(120, 128).in_zones(ZONES).on_seeds(60).play(|s| {
+        let (one, other) = (zone(s, 0), zone(s, 1));
+        let producers = pinned_to(s, &one);
+        write_for(s, &producers, 2, 1);
+        s.cut(&hosts(&one), &hosts(&other));
+        let writes = write_for(s, &producers, 2, 3);
+        expect_no_long_wait(s, &writes);
+    });
+}

@@ -280,3 +280,71 @@ fn slowness_that_moves_with_the_work_empties_no_third_of_a_full_cluster() {
         s.expect(Promise::Overload, most_out <= 4 && out <= 1, complaint);
     });
 }
+
+/// `journal/bugs/starved-clusters-stall.md`, under "What is left". An election takes several syncs in a row.
+#[test]
+#[should_panic(expected = "a write after the fault waits for")]
+fn known_issue_a_cluster_whose_disks_all_stall_takes_over_five_seconds_to_replace_a_leader() {
+    Scenario::of(3, 1).play(|s| {
+        let mut fleet = Fleet::start(s, 1, 0);
+        s.slow_all_disks(ms(1200));
+        fleet.round_within(s, secs(5));
+        let leader = s.leader(P1);
+        s.kill_silently(leader);
+        let wait = fleet.round(s);
+        s.expect(
+            Promise::Majority,
+            wait <= secs(5),
+            format_args!("a write after the fault waits for {wait:?}"),
+        );
+    });
+}
+
+/// The same section. It is the queues that take the time: this starved, writes wait about as long without the fault.
+#[test]
+#[should_panic(expected = "a write after the fault waits for")]
+fn known_issue_a_starved_cluster_keeps_writes_waiting_for_over_five_seconds() {
+    Scenario::of(3, 8).play(|s| {
+        let (producers, mut fleet) = (crowded_gateways(s, 4, None), Fleet::start(s, 8, 0));
+        s.nodes().for_each(|node| s.starve(node, Duration::from_micros(120)));
+        let (mut turns, mut writes) = ((0..).zip(producers.iter().cycle().step_by(7)), Vec::new());
+        for round in 0..1200 {
+            if round == 400 {
+                let leader = s.leader(P1);
+                s.kill_silently(leader);
+                writes = fleet.send(s);
+            }
+            turns.by_ref().take(20).for_each(|(van, it)| _ = s.write(*it, Van(van), None));
+            s.wait(ms(10));
+        }
+        let longest = writes.iter().map(|write| s.wait_of(*write).unwrap_or(secs(8))).max();
+        let complaint = format_args!("a write after the fault waits for {longest:?} or more");
+        s.expect(Promise::Majority, longest <= Some(secs(5)), complaint);
+    });
+}
+
+/// `journal/bugs/a-full-cluster-kept-a-bad-disk.md`, under "Left".
+#[test]
+#[should_panic(expected = "a node with a bad link keeps its work")]
+fn known_issue_a_cluster_that_has_just_found_itself_full_keeps_work_behind_a_bad_link() {
+    let scenario = Scenario::of(15, 30).with_nodes(|config| config.storage = Default::default());
+    scenario.on_seeds(1).play(|s| {
+        let mut fleet = Fleet::start(s, 30, 0);
+        let mut slow_down = |s: &mut Stage, extra, limit| {
+            let others = s.nodes().filter(|node| !s.map().slow().contains(&s.id_of(*node).unwrap()));
+            let node = others.max_by_key(|node| s.node(*node).map(|it| it.metrics().leading)).unwrap();
+            let (id, end) = (s.id_of(node).unwrap(), s.now() + limit);
+            s.slow_sending(node, extra);
+            while s.now() < end && !s.map().slow().contains(&id) {
+                fleet.send(s);
+                s.wait(ms(50));
+            }
+            s.slow_sending(node, Duration::ZERO);
+            s.map().slow().contains(&id)
+        };
+        let false_alarms = (0..5).take_while(|_| slow_down(s, ms(60), secs(8))).count();
+        s.assume((3..5).contains(&false_alarms));
+        let is_quarantined = slow_down(s, ms(300), secs(20));
+        s.expect(Promise::Recovery, is_quarantined, "a node with a bad link keeps its work for 20 s");
+    });
+}

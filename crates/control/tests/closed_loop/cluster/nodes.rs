@@ -139,7 +139,7 @@ impl Cluster {
             stopping: false,
             overloaded: node.overloaded,
             lateness: Default::default(),
-            busy_percent: 0,
+            busy_percent: node.busy_percent,
             sync_time: node.sync_time,
             capacity: Capacity { records_per_s: 20_000.0, key_table_share: 0.0, free_bytes: node.free_bytes },
             led,
