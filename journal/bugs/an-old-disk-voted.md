@@ -43,7 +43,7 @@ The random search asks five seconds of a majority without the disks that have ju
 
 ## What is left
 
-- A snapshot that includes the machine's memory, while every node that could tell is away. Or while the one that could has just lost power, cannot hear every member, and has missed the start of a later term.
+- A snapshot that includes the machine's memory, while every node that could tell is away. Or while the one that could has just lost power, cannot hear every member, and cannot pass its last entries on.
 - A witness that stays up, but is cut off for the whole of B's next run, vouches for a snapshot of that clean stop. A must have been down at the stop, back for the run, and away again. To the witness that is the same as a slow
   reboot with A dead. It could be closed only by having a restart of B's process wait for the witness, which may be dead for good. To narrow it, a witness is named only where one is needed, and keeps nothing on disk.
 - A clean reboot waits too if the witness restarts meanwhile, or if the third member dies only after the stop.
@@ -54,7 +54,8 @@ The random search asks five seconds of a majority without the disks that have ju
 A may not lead now, so B elected C. Waiting for A would stop two sound replicas for as long as the cut lasts. So A [sends its last entries to B](../../crates/consensus/src/group/tail.rs), as the append that their leader
 could have sent, and B waits up to 1.5 s for them. That needs no new message. The test is as it was, and fails without this. The split one stays, as `the_only_observer_restarts_in_other_ways`.
 
-It does not help once a later term has begun without an entry that A has. That case and the witness that was cut off are `known_issue_…` scenarios in `doubt_left.rs`.
+If a later term has begun, B takes them only where they overwrite nothing, and does not acknowledge them: `the_only_observer_loses_power_before_an_election_and_is_cut_off_from_one_member` lost the record without that.
+The record is still lost if they do not reach B in time, or cannot be taken. That case and the witness that was cut off are `known_issue_…` scenarios in `doubt_left.rs`.
 The mutant of a leader whose followers wait had survived, since its test did not cast the metadata group's leader. It now does.
 
 `--trust-disk` did not end a doubt that an earlier start had noted, so it was of no use once the wait had begun. Before version 3 that left only a forced seal, which forgets `key_seq` numbers there.

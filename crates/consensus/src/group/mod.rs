@@ -179,6 +179,9 @@ impl Group {
         if !self.may_listen(from, around.peers) || term == 0 {
             return;
         }
+        if self.is_late_tail(from, term, &message) {
+            return self.take_late_tail(from, message);
+        }
         self.note_listening(from);
         match &mut message {
             Raft::AskVote { pre_vote, last } if !self.may_vote(from, *pre_vote, *last, around) => return,

@@ -30,7 +30,7 @@ impl Group {
         // The entries may be unreadable, or the member may have no room for them.
         let is_patient = now - inquiry.first_asked_by(member, id, now) < CONNECT_TIMEOUT;
         let Some(theirs) = inquiry.answer_of(member) else { return is_patient };
-        if theirs.has_leader || theirs.term > last.term || theirs.last >= last {
+        if theirs.has_leader || theirs.last >= last {
             return false;
         }
         let is_shared = |at: &LogPosition| self.raw.store().term(at.index) == Ok(at.term);
@@ -41,6 +41,23 @@ impl Group {
             self.send(member, Body::Resigned, peers);
         }
         is_patient
+    }
+
+    /// Whether `message` is such an append, from a term that is over, and would only lengthen this log.
+    pub(super) fn is_late_tail(&self, from: NodeId, term: u64, message: &Raft) -> bool {
+        matches!(message, Raft::Append { after, commit: 0, .. } if *after == self.last())
+            && term < self.raw.raft.term
+            && self.leader().is_none()
+            && self.inquiry.as_ref().is_some_and(|inquiry| inquiry.answer_of(from).is_some())
+    }
+
+    /// It overwrites nothing and is not acknowledged, so it breaks no promise that was made in a later term.
+    pub(super) fn take_late_tail(&mut self, from: NodeId, append: Raft) {
+        marks::reached("a replica took the last entries of an earlier term");
+        let queued = self.raw.raft.msgs.len();
+        let _ = self.raw.step(append.into_library(from, self.me, self.raw.raft.term));
+        self.raw.raft.msgs.truncate(queued);
+        self.forget_leader();
     }
 
     fn tail_after(&self, after: LogPosition) -> Option<Raft> {

@@ -1,5 +1,6 @@
 //! A start is in doubt unless there is proof for it.
 
+use tidelog_node::Purpose;
 use tidelog_sim::Damage;
 use tidelog_storage::FileName;
 
@@ -254,6 +255,27 @@ fn a_node_that_trusts_its_disk_waits_for_nobody() {
     Scenario::of(3, 1).with_nodes(|node| node.trust_disk = true).play(|s| {
         s.nodes().for_each(|node| s.cut_power(node));
         (1..3).for_each(|node| s.start(node));
+        s.save(Van(1));
+    });
+}
+
+#[test]
+fn the_only_observer_loses_power_before_an_election_and_is_cut_off_from_one_member() {
+    Scenario::of(3, 1).play(|s| {
+        let [a, b, c] = s.members(P1);
+        let (backup, lag) = (s.back_up(b), s.hold(appends(P1).to(c)));
+        s.save(Van(1));
+        // Both are gone before they have saved a commit index, or a watermark that would expose `b`.
+        let votes = s.hold(raft_to(Purpose::Vote, P1));
+        s.kill(a);
+        s.reboot(a);
+        s.catch(votes);
+        s.kill(c);
+        s.restore(b, &backup, Restoration::Blocks);
+        [lag, votes].into_iter().for_each(|trap| s.lift(trap));
+        s.cut(&[Host::Node(a)], &[Host::Node(c)]);
+        [a, b, c].into_iter().for_each(|node| s.start(node));
+        s.write_through(b);
         s.save(Van(1));
     });
 }

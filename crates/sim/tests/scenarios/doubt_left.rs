@@ -1,6 +1,5 @@
 //! Old disks that still get past the doubt of a start. Each of these is expected to fail.
 
-use tidelog_node::Purpose;
 use tidelog_storage::{Disk, FileName};
 
 use crate::bad_disks::{Kept, refuses_without};
@@ -114,23 +113,19 @@ fn known_issue_a_node_that_was_given_up_does_not_set_its_records_aside() {
     });
 }
 
-/// `a` may not lead, and can pass its last entries on only in the term in which they were made.
+/// `a` may not lead, and its last entries never reach the member that could.
 #[test]
 #[should_panic(expected = "has a leader that lacks a saved record")]
-fn known_issue_the_only_observer_loses_power_before_an_election_and_is_cut_off_from_one_member() {
+fn known_issue_the_only_observer_has_lost_power_and_can_neither_lead_nor_pass_its_entries_on() {
     Scenario::of(3, 1).play(|s| {
         s.allow_forks();
         let [a, b, c] = s.members(P1);
-        let (backup, lag) = (s.back_up(b), s.hold(appends(P1).to(c)));
-        s.save(Van(1));
-        // Both are gone before they have saved a commit index, or a watermark that would expose `b`.
-        let votes = s.hold(raft_to(Purpose::Vote, P1));
-        s.kill(a);
-        s.reboot(a);
-        s.catch(votes);
         s.kill(c);
+        let backup = s.back_up(b);
+        s.save(Van(1));
+        s.cut_power(a);
         s.restore(b, &backup, Restoration::Blocks);
-        [lag, votes].into_iter().for_each(|trap| s.lift(trap));
+        s.hold(appends(P1).from(a));
         s.cut(&[Host::Node(a)], &[Host::Node(c)]);
         [a, b, c].into_iter().for_each(|node| s.start(node));
         let is_led = s.comes_true(secs(6), |world| world.leader_of(P1.into()).is_some());
