@@ -28,3 +28,5 @@ has written since version 3 keeps all of it. Two kinds that begin within the sam
 
 A topic that librdkafka wrote before version 3, and has not written since, goes to the first native write, which may put a key in a second slot. Only a read of the whole topic could tell, and that was not tried.
 The test is `known_issue_a_key_that_was_misplaced_before_the_upgrade_is_not_put_in_a_second_slot`.
+The refusal is wider than the bug: 0aab3ce rightly served both kinds in one topic if their keys differed, so the workloads that were changed for it were not wrong.
+`test_librdkafka_on_its_defaults_shares_a_topic_with_native_producers_of_other_keys` is expected to fail.
