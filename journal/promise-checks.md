@@ -4,6 +4,35 @@
 The numbers are the checklist's. **Held** means only as far as that line is checked: the checklist says what is left out.
 Each run had nine or ten scenarios at once on eight cores, which that fills, of a machine that was busy building. The programs after 0aab3ce were release builds without LTO.
 
+## 054658f, seed 1049934
+
+All 162 scenarios were run, and 149 passed. No run that reached its final read had a saved record lost, doubled or reordered, but for the losses that scenarios bring about.
+
+Another program filled the machine's memory, and froze it for seven minutes. That ended eight scenarios before their final read, so they failed with no verdict on their logs:
+`paged-history`, `safe-to-stop`, `delayed-syncs-large`, `kafka-planned-stops`, `kafka-cuts`, `kafka-stale-requests`, `kafka-reset-connections` and `kafka-kills-and-pauses`.
+As it set in, their writes waited 8.7 to 45.7 s. Each was played once more, with seed 1049935, and seven passed.
+
+| verdict | promises |
+|---|---|
+| broken | 36, 115 |
+| a time limit was missed, on an overloaded machine | 12, 18, 29, 83 |
+| broken at 768bb47 by a race, and passed here with no fix in between | 106, 121 |
+| not checked | 16, 118, and 15, 17 and 119 at their counts and speeds |
+| held | all others. That now includes 51, 60, 104 and 120, and a restore from pages |
+
+| failed | promise | what was seen |
+|---|---|---|
+| `delayed-syncs-busy` | 36 | Readers got 20 records up to 1.95 s before a majority had synced them. One was synced by one node at 37.02 s and delivered at 46.66 s, and no other node was seen to write it before 48.05 s. No ack was early, and the log has them all. **The cause is not known.** The audit sees only `pwrite64`, so a copy that was written otherwise would look the same. It passed at 768bb47. |
+| `every-api-default-partitioner`, which was [added](#what-a-second-reader-made-of-them) | 115 | All 618 records of librdkafka on its default partitioner were refused, though no key was shared. It passes at 0aab3ce. |
+| `kafka-stalled-disks` | 12, 83 | After syncs were quick again, writes waited 9.07 and 8.50 s, and Kafka's 13.85 s, at load averages of 397 to 464. |
+| `kafka-old-disk-and-laggard` | 12, 83 | After a start, a write waited 6.71 s, and Kafka's 12.31 and 5.35 s, at 409 to 470. |
+| `kafka-storm` | 12, 83 | After a start, writes waited up to 6.23 s, at 406 to 464. |
+| `damaged-shared-files` | 18 | Three records with a deadline were answered only after 1.84 s, at 295. |
+| `delayed-syncs-large`, with seed 1049935 | 29 | A reader had no checkpoint for 1.53 s, at 135. Its longest write took 1.6 s. With the first seed one had waited 9.67 s after syncs were quick again, at 151, as the freeze began. |
+
+The three with Kafka began just as the freeze ended, when the load average still counted it. They were not run again.
+Of the other two added scenarios, `disk-rollback-without-trace` passed. The freeze ended `disk-rollback-and-laggard`, which passed with the second seed.
+
 ## 768bb47, seed 730315
 
 All 162 scenarios were run once, and 152 passed. `rolling-upgrade` began from 0aab3ce, and passed. No saved record was lost, doubled or reordered in any log, but for the losses that scenarios bring about.
