@@ -1,0 +1,48 @@
+#!/usr/bin/env python3
+"""One node's Kafka connections are reset every half second for 20 s. librdkafka's pause before it dials grows to 10 s.
+
+Right (P4): no write waits over 5 s, on the client's defaults. The seconds before the fault are the control.
+Needs confluent-kafka, and the right to run `ss --kill`.
+"""
+
+import subprocess
+import threading
+import time
+
+from confluent_kafka import Producer
+from kafka_lib import Cluster, load, need, run
+
+
+def hang_up(node):
+    subprocess.run(["ss", "--kill", "--tcp", "state", "established", "src", node["kafka"]], capture_output=True, check=True)
+
+
+def resets(cluster):
+    for _ in range(40):
+        hang_up(cluster.nodes[0])
+        time.sleep(0.5)
+
+
+def worst_wait(producer, trouble):
+    waits, thread = [], threading.Thread(target=trouble)
+    thread.start()
+    while thread.is_alive():
+        for slot in range(12):
+            note = lambda error, _, at=time.time(): waits.append(1e9 if error else time.time() - at)
+            producer.produce("readings", "x", partition=slot, on_delivery=note)
+        time.sleep(0.05)
+        producer.poll(0)
+    need(producer.flush(100) == 0, "the writes never ended")
+    return max(waits)
+
+
+def main():
+    with Cluster() as cluster:
+        cluster.create("readings", 12, "--partitions", 3)
+        producer = Producer({"bootstrap.servers": cluster.bootstrap, "enable.idempotence": True, "log_level": 0})
+        need(worst_wait(producer, lambda: time.sleep(3)) < 5, "the control was slow")
+        worst = worst_wait(producer, lambda: resets(cluster))
+    return worst > 5, f"a write waited {worst:.1f} s; {load()}"
+
+
+run(main)
