@@ -234,3 +234,94 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [Local clusters took ports that were not theirs to keep](bugs/ports-among-the-ephemeral.md)
   - [What a last review found](bugs/what-a-last-review-found.md)
   - [What a review of the overload and beat work found](bugs/what-a-second-review-found.md)
+
+## The review of release 0.2
+
+A review reproduced about eighty bugs around the seal and deduplication. Those that are still open are in the [known issues](../README.md#known-issues).
+
+- [What the fixes cost](the-cost-of-the-safeguards.md)
+- [Everything that deletes or overwrites a saved record](deleting.md)
+- [Checks of the promises](promise-checks.md)
+- Bugs:
+  - [A backlog never left a slow link that loses packets](bugs/a-backlog-never-left-a-lossy-link.md)
+  - [A backup of the cluster destroyed the archive](bugs/a-backup-of-the-cluster-destroyed-the-archive.md)
+  - [A change of settings undid another](bugs/a-change-of-settings-undid-another.md)
+  - [A cluster that had found itself full moved no work off a bad disk](bugs/a-full-cluster-kept-a-bad-disk.md)
+  - [A deleted or touched file went unnoticed](bugs/a-deleted-file-went-unnoticed.md)
+  - [A deleted stream said "saved" after its name was used again](bugs/a-deleted-stream-said-saved.md)
+  - [A drain ended before the last change of voters was over](bugs/a-drain-ended-before-its-vote-had-gone.md)
+  - [A drain ended on an old report of a group's voters](bugs/a-drain-ended-on-an-old-report.md)
+  - [A few slow callers stopped all the others](bugs/a-few-slow-callers-stopped-all-others.md)
+  - [A flipped bit took gigabytes](bugs/a-flipped-bit-took-gigabytes.md)
+  - [A forced seal moved, hid and dropped records](bugs/a-forced-seal-moved-hid-and-dropped-records.md)
+  - [A forked node overwrote the only copy, or went on beside its fork](bugs/a-forked-node-overwrote-the-only-copy.md)
+  - [A frozen node held Kafka's clients for a minute](bugs/a-frozen-node-held-kafka-clients.md)
+  - [A huge key expiry forgot keys at once](bugs/a-huge-key-expiry-meant-none-at-all.md)
+  - [A key's failed first reading could never be stored](bugs/a-failed-first-reading-was-locked-out.md)
+  - [A key's records were in two slots, and its reader missed some](bugs/one-key-in-two-slots.md)
+  - [A limit on size emptied a stream](bugs/a-size-limit-emptied-a-stream.md)
+  - [A name broke `/metrics`, and an unread log froze the node](bugs/a-name-broke-metrics-and-a-log-froze-the-node.md)
+  - [A new node with a copied `advertise` evicted a running one](bugs/a-copied-address-evicted-a-running-node.md)
+  - [A node that was cut off honoured a revoked credential for ever](bugs/a-cut-off-node-honoured-a-revoked-credential.md)
+  - [A planned stop doubled the records of Kafka's producers](bugs/a-planned-stop-doubled-kafka-records.md)
+  - [A quota counted bytes twice](bugs/a-quota-counted-bytes-twice.md)
+  - [A reader never connected if that took 0.65 s](bugs/far-readers-never-connected.md)
+  - [A reader of another topic could seize a Kafka group](bugs/a-stranger-seized-a-kafka-group.md)
+  - [A reader waited in silence on a holder that gave nothing](bugs/a-reader-waited-on-a-holder-that-gave-nothing.md)
+  - [A restore said that less was lost than was](bugs/a-restore-said-that-less-was-lost-than-was.md)
+  - [A revoked administrator took the cluster, or its store](bugs/a-revoked-administrator-took-the-cluster.md)
+  - [A revoked credential kept its connections](bugs/a-revoked-credential-kept-its-connections.md)
+  - [A slow member was given the same batch for ever](bugs/a-slow-member-repeated-its-batches.md)
+  - [A slow or failing store stopped readers that it need not have](bugs/a-slow-or-failing-store-stopped-readers.md)
+  - [An idempotent batch was stored twice, and Java was told that a saved one had failed](bugs/idempotent-batches-were-forgotten-too-soon.md)
+  - [An old disk voted, and saved records were lost](bugs/an-old-disk-voted.md)
+  - [Another website could use an `--insecure` node](bugs/another-site-used-an-insecure-node.md)
+  - [Ctrl-C still skipped a batch in Python](bugs/ctrl-c-still-skipped-a-batch.md)
+  - [Cut files on two nodes lost records in silence](bugs/cut-files-lost-records-in-silence.md)
+  - [Damaged stubs lent nothing, and a seal replaced a copy](bugs/stubs-lent-nothing.md)
+  - [Files were released for an object that the store lacked](bugs/files-were-released-for-an-object-that-the-store-lacked.md)
+  - [Five replicas elected nobody, though a majority was linked](bugs/five-replicas-elected-nobody.md)
+  - [Foreign files passed for ours](bugs/foreign-files-passed-for-ours.md)
+  - [Four hangs in the clients](bugs/small-hangs-in-the-clients.md)
+  - [Full disks stopped a range for good](bugs/full-disks-stopped-a-range-for-good.md)
+  - [Groups that nobody used stopped the members of one in use](bugs/leftover-groups-stopped-live-ones.md)
+  - [Handshakes and small requests took a node far past `--memory`](bugs/handshakes-and-small-requests-filled-memory.md)
+  - [In a large cluster, a cut held clients that cannot change nodes](bugs/relays-went-the-dead-way.md)
+  - [Intact folders could not be salvaged without a store](bugs/intact-folders-could-not-be-salvaged-without-a-store.md)
+  - [Kafka's consumers never reached the end after a restore](bugs/kafka-consumers-never-reached-the-end-after-a-restore.md)
+  - [Kafka's consumers used up the descriptors, and the node exited](bugs/kafka-consumers-used-up-the-descriptors.md)
+  - [KafkaJS had records acknowledged and dropped](bugs/kafkajs-reused-its-numbers.md)
+  - [Kinesis answered with a number that was not the record's, and listed half of the hashes](bugs/kinesis-named-the-wrong-record.md)
+  - [Kinesis checkpoints were refused after a restore](bugs/kinesis-checkpoints-were-refused-after-a-restore.md)
+  - [Kinesis ignored the fields that say "do not"](bugs/kinesis-ignored-its-safety-flags.md)
+  - [Kinesis stored twice what it could have recognised](bugs/kinesis-doubled-what-it-could-have-stopped.md)
+  - [Large key tables held writes up](bugs/large-key-tables-held-writes-up.md)
+  - [Losing a zone made each entry node dial most of the cluster](bugs/a-lost-zone-had-everyone-dialled.md)
+  - [Nodes were called down because their reports stopped at a cut](bugs/reports-stopped-at-a-cut.md)
+  - [Nothing told one cluster from another](bugs/clients-strayed-into-another-cluster.md)
+  - [Numbers were forgotten at a restore or a forced seal](bugs/numbers-were-forgotten-at-a-restore-or-a-forced-seal.md)
+  - [One lost disk and one moved folder ended a cluster](bugs/one-lost-disk-ended-a-cluster.md)
+  - [One node without its zone made every partition roll for ever](bugs/a-machine-in-two-zones-rolled-for-ever.md)
+  - [One node's fault, or one flipped bit, stopped archiving for good](bugs/one-fault-stopped-archiving-for-good.md)
+  - [One record in doubt stopped every stale producer on its connection](bugs/one-record-in-doubt-stopped-its-siblings.md)
+  - [One stream's reader froze the cluster, and restarts replayed it](bugs/one-reader-froze-the-cluster.md)
+  - [One writer could have another's records dropped](bugs/producer-ids-could-be-forged.md)
+  - [Readers of archived history took a node far past its memory](bugs/readers-of-archived-history-passed-the-memory-limit.md)
+  - [Readers on a full link filled a node's memory, and got almost nothing](bugs/readers-on-a-full-link-filled-a-node.md)
+  - [Records that were given up in doubt came late, and filled memory](bugs/records-in-doubt-outlived-their-producer.md)
+  - [Refusals filled the map](bugs/refusals-filled-the-map.md)
+  - [Sealed files kept their first count, machine and zone](bugs/history-kept-its-first-place.md)
+  - [Starting from a time skipped or repeated records](bugs/starting-from-a-time-went-wrong.md)
+  - [The documented way to copy a stream dropped records, and succeeded](bugs/the-copy-pipeline-dropped-records.md)
+  - [The earliest offset was never found in a deep lineage](bugs/the-earliest-offset-was-never-found.md)
+  - [The tools for a new cluster version checked too little](bugs/the-tools-for-a-new-version-checked-too-little.md)
+  - [Three small wrong answers to Kafka's clients](bugs/small-wrong-answers-to-kafka-clients.md)
+  - [Two copies of a folder could both count](bugs/two-copies-of-a-folder-both-counted.md)
+  - [Two nodes that changed address together never met again](bugs/nodes-that-moved-together-never-met.md)
+  - [Wrong clocks deleted records and forgot keys](bugs/wrong-clocks-together-deleted-records.md)
+  - [`--range 0..7f` read almost nothing, and succeeded](bugs/a-short-range-read-almost-nothing.md)
+  - [`consume` committed lines that nobody had read, and repeated those that it had printed](bugs/consume-committed-what-nobody-had-read.md)
+  - [`healthy` was said beside a hung disk or a cut-off replica](bugs/healthy-beside-a-useless-replica.md)
+  - [`init` after a cut restore wiped the store](bugs/init-after-a-cut-restore-wiped-the-store.md)
+  - [`node surplus` left a majority on one machine](bugs/surplus-ignored-machines.md)
+  - [librdkafka was told that a record was delivered, and it was in no log](bugs/a-batch-took-the-place-of-one-that-timed-out.md)

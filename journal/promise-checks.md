@@ -30,6 +30,9 @@ As it set in, their writes waited 8.7 to 45.7 s. Each was played once more, with
 | `damaged-shared-files` | 18 | Three records with a deadline were answered only after 1.84 s, at 295. |
 | `delayed-syncs-large`, with seed 1049935 | 29 | A reader had no checkpoint for 1.53 s, at 135. Its longest write took 1.6 s. With the first seed one had waited 9.67 s after syncs were quick again, at 151, as the freeze began. |
 
+**The early deliveries were the audit's blind spot.** All nodes had been killed at 37.9 s. A second node's `shared-2` has that record, among 29 marks that its watcher never logged:
+the watcher logs a write after it returns, and the kill came between. That node's start synced the file at 43.0 s, before any delivery. So 36 was not shown broken. The watcher is unchanged, and errs towards failing.
+
 The three with Kafka began just as the freeze ended, when the load average still counted it. They were not run again.
 Of the other two added scenarios, `disk-rollback-without-trace` passed. The freeze ended `disk-rollback-and-laggard`, which passed with the second seed.
 

@@ -19,6 +19,8 @@ Test: `a_restart_replays_only_a_few_small_records_for_each_key`.
 **Cost.** The seal of a large table pauses writes for up to one more commit, and its new entry needs cluster version 3. Streams of numbered records
 under 128 bytes write more snapshots: about 20 bytes a record, where it was as little as 3.
 
+**On real processes,** four rolls of the busy partition succeeded, and the write after the crash took 0.4 s.
+
 **What remains.** A partition whose keys change by more than a whole piece (16,000 rows) in the time of one commit still cannot be resharded until that falls.
 
 **A second reader** killed the leader, or every node, at four steps of a split and of a merge, at cluster versions 2 and 3, with keys changing fast, and then sent every reading again. None was stored twice:

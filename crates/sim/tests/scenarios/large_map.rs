@@ -45,3 +45,24 @@ fn a_new_voter_is_sent_a_large_snapshot_while_writes_go_on() {
         s.expect(Promise::Recovery, votes, "the newcomer never gets its vote");
     });
 }
+
+/// A write that needs this node's map has an election to wait for as well, and so misses five seconds.
+#[test]
+#[should_panic(expected = "nobody else is asked")]
+fn known_issue_a_node_whose_map_stops_arriving_asks_nobody_else_for_three_seconds() {
+    Scenario::of(3, 1).play(|s| {
+        inflate_the_map(s);
+        let index = s.map().index();
+        s.join();
+        s.wait(secs(1));
+        let sent = [0, 1, 2].map(|node| s.count(Mail::about(|_| true).from(node).to(3)));
+        s.wait(secs(1));
+        let has_map = |world: &World| world.map_on(3).is_some_and(|map| map.index() >= index);
+        s.assume(!has_map(s));
+        let sender = (0..3).max_by_key(|node| sent[*node].get()).expect("there are three");
+        s.cut(&[Host::Node(sender)], &[Host::Node(3)]);
+        s.set_conditions(Conditions::FAIR);
+        let is_in_time = s.comes_true(secs(2), has_map);
+        s.expect(Promise::Recovery, is_in_time, "nobody else is asked for the map");
+    });
+}
