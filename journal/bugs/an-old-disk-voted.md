@@ -60,3 +60,7 @@ The mutant of a leader whose followers wait had survived, since its test did not
 
 `--trust-disk` did not end a doubt that an earlier start had noted, so it was of no use once the wait had begun. Before version 3 that left only a forced seal, which forgets `key_seq` numbers there.
 It now does: `a_wait_before_the_cluster_has_been_upgraded_is_ended_by_trusting_the_disks` failed before.
+
+**A third reader found two holes in that,** by reasoning. A replica whose entries a leader had replaced in the same turn sent the stored, stale ones in the new term, which could overwrite a committed entry.
+It now sends nothing until its stored log ends as Raft's does: `a_replica_in_doubt_passes_on_no_entry_that_a_leader_has_just_replaced`. And two changes of members could be passed on without word that
+the first was committed, which allows two majorities. The tail now stops before any: `a_replica_in_doubt_passes_on_no_change_of_members`. So entries of the metadata group behind such a change are not passed on.

@@ -9,11 +9,12 @@
 use raft::eraftpb::{self, MessageType};
 use raft::{GetEntriesContext, Storage};
 use tidelog_protocol::timing::CONNECT_TIMEOUT;
-use tidelog_protocol::{Instant, LogPosition, NodeId, marks};
+use tidelog_protocol::{Instant, LogPosition, NodeId, codec, marks};
 
 use super::{Group, MAX_APPEND_BYTES};
 use crate::Peers;
 use crate::inquiry::InquiryId;
+use crate::log::Command;
 use crate::message::{Body, Raft};
 
 impl Group {
@@ -32,6 +33,10 @@ impl Group {
         let Some(theirs) = inquiry.answer_of(member) else { return is_patient };
         if theirs.has_leader || theirs.last >= last {
             return false;
+        }
+        // A leader has replaced entries in this turn. The stored ones must not be sent in its name.
+        if self.raw.store().term(last.index) != Ok(last.term) {
+            return is_patient;
         }
         let is_shared = |at: &LogPosition| self.raw.store().term(at.index) == Ok(at.term);
         let after = [theirs.last, theirs.committed].into_iter().find(is_shared);
@@ -64,11 +69,15 @@ impl Group {
         let (low, high) = (after.index + 1, self.log.last_index() + 1);
         let context = GetEntriesContext::empty(false);
         let entries = (low < high).then(|| self.raw.store().entries(low, high, MAX_APPEND_BYTES, context))?;
+        // A change of members needs word that the one before is committed, and this append says nothing of commits.
+        let is_change =
+            |it: &eraftpb::Entry| matches!(codec::decode(&it.context), Ok(Command::Members { .. }));
+        let entries: Vec<_> = entries.ok()?.into_iter().take_while(|it| !is_change(it)).collect();
         Raft::from_library(eraftpb::Message {
             msg_type: MessageType::MsgAppend,
             log_term: after.term,
             index: after.index,
-            entries: entries.ok()?.into(),
+            entries: entries.into(),
             ..Default::default()
         })
     }

@@ -8,9 +8,12 @@ use tidelog_protocol::{Now, Random};
 use tidelog_storage::{MemoryDisk, Options, Store};
 
 use super::*;
+use crate::inquiry::LogReport;
+use crate::log::Command;
 
-/// All are well, and none says anything.
-struct Quiet;
+/// All are well, and none says anything. It keeps what is sent to them.
+#[derive(Default)]
+struct Quiet(Vec<Message>);
 
 impl Peers for Quiet {
     fn is_sending_snapshot(&self, _: NodeId, _: LogId) -> bool {
@@ -41,7 +44,9 @@ impl Peers for Quiet {
         Duration::ZERO
     }
 
-    fn send(&mut self, _: NodeId, _: LogId, _: Message) {}
+    fn send(&mut self, _: NodeId, _: LogId, message: Message) {
+        self.0.push(message);
+    }
 }
 
 #[test]
@@ -52,7 +57,7 @@ fn a_heartbeat_that_commits_beyond_the_log_commits_nothing() {
     let mut around = Surroundings {
         now: Now::default(),
         store,
-        peers: &mut Quiet,
+        peers: &mut Quiet::default(),
         misgivings: &mut Default::default(),
         random,
         reluctant: false,
@@ -63,4 +68,63 @@ fn a_heartbeat_that_commits_beyond_the_log_commits_nothing() {
     group.receive(leader, Message(Body::Raft(2, heartbeat)), &mut around);
     group.advance(&mut around, |_| {});
     assert_eq!((group.leader(), group.applied().index), (Some(leader), 0));
+}
+
+/// The first entries of a log, all of one term.
+fn append(term: u64, commands: &[Command<'_>]) -> Message {
+    let entry =
+        |command| raft::eraftpb::Entry { term, context: codec::encode(command).into(), ..Default::default() };
+    let entries = commands.iter().map(entry).collect::<Vec<_>>().into();
+    let message = raft::eraftpb::Message {
+        msg_type: raft::eraftpb::MessageType::MsgAppend,
+        entries,
+        ..Default::default()
+    };
+    Message(Body::Raft(term, Raft::from_library(message).unwrap()))
+}
+
+/// The terms of the entries that a replica in doubt passes on to a member with an empty log. It has `stored` one append,
+/// and may have taken another in this very turn.
+fn tail_passed_on(stored: Message, unstored: Option<Message>) -> Vec<u64> {
+    let random = &mut Random::seed_from_u64(1);
+    let store = &mut Store::open(Arc::new(MemoryDisk::new()), Options::TINY, random).unwrap();
+    let (leader, asker, now) = (NodeId(1), NodeId(2), Now::default());
+    let voters = [leader, asker, store.node()];
+    let mut around = Surroundings {
+        now,
+        store,
+        peers: &mut Quiet::default(),
+        misgivings: &mut Default::default(),
+        random,
+        reluctant: false,
+    };
+    let mut group = Group::open(LogId::Metadata, &voters, Trust::Fresh, &mut around);
+    group.receive(leader, stored, &mut around);
+    group.advance(&mut around, |_| {});
+    unstored.into_iter().for_each(|append| group.receive(leader, append, &mut around));
+
+    group.start_with(Trust::Doubted, now.instant);
+    let inquiry = group.inquiry.as_mut().unwrap();
+    inquiry.on_answer(asker, LogReport::default(), Footing::Sound);
+    let (id, mut peers) = (inquiry.id, Quiet::default());
+    group.pass_tail_on(asker, id, now.instant, &mut peers);
+    let entries = peers.0.into_iter().filter_map(|Message(body)| match body {
+        Body::Raft(_, Raft::Append { entries, .. }) => Some(entries),
+        _ => None,
+    });
+    entries.flatten().map(|entry| entry.term).collect()
+}
+
+#[test]
+fn a_replica_in_doubt_passes_on_no_entry_that_a_leader_has_just_replaced() {
+    let stale = || append(2, &[Command::Owner(b"stale")]);
+    assert_eq!(tail_passed_on(stale(), None), [2]);
+    assert_eq!(tail_passed_on(stale(), Some(append(3, &[Command::Owner(b"new")]))), [0; 0]);
+}
+
+#[test]
+fn a_replica_in_doubt_passes_on_no_change_of_members() {
+    let change =
+        |last| Command::Members { next: Membership::of(&[NodeId(1), NodeId(2), NodeId(last)]), committed: 0 };
+    assert_eq!(tail_passed_on(append(2, &[Command::Owner(b"first"), change(4), change(5)]), None), [2]);
 }
