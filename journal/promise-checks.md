@@ -2,7 +2,25 @@
 
 [The audit](../audit/README.md) is held against [the checklist](../audit/CHECKLIST.md) after each batch of fixes, by someone who wrote none of the system.
 The numbers are the checklist's. **Held** means only as far as that line is checked: the checklist says what is left out.
-Each run had nine or ten scenarios at once on eight cores, which that fills, of a machine that was busy building. The programs after 0aab3ce were release builds without LTO.
+Each run before f03cd7d had nine or ten scenarios at once on eight cores, which that fills, of a machine that was busy building. The programs after 0aab3ce were release builds without LTO.
+
+## f03cd7d, seed 2718391
+
+All 165 scenarios were run once, 22 at a time on 29 cores, and 161 passed. No saved record was seen lost, doubled or reordered, but for the losses that scenarios bring about.
+
+| verdict | promises |
+|---|---|
+| broken | 115 |
+| a time limit was missed, on an overloaded machine | 12, 29, 41, 83, 98, and the audit's 60 s for a read of the whole log |
+| not checked | 16, 118, and 15, 17 and 119 at their counts and speeds. Of 75, a new reader's whole read of paged history before a restore |
+| held | all others. That includes 36, 106, 120 and 121 |
+
+| failed | promise | what was seen |
+|---|---|---|
+| `every-api-default-partitioner` | 115 | All 639 records of librdkafka on its default partitioner failed, and none was saved. It is a known issue. |
+| `kafka-stalled-disks` | 12, 41, 83, 98 | After the first stall, writes waited 24.61 s, Kafka's 24.53 s and a group's keys 29.03 s, at a load average of 231. **Load alone does not explain it.** Acks came at 17, 27, 37 and 47 s, so syncs seem to have still taken 10 s, though `sync-delay-ms` was 0 from 19 s. A node rereads that file only when it measures its disk, so the fault probably outlasted its stated end. That is not proven, nor is it known why the measuring would be so late. The second stall ended on time. It failed at 054658f too, and passed before that. |
+| `paged-history` | the 60 s | The final reader had 27,387 of 86,883 records after 60 s, in a stream of 16,881 partitions, at 137. It was still reading, with a right prefix of each key, and was killed. The checks take its output for the log, so they reported losses (2, 4, 6, 13, 28, 33, 79, 99). Judged with the tail reader's output as the log, only the killed reader's shortfall remains: every saved record is there once and in order, and the restore is right. The same slow read was seen at 768bb47. |
+| `damaged-shared-files` | 29 | Readers had no checkpoint for about 1.54 s, before any fault, at 149. |
 
 ## 054658f, seed 1049934
 
@@ -14,7 +32,7 @@ As it set in, their writes waited 8.7 to 45.7 s. Each was played once more, with
 
 | verdict | promises |
 |---|---|
-| broken | 36, 115 |
+| broken | 115. The failure of 36 was the audit's own |
 | a time limit was missed, on an overloaded machine | 12, 18, 29, 83 |
 | broken at 768bb47 by a race, and passed here with no fix in between | 106, 121 |
 | not checked | 16, 118, and 15, 17 and 119 at their counts and speeds |
@@ -22,7 +40,7 @@ As it set in, their writes waited 8.7 to 45.7 s. Each was played once more, with
 
 | failed | promise | what was seen |
 |---|---|---|
-| `delayed-syncs-busy` | 36 | Readers got 20 records up to 1.95 s before a majority had synced them. One was synced by one node at 37.02 s and delivered at 46.66 s, and no other node was seen to write it before 48.05 s. No ack was early, and the log has them all. **The cause is not known.** The audit sees only `pwrite64`, so a copy that was written otherwise would look the same. It passed at 768bb47. |
+| `delayed-syncs-busy` | 36 | Readers got 20 records up to 1.95 s before a majority had synced them. One was synced by one node at 37.02 s and delivered at 46.66 s, and no other node was seen to write it before 48.05 s. No ack was early, and the log has them all. The cause was found later, and is given below. It passed at 768bb47. |
 | `every-api-default-partitioner`, which was [added](#what-a-second-reader-made-of-them) | 115 | All 618 records of librdkafka on its default partitioner were refused, though no key was shared. It passes at 0aab3ce. |
 | `kafka-stalled-disks` | 12, 83 | After syncs were quick again, writes waited 9.07 and 8.50 s, and Kafka's 13.85 s, at load averages of 397 to 464. |
 | `kafka-old-disk-and-laggard` | 12, 83 | After a start, a write waited 6.71 s, and Kafka's 12.31 and 5.35 s, at 409 to 470. |
@@ -32,6 +50,7 @@ As it set in, their writes waited 8.7 to 45.7 s. Each was played once more, with
 
 **The early deliveries were the audit's blind spot.** All nodes had been killed at 37.9 s. A second node's `shared-2` has that record, among 29 marks that its watcher never logged:
 the watcher logs a write after it returns, and the kill came between. That node's start synced the file at 43.0 s, before any delivery. So 36 was not shown broken. The watcher is unchanged, and errs towards failing.
+A second reader confirmed this from the files. All 20 records are among the 29, which lie between the last mark logged before the kill and the first after it, and each was on two disks before its first delivery.
 
 The three with Kafka began just as the freeze ended, when the load average still counted it. They were not run again.
 Of the other two added scenarios, `disk-rollback-without-trace` passed. The freeze ended `disk-rollback-and-laggard`, which passed with the second seed.
