@@ -162,8 +162,11 @@ pub enum Reason {
     /// The stream was deleted. Later records go to whichever stream has its name by then.
     #[error("the stream was deleted")]
     StreamDeleted,
-    /// The record was in doubt until its partition expired, or was sealed by force.
-    #[error("the partition expired, or was sealed by force, before it could say whether it has the record")]
+    /// The record was in doubt until its partition expired, was sealed by force, or was lost in a restore. In the last
+    /// two cases readers may have had it, though the log does not.
+    #[error(
+        "the partition expired, or was sealed by force or lost, before it could say whether it has the record"
+    )]
     Expired,
     /// The producer was reset, or its runtime has stopped.
     #[error("the producer was stopped")]

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tidelog_consensus::{Group, Surroundings};
 use tidelog_protocol::wire::{AckStatus, Batch, Caller, Skip, WriteAcks, Writes};
 use tidelog_protocol::{
-    BlockWriter, FastMap, Instant, Offset, ProducerId, Record, Records, Version, codec, marks,
+    BlockWriter, FastMap, Instant, Offset, ProducerId, RangeMap, Record, Records, Version, codec, marks,
 };
 
 use crate::Outlook;
@@ -62,6 +62,7 @@ pub(crate) struct Draft {
     has_key_seqs: bool,
     refuses_new_keys: bool,
     may_forget_keys: bool,
+    lossy_hashes: Option<RangeMap<bool>>,
     acks: Vec<(Caller, WriteAcks)>,
 }
 
@@ -86,6 +87,7 @@ impl Appender {
             may_forget_keys: outlook.key_expiry.is_some()
                 || outlook.had_key_expiry
                 || state.keys.has_been_swept(),
+            lossy_hashes: outlook.lossy_hashes.cloned(),
             acks: Vec::new(),
         }
     }
@@ -236,7 +238,7 @@ impl Appender {
     /// Judges a `key_seq` that would be the draft's next record.
     fn admit(
         &mut self,
-        (&Record { key, may_be_stored, .. }, key_seq): (&Record<'_>, u64),
+        (&Record { hash, key, may_be_stored, .. }, key_seq): (&Record<'_>, u64),
         follows_gap: bool,
         draft: &mut Draft,
         state: &State,
@@ -245,6 +247,12 @@ impl Appender {
         let status = Span::admit(known, key_seq);
         // However long ago it was first sent, it must not be stored twice, nor called refused.
         if may_be_stored && draft.may_forget_keys && status != Err(Skip::AlreadySaved) {
+            return Err(Skip::MayBeForgotten);
+        }
+        // Readers may have had it from a log that is lost, and would count it again at a new offset.
+        let may_be_lost = may_be_stored && draft.lossy_hashes.as_ref().is_some_and(|lossy| *lossy.get(hash));
+        if may_be_lost && status != Err(Skip::AlreadySaved) {
+            marks::reached("record in doubt may have been lost");
             return Err(Skip::MayBeForgotten);
         }
         if known.is_none() && draft.refuses_new_keys {

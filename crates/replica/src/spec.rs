@@ -86,6 +86,8 @@ pub struct Outlook<'a> {
     pub key_expiry: Option<Duration>,
     /// Its stream's keys could expire once, whether or not they can now.
     pub had_key_expiry: bool,
+    /// Where a forced seal or a restore may have lost records of its stream.
+    pub lossy_hashes: Option<&'a RangeMap<bool>>,
     /// The cluster's time, if this node has heard it.
     pub time: Option<TimeOfDay>,
     /// One of its replicas has no memory for more keys, or its key table is full.

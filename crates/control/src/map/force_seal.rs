@@ -152,7 +152,8 @@ impl Map {
         let succeed = |((id, ending), replicas): ((_, _), &Vec<_>)| {
             self.succeed(id, ending, (start, replicas), *at, applied)
         };
-        let successors = last.into_iter().zip(&endings).zip(replicas).filter_map(succeed).collect();
+        let successors: Vec<_> = last.into_iter().zip(&endings).zip(replicas).filter_map(succeed).collect();
+        successors.iter().for_each(|heir| self.note_any_loss(*heir));
         self.answers.give(nonce, Ok(AdminResponse::Resharded(ReshardOutcome::Done(successors))));
         applied.answered.push(nonce);
     }

@@ -3,10 +3,10 @@
 //! Such an *heir* has no parent to send it them. So before it takes a write, it reads them from the files or the
 //! objects of the nearest ancestors that have any.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Partition, PartitionId};
+use tidelog_protocol::{Partition, PartitionId, RangeMap, StreamId};
 
 use super::{Map, Object, Pages, Unloaded};
 
@@ -16,6 +16,8 @@ pub(super) struct Heirs {
     pub first: PartitionId,
     /// Those that the last restore opened over hashes that lost nothing.
     pub lossless: BTreeSet<PartitionId>,
+    /// The hashes over which any other has ever opened.
+    pub lossy: BTreeMap<StreamId, RangeMap<bool>>,
 }
 
 impl Map {
@@ -27,6 +29,21 @@ impl Map {
     /// Whether saved records may be missing between an heir and its ancestors.
     pub fn may_follow_a_loss(&self, heir: PartitionId) -> bool {
         !self.safeguards.heirs.lossless.contains(&heir)
+    }
+
+    /// The hashes of a stream at which readers may have had records that its log lacks.
+    pub fn lossy_hashes(&self, stream: StreamId) -> Option<&RangeMap<bool>> {
+        self.safeguards.heirs.lossy.get(&stream)
+    }
+
+    /// Call this once an heir has opened, and it is known whether it is lossless.
+    pub(super) fn note_any_loss(&mut self, heir: PartitionId) {
+        if self.has_safeguards()
+            && self.may_follow_a_loss(heir)
+            && let Some(&Partition { stream, range, .. }) = self.entry(heir).map(|entry| &entry.partition)
+        {
+            self.safeguards.heirs.lossy.entry(stream).or_default().set(range, true);
+        }
     }
 
     /// Whether the file of a partition that was sealed by force has its slots' table too. All its holders must agree.

@@ -67,6 +67,8 @@ impl Map {
         };
         self.safeguards.heirs.lossless =
             self.all_open().filter(is_lossless).map(|it| it.partition.id).collect();
+        let heirs: Vec<_> = self.all_open().map(|it| it.partition.id).collect();
+        heirs.into_iter().for_each(|heir| self.note_any_loss(heir));
         self.archive.unarchived.clear();
         self.partitions.values_mut().for_each(|it| it.is_archived = it.partition.ending.is_some());
         (self, losses)

@@ -140,7 +140,7 @@ pub enum Skip {
     },
     /// It has a `key_seq` and its key is new, and a replica has no memory for more keys.
     NoRoomForKey,
-    /// It may have been stored before. The key table does not say so, but may have forgotten.
+    /// It may have been stored before. The key table does not say so, but may have forgotten, or lost it with a log.
     MayBeForgotten,
 }
 

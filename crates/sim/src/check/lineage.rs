@@ -1,9 +1,11 @@
 //! The true lineage, gathered from the nodes' maps, and the rules that every listing of it must obey.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
 use std::time::Duration;
 
 use tidelog_control::{JUMP, Map, Pages, Standing};
+use tidelog_protocol::wire::Loss;
 use tidelog_protocol::{FastMap, Instant, KeyHash, NodeId, Partition, PartitionId, Retention, StreamId};
 
 use super::Checked;
@@ -41,6 +43,8 @@ pub(crate) struct Lineage {
     pub is_force_allowed: bool,
     /// The partitions that the map has condemned. It forgets that when it pages or deletes them.
     condemned: BTreeSet<PartitionId>,
+    /// Those that a restore condemned, though it told of no loss among their hashes.
+    lossless: BTreeSet<PartitionId>,
     partitions: BTreeMap<PartitionId, Known>,
     last_id: PartitionId,
     /// The digest of the map at each index.
@@ -152,6 +156,18 @@ impl Lineage {
         Ok(lineage)
     }
 
+    /// Takes in what the restore said. The `old` cluster may have had forced seals of its own.
+    pub fn note_losses(&mut self, restored: &Map, losses: &[Loss], old: Option<&Self>) {
+        let is_lossless = |it: &&Partition| {
+            let name = restored.stream(it.stream).map(|stream| &stream.name);
+            let mut own = losses.iter().filter(|loss| Some(&loss.stream) == name);
+            own.all(|loss| loss.range.intersection(it.range).is_none())
+                && old.is_none_or(|old| !old.was_forced(it.id))
+        };
+        self.lossless =
+            self.iter().map(|known| &known.partition).filter(is_lossless).map(|it| it.id).collect();
+    }
+
     pub fn get(&self, id: PartitionId) -> Option<&Known> {
         self.partitions.get(&id)
     }
@@ -172,8 +188,10 @@ impl Lineage {
         self.iter().any(|known| known.fate == Fate::Expired)
     }
 
-    pub fn has_forced_any(&self) -> bool {
-        self.is_force_allowed && !self.condemned.is_empty()
+    /// Whether a forced seal or a restore may have lost records of `hash` in one of the partitions `among`.
+    pub fn may_have_lost(&self, hash: KeyHash, among: impl RangeBounds<PartitionId>) -> bool {
+        let mut over_hash = self.partitions.range(among).filter(|(_, it)| it.partition.range.contains(hash));
+        over_hash.any(|(id, _)| self.was_forced(*id) && !self.lossless.contains(id))
     }
 
     /// The map's word is not enough, or a map that condemned at will would excuse itself.

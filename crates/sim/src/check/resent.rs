@@ -15,8 +15,8 @@ impl Checker {
             for [(earlier, first, old), (later, second, new)] in numbered.collect::<Vec<_>>().array_windows()
             {
                 let stored_by = new.saved_in().map_or(Instant::NEVER, |_| new.answered_at);
-                // After a forced seal a key may jump forward once.
-                let may_jump = earlier.partition != later.partition && self.lineage.has_forced_any();
+                // A key may jump forward once, over a partition that may have lost some of its records.
+                let may_jump = self.lineage.may_have_lost(van.hash(), earlier.partition..later.partition);
                 let follows = if is_whole && !may_jump { *second == first + 1 } else { second > first };
                 require!(
                     Resent,

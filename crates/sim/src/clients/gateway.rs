@@ -113,8 +113,7 @@ fn check_has_cause(id: WriteId, reason: Reason, checker: &Checker) -> Checked<Re
         Reason::KeyMayHaveExpired => {
             write.reading.key_seq.is_some()
                 && (checker.clocks.do_keys_expire()
-                    || checker.inherited.is_some()
-                    || checker.lineage.has_forced_any())
+                    || checker.lineage.may_have_lost(write.reading.van.hash(), ..))
         }
         Reason::Expired => checker.lineage.has_forgotten(write.reading.van.hash()),
         Reason::StreamDeleted => checker.lineage.has_deleted_any(),

@@ -9,6 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 use tidelog_client::machine::PoolOptions;
 use tidelog_node::{Salvage, SalvageError};
+use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::Restored;
 use tidelog_protocol::{Checkpoint, HashRange, Instant, PartitionId, Stream};
 use tidelog_storage::MemoryDisk;
@@ -18,8 +19,9 @@ use super::cluster::RECOVERY_TIME;
 use super::server::Server;
 use super::{Restoration, World};
 use crate::check::Lineage;
+use crate::net::Closing;
 use crate::objects::{Service, Snapshot, at_once};
-use crate::{Checked, Place, Progress, Van, WriteId, broken, require};
+use crate::{Checked, Host, Place, Progress, Van, WriteId, broken, require};
 
 impl World {
     /// Stops a node for good, and salvages its folder.
@@ -118,6 +120,20 @@ impl World {
         self.predecessor.as_mut().expect("it was restored")
     }
 
+    /// Brings the old cluster's only gateway over, as when this cluster has taken that one's addresses.
+    pub fn take_over_gateway(&mut self) {
+        let (host, old) = (Host::Gateway(0), self.old());
+        let (gateway, cpu, conns) = (old.gateways.pop(), *old.cpu(host), old.net.conns_made(host));
+        assert!(old.gateways.is_empty(), "there is only one");
+        old.pause(host);
+        self.gateways = Vec::from_iter(gateway);
+        self.begin_process(host);
+        self.cpu(host).started_at = cpu.started_at;
+        // Its connections are all broken, and their ids are not used again.
+        (0..conns).for_each(|_| _ = self.net.sockets(host).dial(&Host::Node(0).address()));
+        self.net.break_all(host, Closing::Reset);
+    }
+
     /// The store has just been claimed, so nothing that the old cluster does from now on can reach the new one.
     pub(super) fn on_restored(&mut self, restored: Restored) -> Checked {
         tracing::info!("{restored:?}");
@@ -127,6 +143,8 @@ impl World {
         };
         let map = claim.map().expect("it is intact");
         checker.lineage = Lineage::restored(&map, &mut checker.stored.pages(&state.objects))?;
+        let old_lineage = self.predecessor.as_ref().map(|old| &old.checker.lineage);
+        checker.lineage.note_losses(&map, &restored.losses, old_lineage);
         for write in self.predecessor.iter().flat_map(|old| old.checker.history.writes()) {
             let producer = checker.history.new_producer();
             checker.history.start(Instant(0), producer, write.reading, None);

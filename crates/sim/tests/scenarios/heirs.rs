@@ -1,7 +1,7 @@
 //! After a forced seal or a restore, numbers go on from the log that is kept, and Kafka's consumers reach the end.
 
 use tidelog_protocol::wire::AdminChange;
-use tidelog_sim::{Answer, Sending};
+use tidelog_sim::{Answer, Sending, WriteId};
 
 use crate::object_store::archiving;
 use crate::script::*;
@@ -25,17 +25,18 @@ fn save_numbers(s: &mut Stage, numbers: std::ops::Range<u64>) {
 #[track_caller]
 fn expect_outcome(s: &mut Stage, reading: Reading, expected: &str) {
     let write = s.send(reading);
+    expect_outcome_of(s, write, expected);
+}
+
+#[track_caller]
+fn expect_outcome_of(s: &mut Stage, write: WriteId, expected: &str) {
     let outcome = match s.answer_to(write) {
         Answer::Saved(_, Some(_)) => "stored",
         Answer::Saved(_, None) => "repeat",
         Answer::Refused(_) => "refused",
         Answer::Unknown(_) => "unknown",
     };
-    s.expect(
-        Promise::Resent,
-        outcome == expected,
-        format_args!("{reading:?} is {outcome}, and not {expected}"),
-    );
+    s.expect(Promise::Resent, outcome == expected, format_args!("{write} is {outcome}, and not {expected}"));
 }
 
 fn restore(s: &mut Stage, salvaged: usize) {
@@ -210,5 +211,79 @@ fn a_reading_that_is_cut_from_a_salvaged_log_is_stored_when_it_is_sent_again() {
         s.write_through(0);
         expect_outcome(s, numbered(1, 0), "repeat");
         expect_outcome(s, numbered(1, 1), "stored");
+    });
+}
+
+/// A reader is given two readings whose acks never arrive. Van 1 has earlier ones, and van 99 has none.
+fn read_in_doubt(s: &mut Stage) -> [WriteId; 2] {
+    let reader = s.read(ReaderOptions::default());
+    let (nodes, gateway): (Vec<_>, _) = (s.nodes().map(Host::Node).collect(), s.gateway());
+    s.cut_one_way(&nodes, &[gateway]);
+    let writes = [s.send(numbered(1, 3)), s.send(numbered(99, 0))];
+    writes.iter().for_each(|write| s.delivered(reader, *write));
+    s.pause(gateway);
+    writes
+}
+
+#[test]
+fn a_reading_in_doubt_that_a_restore_lost_is_not_stored_again() {
+    in_small_pieces(archiving(3, 1)).play(|s| {
+        save_numbers(s, 0..3);
+        s.rolled(P1);
+        s.until("it is archived", |world| world.map().is_archived(P1));
+        s.save(Van(1));
+        let writes = read_in_doubt(s);
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.restore_beside(3);
+        s.take_over_gateway();
+        writes.into_iter().for_each(|write| expect_outcome_of(s, write, "unknown"));
+        expect_outcome(s, numbered(1, 4), "stored");
+        expect_outcome(s, numbered(99, 1), "stored");
+    });
+}
+
+#[test]
+fn readings_in_doubt_are_settled_by_a_salvage_that_loses_nothing() {
+    in_small_pieces(archiving(3, 1)).play(|s| {
+        save_numbers(s, 0..3);
+        let (nodes, gateway): (Vec<_>, _) = (s.nodes().map(Host::Node).collect(), s.gateway());
+        s.cut_one_way(&nodes, &[gateway]);
+        let kept = s.send(numbered(1, 3));
+        s.wait(ms(100));
+        s.nodes().for_each(|node| s.cut_power(node));
+        let never_stored = [s.send(numbered(1, 4)), s.send(numbered(99, 0))];
+        s.wait(ms(100));
+        s.pause(gateway);
+        (0..3).for_each(|node| s.salvage(node).unwrap());
+        s.restore_beside(3);
+        s.take_over_gateway();
+        expect_outcome_of(s, kept, "repeat");
+        never_stored.into_iter().for_each(|write| expect_outcome_of(s, write, "stored"));
+    });
+}
+
+/// The heir splits before the producer is back, so its children must know of the loss too.
+#[test]
+fn a_reader_that_runs_through_a_forced_seal_gets_a_reading_in_doubt_once() {
+    in_small_pieces(Scenario::of(7, 1)).play(|s| {
+        save_numbers(s, 0..3);
+        s.wait(secs(1));
+        let ([a, b, c], voters) = (s.members(P1), s.members::<3>(METADATA));
+        s.assume(!voters.contains(&a) || !voters.contains(&b));
+        let behind = s.hold(appends(P1).to(c));
+        let writes = read_in_doubt(s);
+        [a, b].into_iter().for_each(|node| s.cut_power(node));
+        s.lift(behind);
+        s.wait(secs(14));
+        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        let split = s.split(P2);
+        s.succeeds(&split);
+        s.reconnect_all();
+        let gateway = s.gateway();
+        s.resume(gateway);
+        s.wait(secs(3));
+        writes.into_iter().for_each(|write| expect_outcome_of(s, write, "unknown"));
+        expect_outcome(s, numbered(1, 4), "stored");
+        expect_outcome(s, numbered(99, 1), "stored");
     });
 }

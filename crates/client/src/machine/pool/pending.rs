@@ -38,6 +38,8 @@ pub(super) struct Pending<T> {
     pub followed_gap: bool,
     /// It has a `key_seq`, and an earlier attempt got a status that we never heard.
     may_be_stored: bool,
+    /// That attempt was in a partition which has expired, or has been lost.
+    pub was_forgotten: bool,
 }
 
 impl<T> Pending<T> {
@@ -144,6 +146,7 @@ impl<T> Buffer<T> {
             has_key_seq: key_seq.is_some(),
             followed_gap: false,
             may_be_stored: false,
+            was_forgotten: false,
         }
     }
 

@@ -307,6 +307,8 @@ impl<T> Queue<T> {
         match place {
             _ if record.is_answered() => return,
             Some(Ok(_) | Err(Skip::AlreadySaved | Skip::OutOfSequence { .. })) => buffer.gaps.close(&record),
+            // After a loss its key may go on from any number, whether or not the key table has it.
+            Some(Err(Skip::MayBeForgotten)) if record.was_forgotten => {}
             _ => buffer.gaps.open(&record),
         }
         // The record has been counted already.
@@ -324,6 +326,7 @@ impl<T> Queue<T> {
             }
             Some(Err(Skip::NoRoomForKey)) if record.followed_gap => Outcome::Refused(Reason::EarlierGivenUp),
             Some(Err(Skip::NoRoomForKey)) => Outcome::Refused(Reason::NoRoomForKey),
+            Some(Err(Skip::MayBeForgotten)) if record.was_forgotten => Outcome::Unknown(Reason::Expired),
             Some(Err(Skip::MayBeForgotten)) => Outcome::Unknown(Reason::KeyMayHaveExpired),
             Some(Err(Skip::Filler)) => return self.ask_again(record),
             None if record.has_key_seq => return self.ask_again(record),
@@ -415,6 +418,7 @@ impl<T> Queue<T> {
     pub fn give_up_all_in_doubt(&mut self, reason: Reason, buffer: &mut Buffer<T>) {
         for record in self.records.range_mut(..self.numbered) {
             record.lose_status();
+            record.was_forgotten = true;
             if !record.has_key_seq {
                 buffer.give_up(record, true, reason.clone());
                 record.become_filler();
