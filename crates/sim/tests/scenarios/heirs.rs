@@ -287,3 +287,35 @@ fn a_reader_that_runs_through_a_forced_seal_gets_a_reading_in_doubt_once() {
         expect_outcome(s, numbered(99, 1), "stored");
     });
 }
+
+/// A slot does not remember offsets across the jump. The batch's ack is lost before it, and again after later ones are stored.
+#[test]
+fn a_batch_without_an_id_is_not_failed_when_later_ones_follow_a_forced_seal() {
+    Scenario::of(7, 1).with_slots(1).losing_records().on_seeds(6).play(|s| {
+        let producer = s.add_slot_producer(Sending { loss: 0.0, timeout: secs(60), pause: ms(100), ..LOSSY });
+        s.save_in_every_slot();
+        let nodes: Vec<_> = s.nodes().map(Host::Node).collect();
+        s.cut_one_way(&nodes, &[producer]);
+        s.wait(ms(120));
+        s.pause(producer);
+        s.wait(secs(1));
+        lose_the_followers(s, P1);
+        s.wait(secs(14));
+        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        s.wait(secs(2));
+        let leader = s.leader(P2);
+        let before = bytes_on(s, leader, P2);
+        s.reconnect_all();
+        s.resume(producer);
+        s.until("the heir has a batch", |world| bytes_on(world, leader, P2) > before);
+        s.cut_one_way(&nodes, &[producer]);
+        s.wait(secs(2));
+        s.reconnect_all();
+        s.wait(secs(5));
+        s.settle_slots();
+    });
+}
+
+fn bytes_on(world: &tidelog_sim::World, node: usize, id: tidelog_protocol::PartitionId) -> u64 {
+    world.replicas_on(node).iter().filter(|it| it.log == id.into()).map(|it| it.bytes).sum()
+}

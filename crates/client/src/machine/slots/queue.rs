@@ -226,6 +226,12 @@ impl<T> Queue<T> {
         self.get(serial).is_some_and(|batch| batch.sequence.is_issued())
     }
 
+    /// Whether this batch has records, and a sequence of the queue's own.
+    pub fn is_numbered_here(&self, serial: u32) -> bool {
+        self.get(serial)
+            .is_some_and(|batch| batch.count > 0 && batch.sequence.producer == self.own.0.producer)
+    }
+
     /// Stops sending, and probes at once.
     pub fn doubt(&mut self, now: Instant) {
         self.trouble

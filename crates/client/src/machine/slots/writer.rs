@@ -242,6 +242,10 @@ impl<T> SlotWriter<T> {
                 settle(queue, serial, Err(AppendError::Gap))
             }
             (AckStatus::Gap { .. }, _) => queue.doubt(now),
+            // Nothing passes a batch that we have numbered and not given up. The slot has only forgotten where it is.
+            (AckStatus::Behind, Some(serial)) if queue.is_numbered_here(serial) => {
+                settle(queue, serial, Err(AppendError::AlreadyStored))
+            }
             (AckStatus::Behind, Some(serial)) => settle(queue, serial, Err(AppendError::Behind)),
             (AckStatus::StaleEpoch, Some(serial)) => settle(queue, serial, Err(AppendError::StaleEpoch)),
             (AckStatus::NoRoomForProducer, Some(serial)) => settle(queue, serial, Err(AppendError::NoRoom)),

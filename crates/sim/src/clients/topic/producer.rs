@@ -162,6 +162,10 @@ impl SlotProducer {
             (Err(AppendError::AlreadyStored), Some(_)) => {
                 checker.on_batch_saved(id, None).map(|()| !is_lost)?
             }
+            // A slot forgets where batches are only at a jump in its offsets.
+            (Err(AppendError::AlreadyStored), None) if checker.lineage.is_force_allowed => {
+                checker.on_batch_saved(id, None).map(|()| true)?
+            }
             (Err(AppendError::TimedOut), sequence) => sequence.is_none(),
             (Err(AppendError::NoRoom), sequence) if checker.topic.may_be_short_of_memory => {
                 sequence.is_none()
