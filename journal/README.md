@@ -86,6 +86,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [A cut left leaders on both sides, and no home reached them all](bugs/leaders-on-both-sides-of-a-cut.md)
   - [Clusters that were starved of processor time stalled for a minute](bugs/starved-clusters-stall.md)
   - [Clients moved faster than nodes could greet them](bugs/clients-moved-faster-than-nodes-could-greet-them.md)
+  - [Thin links between nodes carried only repeats](bugs/thin-links-carried-only-repeats.md)
   - [Under overload, equal disks looked unequal, and leaders were deposed](bugs/equal-disks-looked-unequal.md)
 
 ## Reading

@@ -29,7 +29,7 @@ use tidelog_storage::Store;
 pub use group::{Committed, Group, Round};
 pub use inquiry::Trust;
 pub use membership::Membership;
-pub use message::{Message, Purpose};
+pub use message::{Appending, Message, Purpose};
 pub use misgivings::{Loss, Misgivings, Wait};
 pub use replay::replay_uncommitted;
 pub use replicated::{Replicated, StateMachine, Transition};

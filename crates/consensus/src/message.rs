@@ -33,6 +33,12 @@ impl Message {
             if entries.first().is_some_and(|entry| entry.term < *term))
     }
 
+    /// Which entries it carries, if it is an append.
+    pub fn appending(&self) -> Option<Appending> {
+        let Body::Raft(term, Raft::Append { after, entries, .. }) = &self.0 else { return None };
+        Some(Appending { term: *term, after: after.index, entries: entries.len() })
+    }
+
     /// The blocks of its entries, in order.
     pub fn blocks(&self) -> impl Iterator<Item = &Bytes> {
         let entries =
@@ -70,7 +76,26 @@ impl Message {
     }
 }
 
-/// The kinds of [`Message`], as far as a test needs to tell them apart.
+/// A run of entries that a leader sends.
+#[derive(Clone, Copy, Debug)]
+pub struct Appending {
+    /// The leader's term.
+    pub term: u64,
+    /// The index that they follow.
+    pub after: u64,
+    /// How many there are.
+    pub entries: usize,
+}
+
+impl Appending {
+    /// Whether `earlier` carries all of these.
+    pub fn repeats(self, earlier: Self) -> bool {
+        (self.term, self.after) == (earlier.term, earlier.after)
+            && (1..=earlier.entries).contains(&self.entries)
+    }
+}
+
+/// The kinds of [`Message`], as far as anybody else needs to tell them apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
     /// Whatever a leader sends.

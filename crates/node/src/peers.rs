@@ -43,6 +43,8 @@ pub(crate) struct Peers {
     /// would have idle nodes saving each other's watermarks for ever.
     spoke_raft: bool,
     had_backlog: bool,
+    /// A link that is being given its records in steps may be ready for the next.
+    has_records_to_release: bool,
     /// The node is stopping, and has said its last word in Raft.
     has_left_groups: bool,
 }
@@ -70,7 +72,7 @@ impl Peers {
         let is_reachable = self.detector.want(to, interest);
         if is_reachable && !self.transfers.send_if_large(self.now, to, &message) {
             let message = self.transport.shorten(to, message);
-            self.transport.enqueue(to, &message, self.budget.for_one_peer(carries_records));
+            self.transport.enqueue(to, message, self.budget.for_one_peer(carries_records));
         }
         is_reachable
     }
@@ -87,6 +89,7 @@ impl Peers {
         if std::mem::take(&mut self.spoke_raft) {
             self.transport.watermark = store.watermark();
         }
+        self.has_records_to_release = self.transport.release_records(net);
         while let Some((node, has_mail)) = self.transport.next_ready() {
             if let Some(has_mail) = has_mail {
                 let disk = self.disk.times(self.now, self.detector.is_slow(self.me));
@@ -146,6 +149,7 @@ impl Peers {
             restarted,
             spoke_raft,
             had_backlog,
+            has_records_to_release: false,
             has_left_groups: false,
         }
     }
@@ -222,6 +226,15 @@ impl Peers {
         is_current
     }
 
+    /// Part of a frame has come on `conn`.
+    pub fn on_bytes(&mut self, conn: ConnId) {
+        if let Some(from) = self.transport.peer_on(conn)
+            && self.detector.on_bytes(from)
+        {
+            self.transport.wake(from);
+        }
+    }
+
     pub fn close(&mut self, conn: ConnId, net: &mut dyn Network) {
         net.close(conn);
         self.on_closed(conn);
@@ -265,6 +278,11 @@ impl Peers {
             tracing::info!(peer = %node, %address, ?status, "a peer's status changed");
         }
         Some(PeerEvent::Health(node))
+    }
+
+    /// Whether the last flush left records that a link may have room for by now. It says so only once.
+    pub fn take_has_records_to_release(&mut self) -> bool {
+        std::mem::take(&mut self.has_records_to_release)
     }
 
     /// Whether there are messages or events to take.

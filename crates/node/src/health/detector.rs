@@ -9,6 +9,7 @@ use std::time::Duration;
 use tidelog_protocol::timing::{CONNECT_TIMEOUT, DOWN_AFTER, SUSPECT_AFTER};
 use tidelog_protocol::{FastMap, Instant, NodeId};
 
+use super::arrival::Arrival;
 use super::lag::{self, Lag};
 use super::latency::{self, Latency};
 use super::liveness::{Interest, Liveness};
@@ -47,6 +48,7 @@ struct Peer {
     liveness: Liveness,
     latency: Latency,
     lag: Lag,
+    arrival: Arrival,
     has_connection: bool,
     owes_pong: bool,
 }
@@ -208,6 +210,7 @@ impl Detector {
             liveness: Liveness::new(self.now),
             latency: Latency::default(),
             lag: Lag::default(),
+            arrival: Arrival::default(),
             has_connection: false,
             owes_pong: false,
         });
@@ -241,12 +244,22 @@ impl Detector {
     pub fn on_heartbeat(&mut self, node: NodeId, heartbeat: &Heartbeat) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
         peer.liveness.on_heard(self.now, heartbeat.hears_you);
+        peer.arrival.on_frame();
         peer.owes_pong |= heartbeat.ping;
         peer.lag.accuses_me = heartbeat.finds_you_lagging;
         heartbeat.timing.iter().for_each(|timing| peer.latency.on_timing(self.now, timing));
         if heartbeat.hears_you && peer.liveness.is_down {
             self.set_down(node, false);
         }
+    }
+
+    /// Part of a frame has come from `node`. Its heartbeats and pings wait behind that, so the bytes stand in for both.
+    /// Returns whether it is due an answer.
+    pub fn on_bytes(&mut self, node: NodeId) -> bool {
+        let Some(peer) = self.peers.get_mut(&node) else { return false };
+        peer.liveness.on_heard(self.now, true);
+        peer.owes_pong |= peer.arrival.on_bytes(self.now);
+        peer.owes_pong
     }
 
     /// The heartbeat to send `node` now, if one is due or there `is_mail` for it to ride on.
@@ -291,12 +304,16 @@ impl Detector {
         let at_work = self.peers.values().filter(|peer| peer.liveness.is_watched(now));
         self.is_lagging = lag::is_accused_by_most(at_work.map(|peer| &peer.lag));
         self.is_watching = false;
-        for (&node, Peer { liveness, latency, lag, has_connection, .. }) in &mut self.peers {
+        let long_frames: Vec<_> =
+            self.peers.iter().filter_map(|(node, peer)| Some((*node, peer.arrival.longest(now)?))).collect();
+        for (&node, Peer { liveness, latency, lag, arrival, has_connection, .. }) in &mut self.peers {
             let silence = liveness.silent_for(now).saturating_sub(latency.allowance());
             let is_lost = !liveness.is_down && silence >= DOWN_AFTER;
             lost.extend(is_lost.then_some(node));
             let round_trip = latency.take_longest_round_trip().min(now - self.woke_at);
-            let is_late = round_trip >= usual.max(DOWN_AFTER + latency.allowance());
+            let others = long_frames.iter().filter(|(other, _)| *other != node).map(|(_, took)| *took);
+            let is_late =
+                round_trip >= usual.max(DOWN_AFTER + latency.allowance()) || arrival.is_late(now, others);
             if lag.judge(now, is_lost || is_late) && !is_lost && !liveness.is_down {
                 self.changed.push(node);
             }

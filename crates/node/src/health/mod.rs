@@ -3,6 +3,7 @@
 //! The [`Detector`] gives one [`Status`] for each peer, and [`Load`] gives one signal of this node's own overload.
 //! Nothing here sends anything, or knows what the answers are used for.
 
+mod arrival;
 mod detector;
 mod disk;
 mod lag;

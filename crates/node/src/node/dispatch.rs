@@ -420,7 +420,8 @@ impl Node {
                 relay
             }
         };
-        if !self.cx.peers.has_room_to_relay(to) {
+        let is_backed_up = self.cx.peers.transport().is_backed_up(to, request.partition());
+        if !self.cx.peers.has_room_to_relay(to) || (is_backed_up && !request.is_question()) {
             return self.push_back_on(&request);
         }
         let leg = self.leg_to(to);

@@ -338,6 +338,11 @@ impl Node {
 }
 
 impl Endpoint for Node {
+    fn on_bytes(&mut self, now: Now, conn: ConnId) {
+        self.set_time(now);
+        self.cx.peers.on_bytes(conn);
+    }
+
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         self.set_time(now);
         if self.clients.contains(conn) {
@@ -385,7 +390,8 @@ impl Endpoint for Node {
         {
             self.tick_at = self.tick_at.min(now.instant + HEARTBEAT / 2);
         }
-        if self.cx.peers.has_news()
+        if self.cx.peers.take_has_records_to_release()
+            || self.cx.peers.has_news()
             || self.cx.store.has_events()
             || self.cx.tiering.has_events()
             || self.metadata.has_orders()

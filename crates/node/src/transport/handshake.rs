@@ -146,7 +146,7 @@ impl Transport {
             marks::reached("peer restarted");
             // A dial still under way may yet be answered by the earlier boot.
             stale.extend(link.conns.drain(..).chain(link.dialling.take().map(|(dialled, _)| dialled)));
-            link.outbox.clear();
+            link.discard();
         } else if link.conns.len() == 2 {
             stale.push(link.conns.remove(0));
         }

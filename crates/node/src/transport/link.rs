@@ -1,11 +1,19 @@
 //! The connections to one peer, and what waits to be sent on them.
 
-use tidelog_protocol::net::ConnId;
+use std::collections::VecDeque;
+
+use tidelog_consensus::{Appending, Purpose};
+use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::{CONNECT_TIMEOUT, REQUEST_TIMEOUT, RETRY};
-use tidelog_protocol::{Address, BootId, Instant};
+use tidelog_protocol::{Address, BootId, Instant, LogId, codec, marks};
 use tidelog_storage::Watermark;
 
+use super::lanes::{Lane, Lanes, Pace, appending};
 use super::outbox::Outbox;
+use crate::message::PeerMessage;
+
+/// A smaller append costs less to repeat than to keep track of.
+const LARGE_APPEND_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct Link {
@@ -26,10 +34,16 @@ pub(super) struct Link {
     pub is_ready: bool,
     /// Encoded messages for the next envelope.
     pub outbox: Outbox,
+    lanes: Lanes,
+    pace: Pace,
     /// What the network had not taken yet, when last asked.
     pub backlog: usize,
     /// All that has ever been put in the outbox.
-    pub posted_bytes: usize,
+    posted_bytes: usize,
+    /// Where among those the last records end.
+    records_end_at: usize,
+    /// The large appends that the network has yet to take, and where each ends.
+    appends: VecDeque<(usize, LogId, Appending)>,
     /// Where among those the last bulky message ends.
     bulk_ends_at: usize,
     /// The watermark in the last envelope, and when that was sent.
@@ -39,12 +53,101 @@ pub(super) struct Link {
 
 impl Link {
     pub fn waiting_bytes(&self) -> usize {
-        self.outbox.len() + self.backlog
+        self.lanes.bytes() + self.outbox.len() + self.backlog
+    }
+
+    /// How much of what was posted the network has taken.
+    fn taken_bytes(&self) -> usize {
+        self.posted_bytes.saturating_sub(self.outbox.len() + self.backlog)
+    }
+
+    fn has_room_for_records(&self) -> bool {
+        let taken_bytes = self.taken_bytes();
+        self.records_end_at.saturating_sub(taken_bytes) < self.pace.allowance_bytes(taken_bytes)
+    }
+
+    /// Whether it has records that the network is yet to take.
+    pub fn is_loaded(&self) -> bool {
+        !self.lanes.is_empty() || !self.appends.is_empty()
+    }
+
+    pub fn holds_records(&self) -> bool {
+        !self.lanes.is_empty()
+    }
+
+    pub fn waiting_since(&self, lane: Lane) -> Option<Instant> {
+        self.lanes.waiting_since(lane)
+    }
+
+    /// Puts `message` in the outbox, or in its lane.
+    pub fn add(&mut self, now: Instant, message: PeerMessage) {
+        let Some(lane) = Lane::of(&message) else { return self.post(&message) };
+        if let Some((log, new)) = appending(&message)
+            && self.appends.iter().any(|(_, group, old)| *group == log && new.repeats(*old))
+        {
+            return marks::reached("an append was not repeated while it still waited");
+        }
+        // What it sent as a leader is of no use now, and would hold up the election.
+        if self.holds_records()
+            && matches!(&message, PeerMessage::Raft(_, it) if ![Purpose::Lead, Purpose::Inquiry].contains(&it.purpose()))
+        {
+            self.lanes.clear(lane);
+        }
+        let is_full = self.holds_records() || !self.has_room_for_records();
+        if is_full && (has_records(&message) || self.waiting_since(lane).is_some()) {
+            marks::reached("records waited for a full link");
+            self.lanes.push(now, lane, codec::encoded_bytes(&message), message);
+        } else {
+            self.post(&message);
+        }
+    }
+
+    fn post(&mut self, message: &PeerMessage) {
+        let before = self.outbox.len();
+        self.outbox.add(message);
+        let bytes = self.outbox.len() - before;
+        self.posted_bytes += bytes;
+        if has_records(message) {
+            self.records_end_at = self.posted_bytes;
+        }
+        if let Some((log, entries)) = appending(message).filter(|_| bytes >= LARGE_APPEND_BYTES) {
+            self.appends.push_back((self.posted_bytes, log, entries));
+        }
+    }
+
+    /// Looks at what the network has taken.
+    pub fn observe(&mut self, now: Instant, net: &dyn Network) {
+        self.backlog = self.conns.last().map_or(0, |conn| net.backlog(*conn));
+        let taken_bytes = self.taken_bytes();
+        self.pace.observe(now, taken_bytes);
+        while self.appends.pop_front_if(|(ends_at, ..)| *ends_at <= taken_bytes).is_some() {}
+    }
+
+    /// Moves as much from the lanes to the outbox as there is room for. Returns whether that was anything.
+    pub fn release(&mut self) -> bool {
+        let before = self.posted_bytes;
+        while self.has_room_for_records()
+            && let Some(message) = self.lanes.pop()
+        {
+            self.post(&message);
+        }
+        self.posted_bytes > before
+    }
+
+    /// Drops what has not been given to a connection.
+    pub fn discard(&mut self) {
+        self.posted_bytes -= self.outbox.len();
+        (self.records_end_at, self.bulk_ends_at) =
+            (self.records_end_at.min(self.posted_bytes), self.bulk_ends_at.min(self.posted_bytes));
+        self.appends.retain(|(ends_at, ..)| *ends_at <= self.posted_bytes);
+        self.outbox.clear();
+        self.lanes = Lanes::default();
     }
 
     /// Lets a bulky message be posted next, unless the last one is still waiting.
     pub fn admit_bulk(&mut self, bytes: usize) -> bool {
-        let has_left = self.waiting_bytes() <= self.posted_bytes.saturating_sub(self.bulk_ends_at);
+        let has_left =
+            self.outbox.len() + self.backlog <= self.posted_bytes.saturating_sub(self.bulk_ends_at);
         let is_admitted = has_left || self.bulk_ends_at == 0;
         if is_admitted {
             self.bulk_ends_at = self.posted_bytes + bytes;
@@ -75,4 +178,8 @@ impl Link {
             self.failed_dials = (now, self.failed_dials.1 + 1);
         }
     }
+}
+
+fn has_records(message: &PeerMessage) -> bool {
+    message.records().any(|records| !records.is_empty())
 }

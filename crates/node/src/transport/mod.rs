@@ -6,6 +6,7 @@
 mod direct;
 mod fragments;
 mod handshake;
+mod lanes;
 mod link;
 mod outbox;
 #[cfg(test)]
@@ -16,10 +17,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::BACKOFF;
 use tidelog_protocol::wire::Bootstrap;
-use tidelog_protocol::{Address, FastMap, Instant, Member, NodeId, Version, marks};
+use tidelog_protocol::{Address, FastMap, Instant, Member, NodeId, PartitionId, Version, marks};
 use tidelog_storage::Watermark;
 
 pub(crate) use self::fragments::Transfers;
+use self::lanes::Lane;
 use self::link::Link;
 use crate::message::{Envelope, Heartbeat, PeerMessage, Sighting};
 
@@ -65,6 +67,8 @@ pub(crate) struct Transport {
     seed_dial: Option<ConnId>,
     /// The links that have something to do in the next flush.
     ready: Vec<NodeId>,
+    /// Those that have records which the network is yet to take.
+    loaded: BTreeSet<NodeId>,
     /// What all the links hold. It may be too high until the next tick.
     waiting_bytes: usize,
     events: VecDeque<Event>,
@@ -88,6 +92,7 @@ impl Transport {
             conns,
             seed_dial,
             ready,
+            loaded: BTreeSet::new(),
             waiting_bytes,
             events,
         }
@@ -124,21 +129,45 @@ impl Transport {
         self.waiting_bytes
     }
 
+    /// Whether the requests for `partition` have waited so long for the link to `node` that no more should join them.
+    pub fn is_backed_up(&self, node: NodeId, partition: PartitionId) -> bool {
+        let since = self.links.get(&node).and_then(|link| link.waiting_since(Lane::Requests(partition)));
+        since.is_some_and(|since| self.now - since >= BACKOFF)
+    }
+
     /// Bulky messages go to a peer one at a time, since Raft's must wait behind them.
     pub fn admit_bulk(&mut self, node: NodeId, bytes: usize) -> bool {
         self.links.get_mut(&node).is_none_or(|link| link.admit_bulk(bytes))
     }
 
     /// Adds `message` to the next envelope for `to`, unless more than `limit_bytes` are waiting.
-    pub fn enqueue(&mut self, to: NodeId, message: &PeerMessage, limit_bytes: usize) {
+    pub fn enqueue(&mut self, to: NodeId, message: PeerMessage, limit_bytes: usize) {
         let link = self.links.entry(to).or_default();
         if link.waiting_bytes() > limit_bytes {
             return marks::reached("congested link dropped a message");
         }
-        let before = link.outbox.len();
-        link.outbox.add(message);
-        link.posted_bytes += link.outbox.len() - before;
-        self.waiting_bytes += link.outbox.len() - before;
+        self.waiting_bytes -= link.waiting_bytes();
+        link.add(self.now, message);
+        self.waiting_bytes += link.waiting_bytes();
+        self.loaded.extend(link.is_loaded().then_some(to));
+    }
+
+    /// Lists the links that have room for records which were waiting. Returns whether more may follow in the next turn.
+    pub fn release_records(&mut self, net: &dyn Network) -> bool {
+        let (mut released, mut has_more) = (Vec::new(), false);
+        self.loaded.retain(|node| {
+            let Some(link) = self.links.get_mut(node) else { return false };
+            self.waiting_bytes -= link.waiting_bytes();
+            link.observe(self.now, net);
+            if link.release() {
+                released.push(*node);
+                has_more |= link.holds_records();
+            }
+            self.waiting_bytes += link.waiting_bytes();
+            link.is_loaded()
+        });
+        released.into_iter().for_each(|node| self.wake(node));
+        has_more
     }
 
     /// Lists `node` for the next flush.
@@ -165,7 +194,7 @@ impl Transport {
         link.outbox.send(Envelope { version, watermark, to, map_index, heartbeat }, conn, net);
         (link.backlog, link.told) = (net.backlog(conn), Some((self.watermark, self.now)));
         link.owes_envelope = false;
-        self.waiting_bytes += link.backlog;
+        self.waiting_bytes += link.waiting_bytes();
     }
 
     /// Takes note of an envelope from `from`. Returns whether what it holds is meant for this boot.
@@ -196,7 +225,7 @@ impl Transport {
         let (mut overdue, mut untold) = (Vec::new(), Vec::new());
         self.waiting_bytes = 0;
         for (&node, link) in &mut self.links {
-            link.backlog = link.conns.last().map_or(0, |conn| net.backlog(*conn));
+            link.observe(self.now, net);
             self.waiting_bytes += link.waiting_bytes();
             overdue.extend(link.take_overdue_dial(self.now));
             let is_stale =
@@ -210,7 +239,7 @@ impl Transport {
 
     /// Drops the messages that wait for `node`.
     pub fn discard(&mut self, node: NodeId) {
-        self.links.entry(node).and_modify(|link| link.outbox.clear());
+        self.links.entry(node).and_modify(Link::discard);
     }
 
     pub fn disconnect(&mut self, node: NodeId, net: &mut dyn Network) {

@@ -65,7 +65,7 @@ fn messages_wait_until_they_are_sent_and_then_share_a_frame() {
     let (mut transport, mut net) = transport();
     let conn = accept(&mut transport, 1, 7, &mut net);
     net.take_frames(conn);
-    (0..3).for_each(|index| transport.enqueue(PEER, &PeerMessage::WantMap(index), usize::MAX));
+    (0..3).for_each(|index| transport.enqueue(PEER, PeerMessage::WantMap(index), usize::MAX));
     assert!(transport.next_ready().is_none() && transport.waiting_bytes() > 0);
     transport.send(PEER, QUIET, &mut net);
     assert_eq!((net.take_frames(conn).len(), transport.waiting_bytes()), (1, 0));
@@ -79,7 +79,7 @@ fn nothing_passes_between_boots_and_the_next_is_shown_the_watermark_of_the_last(
     let envelope =
         Envelope { version: Version::FIRST, watermark, to: BootId(1), map_index: 0, heartbeat: QUIET };
     assert!(transport.on_envelope(PEER, &envelope));
-    transport.enqueue(PEER, &PeerMessage::WantMap(0), usize::MAX);
+    transport.enqueue(PEER, PeerMessage::WantMap(0), usize::MAX);
 
     let second = accept(&mut transport, 1, 8, &mut net);
     assert_eq!(

@@ -156,6 +156,10 @@ fn revoked() -> NodeFrame {
 }
 
 impl Endpoint for Gate {
+    fn on_bytes(&mut self, now: Now, conn: ConnId) {
+        self.node.on_bytes(now, conn);
+    }
+
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         match self.restricted.get(&conn) {
             None => self.node.on_frame(now, conn, body, net),

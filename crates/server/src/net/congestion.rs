@@ -1,10 +1,18 @@
-//! Keeping BBR off the node's connections.
+//! What the kernel does with a full link: keeping BBR off the node's connections, and the queue out of the kernel.
 //!
 //! BBR sizes its window by the least round trip of the last ten seconds, and by the rate that it has seen. When the way
 //! between two zones gets longer, it allows a dozen segments in flight for that long, and replication stalls for 10 to
 //! 25 s. An algorithm that goes by loss has caught up in a few round trips. `journal/timeouts.md` has the runs.
 
 use socket2::SockRef;
+
+/// How much a socket to another node takes beyond what it can send at once.
+const UNSENT_BYTES: u32 = 128 << 10;
+
+/// A socket's buffer grows to megabytes, and nothing can overtake what is in it. The node decides better what goes next.
+pub(super) fn keep_queue_short(socket: SockRef<'_>) {
+    let _ = socket.set_tcp_notsent_lowat(UNSENT_BYTES);
+}
 
 /// Any other choice of the machine's is left alone. Reno is always there, and needs no privilege.
 pub(super) fn avoid_bbr(socket: SockRef<'_>) {

@@ -13,6 +13,7 @@ use tidelog_protocol::{Now, frame};
 use super::connection::Party;
 use super::delivery::Delivery;
 use super::table::Table;
+use super::transport::Transport;
 use super::{Service, Sockets, drill};
 
 pub(super) const NODE_SLICE_BYTES: usize = 2 << 20;
@@ -95,10 +96,16 @@ impl Sockets {
         let mut delivery = Delivery { now, conn, service, table, limits, party, has_delivered: false };
         let fed = inbox.feed(bytes, &mut delivery);
         let Delivery { party, has_delivered, .. } = delivery;
+        if party == Party::Node && inbox.held_bytes() > 0 {
+            service.on_bytes(now, conn);
+        }
         if let Err(bad) = fed {
             self.table.turn_away(conn, &NodeFrame::Goodbye(bad.to_string()));
         } else if let Some(connection) = self.table.open.get_mut(&conn) {
             let is_new_client = party == Party::Client && connection.party != party;
+            if party == Party::Node && connection.party != party {
+                connection.transport.iter().for_each(Transport::on_greeted_by_node);
+            }
             (connection.inbox, connection.party, connection.in_read_queue) = (inbox, party, false);
             let needs_reassuring = connection.needs_reassuring(now.instant, has_delivered);
             if connection.readable {

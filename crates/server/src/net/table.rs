@@ -14,7 +14,7 @@ use tidelog_protocol::{Address, FastMap, Instant, frame};
 
 use super::Traffic;
 use super::backlogs::Backlogs;
-use super::congestion::avoid_bbr;
+use super::congestion::{avoid_bbr, keep_queue_short};
 use super::connection::{Connection, Party, Trust};
 use super::outbox::Outbox;
 use super::resolver::Resolver;
@@ -182,6 +182,7 @@ impl Table {
             let session = self.keys.as_ref().map(Keys::dial).transpose()?;
             let socket = TcpStream::connect(address)?;
             avoid_bbr((&socket).into());
+            keep_queue_short((&socket).into());
             Transport::new(socket, session, &self.registry, token(conn))
         });
         match transport {

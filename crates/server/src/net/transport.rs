@@ -8,6 +8,7 @@ use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
+use super::congestion::keep_queue_short;
 use super::drill::Socket;
 use super::nonblocking::{Sent, zero_if_blocked};
 use super::tls::Session;
@@ -53,6 +54,11 @@ impl Transport {
             session: session.map(Box::new),
             returned: Vec::new(),
         })
+    }
+
+    /// The other side has turned out to be a node.
+    pub fn on_greeted_by_node(&self) {
+        keep_queue_short(self.socket.stream().into());
     }
 
     /// Has its events go to another poll. Whatever is ready already is reported there anew.

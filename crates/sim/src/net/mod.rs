@@ -34,6 +34,8 @@ use crate::host::PerHost;
 /// Something that the network has for a process.
 pub(crate) enum Arrival {
     Accepted(ConnId),
+    /// Part of a frame.
+    Bytes(ConnId),
     /// Header and body.
     Frame(ConnId, Vec<u8>),
     Closed(ConnId, Closing),
@@ -74,6 +76,8 @@ pub(crate) struct Net {
     pub packets: Packets,
     /// What is added to the journey of all that a host sends.
     pub handicaps: BTreeMap<Host, Duration>,
+    /// The links that carry less than the others, and how many bytes in a millisecond.
+    pub narrowed: BTreeMap<(Host, Host), u64>,
     /// Where each node is.
     pub zones: FastMap<Host, usize>,
     /// Something between two nodes has been blocked, held back or long queued, so news may be stale.
@@ -108,6 +112,7 @@ impl Net {
         ) = Default::default();
         Self {
             conditions,
+            narrowed: BTreeMap::new(),
             fingerprint,
             packets,
             handicaps,
@@ -252,6 +257,7 @@ impl Sockets<'_> {
             let Some(conn) = own.conn else { continue };
             return Some(match segment {
                 Segment::Connect => Arrival::Accepted(conn),
+                Segment::Bytes => Arrival::Bytes(conn),
                 Segment::Frame(frame) => Arrival::Frame(conn, frame),
                 Segment::End(closing) => {
                     own.conn = None;

@@ -26,6 +26,8 @@ impl PipeId {
 /// What travels through a pipe.
 pub(super) enum Segment {
     Connect,
+    /// Some of the next frame.
+    Bytes,
     /// Header and body.
     Frame(Vec<u8>),
     End(Closing),

@@ -7,7 +7,7 @@ use tidelog_protocol::{Instant, frame};
 use twox_hash::XxHash3_64;
 
 use super::pipe::{Closing, PipeId, Segment};
-use super::{Net, PortState};
+use super::{Conditions, Net, PortState};
 use crate::dice::{Dice, ms, secs};
 
 /// The frames in which two nodes introduce themselves. These are never lost, repeated or overtaken.
@@ -18,6 +18,8 @@ const FIRST_BACKOFF: Duration = ms(200);
 const LAST_BACKOFF: Duration = secs(30);
 /// A frame that will take longer than this counts as held up.
 const LONG_QUEUE: Duration = ms(100);
+/// A frame that takes longer than this between two nodes is seen to arrive, so often.
+const BYTES_EVERY: Duration = ms(25);
 
 pub(super) enum Transit {
     /// The first segment of the pipe is due.
@@ -43,6 +45,7 @@ impl Net {
     pub fn calm(&mut self) {
         self.conditions = self.conditions.calmed();
         self.handicaps.clear();
+        self.narrowed.clear();
         self.agenda.retain(|event| !matches!(event, Transit::Straggler(..)));
     }
 
@@ -97,7 +100,10 @@ impl Net {
     }
 
     pub(super) fn send(&mut self, id: PipeId, segment: Segment) {
-        let distance = self.distance(id);
+        let (distance, between_nodes) = (self.distance(id), self.is_between_nodes(id));
+        let narrowed = self.narrowed.get(&(self.pipes[id.0].from, self.pipes[id.reverse().0].from));
+        let link =
+            narrowed.map_or(self.conditions, |&bytes_per_ms| Conditions { bytes_per_ms, ..self.conditions });
         let pipe = &mut self.pipes[id.0];
         if pipe.has_hung_up {
             return;
@@ -106,7 +112,10 @@ impl Net {
         let handicap = self.handicaps.get(&pipe.from).copied().unwrap_or_default();
         let unhindered = self.now + handicap + distance + self.conditions.delay(&mut self.random);
         let behind = pipe.in_flight.back().map_or(unhindered, |(due, _)| *due);
-        pipe.in_flight.push_back((unhindered.max(behind) + self.conditions.time_to_send(bytes), segment));
+        let (begins_at, takes) = (unhindered.max(behind), link.time_to_send(bytes));
+        let parts = (1..).map(|n| BYTES_EVERY * n).take_while(|after| between_nodes && *after < takes);
+        pipe.in_flight.extend(parts.map(|after| (begins_at + after, Segment::Bytes)));
+        pipe.in_flight.push_back((begins_at + takes, segment));
         pipe.unread_bytes += bytes;
         self.schedule(id, self.now);
     }

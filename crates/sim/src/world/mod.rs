@@ -255,6 +255,7 @@ impl Drop for World {
 fn hand_over(arrival: Arrival, now: Now, endpoint: &mut dyn Endpoint, sockets: &mut Sockets<'_>) -> Checked {
     match arrival {
         Arrival::Accepted(_) => {}
+        Arrival::Bytes(conn) => endpoint.on_bytes(now, conn),
         Arrival::Closed(conn, closing) => {
             tracing::trace!("{conn:?} closed: {closing:?}");
             if closing == Closing::Hangup {

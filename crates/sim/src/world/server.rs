@@ -195,7 +195,7 @@ impl World {
             match &arrival {
                 Arrival::Accepted(conn) => process.node.on_accepted(moment.local, *conn),
                 Arrival::Frame(_, frame) => took += server.time_per_byte * frame.len() as u32,
-                Arrival::Closed(..) => {}
+                Arrival::Bytes(_) | Arrival::Closed(..) => {}
             }
             hand_over(arrival, moment.local, &mut process.node, &mut sockets)?;
         }

@@ -59,6 +59,7 @@ mod sides;
 mod slowness;
 mod starving;
 mod store_faults;
+mod thin_links;
 mod topics;
 mod upgrades;
 mod votes_and_zones;

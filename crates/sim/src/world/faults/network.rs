@@ -61,6 +61,13 @@ impl World {
         self.net.conditions = conditions;
     }
 
+    /// Each connection from any of the nodes `from` to any of `to` carries only so much from now on.
+    pub fn narrow(&mut self, from: &[usize], to: &[usize], bytes_per_ms: u64) {
+        tracing::info!("{from:?} -> {to:?} carry {bytes_per_ms} kB/s");
+        let links = from.iter().flat_map(|from| to.iter().map(|to| (Host::Node(*from), Host::Node(*to))));
+        self.net.narrowed.extend(links.map(|link| (link, bytes_per_ms)));
+    }
+
     /// All that a node sends from now on takes this much longer.
     pub fn slow_sending(&mut self, node: usize, extra: Duration) {
         tracing::info!("all that n{node} sends is {extra:?} late");

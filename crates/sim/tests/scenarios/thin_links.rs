@@ -1,0 +1,111 @@
+//! Links between nodes that carry less than is asked of them. See `journal/bugs/thin-links-carried-only-repeats.md`.
+
+use std::time::Duration;
+
+use tidelog_sim::{Answer, Producer, WriteId};
+
+use crate::script::*;
+
+const MEGABYTE: usize = 1_000_000;
+
+fn large(van: u32, padding_bytes: usize) -> Reading {
+    Reading { padding_bytes, ..Van(van).into() }
+}
+
+fn narrow_all(s: &mut Stage, bytes_per_ms: u64) {
+    let nodes: Vec<_> = s.nodes().collect();
+    s.narrow(&nodes, &nodes, bytes_per_ms);
+}
+
+#[track_caller]
+fn expect_saved_within(s: &mut Stage, write: WriteId, limit: Duration) {
+    let is_saved = s.comes_true(limit, |world| matches!(world.answer(write), Some(Answer::Saved(..))));
+    s.expect(Promise::Majority, is_saved, format_args!("{write} is not saved within {limit:?}"));
+}
+
+#[test]
+fn a_large_record_reaches_a_follower_behind_a_narrow_link() {
+    Scenario::of(3, 1).play(|s| {
+        let [leader, far, other] = s.members(P1);
+        s.narrow(&[leader, other], &[far], 250);
+        s.write_through(leader);
+        s.save(large(1, MEGABYTE));
+        s.wait(secs(20));
+        s.kill(other);
+        s.save(Van(2));
+    });
+}
+
+/// It takes 8 s to cross a link, and may have to cross three.
+#[test]
+fn a_large_record_is_saved_when_every_link_is_narrow() {
+    for nodes in [3, 6] {
+        Scenario::of(nodes, 1).play(|s| {
+            let leader = s.leader(P1);
+            let entry_node = s.cast_one(s.nodes().rev().filter(|node| *node != leader));
+            narrow_all(s, 125);
+            s.write_through(entry_node);
+            let write = s.send(large(1, MEGABYTE));
+            expect_saved_within(s, write, secs(40));
+        });
+    }
+}
+
+#[test]
+fn a_large_record_is_saved_though_its_producer_goes_from_node_to_node() {
+    Scenario::of(6, 1).play(|s| {
+        narrow_all(s, 125);
+        let write = s.send(large(1, MEGABYTE));
+        expect_saved_within(s, write, secs(40));
+    });
+}
+
+/// Its bytes keep coming, so it is never silent.
+#[test]
+fn a_leader_whose_links_only_trickle_is_replaced() {
+    Scenario::of(3, 1).play(|s| {
+        let [leader, one, other] = s.members(P1);
+        s.write_through(one);
+        s.save(Van(1));
+        s.narrow(&[leader], &[one, other], 2);
+        s.save(large(1, 200_000));
+        // What is on its way would not arrive any sooner once the links have healed.
+        s.calm();
+        s.break_connections(Host::Node(leader), Closing::Reset);
+    });
+}
+
+/// Offers 5 MB a second, and gives the longest that a light writer of another stream waits, and the bytes saved.
+fn flood(s: &mut Stage, flooder: Producer, seconds: u32) -> (Duration, usize) {
+    const RECORD_BYTES: usize = 10_000;
+    let light = s.add_gateway(&["light"], Default::default(), None)[0];
+    let (mut heavy, mut probes, mut saved, mut saved_at) = (Vec::new(), Vec::new(), 0, s.now());
+    for round in 0..seconds * 10 {
+        heavy.extend((0..50).flat_map(|van| s.write(flooder, large(van, RECORD_BYTES), None)));
+        probes.extend(s.write(light, Van(round), None));
+        s.wait(ms(100));
+        let before = heavy.len();
+        heavy.retain(|write| s.answer(*write).is_none());
+        saved += before - heavy.len();
+        saved_at = if heavy.len() < before { s.now() } else { saved_at };
+        s.expect(Promise::Majority, s.now() - saved_at < secs(5), "nothing of the flood is saved for 5 s");
+    }
+    s.wait(secs(5));
+    let longest = probes.iter().map(|write| s.wait_of(*write).unwrap_or(secs(3600))).max();
+    (longest.unwrap_or_default(), saved * RECORD_BYTES)
+}
+
+#[test]
+fn overload_on_thin_links_only_slows_the_flood_down() {
+    for (nodes, partitions) in [(3, 4), (3, 32), (6, 4)] {
+        Scenario::of(nodes, partitions).play(|s| {
+            s.create("light");
+            let flooder = s.write_through(0);
+            narrow_all(s, 500);
+            let (longest, saved_bytes) = flood(s, flooder, 20);
+            s.expect(Promise::Majority, longest < secs(5), format_args!("a light writer waits {longest:?}"));
+            let is_used = saved_bytes > 5 * MEGABYTE;
+            s.expect(Promise::Majority, is_used, format_args!("only {saved_bytes} bytes are saved"));
+        });
+    }
+}
