@@ -19,8 +19,9 @@ Tests: `kinesis_requests_that_are_announced_and_not_sent_hold_up_nobody`, `the_r
 A partition, or for Kinesis a stream, may now take more only while it holds less than is left (`client/src/shares.rs`). Beyond that a write waits if some of those are being answered, and otherwise is refused with an error that
 clients retry. A Kafka request gives up its frame's room once its batches are queued. Tests: `kafka_writes_for_a_partition_that_is_down_hold_up_no_others`, `kinesis_writes_for_a_shard_that_is_down_hold_up_no_other_stream`.
 
-Kinesis's shares go by stream and size, not by shard. So a shard that is down can still have requests for its stream's other shards throttled. And records whose requests have ended are in no share, so if they alone fill
-the 32 MiB, other streams' requests fail after 20 s.
+Kinesis's shares go by stream and size, not by shard. So a shard that was down still had requests for its stream's other shards throttled. When a share is full and stuck, the node now
+asks the producer which records would queue behind others that have had no ack for half a second. It refuses only those, and the rest have a share of their own. Test: `kinesis_writes_for_a_shard_that_is_down_hold_up_no_other_shard`.
+Records also outlived their requests by 100 s, in no share, and could fill the 32 MiB. With receipts they are given up with their request.
 
 The cost: one partition has half of the buffer to itself, and a Kafka batch can be refused after a second without an answer where it used to wait. With over 64 MiB of Kinesis requests arriving or waiting at one node, some are throttled where they used to wait. A stranger who sends faster than the honest callers can still have their large requests throttled.
 

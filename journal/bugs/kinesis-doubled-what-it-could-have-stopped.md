@@ -11,11 +11,24 @@ for 100 s more, since nothing could then say whether it was stored. Tests: `test
 64 shards that never change, and told the one that it expects. Each record of an aggregate is stored under its own key. Test: `test_the_kpl_stores_each_record_once_if_it_aggregates`.
 The shard ids in its results are no longer the stream's, and one KPL holds itself to 96 MB a second.
 
-**What is left.** A retry at *another* node is stored again. Partitions would have to remember invocation ids, and hand them on to their children. Using the id as a producer's
-would do the first with no new format, but a producer's row lasts as long as its partition. An aggregate that fails in part is sent again whole.
-
 The review's script for the KPL has a proxy that drops the `User-Agent`, so it still shows doubles, as any such proxy would. With that header passed on, it doubled none of 10,900.
 
 **A second reader** found the KPL's test as strict as that script: the real KPL, through reshards, with no record doubled, lost or sent again.
-`test_known_issue_a_call_that_an_sdk_retries_at_another_node_is_stored_twice` shows what is left. Passing a call to a node that its id picks would not help, since a
-retry goes elsewhere mostly when a node has died. From reading: a retried `PutRecords` also sends again the records that it gave up in doubt after 20 s.
+It also found that a retry at *another* node was stored again, and that a retried `PutRecords` sent again what it had given up in doubt.
+
+## Receipts
+
+From cluster version 3, each record goes to its partition with a *receipt*: a hash of the caller, the invocation id, the request's body and the record's place in it. The leader takes that off,
+and logs where the record went (`replica/src/receipts.rs`). A record whose receipt, key and value it has seen gets the first one's place. Snapshots have the table, and it travels to children with the keys, ahead of the seal.
+
+Tests: the simulator's `receipts.rs`, with four mutants; `test_a_call_that_an_sdk_retries_at_another_node_is_stored_once_through_a_reshard` and
+`test_records_that_were_given_up_in_doubt_are_stored_once_when_their_call_is_retried`, which both fail at cb27d75.
+
+**It costs** about 22 bytes in the log for each record that comes through this API, and a second copy of it at the leader. A busy partition holds up to 2.6 MB on each replica, and has up to 0.7 MB more in each snapshot and for each child.
+All of a node's receipts are held to a sixteenth of its memory. There is a new entry, a new status in acks, and a new tail to snapshots.
+
+**Rejected.** Passing a call to a node that its id picks: a retry goes elsewhere mostly when a node has died. The id as a producer's: that row lasts as long as its partition, and no child has it.
+Refusing a retry whose first attempt is unknown: the application would then send it again, as a new call. Sending the whole table with the last piece: that is repeated every 50 ms, and would fill a thin link.
+
+**What is left.** A retry that comes after 32,000 more records in its shard, after 15 minutes, or after a forced seal. No bounded table can close that, since a retry does not say how old its first attempt is.
+And a call that the application makes again, as the KPL does with an aggregate that failed in part: `test_known_issue_a_call_that_the_application_makes_again_is_stored_again`.

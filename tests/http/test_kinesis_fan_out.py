@@ -85,8 +85,7 @@ def test_a_subscription_follows_its_shard_to_the_end(nodes, kinesis, name, arn):
     assert [child["ParentShards"] for child in last["ChildShards"]] == [[FIRST, FIRST]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sequence number cannot carry a time")
-def test_known_issue_a_continued_subscription_forgets_a_time_that_is_yet_to_come(kinesis, name, arn):
+def test_a_continued_subscription_keeps_a_time_that_is_yet_to_come(kinesis, name, arn):
     consumer = register(kinesis, arn, "app")
     event = next(subscribe(kinesis, consumer, Type="AT_TIMESTAMP", Timestamp=time.time() + 3600))
     kinesis.put_record(StreamName=name, PartitionKey="k", Data=b"too early")

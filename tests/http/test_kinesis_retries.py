@@ -73,20 +73,53 @@ def test_a_record_whose_ack_is_lost_gets_its_own_sequence_number(own, name):
     assert [it["SequenceNumber"] for it in answers] == [it["SequenceNumber"] for it in read[1:]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the node that had a call remembers it")
-def test_known_issue_a_call_that_an_sdk_retries_at_another_node_is_stored_twice(nodes, stream):
-    def as_one_call(request, **_):
-        request.headers["amz-sdk-invocation-id"] = stream
+def as_one_call(kinesis, invocation):
+    def name(request, **_):
+        request.headers["amz-sdk-invocation-id"] = invocation
 
-    for node in range(2):
-        kinesis = nodes.kinesis(node)
-        kinesis.meta.events.register("before-send.kinesis", as_one_call)
-        kinesis.put_record(StreamName=stream, PartitionKey="k", Data=b"one")
+    kinesis.meta.events.register("before-send.kinesis", name)
+    return kinesis
+
+
+def test_a_call_that_an_sdk_retries_at_another_node_is_stored_once_through_a_reshard(nodes, name):
+    nodes.kinesis().create_stream(StreamName=name, ShardCount=1)
+    records = [{"PartitionKey": key, "Data": b"many"} for key in "aab"]
+    answers = []
+    for node in range(3):
+        kinesis = as_one_call(nodes.kinesis(node), name)
+        one = kinesis.put_record(StreamName=name, PartitionKey="k", Data=b"one")
+        many = kinesis.put_records(StreamName=name, Records=records)["Records"]
+        answers.append([(it["ShardId"], it["SequenceNumber"]) for it in [one, *many]])
+        nodes.kinesis().update_shard_count(
+            StreamName=name, TargetShardCount=2 - node % 2, ScalingType="UNIFORM_SCALING"
+        )
+    assert values(nodes, name) == ["one", "many", "many", "many"]
+    assert answers == [answers[0]] * 3
+
+
+def test_records_that_were_given_up_in_doubt_are_stored_once_when_their_call_is_retried(own, name):
+    own.kinesis().create_stream(StreamName=name, ShardCount=1)
+    leader = own.json("stream", "describe", name)[0]["partitions"][0]["leader"]
+    leader = [node["listen"] for node in own.nodes].index(leader)
+    kinesis = as_one_call(own.kinesis(leader), name)
+    kinesis.put_record(StreamName=name, PartitionKey="k", Data=b"first")
+    call = dict(StreamName=name, Records=[{"PartitionKey": "k", "Data": b"second"}])
+    with contextlib.ExitStack() as stack:
+        stack.callback(signal_all, own, signal.SIGCONT, but=leader)
+        signal_all(own, signal.SIGSTOP, but=leader)
+        assert kinesis.put_records(**call)["FailedRecordCount"] == 1
+    assert kinesis.put_records(**call)["FailedRecordCount"] == 0
+    assert values(own, name) == ["first", "second"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is the same bytes as a repeat on purpose")
+def test_known_issue_a_call_that_the_application_makes_again_is_stored_again(nodes, stream):
+    for _ in range(2):
+        nodes.kinesis().put_record(StreamName=stream, PartitionKey="k", Data=b"one")
     assert values(nodes, stream) == ["one"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a reader can look for its record")
-def test_known_issue_a_caller_that_may_only_write_gets_the_shards_end_when_an_ack_is_lost(tmp_path, name):
+def test_a_caller_that_may_only_write_gets_its_own_sequence_number_when_an_ack_is_lost(tmp_path, name):
     with SecuredNodes(tmp_path) as own:
         kinesis = own.kinesis(credential=own.admin)
         kinesis.create_stream(StreamName=name, ShardCount=1)

@@ -54,4 +54,4 @@ pub use slot_writer::{Appending, SlotClaim, SlotWriter};
 pub use tidelog_protocol as protocol;
 pub use tidelog_protocol::wire::Sequence;
 pub use tidelog_security::{Credentials, Proof};
-pub use write::{Outcome, Reason, Write};
+pub use write::{Outcome, Reason, Receipt, Write};

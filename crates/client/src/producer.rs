@@ -93,6 +93,13 @@ impl Producer {
         self.shared.driver.peek(|Dispatcher(pool)| pool.stream_id(self.handle))
     }
 
+    /// For each of `writes`, whether it would queue behind records whose partition has given no ack for this long.
+    pub fn would_be_stuck(&self, writes: &[Write<'_>], wait: Duration) -> Vec<bool> {
+        self.shared.driver.with(|Dispatcher(pool), now| {
+            writes.iter().map(|write| pool.would_be_stuck(now.instant, self.handle, write, wait)).collect()
+        })
+    }
+
     /// Takes a record, waiting only while the buffer is full. Await the [`Delivery`] for its outcome.
     ///
     /// Records go in the order in which these futures are first polled. A deadline counts from when the record

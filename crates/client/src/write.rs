@@ -37,6 +37,19 @@ pub struct Write<'a> {
     pub deadline: Option<Duration>,
     /// So many more seconds are added to that once it has been sent, when giving up could only leave it in doubt.
     pub grace_seconds: u16,
+    /// For a gateway whose callers may try a record again at another gateway. It is ignored beside a `key_seq`, and the cluster
+    /// must be at [`Version::SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS).
+    pub receipt: Option<Receipt>,
+}
+
+/// A number that every attempt at one record has, and that nobody else can guess. A partition and its children remember
+/// their latest, with where each record is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Receipt {
+    /// Store the record, unless an earlier attempt has.
+    Keep(u64),
+    /// Store nothing, and only ask where the record is. No outcome says anything unless it has an offset.
+    Find(u64),
 }
 
 impl<'a> Write<'a> {
@@ -52,6 +65,7 @@ impl<'a> Write<'a> {
             may_split_key: false,
             deadline: None,
             grace_seconds: 0,
+            receipt: None,
         }
     }
 

@@ -1,14 +1,15 @@
 //! What has become of the records of recent calls, so that an SDK's own retry stores none of them twice.
 //!
 //! An SDK gives every attempt at one call the same `amz-sdk-invocation-id`. A later attempt waits for the records that an
-//! earlier one has sent, and sends only those that have failed.
+//! earlier one has sent, and sends only those that have failed. What it cannot know, such as an attempt at another node,
+//! the partitions tell by each record's [receipt](CallId::receipt).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tidelog_client::{Delivery, Outcome, Producer, Reason, Write};
-use tidelog_protocol::{HashFunction, KeyHash};
+use tidelog_protocol::{CredentialId, HashFunction, KeyHash};
 use tokio::time::{Instant, timeout_at};
 
 use crate::PATIENCE;
@@ -21,13 +22,25 @@ const MAX_WEIGHT: usize = 64 << 10;
 /// Each new call looks at no more old ones that must be kept than this.
 const MAX_KEPT_A_TURN: usize = 4;
 
-/// The digests of a request's invocation id and of its body.
+/// The digests of a request's caller and invocation id, and of its body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct CallId(KeyHash, KeyHash);
 
 impl CallId {
-    pub fn of(invocation: &str, body: &[u8]) -> Self {
-        Self(HashFunction::default().hash(invocation.as_bytes()), HashFunction::default().hash(body))
+    pub fn of(caller: Option<CredentialId>, invocation: &str, body: &[u8]) -> Self {
+        let name = format!("{}/{invocation}", caller.map(|id| id.to_string()).unwrap_or_default());
+        Self(HashFunction::default().hash(name.as_bytes()), HashFunction::default().hash(body))
+    }
+
+    pub fn random() -> Self {
+        Self(KeyHash(rand::random()), KeyHash(rand::random()))
+    }
+
+    /// Every node gives the call's record at this place the same.
+    pub fn receipt(self, place: usize) -> u64 {
+        HashFunction::default()
+            .hash([self.0.0, self.1.0, place as u64].map(u64::to_le_bytes).as_flattened())
+            .0
     }
 }
 
@@ -107,11 +120,17 @@ impl Call {
         !self.outcomes.is_empty()
     }
 
-    /// Sends those of `writes` that are not saved, and gives the outcomes of all.
-    pub async fn attempt(&mut self, writes: &[Write<'_>], producer: &Producer) -> Vec<Outcome> {
+    /// Sends those of `writes` that are neither saved nor `kept_back`, and gives the outcomes of all.
+    pub async fn attempt(
+        &mut self,
+        writes: &[Write<'_>],
+        kept_back: &[bool],
+        producer: &Producer,
+    ) -> Vec<Outcome> {
         self.outcomes.resize(writes.len(), Outcome::Refused(Reason::Deadline));
         if self.settle().await {
-            self.wanted = (0..writes.len()).filter(|at| !self.outcomes[*at].is_saved()).collect();
+            self.wanted =
+                (0..writes.len()).filter(|at| !self.outcomes[*at].is_saved() && !kept_back[*at]).collect();
             let writes: Vec<_> = self.wanted.iter().map(|at| writes[*at]).collect();
             // Those that the buffer has had no room for by then are not stored.
             _ = timeout_at(Instant::now() + PATIENCE, producer.send_rest(&writes, &mut self.on_their_way))

@@ -43,6 +43,7 @@ use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use tidelog_client::{Client, ClientOptions, Deputy, PoolOptions};
+use tidelog_protocol::Version;
 use tidelog_security::{ClusterKey, NodeIdentity};
 
 use arrivals::{Arrival, Arrivals};
@@ -66,6 +67,7 @@ struct Service {
 }
 
 /// Serves `POST /` through `client`. Given a node's identity, it checks each request's signature.
+/// A request should have the cluster's [`Version`] as an extension.
 pub fn routes(client: &Client, identity: Option<&NodeIdentity>, memory_bytes: usize) -> Router {
     let pool = PoolOptions { buffer_bytes: session::BUFFER_BYTES, ..PoolOptions::default() };
     let client = client.with(ClientOptions { call_timeout: PATIENCE, pool, credentials: None });
@@ -104,21 +106,24 @@ impl Service {
                 None => None,
             };
             let session = self.deputy.session(caller);
-            Ok((session.requests.reserve(arrival.bytes).await?, session, body))
+            Ok((session.requests.reserve(arrival.bytes).await?, (caller, session), body))
         };
         let target = text(&head.headers, "x-amz-target").unwrap_or_default();
         let attempt = calls::attempt_number(text(&head.headers, "amz-sdk-request"));
         let may_be_stored = attempt > 1 && target.contains("PutRecord");
         let admitted = self.arrivals.run(admit).await;
-        let (_space, session, body) =
+        let (_space, (caller, session), body) =
             admitted.map_err(|it| if may_be_stored { it.in_doubt() } else { it })?;
         let operation = Operation::decode(target, encoding, &body)?;
         let subject: Subject = encoding.decode(&body)?;
-        let call = text(&head.headers, "amz-sdk-invocation-id").map(|id| CallId::of(id, &body));
+        let call = text(&head.headers, "amz-sdk-invocation-id").map(|id| CallId::of(caller, id, &body));
+        let has_receipts = head.extensions.get::<Version>().is_some_and(|it| *it >= Version::SAFEGUARDS);
         let is_from_kpl = text(&head.headers, header::USER_AGENT.as_str()).is_some_and(kpl::is_named_in);
         drop(body);
         let region = signature.map_or(DEFAULT_REGION, |signature| signature.region);
-        operation.run(Context::new(session, subject, region, (call, attempt), is_from_kpl), encoding).await
+        operation
+            .run(Context::new(session, subject, region, (call, attempt, has_receipts), is_from_kpl), encoding)
+            .await
     }
 }
 

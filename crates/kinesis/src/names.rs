@@ -139,3 +139,27 @@ impl FromStr for SequenceNumber {
             .ok_or("that is not a sequence number of this service")
     }
 }
+
+/// The gap before an offset, for a subscription that passes over records until a time. It has that time where a
+/// [`SequenceNumber`] has its partition, and is a digit shorter. So it is below every later number, as a number and as text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Waiting {
+    pub offset: Offset,
+    pub until: Timestamp,
+}
+
+impl Waiting {
+    const LATEST: u64 = 10u64.pow(19) - 1;
+
+    pub fn parse(text: &str) -> Option<Self> {
+        let (offset, until) = text.strip_prefix('1')?.split_at_checked(20)?;
+        let waiting = Self { offset: offset.parse().ok()?, until: Timestamp(until.parse().ok()?) };
+        (waiting.to_string() == text).then_some(waiting)
+    }
+}
+
+impl fmt::Display for Waiting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "1{:020}0{:019}", self.offset, self.until.0.min(Self::LATEST))
+    }
+}

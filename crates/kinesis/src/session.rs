@@ -25,12 +25,21 @@ pub(crate) struct Session {
     pub pages: Pages,
     pub calls: Calls,
     pub requests: Room,
-    /// The records that are on their way, by stream and by whether their request is small.
-    pub writing: Arc<Shares<(StreamId, bool)>>,
+    /// The records that are on their way, by stream.
+    pub writing: Arc<Shares<(StreamId, Lane)>>,
     pub answers: Room,
     pub subscriptions: Room,
     client: Client,
     writers: Mutex<BTreeMap<String, Arc<Writer>>>,
+}
+
+/// Each has a share of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lane {
+    Small,
+    Large,
+    /// For the records whose shards are not stuck, while those of one that is have filled their request's lane.
+    Passing,
 }
 
 /// One for each stream, so that concurrent requests travel in the same batches.

@@ -51,6 +51,8 @@ pub struct Record<'a> {
     /// Its headers.
     pub headers: Headers<'a>,
     /// In a topic, its place among the records of its [slot](crate::Slots). Only the leader sets it.
+    /// On a record's way to the leader it may hold a *receipt* instead, which is not stored: a number that every attempt at
+    /// that record has, whoever sends it. Only from [`Version::SAFEGUARDS`](crate::Version::SAFEGUARDS) on.
     pub slot_offset: Option<u64>,
 }
 

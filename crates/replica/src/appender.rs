@@ -16,6 +16,7 @@ use tidelog_protocol::{
 use crate::Outlook;
 use crate::keys::{Span, second_of};
 use crate::producers::{Advances, Row, RowCache};
+use crate::receipts;
 use crate::slots::{Drafting, Stamper};
 use crate::state::{Command, Phase, State};
 use crate::{Effect, Load, Spec};
@@ -36,6 +37,8 @@ pub(crate) struct Appender {
     drafts: u64,
     /// What each key with records in flight has had, and the offset of its last.
     keys_ahead: FastMap<Box<[u8]>, (Span, Offset)>,
+    /// The rows of the records in flight that came with a receipt.
+    receipts_ahead: FastMap<u64, receipts::Row>,
     /// The last number of each producer that was refused for want of memory, or may have been by an earlier leader.
     last_refusals: FastMap<ProducerId, u64>,
     /// For each row that earlier leaders made, whether its producer has yet to send this one a batch.
@@ -63,6 +66,8 @@ pub(crate) struct Draft {
     refuses_new_keys: bool,
     may_forget_keys: bool,
     lossy_hashes: Option<RangeMap<bool>>,
+    /// Written rows.
+    receipts: Vec<u8>,
     acks: Vec<(Caller, WriteAcks)>,
 }
 
@@ -88,6 +93,7 @@ impl Appender {
                 || outlook.had_key_expiry
                 || state.keys.has_been_swept(),
             lossy_hashes: outlook.lossy_hashes.cloned(),
+            receipts: Vec::new(),
             acks: Vec::new(),
         }
     }
@@ -167,7 +173,10 @@ impl Appender {
                 continue;
             }
             next_seq = next_seq.max(seq + 1);
-            if record.filler {
+            if let Some(receipt) = record.slot_offset {
+                let stored = self.push_once(draft, (&record, receipt), (spec, state), around);
+                skipped.extend(stored.err().map(|skip| (seq, skip)));
+            } else if record.filler {
                 marks::reached("filler took a number");
                 skipped.push((seq, Skip::Filler));
             } else if let Some(key_seq) = record.key_seq
@@ -235,6 +244,36 @@ impl Appender {
         self.load.add(record.hash, encoded.len(), around.random);
     }
 
+    /// Appends a record that came with a receipt, unless an earlier attempt has. A filler only asks where that is.
+    #[inline(never)]
+    fn push_once(
+        &mut self,
+        draft: &mut Draft,
+        (record, receipt): (&Record<'_>, u64),
+        (spec, state): (&Spec, &State),
+        around: &mut Surroundings<'_>,
+    ) -> Result<(), Skip> {
+        let check = receipts::Row::check_of(record);
+        let known = self.receipts_ahead.get(&receipt).copied().or_else(|| state.receipts.get(receipt));
+        if let Some(row) = known.filter(|row| record.filler || row.check == check) {
+            marks::reached("receipt was recognised");
+            return Err(Skip::SavedAt { partition: row.partition, offset: row.offset });
+        }
+        if record.filler {
+            return Err(Skip::MayBeForgotten);
+        }
+        // Its sender has seen the cluster's version rise, but this node's folder may not have yet.
+        if around.store.version() >= Version::SAFEGUARDS {
+            let row = receipts::Row { receipt, check, partition: spec.id, offset: draft.block.next_offset() };
+            row.write(&mut draft.receipts);
+            self.receipts_ahead.insert(receipt, row);
+        }
+        let (record, mut encoded) = (Record { slot_offset: None, ..*record }, Vec::new());
+        record.encode_into(&mut encoded);
+        self.push(draft, (&record, &encoded), (spec, state), around);
+        Ok(())
+    }
+
     /// Judges a `key_seq` that would be the draft's next record.
     fn admit(
         &mut self,
@@ -277,13 +316,20 @@ impl Appender {
         group: &mut Group,
         around: &Surroundings<'_>,
     ) {
-        let Draft { block, advances, has_key_seqs, acks, .. } = draft;
+        let Draft { block, advances, has_key_seqs, receipts, acks, .. } = draft;
         let has_records = block.next_offset() > self.next_offset;
         self.next_offset = block.next_offset();
         let (slots, checks) = self.stamper.finish_draft(&state.slots);
         let index = if has_records || !advances.is_empty() || !checks.is_empty() {
             let block = if has_records { block.finish(around.now.wall) } else { Bytes::new() };
             let command = match (slots.is_empty(), checks.is_empty()) {
+                _ if !receipts.is_empty() => Command::AppendWithReceipts {
+                    advances,
+                    has_key_seqs,
+                    slots,
+                    checks,
+                    receipts: receipts.into(),
+                },
                 (true, true) => Command::Append { advances, has_key_seqs },
                 (false, true) => Command::AppendToSlots { advances, has_key_seqs, slots },
                 (_, false) => Command::AppendWithChecks { advances, has_key_seqs, slots, checks },
@@ -307,6 +353,7 @@ impl Appender {
     pub fn acknowledge(&mut self, now: Instant, applied: u64, state: &State, effects: &mut Vec<Effect>) {
         while let Some(entry) = self.in_flight.pop_front_if(|entry| entry.index <= applied) {
             self.keys_ahead.retain(|_, (_, offset)| *offset >= state.next_offset);
+            self.receipts_ahead.retain(|_, row| row.offset >= state.next_offset);
             effects.extend((!entry.acks.is_empty()).then(|| Effect::Waited(now - entry.since)));
             self.ahead.retain(|_, (_, draft)| *draft > entry.draft);
             self.stamper.on_applied(entry.draft);
@@ -333,7 +380,8 @@ fn check(batch: &Batch<'_>, spec: &Spec) -> Result<(), &'static str> {
         if !record.explicit_hash && record.hash != spec.hash.hash(record.key) {
             return Err("a record's hash is not the hash of its key");
         }
-        if record.slot_offset.is_some() {
+        // Anywhere else, that field has a receipt.
+        if record.slot_offset.is_some() && (batch.for_slot || record.key_seq.is_some()) {
             return Err("only the leader gives a record its slot offset");
         }
         if record.explicit_hash && record.key_seq.is_some() {

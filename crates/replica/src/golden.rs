@@ -1,9 +1,11 @@
 //! A partition's log and snapshot.
 
 use tidelog_golden::Formats;
-use tidelog_protocol::{Block, BlockWriter, KeyHash, Record, Timestamp, Versions};
+use tidelog_protocol::{Block, BlockWriter, KeyHash, PartitionId, Record, Timestamp, Versions};
 
 use crate::keys::KeyTable;
+use crate::piece::Piece;
+use crate::receipts;
 use crate::state::{Command, State};
 
 #[test]
@@ -15,10 +17,13 @@ fn golden_formats() {
         block.push(&record);
     }
     keys.add(&Block::parse(&block.finish(Timestamp(5000))).unwrap());
+    let mut receipt = Vec::new();
+    receipts::Row { receipt: 1, check: 2, partition: PartitionId(3), offset: 300 }.write(&mut receipt);
     Formats::default()
         .layout::<Command>("an entry")
         .layout::<State>("a snapshot")
         .layout::<crate::slots::Checks>("the end of a row that has its slot's top bit set")
         .bytes("a key table's row", keys.encoded())
+        .bytes("a piece's rows with a receipt", &Piece::rows_with(&receipt, keys.encoded().to_vec()))
         .check("partitions", Versions::OF_THIS_BUILD.newest.0);
 }

@@ -15,6 +15,7 @@ mod legacy;
 mod load;
 mod piece;
 mod producers;
+mod receipts;
 mod replica;
 mod request;
 mod reshard;

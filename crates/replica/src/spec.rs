@@ -92,6 +92,8 @@ pub struct Outlook<'a> {
     pub time: Option<TimeOfDay>,
     /// One of its replicas has no memory for more keys, or its key table is full.
     pub refuses_new_keys: bool,
+    /// How many bytes its table of receipts may hold, once the node has shared them out.
+    pub room_for_receipts: Option<usize>,
     /// The cluster is at [`SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS) or later.
     pub has_safeguards: bool,
 }

@@ -15,6 +15,7 @@ use crate::Spec;
 use crate::keys::KeyTable;
 use crate::piece::{Piece, Reach, Source};
 use crate::producers::{Advances, ProducerTable};
+use crate::receipts::ReceiptTable;
 use crate::slots::{SlotAdvances, SlotChecks, SlotTable};
 
 pub(crate) const UNREADABLE: &str = "a committed entry was written by a newer version";
@@ -54,6 +55,26 @@ pub(crate) enum Command {
     SweepApart { now: Timestamp, keys_silent_since: Timestamp, producers_silent_since: Timestamp },
     /// An heir takes in some of its [ancestors' tables](crate::legacy). It takes no record until it has the last.
     Adopt { rows: bytes::Bytes, slot_rows: crate::slots::SlotRows, is_last: bool },
+    /// As `AppendWithChecks`, with the [rows](crate::receipts) of the records that came with a receipt.
+    AppendWithReceipts {
+        advances: Advances,
+        has_key_seqs: bool,
+        slots: SlotAdvances,
+        checks: SlotChecks,
+        receipts: bytes::Bytes,
+    },
+}
+
+impl Command {
+    pub fn is_append(&self) -> bool {
+        matches!(
+            self,
+            Self::Append { .. }
+                | Self::AppendToSlots { .. }
+                | Self::AppendWithChecks { .. }
+                | Self::AppendWithReceipts { .. }
+        )
+    }
 }
 
 /// Where a partition is in its life.
@@ -92,6 +113,9 @@ pub(crate) struct State {
     /// Its own, for each child, if the seal had them. They only save time: a leader without them sends the whole table.
     #[serde(skip)]
     pub last_pieces: BTreeMap<PartitionId, Piece>,
+    /// In a snapshot they follow the rest, if there are any.
+    #[serde(skip)]
+    pub receipts: ReceiptTable,
 }
 
 impl State {
@@ -107,10 +131,24 @@ impl State {
         self.keys.encoded().len() + self.slots.row_count() * SlotTable::ROW_BYTES
     }
 
+    /// The receipts that a snapshot has after the rest, if any.
+    pub fn receipts_to_save(&self) -> Option<bytes::Bytes> {
+        let serials = self.receipts.serials();
+        (!serials.is_empty()).then(|| self.receipts.encoded(serials).into())
+    }
+
+    pub fn from_snapshot(mut bytes: &[u8]) -> Self {
+        let mut state: Self = codec::take(&mut bytes).expect(UNREADABLE);
+        if !bytes.is_empty() {
+            state.receipts.add(codec::decode(bytes).expect(UNREADABLE));
+        }
+        state
+    }
+
     /// Takes in a snapshot or an entry, as the log holds it.
     pub fn take_in(&mut self, committed: Committed<'_>) {
         match committed {
-            Committed::Snapshot(bytes) => *self = codec::decode(bytes).expect(UNREADABLE),
+            Committed::Snapshot(bytes) => *self = Self::from_snapshot(bytes),
             Committed::Entry { position, command, block } => {
                 self.apply(position, codec::decode(command).expect(UNREADABLE), block);
             }
@@ -135,6 +173,11 @@ impl State {
             Command::AppendWithChecks { advances, has_key_seqs, slots, checks } => {
                 self.append(advances, has_key_seqs, block);
                 self.slots.apply(slots, checks);
+            }
+            Command::AppendWithReceipts { advances, has_key_seqs, slots, checks, receipts } => {
+                self.append(advances, has_key_seqs, block);
+                self.slots.apply(slots, checks);
+                self.receipts.add(&receipts);
             }
             Command::Inherit(piece) if self.may_inherit(&piece) => self.inherit(&piece),
             Command::Open(endings, last_pieces)
@@ -217,7 +260,9 @@ impl State {
     }
 
     fn inherit(&mut self, piece: &Piece) {
-        self.keys.inherit(&piece.rows);
+        let (receipts, key_rows) = piece.receipts_and_key_rows();
+        self.receipts.add(receipts);
+        self.keys.inherit(key_rows);
         self.slots.inherit(&piece.slot_rows);
         self.inherited.insert(piece.source, piece.to.max(self.inherited(piece.source)));
     }

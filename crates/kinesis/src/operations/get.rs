@@ -37,7 +37,7 @@ pub(super) struct Records {
 
 #[derive(Serialize)]
 pub(super) enum Sequel {
-    ContinuationSequenceNumber(SequenceNumber),
+    ContinuationSequenceNumber(String),
     NextShardIterator(String),
     ChildShards(Vec<ChildShard>),
 }

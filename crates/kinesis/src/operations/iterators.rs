@@ -8,7 +8,7 @@ use super::Context;
 use crate::encoding::Time;
 use crate::error::{Kind, Result};
 use crate::layout::Layout;
-use crate::names::{SequenceNumber, ShardId};
+use crate::names::{SequenceNumber, ShardId, Waiting};
 use crate::token;
 use crate::view::View;
 
@@ -87,6 +87,12 @@ impl Position {
         let next = match (self.r#type, &self.sequence_number, self.timestamp) {
             (Type::TrimHorizon, None, _) => shard.offsets.start,
             (Type::Latest, None, _) => shard.offsets.end,
+            (Type::AtSequenceNumber | Type::AfterSequenceNumber, Some(text), _)
+                if let Some(Waiting { offset, until }) = Waiting::parse(text) =>
+            {
+                not_before = until;
+                number(&SequenceNumber::before(partition, offset).to_string())?.offset
+            }
             (Type::AtSequenceNumber, Some(text), _) => number(text)?.offset,
             (Type::AfterSequenceNumber, Some(text), _) => {
                 number(text).map(|it| it.offset.saturating_add(it.is_record.into()))?

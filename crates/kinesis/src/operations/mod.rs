@@ -137,6 +137,8 @@ pub(crate) struct Context {
     call: Option<CallId>,
     /// Which of those attempts it is, from 1.
     attempt: u32,
+    /// The cluster's partitions keep receipts.
+    has_receipts: bool,
     is_from_kpl: bool,
     /// For an answer that may be long.
     space: Mutex<Option<Space>>,
@@ -147,10 +149,19 @@ impl Context {
         session: Arc<Session>,
         subject: Subject,
         region: &str,
-        (call, attempt): (Option<CallId>, u32),
+        (call, attempt, has_receipts): (Option<CallId>, u32, bool),
         is_from_kpl: bool,
     ) -> Self {
-        Self { session, subject, region: region.into(), call, attempt, is_from_kpl, space: Mutex::default() }
+        Self {
+            session,
+            subject,
+            region: region.into(),
+            call,
+            attempt,
+            has_receipts,
+            is_from_kpl,
+            space: Mutex::default(),
+        }
     }
 
     /// An operation calls this before it fetches what may make a long answer.

@@ -3,20 +3,43 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidelog_client::Outcome;
+use tidelog_client::{Outcome, Producer, Receipt, Write};
 use tidelog_protocol::{MAX_VALUE_BYTES, Offset, Page, PartitionId};
 
 use super::Context;
 use crate::error::Result;
 use crate::view::View;
 
-/// Added to the wait for the records, it is still within the SDKs' timeouts.
-const LONGEST_SEARCH: Duration = Duration::from_secs(5);
+/// For each of the two ways. Added to the wait for the records, they are still within the SDKs' timeouts.
+const LONGEST_SEARCH: Duration = Duration::from_secs(4);
 const FIRST_STRETCH: u64 = 256;
 const READ_BYTES: usize = 128 << 10;
 
 /// A record's key and value.
 pub(super) type Content<'a> = (&'a [u8], &'a [u8]);
+
+/// Gives a place to each saved record that has none, if its partition still has its receipt.
+pub(super) async fn ask_for_offsets(writes: &[Write<'_>], outcomes: &mut [Outcome], producer: &Producer) {
+    let lost =
+        writes.iter().zip(outcomes).filter(|(_, it)| matches!(it, Outcome::Saved { offset: None, .. }));
+    let (questions, outcomes): (Vec<_>, Vec<_>) = lost
+        .filter_map(|(write, outcome)| {
+            let Receipt::Keep(receipt) = write.receipt? else { return None };
+            let question = Write { value: &[], receipt: Some(Receipt::Find(receipt)), ..*write };
+            Some((question.deadline(LONGEST_SEARCH), outcome))
+        })
+        .unzip();
+    let asking = async {
+        for (answer, outcome) in producer.send_all(&questions).await.into_iter().zip(outcomes) {
+            if let found @ Outcome::Saved { offset: Some(_), .. } = answer.await {
+                *outcome = found;
+            }
+        }
+    };
+    if !questions.is_empty() {
+        _ = tokio::time::timeout(LONGEST_SEARCH, asking).await;
+    }
+}
 
 /// Gives an offset to each saved record that has none, if the caller may read the stream.
 pub(super) async fn find_offsets(contents: &[Content<'_>], outcomes: &mut [Outcome], context: &Context) {

@@ -1,22 +1,22 @@
 //! Writing. The producer rides out reshards and failures, so a request's records are each stored once. So are
-//! those of [a call](crate::calls) that an SDK repeats at this node.
+//! those of [a call](crate::calls) that an SDK repeats.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidelog_client::{Outcome, Reason, Write};
+use tidelog_client::{Outcome, Reason, Receipt, Write};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::End;
 use tidelog_protocol::{HashFunction, MAX_VALUE_BYTES, PartitionId, Stream};
 
 use super::{Context, placing};
-use crate::calls::{Call, SharedCall};
+use crate::calls::{Call, CallId, SharedCall};
 use crate::encoding::Blob;
 use crate::error::{Error, Kind, Result};
 use crate::kpl::UserRecord;
 use crate::layout::Layout;
 use crate::names::{HashKey, SequenceNumber, ShardId};
-use crate::session::Writer;
+use crate::session::{Lane, Writer};
 use crate::{PATIENCE, kpl};
 
 const MAX_RECORDS: usize = 500;
@@ -27,7 +27,7 @@ const RECORD_BYTES: usize = 128;
 const SMALL_BYTES: usize = 64 << 10;
 /// A full request has fewer, unless they take under 20 bytes each.
 const MAX_UNPACKED_RECORDS: usize = 1 << 18;
-/// An SDK retries a `PutRecord` that is in doubt, so its record is not given up until the SDK has had its tries.
+/// An SDK retries a `PutRecord` that is in doubt, so without receipts its record is not given up until the SDK has had its tries.
 /// It leaves the failed records of a `PutRecords` to the application, whose next call cannot be told from a new one.
 const GRACE_SECONDS: u16 = 100;
 
@@ -49,7 +49,7 @@ pub(super) struct Placed {
 
 impl PutRecord {
     pub(super) async fn run(self, context: &Context) -> Result<Placed> {
-        put(&[self], GRACE_SECONDS * u16::from(context.call.is_some()), context)
+        put(&[self], GRACE_SECONDS * u16::from(context.call.is_some() && !context.has_receipts), context)
             .await?
             .pop()
             .expect("each record has its result")
@@ -167,16 +167,20 @@ async fn store(
     let mut call = call.lock().await;
     let has_missed_any = call.has_missed_any_before(context.attempt);
     let doubted = |error: Error| if has_missed_any { error.in_doubt() } else { error };
-    let (mut stream, mut outcomes) =
-        send((records, grace_seconds), &mut call, &writer, context).await.map_err(doubted)?;
+    // A call without an id still has its records found by their receipts.
+    let receipts = context.has_receipts.then(|| context.call.unwrap_or_else(CallId::random));
+    let sending = Sending { records, grace_seconds, receipts };
+    let (mut stream, mut outcomes) = send(sending, &mut call, &writer, context).await.map_err(doubted)?;
     // The producer outlives requests, so it may have been aiming at an earlier stream of this name.
     let was_deleted = |it: &Outcome| {
         matches!(it, Outcome::Refused(Reason::StreamDeleted) | Outcome::Unknown(Reason::StreamDeleted))
     };
     if outcomes.iter().all(was_deleted) {
         *call = Call::default();
-        (stream, outcomes) =
-            send((records, grace_seconds), &mut call, &writer, context).await.map_err(doubted)?;
+        (stream, outcomes) = send(sending, &mut call, &writer, context).await.map_err(doubted)?;
+    }
+    if receipts.is_some() {
+        placing::ask_for_offsets(&sending.writes(&stream), &mut outcomes, &writer.producer).await;
     }
     let contents: Vec<_> = records.iter().map(|it| (it.key.as_bytes(), it.data)).collect();
     placing::find_offsets(&contents, &mut outcomes, context).await;
@@ -191,8 +195,25 @@ async fn store(
     Ok(results)
 }
 
+#[derive(Clone, Copy)]
+struct Sending<'a> {
+    records: &'a [UserRecord<'a>],
+    grace_seconds: u16,
+    receipts: Option<CallId>,
+}
+
+impl<'a> Sending<'a> {
+    fn writes(self, stream: &Stream) -> Vec<Write<'a>> {
+        let write = |(place, record): (usize, &'a UserRecord<'a>)| Write {
+            receipt: self.receipts.map(|call| Receipt::Keep(call.receipt(place))),
+            ..record.write(Layout::of(stream), self.grace_seconds)
+        };
+        self.records.iter().enumerate().map(write).collect()
+    }
+}
+
 async fn send(
-    (records, grace_seconds): (&[UserRecord<'_>], u16),
+    sending @ Sending { records, .. }: Sending<'_>,
     call: &mut Call,
     writer: &Writer,
     context: &Context,
@@ -205,11 +226,17 @@ async fn send(
         check_hashes_with_md5(&stream)?;
     }
     // Taken together, they all go to the same stream, even if it turns out to have been deleted.
-    let writes: Vec<_> =
-        records.iter().map(|record| record.write(Layout::of(&stream), grace_seconds)).collect();
+    let writes = sending.writes(&stream);
     let bytes = records.iter().map(|it| RECORD_BYTES + it.key.len() + it.data.len()).sum();
-    let (writing, kind) = (&context.session.writing, (stream.id, bytes <= SMALL_BYTES));
-    if !writing.room_for(&kind, REQUEST_TIMEOUT).await {
+    let (writing, mut kept_back) = (&context.session.writing, vec![false; writes.len()]);
+    let mut kind = (stream.id, if bytes <= SMALL_BYTES { Lane::Small } else { Lane::Large });
+    let mut has_room = writing.room_for(&kind, REQUEST_TIMEOUT).await;
+    if !has_room {
+        kept_back = writer.producer.would_be_stuck(&writes, REQUEST_TIMEOUT / 2);
+        kind.1 = Lane::Passing;
+        has_room = kept_back.contains(&false) && writing.room_for(&kind, REQUEST_TIMEOUT).await;
+    }
+    if !has_room {
         let why = "too many records are waiting for a shard of this stream";
         return Err(match call.has_begun() {
             true => Kind::InternalFailure.because(format!("perhaps stored by an earlier attempt: {why}")),
@@ -217,7 +244,7 @@ async fn send(
         });
     }
     let _share = writing.take(kind, bytes);
-    let outcomes = call.attempt(&writes, &writer.producer).await;
+    let outcomes = call.attempt(&writes, &kept_back, &writer.producer).await;
     Ok((stream, outcomes))
 }
 

@@ -1,13 +1,14 @@
 //! Enhanced fan-out. Each event is what `GetRecords` would answer, and is made only when the client has taken the last.
 
 use std::convert::Infallible;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use axum::body::{Body, Bytes};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
+use tidelog_protocol::Timestamp;
 use tidelog_protocol::timing::RETRY;
 
 use super::consumers::Consumer;
@@ -17,7 +18,7 @@ use super::{Answer, Context};
 use crate::encoding::Encoding;
 use crate::error::{Kind, Result};
 use crate::events;
-use crate::names::{SequenceNumber, ShardId};
+use crate::names::{SequenceNumber, ShardId, Waiting};
 use crate::room::Space;
 
 /// What a subscription takes between events.
@@ -90,7 +91,10 @@ impl Subscription {
             context.session.pages.wait_for(&located, self.iterator.next).await;
         }
         let sequel = |it: &ShardIterator| {
-            Sequel::ContinuationSequenceNumber(SequenceNumber::before(it.partition, it.next))
+            Sequel::ContinuationSequenceNumber(match it.not_before > Timestamp::from(SystemTime::now()) {
+                true => Waiting { offset: it.next, until: it.not_before }.to_string(),
+                false => SequenceNumber::before(it.partition, it.next).to_string(),
+            })
         };
         let records = self.iterator.read((MAX_RECORDS, EVENT_BYTES), sequel, context).await?;
         self.is_caught_up = records.millis_behind_latest == 0;

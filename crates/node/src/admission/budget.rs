@@ -50,6 +50,11 @@ impl Budget {
         self.for_keys() / 4 + self.for_keys().saturating_sub(key_bytes) / 2
     }
 
+    /// Tables of receipts share this equally, and forget their oldest rows to fit.
+    pub fn for_receipts(self) -> usize {
+        self.whole / 16
+    }
+
     /// With this much in all queues, leaders refuse records.
     pub(super) fn to_lead(self) -> usize {
         self.queues / 4

@@ -171,12 +171,16 @@ impl Partitions {
     /// Adds up the replicas' tables, and speaks up if they are too large. Returns what they hold.
     pub fn weigh_tables(&mut self, budget: Budget, map: &Map, cx: &mut Context) -> usize {
         self.tables.weigh(&self.replicas, budget, map, cx);
+        let is_over =
+            |it: &&Replica| self.tables.room_for_receipts.is_some_and(|room| it.receipt_bytes() > room);
+        let over: Vec<_> = self.active().filter(is_over).map(|it| it.spec().id).collect();
+        over.into_iter().for_each(|id| _ = self.replicas.touch(id));
         // Keys expire only in a partition that is advanced, and an idle one's may be what fills the memory.
         if self.tables.is_any_node_short_of_keys() {
             let led = self.active().filter(|it| it.group.leading_term().is_some()).map(|it| it.spec().id);
             led.collect::<Vec<_>>().into_iter().for_each(|id| _ = self.replicas.touch(id));
         }
-        self.active().map(Replica::table_bytes).sum()
+        self.active().map(Replica::table_bytes).sum::<usize>() + self.tables.receipt_bytes
     }
 
     /// The load of those that it leads in the `interval` since the last call, and how long their commits waited.

@@ -19,6 +19,9 @@ pub(crate) struct Tables {
     /// What the open partitions' tables hold here.
     pub key_bytes: usize,
     pub producer_bytes: usize,
+    pub receipt_bytes: usize,
+    /// How much of that each may hold.
+    pub room_for_receipts: Option<usize>,
     /// One has grown or shrunk since they were added up.
     pub have_changed: bool,
     /// Of this node and its peers, and when each was last heard of. Each is told again every second, so it needs no
@@ -55,6 +58,9 @@ impl Tables {
         let open = || replicas.active().filter(|it| matches!(map.standing(it.spec().id), Standing::Open(_)));
         self.key_bytes = open().map(Replica::key_table_bytes).sum();
         self.producer_bytes = open().map(Replica::producer_table_bytes).sum();
+        let receipts = || replicas.active().map(Replica::receipt_bytes).filter(|bytes| *bytes > 0);
+        self.receipt_bytes = receipts().sum();
+        self.room_for_receipts = Some(budget.for_receipts() / (receipts().count() + 1));
         self.have_changed = false;
         self.shortages.retain(|_, (heard_at, _)| cx.now.instant - *heard_at < RECENT);
 

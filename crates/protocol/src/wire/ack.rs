@@ -142,6 +142,13 @@ pub enum Skip {
     NoRoomForKey,
     /// It may have been stored before. The key table does not say so, but may have forgotten, or lost it with a log.
     MayBeForgotten,
+    /// It came with a [receipt](crate::Record::slot_offset) that an earlier attempt had too.
+    SavedAt {
+        /// This partition or an ancestor.
+        partition: PartitionId,
+        /// That attempt's place.
+        offset: Offset,
+    },
 }
 
 /// Partitions that have been opened, or are certain to be. A child's id is above its parents', so for

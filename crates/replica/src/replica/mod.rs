@@ -117,10 +117,14 @@ impl Replica {
         if self.lead.is_some() {
             self.commit(around, effects);
         }
+        self.state.receipts.forget(around.now.instant, outlook.room_for_receipts.unwrap_or(usize::MAX));
         // No snapshot has the last pieces, and a sealed log has little more to replay.
         if self.state.last_pieces.is_empty() && self.group.is_due_a_snapshot(self.tuning.snapshot_after_bytes)
         {
-            self.group.save_snapshot(&self.state);
+            match self.state.receipts_to_save() {
+                Some(receipts) => self.group.save_snapshot(&(&self.state, receipts)),
+                None => self.group.save_snapshot(&self.state),
+            }
         }
     }
 
@@ -128,11 +132,10 @@ impl Replica {
     fn commit(&mut self, around: &mut Surroundings<'_>, effects: &mut Vec<Effect>) {
         let (state, mut phase_may_have_changed, mut key_work) = (&mut self.state, false, 0);
         self.group.advance(around, |committed| match committed {
-            Committed::Snapshot(bytes) => *state = codec::decode(bytes).expect(UNREADABLE),
+            Committed::Snapshot(bytes) => *state = State::from_snapshot(bytes),
             Committed::Entry { position, command, block } => {
-                let command = codec::decode(command).expect(UNREADABLE);
-                phase_may_have_changed |=
-                    !matches!(command, Command::Append { .. } | Command::AppendToSlots { .. });
+                let command: Command = codec::decode(command).expect(UNREADABLE);
+                phase_may_have_changed |= !command.is_append();
                 let keys_before = state.keys.saved_count();
                 state.apply(position, command, block);
                 let keyed_records = state.keys.saved_count().saturating_sub(keys_before);
@@ -170,7 +173,12 @@ impl Replica {
     pub fn wake_at(&self) -> Instant {
         let requests = self.waiting.front().map_or(Instant::NEVER, |(since, _)| *since + self.hold_time);
         let resharding = self.lead.as_ref().map_or(Instant::NEVER, |lead| lead.resharding.wake_at());
-        self.group.wake_at().min(requests).min(self.propose_at).min(resharding)
+        self.group
+            .wake_at()
+            .min(requests)
+            .min(self.propose_at)
+            .min(resharding)
+            .min(self.state.receipts.wake_at())
     }
 
     /// What never changes about it.
@@ -227,6 +235,11 @@ impl Replica {
     /// The memory that both hold.
     pub fn table_bytes(&self) -> usize {
         self.producer_table_bytes() + self.key_table_bytes()
+    }
+
+    /// The memory that its table of receipts holds, which it gives up as its [`Outlook`] says.
+    pub fn receipt_bytes(&self) -> usize {
+        self.state.receipts.memory_bytes()
     }
 
     /// The memory that waiting requests hold.

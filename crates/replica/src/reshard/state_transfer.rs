@@ -1,4 +1,4 @@
-//! Handing a parent's tables of keys and of slots on to its children, nearly all of them before writes pause.
+//! Handing a parent's tables of keys, slots and receipts on to its children, nearly all of them before writes pause.
 //!
 //! The leader lays out one stream: every row that the table had when it began, and then every row that has
 //! changed since. It sends that in pieces, through the child's own log, while writes still flow. What is
@@ -18,6 +18,7 @@ use tidelog_protocol::{HashRange, Instant, Intent, NodeId, PartitionId, marks};
 use super::{Signal, Turn};
 use crate::Effect;
 use crate::piece::{Piece, Reach, Source};
+use crate::receipts;
 use crate::slots::SlotTable;
 
 /// How long a piece may go unanswered, at least and at most. In between, it gets twice what the last one took.
@@ -35,6 +36,8 @@ pub(super) struct StateTransfer {
     /// The key table's base is measured in bytes, and the slot table's in rows.
     keys: Baseline,
     slots: Baseline,
+    /// The serials of the receipts that there were. Later ones follow them, and none changes.
+    receipts: Range<u64>,
     recipients: Vec<Recipient>,
     /// Asked for as it began, and answered while the children elect their leaders.
     round: Round,
@@ -105,9 +108,10 @@ impl StateTransfer {
             source: Source(turn.spec.id, turn.term),
             keys: Baseline { base: keys.encoded().len(), earlier_changes: keys.changes().len() },
             slots: Baseline { base: slots.row_count(), earlier_changes: slots.changes().len() },
+            receipts: turn.state.receipts.serials(),
             recipients: intent.children.iter().map(recipient).collect(),
             round: turn.group.confirm_leadership(),
-            least_left_bytes: turn.state.heritable_bytes(),
+            least_left_bytes: turn.state.heritable_bytes() + receipt_bytes(turn.state.receipts.serials()),
         }
     }
 
@@ -199,7 +203,11 @@ impl StateTransfer {
         }
         let recipient = self.recipients.iter().find(|recipient| recipient.id == child)?;
         // Once the base is across, the rest is no more than was written since the last piece.
-        let base = Reach { keys: self.keys.base as u64, slots: self.slots.base as u64 };
+        let base = Reach {
+            keys: self.keys.base as u64,
+            slots: self.slots.base as u64,
+            receipts: self.receipts.end - self.receipts.start,
+        };
         let may_finish = recipient.reached >= base || self.has_nearly_all(recipient, turn);
         may_finish.then(|| self.piece(recipient, usize::MAX, turn))
     }
@@ -227,7 +235,15 @@ impl StateTransfer {
         let (slots_base, slots_changes) =
             self.slots.left(recipient.reached.slots, turn.state.slots.changes());
         let changed_rows = changes.len() + slots_changes.len().min(turn.state.slots.row_count());
-        base.len() + slots_base.len() * SlotTable::ROW_BYTES + changed_rows * ROW_BYTES
+        base.len()
+            + slots_base.len() * SlotTable::ROW_BYTES
+            + changed_rows * ROW_BYTES
+            + receipt_bytes(self.receipts_left(recipient, turn))
+    }
+
+    /// Any that have been forgotten meanwhile are passed over.
+    fn receipts_left(&self, recipient: &Recipient, turn: &Turn<'_>) -> Range<u64> {
+        turn.state.receipts.serials_from(self.receipts.start + recipient.reached.receipts)
     }
 
     fn piece(&self, recipient: &Recipient, max_bytes: usize, turn: &Turn<'_>) -> Piece {
@@ -256,7 +272,17 @@ impl StateTransfer {
             places.insert(place);
             to.slots += 1;
         }
+        let places_bytes = places.len() * SlotTable::ROW_BYTES;
         let slot_rows = slots.rows_for(turn.spec.slots_within(recipient.range), places.into_iter());
-        Piece { source: self.source, from: recipient.reached, to, rows: rows.into(), slot_rows }
+
+        let (left, room) = (self.receipts_left(recipient, turn), room.saturating_sub(places_bytes));
+        let end = left.end.min(left.start.saturating_add(room.div_ceil(receipts::Row::BYTES) as u64));
+        to.receipts = end - self.receipts.start;
+        let rows = Piece::rows_with(&turn.state.receipts.encoded(left.start..end), rows);
+        Piece { source: self.source, from: recipient.reached, to, rows, slot_rows }
     }
+}
+
+fn receipt_bytes(serials: Range<u64>) -> usize {
+    (serials.end - serials.start) as usize * receipts::Row::BYTES
 }

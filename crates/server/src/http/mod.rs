@@ -5,6 +5,7 @@ mod guard;
 mod health;
 mod listener;
 mod metrics;
+mod version;
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -32,7 +33,8 @@ pub struct Routes {
     /// Under [`Security::Tls`](crate::Security::Tls) a request reaches these only with a valid credential,
     /// which it carries as an extension of type [`tidelog_protocol::Credential`].
     pub guarded: Router,
-    /// These find out for themselves who is asking.
+    /// These find out for themselves who is asking. A request has the cluster's [version](tidelog_protocol::Version) as an
+    /// extension.
     pub self_guarding: Router,
     /// What the metadata group's leader adds to its `/metrics`.
     pub cluster_metrics: Option<ClusterMetrics>,
@@ -68,9 +70,10 @@ pub(crate) fn start(
         routes = routes.layer(from_fn_with_state(state, guard::require_credential));
     }
     let checks = Router::new().route("/healthz", get(health::alive)).route("/readyz", get(health::ready));
+    let self_guarding =
+        extra.self_guarding.layer(from_fn_with_state((node.clone(), Arc::default()), version::tell));
     let checks = checks.with_state(node);
-    routes =
-        checks.clone().merge(extra.self_guarding).merge(routes).layer(from_fn(guard::refuse_other_sites));
+    routes = checks.clone().merge(self_guarding).merge(routes).layer(from_fn(guard::refuse_other_sites));
     if identity.is_none() {
         let state = (extra.names.into(), socket.local_addr()?.ip().is_loopback());
         routes = routes.layer(from_fn_with_state(state, guard::refuse_other_hosts));

@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use tidelog_client::machine::{Endpoints, Pool, PoolOptions, PoolStats, ProducerHandle};
-use tidelog_client::{Outcome, Reason, Write};
-use tidelog_protocol::FastSet;
-use tidelog_protocol::Instant;
+use tidelog_client::{Outcome, Reason, Receipt, Write};
 use tidelog_protocol::net::{Endpoint, Network};
 use tidelog_protocol::wire::Refusal;
+use tidelog_protocol::{FastSet, HashFunction, Instant};
 
 use super::{Client, Moment};
 use crate::check::Checker;
@@ -19,6 +18,10 @@ pub(crate) struct Gateway {
     producers: Vec<Producer>,
     /// The writes that this life of the process owes an answer.
     pub unanswered: Vec<WriteId>,
+    /// Whether its records carry receipts.
+    pub gives_receipts: bool,
+    /// Other gateways' writes that it has tried again, and what became of each.
+    pub second_attempts: Vec<(WriteId, Option<Outcome>)>,
 }
 
 struct Producer {
@@ -39,7 +42,14 @@ impl Gateway {
         let mut pool = Pool::new(endpoints, options);
         let open =
             |stream: String| Producer { handle: pool.open(&stream), stream, name: history.new_producer() };
-        Self { producers: streams.into_iter().map(open).collect(), pool, options, unanswered: Vec::new() }
+        Self {
+            producers: streams.into_iter().map(open).collect(),
+            pool,
+            options,
+            unanswered: Vec::new(),
+            gives_receipts: false,
+            second_attempts: Vec::new(),
+        }
     }
 
     /// The same program, remembering nothing.
@@ -62,12 +72,26 @@ impl Gateway {
     ) -> Option<WriteId> {
         let (id, producer) = (history.next_id(), &self.producers[producer]);
         let (key, value) = (reading.van.key(), id.value(reading.padding_bytes));
-        let write = Write { key_seq: reading.key_seq, deadline, ..Write::new(&key, &value) };
+        let receipt = self.gives_receipts.then_some(Receipt::Keep(receipt_of(id)));
+        let write = Write { key_seq: reading.key_seq, deadline, receipt, ..Write::new(&key, &value) };
         self.pool.submit(moment.local.instant, producer.handle, id, write).ok()?;
         history.start(moment.real, producer.name, reading, deadline);
         self.unanswered.push(id);
         Some(id)
     }
+
+    /// Sends another gateway's write, or only asks where it is.
+    pub fn try_again(&mut self, moment: Moment, id: WriteId, receipt: fn(u64) -> Receipt, history: &History) {
+        let reading = history[id].reading;
+        let (key, value) = (reading.van.key(), id.value(reading.padding_bytes));
+        let write = Write { receipt: Some(receipt(receipt_of(id))), ..Write::new(&key, &value) };
+        self.pool.submit(moment.local.instant, self.producers[0].handle, id, write).expect("it has room");
+        self.second_attempts.push((id, None));
+    }
+}
+
+fn receipt_of(id: WriteId) -> u64 {
+    HashFunction::default().hash(&id.value(0)).0
 }
 
 impl Client for Gateway {
@@ -79,6 +103,10 @@ impl Client for Gateway {
         let wake_at = self.pool.turn(moment.local, net);
         while let Some((id, outcome)) = self.pool.next_outcome() {
             tracing::debug!("{id}: {outcome:?}");
+            if let Some(attempt) = self.second_attempts.iter_mut().find(|it| **it == (id, None)) {
+                attempt.1 = Some(outcome);
+                continue;
+            }
             self.unanswered.retain(|open| *open != id);
             let answer = match outcome {
                 Outcome::Saved { partition, offset } => Answer::Saved(partition, offset),

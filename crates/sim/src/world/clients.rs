@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidelog_client::ReaderOptions;
 use tidelog_client::machine::{Answer as CallAnswer, Endpoints, PoolOptions, PoolStats};
+use tidelog_client::{Outcome, ReaderOptions, Receipt};
 use tidelog_protocol::wire::{CallId, Request};
 
 use super::World;
@@ -56,6 +56,24 @@ impl World {
         let endpoints = self.endpoints(None);
         self.gateways[gateway].restart(endpoints, &mut self.checker.history);
         self.begin_process(Host::Gateway(gateway));
+    }
+
+    /// From now on its gateway's records carry receipts, as those of the Kinesis API do.
+    pub fn give_receipts(&mut self, by: Producer) {
+        self.gateways[by.gateway].gives_receipts = true;
+    }
+
+    /// Has a gateway send another's write, or only ask where it is.
+    pub fn try_again(&mut self, by: Producer, write: WriteId, receipt: fn(u64) -> Receipt) {
+        let (host, now) = (Host::Gateway(by.gateway), self.now);
+        let moment = self.cpu(host).moment(now);
+        self.gateways[by.gateway].try_again(moment, write, receipt, &self.checker.history);
+        self.wake(host);
+    }
+
+    /// What became of all those, in order, once each has its outcome.
+    pub fn second_outcomes(&self, by: Producer) -> Option<Vec<Outcome>> {
+        self.gateways[by.gateway].second_attempts.iter().map(|(_, outcome)| outcome.clone()).collect()
     }
 
     /// Hands a reading to a producer. `None` if its buffer is full.

@@ -49,6 +49,7 @@ mod object_store;
 mod other_stores;
 mod producers;
 mod readers;
+mod receipts;
 mod relays;
 mod restores;
 mod salvage;

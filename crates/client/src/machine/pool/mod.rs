@@ -146,6 +146,17 @@ impl<T> Pool<T> {
         self.producers[producer].target().map(|target| target.stream)
     }
 
+    /// Whether `write` would queue behind records whose partition has given no ack for this long.
+    pub fn would_be_stuck(
+        &self,
+        now: Instant,
+        producer: ProducerHandle,
+        write: &Write<'_>,
+        wait: Duration,
+    ) -> bool {
+        self.producers[producer].slot_for(write).is_some_and(|slot| self.queues[slot].is_stuck(now, wait))
+    }
+
     /// Takes a record. Exactly one outcome will come back with its token.
     pub fn submit(
         &mut self,

@@ -7,7 +7,7 @@ use tidelog_protocol::{HashFunction, Instant, KeyHash, Record, prefetch_room};
 
 use super::ProducerHandle;
 use super::gaps::Gaps;
-use crate::{Outcome, Reason, Write};
+use crate::{Outcome, Reason, Receipt, Write};
 
 /// What a record costs beyond its key and value: its bookkeeping, and often a queue of its own.
 const OVERHEAD_BYTES: usize = 128;
@@ -122,7 +122,7 @@ impl<T> Buffer<T> {
     }
 
     pub fn admit(&mut self, now: Instant, owner: ProducerHandle, token: T, write: Write<'_>) -> Pending<T> {
-        let Write { key, value, headers, key_seq, hash, deadline, grace_seconds, .. } = write;
+        let Write { key, value, headers, key_seq, hash, deadline, grace_seconds, receipt, .. } = write;
         let (explicit_hash, hash) = (hash.is_some(), hash.unwrap_or(KeyHash(0)));
         let mut encoded = self.spares.pop().unwrap_or_default();
         if let Some(soon) = self.spares.iter().nth_back(SPARES_AHEAD) {
@@ -130,7 +130,13 @@ impl<T> Buffer<T> {
         }
         let bytes = key.len() + value.len() + headers.encoded().len();
         encoded.reserve_exact(ENCODING_BYTES + bytes);
-        Record { headers, key_seq, explicit_hash, ..Record::new(hash, key, value) }.encode_into(&mut encoded);
+        let (slot_offset, filler) = match receipt.filter(|_| key_seq.is_none()) {
+            Some(Receipt::Keep(receipt)) => (Some(receipt), false),
+            Some(Receipt::Find(receipt)) => (Some(receipt), true),
+            None => (None, false),
+        };
+        Record { headers, key_seq, explicit_hash, slot_offset, filler, ..Record::new(hash, key, value) }
+            .encode_into(&mut encoded);
         let weight = OVERHEAD_BYTES + bytes;
         self.pending_bytes += weight;
         self.next_serial += 1;

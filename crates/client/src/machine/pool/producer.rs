@@ -12,7 +12,7 @@ use super::queue::{Queue, Slot};
 use super::queues::Queues;
 use super::routes::{RouteMap, Target};
 use super::sessions::Sessions;
-use crate::Reason;
+use crate::{Reason, Write};
 
 /// It is read for every record, and seldom from the cache. So what only trouble needs is kept out of line.
 #[derive(Debug)]
@@ -74,6 +74,12 @@ impl<T> Producer<T> {
 
     pub fn has_records(&self) -> bool {
         !self.held().is_empty() || self.sessions.slots().next().is_some()
+    }
+
+    /// The queue that `write` would join, if there is one yet.
+    pub fn slot_for(&self, write: &Write<'_>) -> Option<Slot> {
+        let target = self.target()?;
+        self.sessions.get(target.route(write.hash.unwrap_or_else(|| target.hash.hash(write.key))))
     }
 
     fn held(&self) -> &[Pending<T>] {

@@ -187,6 +187,11 @@ impl<T> Queue<T> {
         (self.cursor > 0 && self.state != State::Paused).then(|| now - self.waiting_since)
     }
 
+    /// Whether it has sent records, and has had no ack for this long.
+    pub fn is_stuck(&self, now: Instant, wait: Duration) -> bool {
+        self.has_doubts() && now - self.waiting_since >= wait
+    }
+
     /// Gives an overdue ack more time.
     pub fn wait_on(&mut self, now: Instant) {
         self.due = now + ACK_TIMEOUT;
@@ -321,6 +326,9 @@ impl<T> Queue<T> {
         let outcome = match place {
             Some(Ok(offset)) => saved(Some(offset)),
             Some(Err(Skip::AlreadySaved)) => saved(None),
+            Some(Err(Skip::SavedAt { partition, offset })) => {
+                Outcome::Saved { partition, offset: Some(offset) }
+            }
             Some(Err(Skip::OutOfSequence { expected })) => {
                 Outcome::Refused(Reason::OutOfSequence { expected })
             }

@@ -164,8 +164,7 @@ fn kafka_batches_without_a_producer_id_wait_out_a_failover_while_they_hold_up_no
 }
 
 #[test]
-#[should_panic(expected = "a shard that is up was throttled")]
-fn known_issue_kinesis_writes_for_a_shard_that_is_down_hold_up_its_streams_other_shards() {
+fn kinesis_writes_for_a_shard_that_is_down_hold_up_no_other_shard() {
     let mut cluster = start(3, "512MiB");
     cluster.tidelog("stream create s --partitions 6 --replicas 1").succeeds();
     let http = cluster.nodes()[0].http.clone();

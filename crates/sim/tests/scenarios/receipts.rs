@@ -1,0 +1,104 @@
+//! A record is tried again through another gateway, as a Kinesis SDK does when its node has died.
+
+use tidelog_client::{Outcome, Receipt};
+use tidelog_sim::{Producer, WriteId};
+
+use crate::script::*;
+
+/// Saves many readings with receipts. Returns them, and a second gateway.
+fn save_with_receipts(s: &mut Stage, entry_node: usize) -> (Vec<WriteId>, Producer) {
+    let (second, first) = (s.write_through(entry_node), s.write_through(entry_node));
+    s.give_receipts(first);
+    let writes: Vec<_> = (0..200).map(|van| s.send(Van(van))).collect();
+    writes.iter().for_each(|write| _ = s.saved(*write));
+    (writes, second)
+}
+
+#[track_caller]
+fn expect_recognised(s: &mut Stage, second: Producer, writes: &[WriteId], receipt: fn(u64) -> Receipt) {
+    writes.iter().for_each(|write| s.try_again(second, *write, receipt));
+    s.until("the second attempts are answered", |world| world.second_outcomes(second).is_some());
+    let outcomes = s.second_outcomes(second).unwrap();
+    for (write, outcome) in writes.iter().rev().zip(outcomes.into_iter().rev()) {
+        let Some(&Answer::Saved(partition, offset)) = s.answer(*write) else {
+            panic!("{write} is not saved")
+        };
+        let is_there = offset.is_none() || outcome == Outcome::Saved { partition, offset };
+        s.expect(Promise::Saved, is_there, format_args!("{write} at {offset:?} is now {outcome:?}"));
+    }
+}
+
+#[test]
+fn a_second_attempt_is_recognised_after_a_failover_and_after_a_restart() {
+    let scenario = Scenario::of(5, 1).with_nodes(|node| node.tuning.snapshot_after_bytes = 512);
+    scenario.reaches("receipt was recognised").play(|s| {
+        let (leader, entry_node) = (s.leader(P1), s.outsider(P1));
+        let (writes, second) = save_with_receipts(s, entry_node);
+        s.kill(leader);
+        s.successor(P1, leader);
+        expect_recognised(s, second, &writes, Receipt::Find);
+        s.start(leader);
+        s.until_healthy();
+        s.members::<3>(P1).into_iter().for_each(|node| s.kill(node));
+        s.nodes()
+            .filter(|node| !s.is_running(*node))
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|node| s.start(node));
+        s.save(Van(1));
+        expect_recognised(s, second, &writes, Receipt::Keep);
+    });
+}
+
+#[test]
+fn a_second_attempt_is_recognised_after_a_split_and_a_merge() {
+    for step in Step::ALL {
+        let scenario = Scenario::of(5, 2).with_nodes(|node| node.tuning.piece_bytes = 512);
+        scenario.variant(format!("{step:?}")).play(|s| {
+            let (leader, entry_node) = (s.leader(P1), s.outsider(P1));
+            let (mut writes, second) = save_with_receipts(s, entry_node);
+            let merge = s.merge(P1, P2);
+            s.reach(&merge, step);
+            s.kill(leader);
+            writes.extend((0..20).map(|van| s.send(Van(van))));
+            let parent = if s.ends(&merge) { merge.child() } else { P1 };
+            s.start(leader);
+            s.until_healthy();
+            let split = s.split(parent);
+            s.succeeds(&split);
+            expect_recognised(s, second, &writes, Receipt::Keep);
+        });
+    }
+}
+
+/// Its node was frozen. The check of every delivery would find the record in two places.
+#[test]
+fn a_first_attempt_that_comes_after_the_second_is_not_stored() {
+    Scenario::of(5, 1).reaches("receipt was recognised").play(|s| {
+        let entry_node = s.outsider(P1);
+        let (_, second) = save_with_receipts(s, entry_node);
+        let gateway = s.gateway();
+        let late = s.send(Van(1));
+        s.pause(gateway);
+        s.try_again(second, late, Receipt::Keep);
+        s.until("the second attempt is answered", |world| world.second_outcomes(second).is_some());
+        s.rolled(P1);
+        s.resume(gateway);
+        s.saved(late);
+    });
+}
+
+#[test]
+fn two_attempts_that_are_in_flight_together_are_stored_once() {
+    Scenario::of(5, 1).reaches("receipt was recognised").play(|s| {
+        let entry_node = s.outsider(P1);
+        let (_, second) = save_with_receipts(s, entry_node);
+        let uncommitted = s.hold(appends(P1));
+        let write = s.send(Van(1));
+        s.try_again(second, write, Receipt::Keep);
+        s.wait(ms(100));
+        s.release(uncommitted);
+        s.saved(write);
+        expect_recognised(s, second, &[write], Receipt::Find);
+    });
+}
