@@ -23,3 +23,6 @@ founded by the holder, until one of them has joined. It must then be wiped. Give
   Test: `a_cluster_that_has_only_borrowed_the_id_does_not_follow_from_the_catalogue`. A restored cluster's first map is checked in the same way, with no test of its own.
 
 A revocation guards the store only once it is in a catalogue, which takes a few seconds.
+
+**No fix is possible for a node that has no seed with a cluster.** Its disk, its flags and all that it hears are those of a new cluster's first node, which must honour `admin.toml`. It reaches nobody who knows of the revocation.
+Only a step at the node itself could tell them apart, and `init` needs none. What is founded there is another cluster, which the real one refuses.
