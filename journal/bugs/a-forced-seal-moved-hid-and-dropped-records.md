@@ -15,10 +15,8 @@ repeated. So only the operator can decide, and it goes to a file.
 **Cost.** Without a majority, the last moments of saved records now leave the log, where they were usually kept. A survivor tells the controller more, in a message of cluster
 version 3, and reads its log twice. A salvage uploads a log with a tail twice. Objects and lists keep their formats.
 
-**Left.** Each has a test whose name begins `known_issue_`.
-- An old folder that shows no sign, and is not declared, can make a false majority. No rule can tell: a leader with a tail, beside a follower that lacks it, is also
+**Left,** with a test whose name begins `known_issue_`. An old folder that shows no sign, and is not declared, can make a false majority. No rule can tell: a leader with a tail, beside a follower that lacks it, is also
   what is left when the lost third replica had saved that tail. To set it aside always would take saved records from every cluster that has lost one disk and had its power cut.
-- The count of records that were set aside is in the node's log, and not in `status`.
 
 **A bug of the fix.** Seed 5254 salvaged two whole logs of a parent whose child had opened, and 35 saved records were set aside. Both logs had a later leader's entry after the seal, so
 neither seemed to lead to the ending that the child knew. A log with that ending's records now counts: `a_log_that_has_had_another_leader_since_its_seal_is_the_real_one`.
@@ -28,3 +26,12 @@ two minutes after its holder was lost. Those held, as did the scenarios of `give
 A survivor with no room for its file keeps its log until it has some, and the next partition waits up to a minute for its keys. But a node that returned after its partition had been moved to a page deleted records that it had saved, and so did one
 with a dropped child, in a stream with retention. The map now keeps the ending of each such partition, until its page expires or its stream is deleted. That costs some 60 bytes for each, from version 3 on.
 Tests: `a_node_that_returns_after_its_partition_is_in_a_page_sets_its_records_aside` and `a_node_that_returns_with_a_dropped_child_sets_its_records_aside`.
+
+**The false majority deleted saved records.** Testing the argument above in a forced seal showed something worse than a wrong tail. The third replica came back with
+the records that had really been saved at those offsets, took all that it had committed to be in the kept log, and deleted them. It now takes only what ends in an
+entry of the kept ending's term, or a committed log that is plainly behind. With neither, it sets everything aside. Test: `records_that_lose_their_place_to_a_deposed_leaders_tail_are_set_aside`.
+That test also had to cut the old folder's node off beforehand: otherwise some peer remembered its later writes, and the seal left the tail out.
+
+**`status` said nothing of records that were set aside.** Each node now counts the lines of its `set-aside-*` files when it lists its folder, every 5 s, and warns while there are any.
+A file is read once for each size that it has. The simulator's demand that a healed cluster has no warnings now excepts this one, which only an operator can end.
+Test: `the_status_tells_of_records_that_are_set_aside_for_as_long_as_their_file_is_there`.

@@ -20,7 +20,17 @@ The review's reproduction cannot pass, since it does not know the command. `one_
 **On the way** the random search found that a leader whose only follower was in doubt went on leading, so that its partition was not listed and `status` hung. Such a leader now resigns.
 It also found that reserved children were left out, and that a seal was asked for again and again after their reshard had been rolled back.
 
-**Left.** Before cluster version 3 a forced seal forgets `key_seq` numbers, so the random search gives nothing up there. A node that is down during the command is not told, and would link with the member. The command can be run again only while some group still waits. The member's extra records stay in its folder, and are not written out.
+**Left.** Before cluster version 3 a forced seal forgets `key_seq` numbers, so the random search gives nothing up there.
 
 **A second reader** gave a node up at cluster version 2, and cut the command short after one node and after two, with and without a loss of power before the second try. Writes resumed each time: `giving_up_late.rs`.
-A producer that still had the old routes got `unknown` for its first records afterwards. The node that was not told, and the records that are not written out, are `known_issue_…` scenarios in `doubt_left.rs`.
+A producer that still had the old routes got `unknown` for its first records afterwards.
+
+## Two gaps, closed later
+
+| how it showed | fix | test |
+|---|---|---|
+| A node that was down during the command linked with the member, which then took part again. | Nodes tell the controller whom they have given up, and it says so in answer to each report. | `a_node_that_was_down_is_told_of_one_that_was_given_up` |
+| The member's extra records stayed in its log, where no tool could read them. | The hello that dismisses it is followed by the endings of the partitions that were sealed by force. It [sets aside](../../crates/node/src/departure.rs) what goes further, and only then stops. | `a_node_that_was_given_up_sets_its_records_aside` |
+
+**Cost.** Two messages and one frame, all of cluster version 3. Once a node has been given up, each other sends and gets one more small message a second.
+A member that returns before the seals are forced, or on a full disk, sets its records aside at its next start. Partitions that only its own map ever had stay in its log.

@@ -7,6 +7,7 @@ use tidelog_golden::Formats;
 use tidelog_groups::{Command, CoordinatorShard};
 use tidelog_protocol::{NodeId, Versions};
 
+use crate::departure::KeptEndings;
 use crate::message::{Envelope, Hello, PeerMessage, Sighting};
 
 #[test]
@@ -15,6 +16,7 @@ fn golden_formats_between_nodes() {
         .layout::<Hello>("a hello")
         .layout::<Envelope>("an envelope")
         .layout::<PeerMessage>("a message")
+        .layout::<KeptEndings>("what follows the hello to a node that was given up, from version 3 on")
         .check("nodes", Versions::OF_THIS_BUILD.newest.0);
 }
 

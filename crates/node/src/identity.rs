@@ -38,14 +38,6 @@ pub enum DuplicateNode {
     Address(Address),
 }
 
-/// Why a node must stop: the others have gone on without it.
-#[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error(
-    "this node was given up with `tidelog node give-up`, and can take no more part. Its folder may hold saved records \
-     that no other node has: keep it, and start the node with an empty one"
-)]
-pub struct GivenUp;
-
 pub(crate) struct IdentityCheck {
     own_address: Address,
     to_dial: Vec<Address>,
@@ -58,7 +50,6 @@ pub(crate) struct IdentityCheck {
     looked_for: Option<Watermark>,
     is_address_saved: bool,
     duplicate: Option<DuplicateNode>,
-    pub given_up: Option<GivenUp>,
 }
 
 impl IdentityCheck {
@@ -78,7 +69,6 @@ impl IdentityCheck {
             looked_for,
             is_address_saved,
             duplicate,
-            given_up: None,
         }
     }
 
@@ -94,10 +84,7 @@ impl IdentityCheck {
 
     /// Whether the node may go about its work.
     pub fn has_passed(&self) -> bool {
-        self.to_dial.is_empty()
-            && self.probes.is_empty()
-            && self.duplicate.is_none()
-            && self.given_up.is_none()
+        self.to_dial.is_empty() && self.probes.is_empty() && self.duplicate.is_none()
     }
 
     pub fn duplicate(&self) -> Option<&DuplicateNode> {

@@ -24,6 +24,7 @@ mod brokers;
 mod clients;
 mod config;
 mod context;
+mod departure;
 mod doubt;
 mod forwarding;
 mod founding;
@@ -60,8 +61,9 @@ use std::time::Duration;
 
 pub use batching::Wait;
 pub use config::Config;
+pub use departure::GivenUp;
 pub use health::{LONG_TURN, ReadBudget};
-pub use identity::{DuplicateNode, GivenUp};
+pub use identity::DuplicateNode;
 pub use metrics::{Counters, Metrics, ReplicaView};
 pub use node::Node;
 pub use salvage::{Salvage, SalvageError};

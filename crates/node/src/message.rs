@@ -137,6 +137,8 @@ pub(crate) enum PeerMessage {
     Tables(crate::partitions::TableMessage),
     /// Between a node that stops or has started, and its witnesses. Since [`Version::SAFEGUARDS`].
     Witness(crate::witness::Message),
+    /// From the controller, in answer to a report: the nodes that have been given up. Since [`Version::SAFEGUARDS`].
+    GivenUp(Vec<NodeId>),
 }
 
 impl PeerMessage {
@@ -181,6 +183,8 @@ pub(crate) enum ControllerRequest {
     Survivors(NodeId, BootId, Vec<tidelog_control::Survivor>),
     /// What `status` should say of a node's disk. Since [`Version::SAFEGUARDS`].
     Notices(NodeId, crate::notices::Notices),
+    /// The nodes that the sender has been told to give up. Since [`Version::SAFEGUARDS`].
+    GivenUp(Vec<NodeId>),
 }
 
 /// A step in the transfer of one message, which is about the map or about a group's log.

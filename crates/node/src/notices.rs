@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::wire::{AdminResponse, Refusal, Response, WaitingGroup};
 use tidelog_protocol::{Address, Instant, NodeId};
+use tidelog_storage::Store;
 
 /// The most of each kind that a status lists.
 const MAX_NOTICES: usize = 8;
@@ -18,7 +19,7 @@ pub(crate) struct Notices {
 }
 
 impl Notices {
-    pub fn of(me: &Address, waiting: &[WaitingGroup], can_leave_proof: bool) -> Self {
+    pub fn of(me: &Address, waiting: &[WaitingGroup], store: &Store) -> Self {
         let silent = waiting.iter().flat_map(|group| &group.silent).map(|member| {
             format!(
                 "some groups wait to hear from {0}, since another member's disk may have gone back in time. Start it \
@@ -33,11 +34,26 @@ impl Notices {
                 member.address
             )
         });
-        let no_proof = (!can_leave_proof).then(|| {
+        let no_proof = (!store.can_leave_proof()).then(|| {
             format!("{me} cannot keep a count of its writes, so after any restart it waits for the others: see --run-dir")
         });
-        Self { problems: silent.chain(cut_short).collect(), warnings: no_proof.into_iter().collect() }
+        let warnings = no_proof.into_iter().chain(set_aside(me, store)).collect();
+        Self { problems: silent.chain(cut_short).collect(), warnings }
     }
+}
+
+fn set_aside(me: &Address, store: &Store) -> Option<String> {
+    let (files, records): (Vec<_>, Vec<u64>) =
+        store.set_aside_files().map(|(file, records)| (file.to_string(), records)).unzip();
+    let named = files[..files.len().min(MAX_NOTICES)].join(", ");
+    let more = if files.len() > MAX_NOTICES { " and others" } else { "" };
+    (!files.is_empty()).then(|| {
+        format!(
+            "{me} has {} record(s) that may have been saved and are not in the log, in {named}{more} in its folder. \
+             `tidelog produce --json` reads such a file, but that can double and reorder them. Move it away afterwards",
+            records.iter().sum::<u64>()
+        )
+    })
 }
 
 /// What this node and others have lately said.

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_consensus::{Loss, Message, Misgivings, Trust};
 use tidelog_control::Map;
-use tidelog_protocol::{BootId, LogId, NodeId, codec, marks};
+use tidelog_protocol::{BootId, LogId, NodeId, Version, codec, marks};
 use tidelog_storage::{Proof, Store, Watermark};
 
 use crate::doubt::Doubt;
@@ -34,6 +34,8 @@ pub(crate) struct Suspicion {
     pub misgivings: Misgivings,
     /// The running nodes whose lost writes an operator has given up.
     pub written_off: BTreeSet<NodeId>,
+    /// The nodes that others say have been given up, until that is acted on.
+    pub said_to_be_given_up: BTreeSet<NodeId>,
     /// Every log has been demoted during this boot, so a further sign says nothing new.
     has_demoted_all: bool,
     /// The write that makes those demotions durable.
@@ -161,6 +163,13 @@ impl Suspicion {
         if self.misgivings != Misgivings::default() || store.note(MISGIVINGS_NOTE).is_some() {
             store.set_note(MISGIVINGS_NOTE, codec::encode(&self.misgivings).into());
         }
+    }
+
+    /// The nodes that have been given up, if there are any and the cluster's version has a message for that.
+    pub fn given_up_to_tell(&self, store: &Store) -> Option<Vec<NodeId>> {
+        let given_up = &self.misgivings.given_up;
+        (!given_up.is_empty() && store.version() >= Version::SAFEGUARDS)
+            .then(|| given_up.iter().copied().collect())
     }
 
     /// A loss is made good once every log has caught up.

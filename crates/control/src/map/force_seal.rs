@@ -71,6 +71,13 @@ impl Map {
         self.safeguards.kept_endings.get(&id).map(|(_, ending)| *ending)
     }
 
+    /// How much was kept of each partition whose seal has been forced, as far as the map remembers.
+    pub fn forced_endings(&self) -> impl Iterator<Item = (PartitionId, Ending)> {
+        let shown =
+            self.forcing.condemned.iter().filter_map(|id| Some((*id, self.entry(*id)?.partition.ending?)));
+        shown.chain(self.safeguards.kept_endings.iter().map(|(id, (_, ending))| (*id, *ending)))
+    }
+
     pub(super) fn note_kept_ending(&mut self, id: PartitionId, stream: StreamId, ending: Ending) {
         if self.has_safeguards() {
             self.safeguards.kept_endings.insert(id, (stream, ending));

@@ -79,6 +79,9 @@ impl MetadataHost {
                 if let Some(time) = office.controller.time_of_day(now, map) {
                     cx.peers.post(report.member.id, PeerMessage::Time(time));
                 }
+                if let Some(given_up) = cx.suspicion.given_up_to_tell(&cx.store) {
+                    cx.peers.post(report.member.id, PeerMessage::GivenUp(given_up));
+                }
                 office.controller.on_report(now, map, report, orders);
             }
             ControllerRequest::Outcome(intent, decision) => {
@@ -88,6 +91,7 @@ impl MetadataHost {
                 office.controller.on_survivors(node, boot, logs)
             }
             ControllerRequest::Notices(node, notices) => _ = cx.notices.post(now.instant, node, notices),
+            ControllerRequest::GivenUp(nodes) => cx.suspicion.said_to_be_given_up.extend(nodes),
             ControllerRequest::Commits(shard, index, commits) => cx.tiering.on_commits(shard, index, commits),
             ControllerRequest::Call(call, request) if office.confirming.len() < MAX_WAITING => {
                 if still_leads {

@@ -14,11 +14,12 @@ use tidelog_tiering::Event;
 use super::Node;
 use crate::batching::{Leg, MAX_BACKLOG_BYTES, Traffic};
 use crate::context::Effect;
+use crate::departure::{Departure, KeptEndings};
 use crate::message::{Envelope, GIVEN_UP, Hello, PeerMessage};
 use crate::peers::PeerEvent;
 use crate::routing::{Hop, OwnReplica};
 use crate::suspicion::Exposed;
-use crate::{GivenUp, bootstrap, clients, signals};
+use crate::{bootstrap, clients, signals};
 
 /// For how many batch intervals a new partition takes in the records that its parents sent back.
 const INTERVALS_OF_YOUTH: u32 = 4;
@@ -104,12 +105,21 @@ impl Node {
         }
         // What it remembers is of a history that the others have left.
         if cx.suspicion.misgivings.given_up.contains(&hello.member.id) {
-            return cx.peers.on_hello(conn, hello, net);
+            if !cx.peers.transport().was_dialled(conn) {
+                net.send(conn, &cx.peers.transport().hello(Some(hello.member.id)));
+            }
+            if self.map.map().has_safeguards() {
+                net.send(conn, &self.map.map().forced_endings().collect::<KeptEndings>());
+            }
+            return cx.peers.close(conn, net);
         }
         let seen = hello.watermark.as_ref().filter(|_| hello.to == Some(cx.me));
         if seen.is_some_and(|seen| seen.watermark == GIVEN_UP) {
-            self.identity.given_up = Some(GivenUp);
-            return cx.peers.close(conn, net);
+            if !cx.peers.transport().was_dialled(conn) {
+                net.send(conn, &cx.peers.transport().hello(Some(hello.member.id)));
+            }
+            self.departure = Some(Departure::begin(conn, cx.now.instant));
+            return;
         }
         if let Some(seen) = seen
             && let Some(exposed) =
@@ -210,6 +220,7 @@ impl Node {
             PeerMessage::Tables(message) => self.partitions.on_table_message(from, message, &mut self.cx),
             PeerMessage::Shortage(shortage) => self.partitions.on_shortage(now, from, shortage),
             PeerMessage::Witness(message) => self.on_witness_message(from, message),
+            PeerMessage::GivenUp(nodes) => self.cx.suspicion.said_to_be_given_up.extend(nodes),
             // The transport has expanded those that came in an envelope, and they mean nothing elsewhere.
             PeerMessage::DirectWrites(_) | PeerMessage::DirectAcks(_) => {}
         }

@@ -82,12 +82,14 @@ impl Node {
     pub(super) fn post_notices(&mut self) {
         let has_demoted_groups = self.groups().any(Group::is_demoted);
         self.cx.suspicion.review_loss(has_demoted_groups, &mut self.cx.store);
-        let notices =
-            Notices::of(&self.config.advertise, &self.waits().groups, self.cx.store.can_leave_proof());
+        let notices = Notices::of(&self.config.advertise, &self.waits().groups, &self.cx.store);
         let earlier = self.cx.notices.post(self.cx.now.instant, self.cx.me, notices.clone());
         notices.problems.difference(&earlier.problems).for_each(|problem| tracing::warn!("{problem}"));
         if notices != Notices::default() && self.version() >= Version::SAFEGUARDS {
             self.cx.ask_controller(ControllerRequest::Notices(self.cx.me, notices));
+        }
+        if let Some(given_up) = self.cx.suspicion.given_up_to_tell(&self.cx.store) {
+            self.cx.ask_controller(ControllerRequest::GivenUp(given_up));
         }
     }
 
@@ -132,11 +134,7 @@ impl Node {
             GiveUp::Node(node) if node == cx.me || cx.peers.health().is_connected(node) => {
                 return Err(Refusal::Invalid(format!("node {node} is running: switch it off first")));
             }
-            GiveUp::Node(node) => {
-                tracing::warn!(%node, "an operator has given this node up");
-                cx.suspicion.misgivings.given_up.insert(node);
-                cx.peers.shut_out(node, net);
-            }
+            GiveUp::Node(node) => self.shut_out(node, net),
             GiveUp::LostWrites(node) => {
                 tracing::warn!(%node, "an operator has given up the writes that this node has lost");
                 let own_loss = cx.suspicion.misgivings.loss.as_mut().filter(|_| node == cx.me);
@@ -144,10 +142,30 @@ impl Node {
                 cx.suspicion.written_off.insert(node);
             }
         }
-        cx.suspicion.save_misgivings(&mut cx.store);
-        cx.suspicion.on_demoted(&cx.store);
-        self.for_each_group(Group::is_recovering, |_| {});
+        self.act_on_misgivings();
         Ok(Response::Admin(AdminResponse::Done))
+    }
+
+    /// A node that was down during the command hears of it from the controller.
+    pub(super) fn heed_word_of_given_up(&mut self, net: &mut dyn Network) {
+        for node in std::mem::take(&mut self.cx.suspicion.said_to_be_given_up) {
+            if node != self.cx.me && !self.cx.suspicion.misgivings.given_up.contains(&node) {
+                self.shut_out(node, net);
+                self.act_on_misgivings();
+            }
+        }
+    }
+
+    fn shut_out(&mut self, node: NodeId, net: &mut dyn Network) {
+        tracing::warn!(%node, "an operator has given this node up");
+        self.cx.suspicion.misgivings.given_up.insert(node);
+        self.cx.peers.shut_out(node, net);
+    }
+
+    fn act_on_misgivings(&mut self) {
+        self.cx.suspicion.save_misgivings(&mut self.cx.store);
+        self.cx.suspicion.on_demoted(&self.cx.store);
+        self.for_each_group(Group::is_recovering, |_| {});
     }
 }
 

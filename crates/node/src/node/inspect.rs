@@ -38,7 +38,7 @@ impl Node {
 
     /// Look after each turn. If it has been, the process must stop.
     pub fn given_up(&self) -> Option<GivenUp> {
-        self.identity.given_up
+        self.departure.as_ref().filter(|it| it.is_over()).map(|_| GivenUp)
     }
 
     /// The cluster version that it runs at.

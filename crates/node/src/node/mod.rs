@@ -20,6 +20,7 @@ use crate::admission::{Admission, Budget};
 use crate::batching::{Aligned, Batcher};
 use crate::clients::Clients;
 use crate::context::Context;
+use crate::departure::Departure;
 use crate::forwarding::Forwarding;
 use crate::founding::SeedCheck;
 use crate::groups::CoordinatorShards;
@@ -49,6 +50,8 @@ pub struct Node {
     claims: Claims,
     last_words: LastWords,
     farewell: Farewell,
+    /// Present once it knows that it has been given up.
+    departure: Option<Departure>,
     load: Load,
     admission: Admission,
     batcher: Batcher,
@@ -93,6 +96,7 @@ impl Node {
             claims: if config.strict_recovery { Claims::default() } else { Claims::load(&store) },
             last_words: LastWords::default(),
             farewell: Farewell::default(),
+            departure: None,
             load: Load::default(),
             admission: Admission::new(budget, (&store).into()),
             batcher: Batcher::new(schedule),
@@ -268,6 +272,7 @@ impl Node {
         }
         self.partitions.follow_store(self.map.map(), &mut self.cx, net);
         self.follow_tiering(net);
+        self.heed_word_of_given_up(net);
         for ((from, log), inquiry) in self.cx.suspicion.release_inquiries(&self.cx.store) {
             self.on_message(from, PeerMessage::Raft(log, inquiry));
         }
@@ -345,7 +350,9 @@ impl Endpoint for Node {
 
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         self.set_time(now);
-        if self.clients.contains(conn) {
+        if let Some(departure) = &mut self.departure {
+            departure.on_frame(conn, body, &mut self.cx.store);
+        } else if self.clients.contains(conn) {
             self.on_client_frame(conn, body, net);
         } else if self.cx.peers.transport().owns(conn) {
             self.on_peer_frame(conn, body, net);
@@ -366,11 +373,15 @@ impl Endpoint for Node {
         self.clients.on_lost(conn, &mut self.cx);
         self.forget_client(conn);
         self.identity.on_closed(conn);
+        self.departure.iter_mut().for_each(|it| it.on_closed(conn));
         self.cx.peers.on_closed(conn);
     }
 
     fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
         self.set_time(now);
+        if let Some(departure) = &mut self.departure {
+            return departure.turn(now.instant, &mut self.cx.store);
+        }
         let hello = || self.cx.peers.transport().hello(Some(self.cx.me));
         if let Some(wait_until) = self.identity.turn(now.instant, hello, &mut self.cx.store, net) {
             return wait_until;
@@ -410,7 +421,9 @@ impl Endpoint for Node {
     fn frame_limit(&self, conn: ConnId) -> usize {
         if self.clients.contains(conn) {
             frame::MAX_REQUEST_BYTES
-        } else if self.cx.peers.transport().peer_on(conn).is_some() {
+        } else if self.cx.peers.transport().peer_on(conn).is_some()
+            || self.departure.as_ref().is_some_and(|it| it.awaits(conn))
+        {
             frame::MAX_BYTES
         } else {
             frame::MAX_GREETING_BYTES

@@ -223,7 +223,9 @@ impl World {
         else {
             broken!(Sanity, "the cluster does not give its status");
         };
-        Ok(status.problems.into_iter().chain(status.warnings).next())
+        // Only an operator can deal with records that are set aside.
+        let warnings = status.warnings.into_iter().filter(|warning| !warning.contains("set-aside-"));
+        Ok(status.problems.into_iter().chain(warnings).next())
     }
 
     /// Every stream but the topic, which has checks of its own.

@@ -74,45 +74,6 @@ fn known_issue_a_copy_of_a_sole_replicas_blocks_keeps_its_address() {
     });
 }
 
-/// The member that was down links with it, and takes it for a running node.
-#[test]
-#[should_panic(expected = "it takes part again")]
-fn known_issue_a_node_that_was_down_is_not_told_of_one_that_was_given_up() {
-    Scenario::of(4, 1).play(|s| {
-        let [lost, b, c] = s.members(METADATA);
-        let absent = s.cast_one(s.nodes().filter(|it| ![lost, b, c].contains(it)));
-        let replicas: [_; 3] = s.members(P1);
-        s.assume(!replicas.contains(&absent));
-        s.nodes().for_each(|node| s.cut_power(node));
-        [b, c].into_iter().for_each(|node| s.start(node));
-        s.wait(secs(3));
-        s.give_up_and_save(lost);
-        s.start(absent);
-        s.wait(secs(5));
-        s.cut(&[Host::Node(lost)], &[Host::Node(b), Host::Node(c)]);
-        s.start(lost);
-        s.wait(secs(6));
-        s.expect(Promise::Agreement, !s.is_running(lost), "it takes part again");
-    });
-}
-
-#[test]
-#[should_panic(expected = "nothing is set aside")]
-fn known_issue_a_node_that_was_given_up_does_not_set_its_records_aside() {
-    Scenario::of(3, 1).losing_records().play(|s| {
-        s.allow_forks();
-        let how = Restoration::Rebooted;
-        let [a, b, _] = crate::bad_disks::roll_back(s, Kept::Records, how, crate::bad_disks::Observer::None);
-        s.start(b);
-        s.wait(secs(3));
-        s.give_up_and_save(a);
-        s.start(a);
-        s.wait(secs(6));
-        let files = s.back_up(a).list().unwrap_or_default();
-        s.expect(Promise::Saved, files.contains(&FileName::SetAside(P1)), "nothing is set aside");
-    });
-}
-
 /// `a` may not lead, and its last entries never reach the member that could.
 #[test]
 #[should_panic(expected = "has a leader that lacks a saved record")]

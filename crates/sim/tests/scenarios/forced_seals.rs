@@ -3,7 +3,7 @@
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{AdminChange, AdminRequest, Request};
 use tidelog_protocol::{Offset, PartitionId};
-use tidelog_sim::Progress;
+use tidelog_sim::{Damage, Progress};
 use tidelog_storage::{Disk, FileName};
 
 use crate::damage::lose_the_only_copies;
@@ -166,10 +166,8 @@ fn a_node_that_returns_with_a_dropped_child_sets_its_records_aside() {
     });
 }
 
-/// The operator has to look in each node's log, or in its folder.
 #[test]
-#[should_panic(expected = "the status does not tell")]
-fn known_issue_the_status_does_not_tell_of_records_that_are_set_aside() {
+fn the_status_tells_of_records_that_are_set_aside_for_as_long_as_their_file_is_there() {
     Scenario::of(7, 1).losing_records().play(|s| {
         let [a, b, c] = members(s);
         die_with_a_tail(s, a, 3);
@@ -177,8 +175,18 @@ fn known_issue_the_status_does_not_tell_of_records_that_are_set_aside() {
         s.start(a);
         force(s, P1);
         expect_set_aside(s, a, P1, 3);
-        let status = format!("{:?}", s.ask(Request::Admin(AdminRequest::Status)));
-        s.expect(Promise::Saved, status.contains("set-aside"), "the status does not tell of them");
+        let expect_told = |s: &mut Stage, is_there| {
+            s.wait(secs(10));
+            let status = format!("{:?}", s.ask(Request::Admin(AdminRequest::Status)));
+            let tells = status.contains("has 3 record(s)") && status.contains("set-aside-1");
+            s.expect(Promise::Saved, tells == is_there, format_args!("the status is {status}"));
+        };
+        expect_told(s, true);
+        s.kill(a);
+        s.start(a);
+        expect_told(s, true);
+        s.damage(a, Some(FileName::SetAside(P1)), Damage::Lose);
+        expect_told(s, false);
     });
 }
 
@@ -289,5 +297,45 @@ fn known_issue_an_old_folder_that_is_not_declared_lets_a_deposed_leaders_tail_be
         [a, b].into_iter().for_each(|node| s.salvage(node).unwrap());
         s.restore_beside(3);
         expect_end(s, P1, 1);
+    });
+}
+
+/// The same in a forced seal. The third replica has committed other records at those offsets.
+#[test]
+fn records_that_lose_their_place_to_a_deposed_leaders_tail_are_set_aside() {
+    Scenario::of(7, 1).losing_records().play(|s| {
+        s.allow_forks();
+        let [a, b, c] = members(s);
+        s.save(Van(1));
+        s.wait(secs(2));
+        // No other node learns of a write that would expose the backup.
+        let outsiders: Vec<_> = s.nodes().filter(|it| ![a, b, c].contains(it)).map(Host::Node).collect();
+        s.cut(&[Host::Node(b)], &outsiders);
+        s.hold(appends(P1).from(a));
+        s.wait(secs(2));
+        let backup = s.back_up(b);
+        s.write_through(a);
+        for _ in 0..8 {
+            s.send(Van(1));
+            s.wait(ms(20));
+        }
+        s.cut_power(a);
+        let (gateway, nodes): (_, Vec<_>) = (s.gateway(), s.nodes().map(Host::Node).collect());
+        s.cut(&[gateway], &nodes);
+        s.write_through(c);
+        (0..2).for_each(|_| _ = s.save(Van(2)));
+        s.wait(secs(2));
+        [b, c].into_iter().for_each(|node| s.cut_power(node));
+        s.restore(b, &backup, Restoration::Rebooted);
+        s.reconnect_all();
+        s.cut(&[gateway], &nodes);
+        [a, b].into_iter().for_each(|node| s.start(node));
+        force(s, P1);
+        let ending = if let Standing::Sealed(it) = s.map().standing(P1) { it.ending } else { None };
+        s.assume(ending.is_some_and(|it| it.offset > 1));
+
+        s.start(c);
+        s.wait(secs(10));
+        expect_set_aside(s, c, P1, 2);
     });
 }

@@ -4,6 +4,7 @@ use tidelog_protocol::wire::{AdminRequest, AdminResponse, Request, Response};
 use tidelog_storage::{Disk, FileName};
 
 use crate::bad_disks::{EVERY_KIND, Kept, Observer, roll_back};
+use crate::forced_seals::expect_set_aside;
 use crate::script::*;
 
 /// Demands that nothing is acknowledged, and that `status` says what to do about `node`.
@@ -204,5 +205,42 @@ fn a_sole_replica_that_has_moved_goes_on_at_the_operators_word() {
         s.start(0);
         waits_for(s, 0);
         s.give_up_and_save(0);
+    });
+}
+
+#[test]
+fn a_node_that_was_down_is_told_of_one_that_was_given_up() {
+    Scenario::of(4, 1).play(|s| {
+        let [lost, b, c] = s.members(METADATA);
+        let absent = s.cast_one(s.nodes().filter(|it| ![lost, b, c].contains(it)));
+        let replicas: [_; 3] = s.members(P1);
+        s.assume(!replicas.contains(&absent));
+        s.nodes().for_each(|node| s.cut_power(node));
+        [b, c].into_iter().for_each(|node| s.start(node));
+        s.wait(secs(3));
+        s.give_up_and_save(lost);
+        s.start(absent);
+        s.wait(secs(5));
+        s.cut(&[Host::Node(lost)], &[Host::Node(b), Host::Node(c)]);
+        s.start(lost);
+        s.wait(secs(6));
+        s.expect(Promise::Agreement, !s.is_running(lost), "it takes part again");
+    });
+}
+
+#[test]
+fn a_node_that_was_given_up_sets_its_records_aside() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        s.allow_forks();
+        s.save(Van(1));
+        let how = Restoration::Rebooted;
+        let [a, b, _] = roll_back(s, Kept::Records, how, Observer::None);
+        s.start(b);
+        waits_for(s, a);
+        s.give_up_and_save(a);
+        s.start(a);
+        s.wait(secs(6));
+        expect_set_aside(s, a, P1, 1);
+        s.expect(Promise::Agreement, !s.is_running(a), "it takes part again");
     });
 }

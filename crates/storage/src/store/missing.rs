@@ -7,6 +7,7 @@
 use tidelog_protocol::{LogId, PartitionId, marks};
 
 use super::Store;
+use super::setting_aside::{Counts, count_records};
 use crate::wal::{Growth, Op};
 use crate::{Fatal, FileName, WriteError};
 
@@ -15,7 +16,8 @@ const TICKS_BETWEEN_LISTINGS: u32 = 5;
 
 pub(super) struct Watch {
     wal_files: Growth,
-    ticks: u32,
+    ticks_to_listing: u32,
+    pub set_aside: Counts,
     /// How far the write-ahead log had got when one of its files was last seen to be lost.
     lost_at_bytes: Option<u64>,
 }
@@ -23,20 +25,29 @@ pub(super) struct Watch {
 pub(super) struct Missing {
     of_wal: Vec<FileName>,
     others: Vec<FileName>,
+    /// If the folder was listed.
+    set_aside: Option<Counts>,
 }
 
 impl Watch {
     pub fn new(wal_files: Growth) -> Self {
-        Self { wal_files, ticks: 0, lost_at_bytes: None }
+        Self { wal_files, ticks_to_listing: 0, set_aside: Counts::new(), lost_at_bytes: None }
+    }
+
+    pub fn list_soon(&mut self) {
+        self.ticks_to_listing = 0;
     }
 }
 
 impl Store {
     /// A job's way to find what is missing.
     pub(super) fn plan_search(&mut self) -> impl FnOnce() -> Result<Missing, Fatal> + use<> {
-        self.watch.ticks = (self.watch.ticks + 1) % TICKS_BETWEEN_LISTINGS;
+        let lists = self.watch.ticks_to_listing == 0;
+        self.watch.ticks_to_listing =
+            if lists { TICKS_BETWEEN_LISTINGS } else { self.watch.ticks_to_listing } - 1;
+        let counts = lists.then(|| self.watch.set_aside.clone());
         let mut expected = Vec::new();
-        if self.watch.ticks == 0 {
+        if lists {
             expected.extend(self.files().filter_map(|partition| self.needed_file(partition)));
             expected.extend(self.sharing.retired());
         }
@@ -46,17 +57,20 @@ impl Store {
                 Err(WriteError::Fatal(fatal)) => return Err(fatal),
                 result => result.unwrap_or_default(),
             };
-            let (listed, mut others) =
-                (if expected.is_empty() { Vec::new() } else { disk.list()? }, Vec::new());
+            let (listed, mut others) = (if lists { disk.list()? } else { Vec::new() }, Vec::new());
             for file in expected.into_iter().filter(|file| listed.binary_search(file).is_err()) {
                 // Looking at it also closes its descriptor.
                 others.extend((disk.size(file)? == 0).then_some(file));
             }
-            Ok(Missing { of_wal, others })
+            let set_aside = counts.map(|earlier| count_records(&*disk, &listed, &earlier)).transpose()?;
+            Ok(Missing { of_wal, others, set_aside })
         }
     }
 
-    pub(super) fn on_searched(&mut self, Missing { of_wal, others }: Missing) {
+    pub(super) fn on_searched(&mut self, Missing { of_wal, others, set_aside }: Missing) {
+        if let Some(counts) = set_aside {
+            self.watch.set_aside = counts;
+        }
         let travelled_bytes = self.shared.wal.borrow().travelled_bytes();
         self.watch.lost_at_bytes = (!of_wal.is_empty()).then_some(travelled_bytes);
         if !of_wal.is_empty() && self.written() == self.durable() {

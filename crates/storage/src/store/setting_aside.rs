@@ -1,13 +1,17 @@
 //! Keeping the records that a partition's chosen ending leaves out. They may have been saved, so they are never deleted.
 
-use tidelog_protocol::{Ending, LogId, PartitionId, marks};
+use std::collections::BTreeMap;
+
+use tidelog_protocol::{Ending, LogId, LogPosition, PartitionId, marks};
 
 use super::{Event, Store};
-use crate::content::Content;
+use crate::content::{Content, Outline};
 use crate::error::if_intact;
 use crate::lines::append_lines;
 use crate::segment::{Chunk, Footer, SegmentFile};
-use crate::{Entry, FileName, Lane, WriteError};
+use crate::{Disk, Entry, Fatal, FileName, Lane, WriteError};
+
+const READ_BYTES: usize = 1 << 20;
 
 /// What this node has of a partition, beyond what is kept.
 enum Remainder {
@@ -26,6 +30,7 @@ impl Store {
     pub fn set_aside(&mut self, partition: PartitionId, kept: Ending) -> bool {
         let Some(work) = self.plan_setting_aside(partition, kept) else { return false };
         self.spawn(Lane::Write, work, move |store, result| {
+            store.watch.list_soon();
             match store.unless_full(result)? {
                 Some(()) => store.events.push_back(Event::SetAside(partition)),
                 None => store.without_room.push((partition, kept)),
@@ -49,6 +54,17 @@ impl Store {
         Some(move || remainder.write(&file))
     }
 
+    /// The `set-aside` files that were lately in the folder, and how many records each has.
+    pub fn set_aside_files(&self) -> impl Iterator<Item = (FileName, u64)> {
+        let files = self.watch.set_aside.iter().map(|(id, (_, records))| (FileName::SetAside(*id), *records));
+        files.filter(|(_, records)| *records > 0)
+    }
+
+    /// Whether something that was to be set aside waits for room.
+    pub fn lacks_room_to_set_aside(&self) -> bool {
+        !self.without_room.is_empty()
+    }
+
     pub(super) fn retry_setting_aside(&mut self) {
         for (partition, kept) in std::mem::take(&mut self.without_room) {
             if !self.set_aside(partition, kept) {
@@ -58,14 +74,46 @@ impl Store {
     }
 }
 
+/// How much of a log is known to be in the one that ends at `end`.
+fn last_shared_index(content: &Content, end: LogPosition) -> u64 {
+    let Outline { terms, committed, .. } = &content.outline;
+    let later_terms = terms.iter().find(|first| first.term > end.term);
+    let last = later_terms.map_or(content.tail.last_index(), |first| first.index - 1).min(end.index);
+    // Two logs that have an entry of one leader's are the same up to it.
+    if content.term(last) == Some(end.term) {
+        return last;
+    }
+    // An old folder can make a majority for a deposed leader's tail, which then lacks what was committed in its place.
+    if *committed <= last && *committed < end.index { *committed } else { 0 }
+}
+
+/// The size of each `set-aside` file, and how many records it has.
+pub(super) type Counts = BTreeMap<PartitionId, (u64, u64)>;
+
+/// Counts the lines of those among `files` that are not as they were `earlier`.
+pub(super) fn count_records(disk: &dyn Disk, files: &[FileName], earlier: &Counts) -> Result<Counts, Fatal> {
+    let mut counts = Counts::new();
+    for file in files {
+        let FileName::SetAside(partition) = file else { continue };
+        let bytes = disk.size(*file)?;
+        let mut records = 0;
+        match earlier.get(partition).filter(|(size, _)| *size == bytes) {
+            Some((_, known)) => records = *known,
+            None => {
+                for at in (0..bytes).step_by(READ_BYTES) {
+                    records +=
+                        disk.read(*file, at, READ_BYTES)?.iter().filter(|it| **it == b'\n').count() as u64;
+                }
+            }
+        }
+        counts.insert(*partition, (bytes, records));
+    }
+    Ok(counts)
+}
+
 impl Remainder {
     fn of_log(content: &Content, Ending { position: end, .. }: Ending) -> Option<Self> {
-        let image = content.image();
-        let committed = image.outline.committed.min(end.index);
-        // Two logs that have an entry of one leader's are the same up to it.
-        let is_shared = |index: &u64| content.term(*index) == Some(end.term);
-        let last_index = content.tail.last_index();
-        let after_index = (committed..=last_index.min(end.index)).rev().find(is_shared).unwrap_or(committed);
+        let (image, after_index) = (content.image(), last_shared_index(content, end));
         let mut chunks = image.outline.chunks;
         chunks.retain(|chunk| chunk.last_index > after_index);
         let has_records = |entry: &Entry| entry.index > after_index && !entry.block.is_empty();
