@@ -7,13 +7,19 @@
 **Fix.** A node whose folder lacks an unknown number of entries says so, until its logs have caught up. It knows that from the machine's count of its writes, or else from a file that is short or
 missing, or from `--restored`. If such members are a majority, the group waits for [`node give-up`](one-lost-disk-ended-a-cluster.md), which leaves a gap in the offsets.
 
-Refusing in every such case would stop a cluster whose third node has everything. So a loss does not count where a sound member shows that it was in touch
-after the point at which the folder ends, by its watermark or by a longer log.
+**Tests.** `a_majority_that_has_lost_the_end_of_its_log_does_not_go_on`, and the three after it in `giving_up.rs`.
 
-**Tests.** `a_majority_that_has_lost_the_end_of_its_log_does_not_go_on`, and `…_catches_up_from_the_member_that_saw_it`.
+**Cost.** A cluster whose folders are all put back from backups, and a damaged group of one, now need the command.
 
-**Cost.** A cluster whose folders are all put back from backups, and a damaged group of one, now need the command. No format changes.
+## The first fix still lost records
 
-**Left.** If the sound member saw the first of the lost writes and missed the last, the group goes on without those. After a boot nothing says how far the lost writes went.
+Refusing in every such case would stop a cluster whose third node has everything. So a loss did not count where a sound member showed that it was in touch
+after the point at which the folder ends. A second reader had that member see the first of the lost writes and miss the last, and the group went on in silence.
 
-**A second reader** showed what is left, as a `known_issue_…` scenario in `doubt_left.rs`.
+Having been in touch now counts for nothing. Beside its count of writes, the machine remembers [how far each log was synced](../../crates/storage/src/ends.rs). A cut does not count
+if some replica's log goes as far as that. Where the machine has booted, nothing is known, and the group waits: to the third member, being killed before the last write and after it look the same.
+Test: `two_logs_are_cut_and_the_third_member_saw_only_the_first_of_the_lost_writes`.
+
+**Cost.** Two of three folders that are cut or declared old, on machines that have booted, need the command even if the third has everything. The seal is then forced, and sets aside what the third does not know to be committed.
+The test of that case demanded writes without the command. It now demands none before it, writes within 5 s of it, and every record: `…_waits_for_the_operator_and_loses_nothing`.
+Each sync with entries is followed by one more write to memory, of about 10 bytes for each log. The note of a loss has changed, and no release has it.

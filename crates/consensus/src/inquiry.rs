@@ -181,6 +181,11 @@ impl Inquiry {
         self.answers.get(&member)
     }
 
+    /// The furthest that another member's log goes.
+    pub fn best_answer(&self) -> LogPosition {
+        self.answers.values().map(|answer| answer.last).max().unwrap_or_default()
+    }
+
     fn has_heard(&self, node: NodeId) -> bool {
         node == self.me || self.answers.contains_key(&node)
     }

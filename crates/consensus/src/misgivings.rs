@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::NodeId;
+use tidelog_storage::LogEnds;
 
 /// The node keeps this on its disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,8 +21,8 @@ pub struct Loss {
     /// Otherwise the folder is merely a copy, whose original may have run on. That stops only a sole replica,
     /// which has nobody to ask.
     pub is_certain: bool,
-    /// The nodes that have shown that they were in touch with this one after the point at which its folder ends.
-    pub followed_by: BTreeSet<NodeId>,
+    /// How far the logs had gone, as far as the machine remembered.
+    pub ends: LogEnds,
     /// An operator has let the metadata group and the coordinator shards go on.
     pub is_accepted: bool,
 }

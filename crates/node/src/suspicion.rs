@@ -74,8 +74,14 @@ impl Suspicion {
         let has_moved = identity::has_moved(&config.advertise, store);
         let is_old = proof == Proof::CutShort || (config.suspect_disk && proof != Proof::Complete);
         if is_old || (proof == Proof::None && (has_moved || store.was_damaged())) {
-            let is_certain = is_old || suspicion.misgivings.loss.as_ref().is_some_and(|it| it.is_certain);
-            suspicion.misgivings.loss = Some(Loss { is_certain, ..Loss::default() });
+            let earlier = suspicion.misgivings.loss.take();
+            let is_certain = is_old || earlier.as_ref().is_some_and(|it| it.is_certain);
+            let mut ends = store.lost_ends().clone();
+            // The last run may never have caught up with what was lost before it.
+            if let Some(earlier) = earlier {
+                ends.retain(|log, end| earlier.ends.get(log).inspect(|it| *end = (**it).max(*end)).is_some());
+            }
+            suspicion.misgivings.loss = Some(Loss { is_certain, ends, is_accepted: false });
             suspicion.save_misgivings(store);
         }
         if config.suspect_disk || has_moved {
@@ -88,18 +94,10 @@ impl Suspicion {
 
     /// Checks a watermark of this node that is held by a peer whose map has got to `map_index`. Demote the groups that
     /// it exposes, and then call [`on_demoted`](Self::on_demoted).
-    pub fn on_shown(
-        &mut self,
-        by: NodeId,
-        watermark: Watermark,
-        map_index: u64,
-        store: &mut Store,
-    ) -> Option<Exposed> {
+    pub fn on_shown(&mut self, watermark: Watermark, map_index: u64, store: &mut Store) -> Option<Exposed> {
         if store.has_written(watermark) {
             return None;
         }
-        self.misgivings.loss.iter_mut().for_each(|loss| _ = loss.followed_by.insert(by));
-        self.save_misgivings(store);
         self.contested_through = self.contested_through.max(map_index);
         store.set_note(SUSPECT_NOTE, codec::encode(&true).into());
         Some(if self.on_lost_boot(watermark.boot, store) {

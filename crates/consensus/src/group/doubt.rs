@@ -1,7 +1,7 @@
 //! What ends a replica's doubt of its disk, other than hearing every member, and what it waits for meanwhile.
 
 use tidelog_protocol::timing::CONNECT_TIMEOUT;
-use tidelog_protocol::{Instant, LogId, NodeId, Version, marks};
+use tidelog_protocol::{Instant, LogId, LogPosition, Version, marks};
 use tidelog_storage::{Lost, Store};
 
 use super::Group;
@@ -40,28 +40,23 @@ impl Group {
         }
     }
 
-    pub(super) fn heed_misgivings(&self, inquiry: &mut Inquiry, misgivings: &mut Misgivings) {
+    pub(super) fn heed_misgivings(&self, inquiry: &mut Inquiry, misgivings: &Misgivings) {
         // A partition does not go on, since it would use the offsets of what it has lost again. Its seal is forced.
         if !matches!(self.id, LogId::Partition(_)) {
             misgivings.given_up.iter().for_each(|member| inquiry.give_up(*member));
         }
-        if let Some(loss) = &mut misgivings.loss {
-            let has_more =
-                |member: &NodeId| inquiry.answer_of(*member).is_some_and(|it| it.last > self.last());
-            loss.followed_by.extend(inquiry.members().filter(has_more));
-        }
         inquiry.lost = self.lost(Some(inquiry), misgivings);
     }
 
-    /// What its log has lost. A loss of unknown size does not count if a sound member was there to see it written.
+    /// What its log has lost. A cut does not count if some log is known to go as far as this one did. A member that was
+    /// merely in touch at the time may have missed the last writes.
     pub(super) fn lost(&self, inquiry: Option<&Inquiry>, misgivings: &Misgivings) -> Lost {
-        let is_sound = |member: &NodeId| {
-            inquiry.and_then(|it| it.answer_of(*member)).is_some_and(|it| it.lost.last != UNKNOWN_END)
-        };
+        let is_reached =
+            |end: &LogPosition| self.last() >= *end || inquiry.is_some_and(|it| it.best_answer() >= *end);
         let is_cut_short = misgivings.loss.as_ref().is_some_and(|loss| {
             let is_accepted = loss.is_accepted && !matches!(self.id, LogId::Partition(_));
             let is_sole = self.members.voters == [self.me];
-            (loss.is_certain || is_sole) && !is_accepted && !loss.followed_by.iter().any(is_sound)
+            (loss.is_certain || is_sole) && !is_accepted && !loss.ends.get(&self.id).is_some_and(is_reached)
         });
         let known = self.log.lost();
         if is_cut_short && self.log.is_demoted() { Lost { last: UNKNOWN_END, ..known } } else { known }

@@ -122,8 +122,7 @@ impl Node {
             return;
         }
         if let Some(seen) = seen
-            && let Some(exposed) =
-                cx.suspicion.on_shown(hello.member.id, seen.watermark, hello.map_index, &mut cx.store)
+            && let Some(exposed) = cx.suspicion.on_shown(seen.watermark, hello.map_index, &mut cx.store)
         {
             self.identity.look_for(seen);
             let is_shared = |group: &Group| group.peers().any(|peer| peer == hello.member.id);

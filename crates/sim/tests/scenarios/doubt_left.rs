@@ -1,7 +1,5 @@
 //! Old disks that still get past the doubt of a start. Each of these is expected to fail.
 
-use tidelog_storage::{Disk, FileName};
-
 use crate::bad_disks::{Kept, refuses_without};
 use crate::script::*;
 
@@ -24,31 +22,6 @@ fn known_issue_a_witness_that_was_cut_off_for_a_whole_run_vouches_for_an_old_dis
         s.reconnect_all();
         s.start(b);
         refuses_without(s, a, Kept::Records);
-    });
-}
-
-#[test]
-#[should_panic(expected = "has a leader that lacks a saved record")]
-fn known_issue_two_logs_are_cut_and_the_third_member_saw_only_the_first_of_the_lost_writes() {
-    Scenario::of(3, 1).play(|s| {
-        s.allow_forks();
-        let [a, b, c] = s.members(P1);
-        s.save(Van(1));
-        s.wait(secs(2));
-        let backups = [a, b].map(|node| s.back_up(node));
-        s.save(Van(1));
-        s.wait(secs(2));
-        s.kill(c);
-        s.save(Van(1));
-        for (node, backup) in [a, b].into_iter().zip(&backups) {
-            let file =
-                backup.list().unwrap_or_default().into_iter().rfind(|it| matches!(it, FileName::Wal(_)));
-            file.into_iter().for_each(|file| backup.tamper(file, |bytes| _ = bytes.pop()));
-            s.restore(node, backup, Restoration::Rebooted);
-        }
-        s.nodes().for_each(|node| s.start(node));
-        let is_led = s.comes_true(secs(6), |world| world.leader_of(P1.into()).is_some());
-        s.expect(Promise::Agreement, !is_led, "it has a leader that lacks a saved record");
     });
 }
 

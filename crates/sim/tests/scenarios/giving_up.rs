@@ -126,17 +126,23 @@ fn the_metadata_group_does_not_go_on_behind_another_nodes_map() {
     });
 }
 
-/// Two nodes save records, and then the files that hold them are cut.
-fn cut_the_ends(s: &mut Stage, is_third_down: bool, reboots: bool) -> usize {
+/// Two nodes save three records, and then the files that hold them are cut. The third node has `seen` so many.
+fn cut_the_ends(s: &mut Stage, seen: usize, reboots: bool) -> usize {
     let [a, b, c] = s.members(P1);
     s.save(Van(1));
-    if is_third_down {
+    if seen == 0 {
         s.kill(c);
     }
     s.wait(secs(2));
     let backups = [a, b].map(|node| s.back_up(node));
-    (0..3).for_each(|_| _ = s.save(Van(1)));
-    s.wait(secs(2));
+    for saved in 1..=3 {
+        s.save(Van(1));
+        if saved == seen {
+            s.wait(secs(2));
+            s.kill(c);
+        }
+    }
+    s.wait(secs(if seen == 3 { 0 } else { 2 }));
     s.nodes().for_each(|node| s.kill(node));
     for (node, backup) in [a, b].into_iter().zip(&backups) {
         // What is left is as it was before those records, and a file is shorter than it should be.
@@ -153,7 +159,7 @@ fn a_majority_that_has_lost_the_end_of_its_log_does_not_go_on() {
     for reboots in [false, true] {
         Scenario::of(3, 1).losing_records().play(|s| {
             s.allow_forks();
-            let a = cut_the_ends(s, true, reboots);
+            let a = cut_the_ends(s, 0, reboots);
             waits_for(s, a);
             s.give_up_and_save(a);
             let offset = offset_of_next_record(s);
@@ -164,11 +170,39 @@ fn a_majority_that_has_lost_the_end_of_its_log_does_not_go_on() {
 }
 
 #[test]
-fn a_majority_that_has_lost_the_end_of_its_log_catches_up_from_the_member_that_saw_it() {
-    for reboots in [false, true] {
-        Scenario::of(3, 1).play(|s| {
-            cut_the_ends(s, false, reboots);
-            EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
+fn a_majority_that_has_lost_the_end_of_its_log_catches_up_from_the_member_that_has_it() {
+    Scenario::of(3, 1).play(|s| {
+        cut_the_ends(s, 3, false);
+        EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
+    });
+}
+
+/// After a boot nothing shows that the third member has it all.
+#[test]
+fn a_majority_that_has_lost_its_memory_too_waits_for_the_operator_and_loses_nothing() {
+    Scenario::of(3, 1).play(|s| {
+        let a = cut_the_ends(s, 3, true);
+        waits_for(s, a);
+        s.give_up_and_save(a);
+        EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
+    });
+}
+
+#[test]
+fn two_logs_are_cut_and_the_third_member_saw_only_the_first_of_the_lost_writes() {
+    for (reboots, restarts) in [(false, false), (false, true), (true, false)] {
+        Scenario::of(3, 1).losing_records().play(|s| {
+            s.allow_forks();
+            let a = cut_the_ends(s, 1, reboots);
+            if restarts {
+                s.wait(secs(1));
+                s.nodes().for_each(|node| s.kill(node));
+                s.nodes().for_each(|node| s.start(node));
+            }
+            waits_for(s, a);
+            s.give_up_and_save(a);
+            let offset = offset_of_next_record(s);
+            s.expect(Promise::Agreement, offset > 1 << 30, format_args!("offsets go on from {offset}"));
         });
     }
 }

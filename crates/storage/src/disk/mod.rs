@@ -113,7 +113,13 @@ pub trait Disk: Send + Sync {
     /// Keeps `tally` outside the folder, until the machine boots.
     fn remember(&self, tally: Tally) -> Result<(), Fatal>;
 
-    /// Whether that works.
+    /// The same for how far each log goes. Call it before the tally that covers them is kept.
+    fn remember_ends(&self, encoded: &[u8]) -> Result<(), Fatal>;
+
+    /// What was last given to that, perhaps torn, and perhaps with more after it.
+    fn recall_ends(&self) -> Vec<u8>;
+
+    /// Whether the machine can remember anything.
     fn can_remember(&self) -> bool;
 
     /// Hints that these bytes are about to be read.

@@ -324,6 +324,14 @@ impl Disk for RealDisk {
         self.run_file.as_ref().map_or(Ok(()), |file| lock(file).remember(tally))
     }
 
+    fn remember_ends(&self, encoded: &[u8]) -> Result<(), Fatal> {
+        self.run_file.as_ref().map_or(Ok(()), |file| lock(file).remember_ends(encoded))
+    }
+
+    fn recall_ends(&self) -> Vec<u8> {
+        self.run_file.as_ref().map(|file| lock(file).recall_ends()).unwrap_or_default()
+    }
+
     fn can_remember(&self) -> bool {
         self.run_file.as_ref().is_some_and(|file| lock(file).is_kept())
     }

@@ -17,6 +17,8 @@ use crate::Fatal;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// A machine that makes many short-lived nodes is rid of their files once there are this many.
 const MAX_FILES: usize = 1000;
+/// Where the ends of the logs are kept, after the tally.
+const ENDS_AT: u64 = 2048;
 
 /// The kernel's boot, the data folder, and the tally.
 type Content = (String, PathBuf, Tally);
@@ -69,15 +71,28 @@ impl RunFile {
         }
     }
 
-    /// A copy of a running node leaves the file to its original, for as long as that lives.
     pub fn remember(&mut self, tally: Tally) -> Result<(), Fatal> {
+        // A very long path runs into the ends, which then fail their checksum.
+        self.write(0, &codec::encode(&(&self.machine_boot, &self.data_folder, tally)))
+    }
+
+    pub fn remember_ends(&mut self, encoded: &[u8]) -> Result<(), Fatal> {
+        self.write(ENDS_AT, encoded)
+    }
+
+    pub fn recall_ends(&self) -> Vec<u8> {
+        let bytes = self.file.as_ref().and_then(|(path, _)| fs::read(path).ok()).unwrap_or_default();
+        bytes.get(ENDS_AT as usize..).unwrap_or_default().into()
+    }
+
+    /// A copy of a running node leaves the file to its original, for as long as that lives.
+    fn write(&mut self, at: u64, bytes: &[u8]) -> Result<(), Fatal> {
         let Some((path, file)) = &self.file else { return Ok(()) };
         self.is_locked = self.is_locked || file.try_lock().is_ok();
         if !self.is_locked {
             return Ok(());
         }
-        let bytes = codec::encode(&(&self.machine_boot, &self.data_folder, tally));
-        let written = file.write_all_at(&bytes, 0);
+        let written = file.write_all_at(bytes, at);
         // A count that has fallen behind would vouch for an old disk.
         if let Err(reason) = written {
             fs::remove_file(path).map_err(|_| Fatal::new("write", path, reason))?;
@@ -144,8 +159,10 @@ mod tests {
         let (mut file, first) = recalled(folder.path());
         assert_eq!(first, Recalled::Nothing);
         [300, 5].into_iter().for_each(|write| file.remember(tally(write)).unwrap());
+        file.remember_ends(b"ends").unwrap();
         drop(file);
         let (mut file, second) = recalled(folder.path());
+        assert!(file.recall_ends().starts_with(b"ends"));
         assert_eq!(second, Recalled::Tally(tally(5)));
 
         file.machine_boot = "an earlier boot".into();

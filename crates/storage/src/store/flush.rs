@@ -6,7 +6,7 @@ use super::Store;
 use crate::error::WriteError;
 use crate::log::State;
 use crate::wal::{Op, Subject, WalFile, Written};
-use crate::{Lane, Tally, Watermark};
+use crate::{Lane, Tally, Watermark, ends};
 
 /// The log is allowed to grow to this many times what it would cost to checkpoint everything in it.
 const SPAN_FOR_EACH_BYTE_CARRIED: u64 = 8;
@@ -61,18 +61,24 @@ impl Store {
         let (may_share, version) = (self.may_share(), self.version);
         let (disk, last) = (self.shared.disk.clone(), Watermark { boot: self.boot(), write });
         let last_with_entries = if batch.has_entries_of_a_group() { last } else { self.last_with_entries };
+        let (mut ends, mut are_remembered) = std::mem::take(&mut self.ends);
         let work = move || {
             let result = writer.files.require(version).and_then(|()| {
                 let written = writer.write(write, &batch, may_share)?;
                 // Nothing that rests on the write is sent before this.
+                if ends::follow(&mut ends, &batch) || !are_remembered {
+                    disk.remember_ends(&ends::encode(&ends, last.boot))?;
+                    are_remembered = disk.can_remember();
+                }
                 disk.remember(Tally { last, last_with_entries })?;
                 Ok(written)
             });
             // Otherwise the batch is freed here, off the loop.
             let unwritten = result.is_err().then_some(batch);
-            (writer, result, unwritten)
+            (writer, (ends, are_remembered), result, unwritten)
         };
-        self.spawn(Lane::Wal, work, move |store, (writer, result, unwritten)| {
+        self.spawn(Lane::Wal, work, move |store, (writer, ends, result, unwritten)| {
+            store.ends = ends;
             store.wal_capacity_bytes = writer.files.recycled_bytes();
             store.sharing.is_on = writer.files.head.file.is_shared;
             store.writer = Some(writer);

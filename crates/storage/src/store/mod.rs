@@ -48,7 +48,7 @@ use crate::basics::{Basics, Boot, Watermark};
 use crate::content::Image;
 use crate::log::Shared;
 use crate::wal::{Hold, Op, Writer};
-use crate::{Fatal, Lane, Log, Unavailable};
+use crate::{Fatal, Lane, Log, LogEnds, Unavailable};
 
 /// News from the store.
 #[derive(Debug)]
@@ -118,6 +118,9 @@ pub struct Store {
     proof: Proof,
     /// The last write that held entries of a group, as far as the machine remembers.
     last_with_entries: Watermark,
+    /// How far each log is synced, and whether the machine has been told in this run. They go away with the writer.
+    ends: (LogEnds, bool),
+    lost_ends: LogEnds,
     version: Version,
     logs: BTreeMap<LogId, Log>,
     /// By the log's serial, removals that wait for its last job, which could otherwise write to the segment
@@ -169,6 +172,11 @@ impl Store {
     /// run's word for that as soon as it has written anything, so act on it in the first change.
     pub fn proof(&self) -> Proof {
         self.proof
+    }
+
+    /// How far the logs had gone, if the folder was found cut short and the machine remembers that.
+    pub fn lost_ends(&self) -> &LogEnds {
+        &self.lost_ends
     }
 
     /// Whether a restart of the process will find any proof.

@@ -26,7 +26,7 @@ impl Store {
     /// so does one that no longer says whose it is.
     pub fn open(disk: Arc<dyn Disk>, options: Options, random: &mut Random) -> Result<Self, OpenError> {
         let mut salvage = Salvage::read(&disk, &options, NodeId::random(random))?;
-        let proof = salvage.proof();
+        let (proof, lost_ends, ends) = (salvage.proof(), salvage.lost_ends(&*disk), salvage.ends());
         let (basics, boot) = begin_boot(&mut salvage, BootId::random(random));
         let (writer, wal) =
             with_spare_room(&*disk, || record_boot(&disk, &options, &salvage, &basics, boot.first_write))?;
@@ -64,6 +64,8 @@ impl Store {
                 Recalled::Tally(tally) => tally.last_with_entries,
                 _ => Watermark { boot: boot.id, write: boot.first_write },
             },
+            ends: (ends, false),
+            lost_ends,
             room,
             next_snapshot_file,
             jobs,

@@ -3,17 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidelog_protocol::{LogId, NodeId, PartitionId, Version, marks};
+use tidelog_protocol::{LogId, LogPosition, NodeId, PartitionId, Version, marks};
 
 use super::orphans::{contradicts, keep_unnamed_segments, make_orphans};
 use super::proof::{self, Proof, has_gone_back};
 use super::refill::refill;
 use super::replay::Replay;
 use crate::basics::{Basics, References};
+use crate::content::Content;
 use crate::error::WriteError;
 use crate::segment::SegmentFile;
 use crate::wal::{Manifest, Scan, WalFile};
-use crate::{Disk, Fatal, FileName, OpenError, Options, Recalled, Snapshot};
+use crate::{Disk, Fatal, FileName, LogEnds, OpenError, Options, Recalled, Snapshot, Tally, ends};
 
 /// All that could be made of a folder. Logs that may have lost something are demoted, in memory so far.
 pub struct Salvage {
@@ -105,6 +106,29 @@ impl Salvage {
         let (basics, found) = (self.replay.basics.as_ref(), self.scan.found());
         let looks_cut = self.scan.is_cut() || basics.is_some_and(|it| it.has_unheeded_damage(found));
         if self.is_new { Proof::Complete } else { proof::judge(self.recalled, basics, found, looks_cut) }
+    }
+
+    /// How far each group's log goes.
+    pub fn ends(&self) -> LogEnds {
+        let end = |content: &Content| {
+            let index = content.tail.last_index();
+            LogPosition { term: content.term(index).unwrap_or(0), index }
+        };
+        self.replay.logs.iter().filter(|(id, _)| **id != LogId::Map).map(|(id, it)| (*id, end(it))).collect()
+    }
+
+    /// How far they had gone, if the folder is cut short and its last run was on this machine.
+    pub fn lost_ends(&self, disk: &dyn Disk) -> LogEnds {
+        let has_run_since =
+            |boot| self.replay.basics.as_ref().is_some_and(|it| it.has_run_since(boot, self.scan.found()));
+        match self.recalled {
+            Recalled::Tally(Tally { last, .. })
+                if self.proof() == Proof::CutShort && !has_run_since(last.boot) =>
+            {
+                ends::decode(&disk.recall_ends(), last.boot).unwrap_or_default()
+            }
+            _ => LogEnds::new(),
+        }
     }
 
     /// Drops the references of files that are gone. If some may have been lost, any file may need any shared one.

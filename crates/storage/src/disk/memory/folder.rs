@@ -23,6 +23,7 @@ pub struct Folder {
     pub capacity_bytes: Option<u64>,
     /// The node that the machine remembers, and how far it had got.
     pub remembered: Option<(NodeId, Option<Tally>)>,
+    pub remembered_ends: Vec<u8>,
     pub syncs_fail: bool,
     pub unreadable: Option<FileName>,
     pub changes_until_outage: Option<u64>,

@@ -37,6 +37,8 @@ impl MemoryDisk {
     pub fn take_memory_of(&self, other: &Self) {
         let remembered = other.folder().remembered;
         self.folder().remembered = remembered;
+        let ends = other.recall_ends();
+        self.folder().remembered_ends = ends;
     }
 
     /// What `cp -r` would make of the folder now: the same bytes in other files.
@@ -262,6 +264,15 @@ impl Disk for MemoryDisk {
     fn remember(&self, tally: Tally) -> Result<(), Fatal> {
         self.folder().remembered.iter_mut().for_each(|(_, remembered)| *remembered = Some(tally));
         Ok(())
+    }
+
+    fn remember_ends(&self, encoded: &[u8]) -> Result<(), Fatal> {
+        self.folder().remembered_ends = encoded.into();
+        Ok(())
+    }
+
+    fn recall_ends(&self) -> Vec<u8> {
+        self.folder().remembered_ends.clone()
     }
 
     fn can_remember(&self) -> bool {
