@@ -60,7 +60,7 @@ def every_api_kills_and_pauses(s):
 
 @scenario(**WITH_KAFKA)
 def every_api_default_partitioner(s):
-    """librdkafka chooses slots as it comes, for keys that no other producer has. That is refused, so this fails."""
+    """librdkafka chooses slots as it comes, for keys that no other producer has."""
     with every_api(s, partitioner="consistent_random"):
         kills_and_pauses(s)
 

@@ -8,6 +8,14 @@ already reading searches again once its walk has come through a jump. The test i
 
 **Cost.** One more search for each slot and jump. No format has changed.
 
-**Still open.** Once retention has deleted all that a slot had before a jump, a consumer that had read all of it is told `OFFSET_OUT_OF_RANGE`, and by default then skips to the end.
-Nothing says any more where the slot ended, so it cannot be told from one that did miss records. Serving both from the jump would hide a real gap. Letting offsets run on after a salvage
-that lost nothing would cover only that case. The fix is to keep each slot's end from before the jump in the heir, with a request to ask for it, and the slots' table in every object.
+## A group skipped records once retention had passed the jump
+
+Once retention had deleted all that a slot had before a jump, a consumer that had read all of it was told `OFFSET_OUT_OF_RANGE`, and by default then skipped to the end.
+Nothing said any more where the slot had ended, so it could not be told from one that did miss records.
+
+**Fix.** From cluster version 3, a sealed file and its object end with the table of slots. An heir notes each slot's [jump](../../crates/replica/src/slots/slot.rs), and children inherit the last eight.
+A reader that finds a higher offset at the floor asks for them, with `SlotJumps`. It is out of range only if the jumps do not cover all that lies between.
+The test is `only_a_consumer_that_has_missed_records_is_out_of_range_after_a_restore`. Keeping the old end in the low bits of the new offset would have needed no request, but says nothing of a consumer that had read lost records.
+
+**Cost.** A few bytes for each slot in every sealed file, a new request, and a second search for such a consumer. If no ancestor can say where a slot ended, the jump is taken to begin at zero:
+a consumer that was behind is then served from the jump and told nothing, since the error would make most clients skip more. Jumps from before version 3 are not known.

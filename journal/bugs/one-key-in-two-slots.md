@@ -30,3 +30,24 @@ A topic that librdkafka wrote before version 3, and has not written since, goes 
 The test is `known_issue_a_key_that_was_misplaced_before_the_upgrade_is_not_put_in_a_second_slot`.
 The refusal is wider than the bug: 0aab3ce rightly served both kinds in one topic if their keys differed, so the workloads that were changed for it were not wrong.
 `test_librdkafka_on_its_defaults_shares_a_topic_with_native_producers_of_other_keys` is expected to fail.
+
+## Keys, and not topics
+
+That refusal broke a promise: native and Kafka clients share a topic. The audit's `every-api-default-partitioner` had passed before it. So a key now [belongs to whichever side writes it first](../../crates/replica/src/slots/placer/mod.rs),
+and its home slot lists it by its 64-bit hash. The limits and tests that are named above are replaced by these.
+
+| who came first | Kafka's new key | a native write |
+|---|---|---|
+| native producers | is claimed at its home: asked for, and then taken | is judged by its home alone |
+| Kafka's | is listed where it lands, with no round | waits once, while its partition [fences the others and gathers their lists](../../crates/replica/src/slots/gathering.rs). Then the row above holds |
+
+To claim every key at its home would have been simpler, but brings back the wait for dead partitions in a topic that only librdkafka writes. Two kinds that begin together no longer divide a topic.
+For keys from before version 3, `tidelog upgrade` [reads each topic](../../crates/client/src/old_keys.rs) once it has switched, and claims them for their writers.
+
+**Tests.** `slot_claims.rs`, `test_partitioners.py` and the placer's own.
+
+**Cost.** A lookup for each native record of a topic. Up to 2 MB for each topic and replica, which a reshard's last piece carries at 10 bytes a key. Two rounds for each key that is new to a gateway, in a shared topic.
+Kafka's batches are refused once, with an error that they retry, when native producers first come, and that can reorder a producer without an id. The upgrade takes as long as it does to read the topics. The formats are new.
+
+**What is left.** Lists are bounded, so the side that fills one still shuts the other's new keys out of that slot, loudly: `known_issue_kafkas_producers_may_place_new_keys_beside_any_number_of_native_ones`.
+Until the upgrade's read has ended, old keys are as they were in version 2. A claim that a forced seal or a restore loses is forgotten, even if the key's record survives in another partition.

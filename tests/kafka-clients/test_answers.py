@@ -66,10 +66,10 @@ def test_one_credential_cannot_use_up_the_numbers_of_anothers_producer(secured_s
     assert honest.produce(topic, batch("honest", producer, 1)) == (0, 10)
 
 
-def write_by_crc32(site, topic):
+def write_by_crc32(site, topic, vans=VANS):
     """The errors."""
     producer, errors = Producer(site.settings() | {"enable.idempotence": True}), []
-    for van in VANS:
+    for van in vans:
         producer.produce(
             topic, "kafka", van, on_delivery=lambda error, _: errors.append(error and error.name())
         )

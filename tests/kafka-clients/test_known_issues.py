@@ -1,9 +1,9 @@
-"""Wrong answers that are left, sent by hand so that they happen every time, and one needless refusal."""
+"""Wrong answers that are left, sent by hand so that they happen every time."""
 
 import pytest
 from by_hand import Connection, batch
 from programs import wait_for
-from test_answers import values, write_by_crc32
+from test_answers import values
 from test_failover import paused
 
 
@@ -61,10 +61,3 @@ def test_a_producer_without_an_id_keeps_its_order_when_its_slot_moves_to_another
         wait_for(lambda: new.produce(topic, batch("second"))[0] == 0, lambda: "no write is taken")
     wait_for(lambda: site.nodes.json("status")[0]["healthy"], lambda: site.nodes.json("status"))
     expect(site, topic, ["first", "second"])
-
-
-@pytest.mark.xfail(reason="a slot does not know which keys it has", raises=AssertionError, strict=True)
-def test_librdkafka_on_its_defaults_shares_a_topic_with_native_producers_of_other_keys(site):
-    topic = site.create("shared", 64)
-    site.nodes.produce(topic, [("lorry-1", "native")])
-    assert not any(write_by_crc32(site, topic))

@@ -1,13 +1,16 @@
-"""A topic goes as a whole to native producers, or to Kafka's that place keys in their own way."""
+"""Each key goes to native producers, or to Kafka's that place keys in their own way."""
 
 import json
+import time
 
 import pytest
 from confluent_kafka import Producer
 from nodes import Nodes
-from programs import Site, wait_for
-from test_answers import VANS, write_by_crc32
+from programs import Site, read, wait_for
+from test_answers import VANS, values, write_by_crc32
 from test_failover import paused
+
+from cluster import PROGRAM
 
 
 @pytest.fixture
@@ -16,21 +19,54 @@ def site(tmp_path_factory, tmp_path):
         yield site
 
 
-def test_a_producer_that_is_refused_keeps_native_ones_out_of_no_partition(site):
-    topic = site.create("ours", 1024, partitions=4)
+def lines_of(vans):
+    return "".join(json.dumps({"key": van, "value": "native"}) + "\n" for van in vans)
+
+
+def test_a_batch_that_is_refused_takes_no_key_from_native_producers(site):
+    topic, errors = site.create("ours", 1024, partitions=4), []
     site.nodes.produce(topic, [(VANS[0], "native")])
-    refusals = write_by_crc32(site, topic)
+    together = Producer(site.settings() | {"linger.ms": 1000})
+    together.list_topics(topic)
+    for van in VANS:
+        together.produce(
+            topic, "x", van, partition=0, on_delivery=lambda it, _: errors.append(it and it.name())
+        )
+    time.sleep(1)
+    assert together.flush(120) == 0
+    assert errors == ["INVALID_RECORD"] * len(VANS)
     site.nodes.produce(topic, [(van, "native") for van in VANS])
-    assert refusals == ["INVALID_RECORD"] * len(VANS)
 
 
-def test_one_key_of_librdkafkas_keeps_the_whole_topic_for_it(site):
-    topic, producer = site.create("theirs", 16384, partitions=4), Producer(site.settings())
-    producer.produce(topic, "kafka", VANS[0])
-    assert producer.flush(120) == 0
-    lines = "".join(json.dumps({"key": van, "value": "native"}) + "\n" for van in VANS)
-    assert not any(it["outcome"] == "saved" for it in site.nodes.json("produce", topic, input=lines))
+@pytest.mark.parametrize("first", ["native", "librdkafka"])
+def test_librdkafka_on_its_defaults_shares_a_topic_with_native_producers_of_other_keys(site, first):
+    topic, lorries = site.create("shared", 16384, partitions=4), [f"lorry-{n}" for n in range(20)]
+    if first == "native":
+        site.nodes.produce(topic, [(lorries[0], "native")])
+    for vans in [VANS[:10], VANS]:
+        assert write_by_crc32(site, topic, vans) == [None] * len(vans)
+        site.nodes.produce(topic, [(lorry, "native") for lorry in lorries])
+    assert not any(it["outcome"] == "saved" for it in site.nodes.json("produce", topic, input=lines_of(VANS)))
+    assert write_by_crc32(site, topic, lorries) == ["INVALID_RECORD"] * len(lorries)
+
+
+def test_no_key_gets_two_slots_when_native_producers_race_librdkafka_for_it(site):
+    """librdkafka has the whole topic when the race begins, and a partition splits during it."""
+    topic, vans = site.create("raced", 64, partitions=4), [f"raced-{n}" for n in range(300)]
     assert write_by_crc32(site, topic) == [None] * len(VANS)
+    partition = site.nodes.json("stream", "describe", topic)[0]["partitions"][0]["id"]
+    kafka = Producer(site.settings() | {"linger.ms": 0})
+    native = site.start("native", PROGRAM, "produce", topic, "--json")
+    site.start("split", PROGRAM, "partition", "split", topic, partition)
+    for n, van in enumerate(vans):
+        kafka.produce(topic, "kafka", van)
+        native.process.stdin.write(lines_of(vans[n + n % 2 * 20 :][:1]))
+        native.process.stdin.flush()
+        time.sleep(0.005)
+    native.finish()
+    assert kafka.flush(120) == 0
+    places = {(it.key, it.slot) for it in read(site.client("franz", "read", topic), len(values(site, topic)))}
+    assert len(places) == len(dict(places))
 
 
 def test_a_key_does_not_wait_for_a_partition_that_it_is_not_put_in(site):

@@ -279,6 +279,7 @@ impl Admin {
     }
 
     /// Raises the cluster version. Every node must be up and speak it. **No node can then go back to a build that does not.**
+    /// After version 3 is switched on, [claim each topic's old keys](crate::Client::claim_old_keys).
     pub async fn upgrade(&self, version: Version) -> Result<(), Error> {
         self.change(AdminChange::Upgrade(version)).await.map(drop)
     }

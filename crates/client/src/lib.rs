@@ -21,6 +21,7 @@ mod groups;
 mod init;
 mod kafka_groups;
 mod member;
+mod old_keys;
 mod pool;
 mod producer;
 mod reader;

@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tidelog_protocol::wire::{AdminChange, AdminResponse, ClaimStep, Sequence};
-use tidelog_protocol::{PartitionId, Stream, StreamId};
+use tidelog_protocol::{KeyHash, PartitionId, Stream, StreamId};
 use tokio::sync::{Mutex, oneshot};
 
 use crate::dispatcher::{Dispatch, Dispatcher};
@@ -45,16 +45,16 @@ pub struct SlotWriter {
 #[derive(Debug)]
 pub struct Appending(oneshot::Receiver<Result<u64, AppendError>>);
 
-/// What came of [claiming](SlotWriter::claim) a slot.
+/// What came of [claiming](SlotWriter::claim) a slot, or some of its keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SlotClaim {
-    /// Its keys may be put anywhere.
+    /// The keys may be put anywhere.
     Granted,
     /// So may those of all its topic's slots.
     GrantedEverywhere,
     /// It was only asked, and nobody has it yet.
     Free,
-    /// Native producers write there, so its keys must stay in it.
+    /// Native producers have one of the keys.
     Refused,
     /// The cluster is at a version that keeps no claims.
     NotKept,
@@ -93,6 +93,9 @@ impl Client {
 }
 
 impl SlotWriter {
+    /// The most keys that one [claim](Self::claim) should name.
+    pub const MAX_CLAIMED_KEYS: usize = 4096;
+
     /// An id that no other producer has, or has had. It needs the metadata group.
     pub async fn producer_id(&self) -> Result<u64, Error> {
         let ProducerIds { admin, waiting, issued } = &*self.ids;
@@ -133,28 +136,20 @@ impl SlotWriter {
         self.driver.with(|Dispatcher(it), now| it.on_refused(now.instant, (topic, slot), sequence));
     }
 
-    /// Asks that keys which belong in `slot` may be put in other slots. Once that is granted, native producers are
-    /// refused in that slot for good.
-    pub async fn claim(
+    /// Takes a step in asking that keys which belong in `slot` may be put in other slots: those that have these hashes
+    /// there, or all if none is named. Native producers are refused a key that has been put elsewhere, for good.
+    /// It goes ahead whether or not this is polled.
+    pub fn claim(
         &self,
         topic: &Stream,
-        slot: u32,
-        timeout: Duration,
-    ) -> Result<SlotClaim, AppendError> {
-        self.claim_step(topic, slot, ClaimStep::Take, timeout).await
-    }
-
-    /// Any step of a [claim](Self::claim). It goes ahead whether or not this is polled.
-    pub fn claim_step(
-        &self,
-        topic: &Stream,
-        slot: u32,
+        (slot, keys): (u32, &[KeyHash]),
         step: ClaimStep,
         timeout: Duration,
     ) -> impl Future<Output = Result<SlotClaim, AppendError>> + use<> {
         let (sender, receiver) = oneshot::channel();
-        self.driver
-            .with(|Dispatcher(it), now| it.claim((sender, None), topic, (slot, step), now.instant + timeout));
+        self.driver.with(|Dispatcher(it), now| {
+            it.claim((sender, None), topic, (slot, keys, step), now.instant + timeout)
+        });
         async move {
             match Appending(receiver).await {
                 Ok(ClaimStep::TAKEN) => Ok(SlotClaim::Granted),

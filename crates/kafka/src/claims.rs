@@ -1,10 +1,10 @@
 //! Letting a producer put a key in another slot than the topic's partitioner does.
 //!
-//! Native producers always follow that partitioner. So the slot that the key belongs in is claimed first, which shuts
-//! them out of it, and is refused if they have written there already.
+//! Native producers always follow that partitioner. So the key is first claimed in the slot that it belongs in, which
+//! keeps them from writing it, and is refused if they have done so already.
 //!
-//! A topic is claimed whole or not at all. If a producer took what native ones had not reached yet, neither could write
-//! it. And each slot is then told so, which spares later gateways the wait for a partition that is down.
+//! A topic that they do not write is claimed whole instead, and each slot is then told so. That spares its producers a
+//! round for each new key, and the wait for a partition that is down. It lasts until a native producer comes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
@@ -12,26 +12,29 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, select_ok};
 use kafka_protocol::ResponseError;
-use tidelog_client::{AppendError, SlotClaim, SlotWriter};
+use tidelog_client::{AppendError, SlotBatch, SlotClaim, SlotWriter};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::ClaimStep;
-use tidelog_protocol::{Partitioner, StreamId};
+use tidelog_protocol::{KeyHash, Partitioner, StreamId};
 
 use crate::error::{Error, Result};
 use crate::topic::Topic;
 use crate::{PATIENCE, lock};
 
-/// With more topics than this in use, some are claimed again.
+/// With more topics or keys than these in use, some are claimed again.
 const MAX_TOPICS: usize = 256;
+const MAX_KEYS: usize = 1 << 16;
 /// Not for ever, since a busy cluster may need longer to hear from every slot.
 const SHORT_TRIES_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub(crate) struct Claims(Mutex<BTreeMap<StreamId, Known>>);
+pub(crate) struct Claims {
+    topics: Mutex<BTreeMap<StreamId, Known>>,
+    granted: Mutex<BTreeSet<(StreamId, KeyHash)>>,
+}
 
 #[derive(Default)]
 struct Known {
-    granted: BTreeSet<u32>,
     is_all_granted: bool,
     has_native_producers: bool,
     /// When the cluster last said that it keeps no claims.
@@ -42,19 +45,31 @@ struct Known {
     turn: Arc<tokio::sync::Mutex<()>>,
 }
 
+/// What a topic needs claimed.
+#[derive(Clone, Copy)]
+enum Need {
+    Nothing,
+    /// It has been claimed whole.
+    NoMore,
+    EachKey,
+}
+
 impl Known {
-    /// Whether keys that belong in these slots may be put in others, unless that has yet to be found out.
-    fn allows(&self, homes: &BTreeSet<u32>) -> Option<bool> {
-        let is_in_vain = self.not_kept_at.is_some_and(|at| at.elapsed() < REQUEST_TIMEOUT);
-        let is_allowed = self.is_all_granted || is_in_vain || homes.is_subset(&self.granted);
-        (is_allowed || self.has_native_producers).then_some(is_allowed)
+    /// Unless that has yet to be found out.
+    fn need(&self) -> Option<Need> {
+        if self.has_native_producers {
+            Some(Need::EachKey)
+        } else if self.is_all_granted {
+            Some(Need::NoMore)
+        } else {
+            self.not_kept_at.is_some_and(|at| at.elapsed() < REQUEST_TIMEOUT).then_some(Need::Nothing)
+        }
     }
 
-    fn learn(&mut self, slot: u32, answer: SlotClaim) {
+    fn learn(&mut self, answer: SlotClaim) {
         match answer {
-            SlotClaim::Granted => _ = self.granted.insert(slot),
             SlotClaim::GrantedEverywhere => self.is_all_granted = true,
-            SlotClaim::Free => {}
+            SlotClaim::Granted | SlotClaim::Free => {}
             SlotClaim::Refused => self.has_native_producers = true,
             SlotClaim::NotKept => self.not_kept_at = Some(Instant::now()),
         }
@@ -62,59 +77,97 @@ impl Known {
 }
 
 impl Claims {
-    /// Makes sure that the keys which belong in `homes` may be put in `slot`.
+    /// Makes sure that the batch's strays may be put in `slot`.
     pub async fn make(
         &self,
         writer: &SlotWriter,
         topic: &Topic,
         slot: u32,
-        homes: &BTreeSet<u32>,
+        batch: &mut SlotBatch,
     ) -> Result<()> {
-        let (mut is_allowed, is_stalled) = self.with(topic, |known| {
-            (known.allows(homes), known.stalled_at.is_some_and(|at| at.elapsed() < SHORT_TRIES_FOR))
-        });
-        if is_allowed.is_none() {
-            let timeout = if is_stalled { REQUEST_TIMEOUT } else { PATIENCE };
-            let asking = tokio::time::timeout(timeout, self.find_out(writer, topic, (slot, homes), timeout));
-            let outcome = asking.await.unwrap_or(Err(AppendError::TimedOut));
-            is_allowed = self.with(topic, |known| {
-                if !is_stalled && outcome == Err(AppendError::TimedOut) {
-                    known.stalled_at = Some(Instant::now());
+        let is_stalled =
+            self.with(topic, |it| it.stalled_at.is_some_and(|at| at.elapsed() < SHORT_TRIES_FOR));
+        let timeout = if is_stalled { REQUEST_TIMEOUT } else { PATIENCE };
+        let claiming = async {
+            loop {
+                match self.with(topic, |known| known.need()) {
+                    None => self.find_out(writer, topic, (slot, batch.strays()), timeout).await?,
+                    Some(Need::Nothing) => return Ok(true),
+                    Some(Need::NoMore) => {
+                        batch.leave_unclaimed();
+                        return Ok(true);
+                    }
+                    Some(Need::EachKey) => {
+                        return self.claim_keys(writer, topic, batch.strays(), timeout).await;
+                    }
                 }
-                known.allows(homes)
-            });
-            is_allowed.ok_or_else(|| outcome.err().unwrap_or(AppendError::TimedOut))?;
+            }
+        };
+        let outcome = tokio::time::timeout(timeout, claiming).await.unwrap_or(Err(AppendError::TimedOut));
+        if !is_stalled && outcome == Err(AppendError::TimedOut) {
+            self.with(topic, |known| known.stalled_at = Some(Instant::now()));
         }
-        if is_allowed == Some(false) {
-            return Err(refusal(topic));
+        outcome?.then_some(()).ok_or_else(|| refusal(topic))
+    }
+
+    /// A slot has refused a batch whose keys were left unclaimed.
+    pub fn on_native_producers(&self, topic: &Topic) {
+        self.with(topic, |known| known.learn(SlotClaim::Refused));
+    }
+
+    /// It asks first, so that a batch which is refused takes no key from native producers.
+    async fn claim_keys(
+        &self,
+        writer: &SlotWriter,
+        Topic { stream, slots }: &Topic,
+        keys: &[KeyHash],
+        timeout: Duration,
+    ) -> std::result::Result<bool, AppendError> {
+        let mut new = keys.to_vec();
+        new.sort_unstable();
+        new.dedup();
+        new.retain(|key| !lock(&self.granted).contains(&(stream.id, *key)));
+        for step in [ClaimStep::Ask, ClaimStep::Take] {
+            let homes = new.chunk_by(|a, b| slots.of_hash(*a) == slots.of_hash(*b));
+            let calls = homes
+                .flat_map(|keys| keys.chunks(SlotWriter::MAX_CLAIMED_KEYS))
+                .map(|keys| writer.claim(stream, (slots.of_hash(keys[0]), keys), step, timeout));
+            for answer in join_all(calls.collect::<Vec<_>>()).await {
+                match answer? {
+                    SlotClaim::Refused => return Ok(false),
+                    // That leader is about to hear of the version.
+                    SlotClaim::NotKept => return Err(AppendError::Unclaimed),
+                    _ => {}
+                }
+            }
         }
-        // A forced seal may have made one of them forget. Nothing waits for this.
-        let unseen: Vec<_> = self.with(topic, |known| {
-            homes.iter().filter(|it| known.is_all_granted && known.granted.insert(**it)).collect()
-        });
-        unseen
-            .into_iter()
-            .for_each(|it| drop(writer.claim_step(&topic.stream, *it, ClaimStep::Take, PATIENCE)));
-        Ok(())
+        let mut granted = lock(&self.granted);
+        if granted.len() + new.len() > MAX_KEYS {
+            granted.clear();
+        }
+        granted.extend(new.into_iter().take(MAX_KEYS).map(|key| (stream.id, key)));
+        Ok(true)
     }
 
     async fn find_out(
         &self,
         writer: &SlotWriter,
         topic: &Topic,
-        (slot, homes): (u32, &BTreeSet<u32>),
+        (slot, strays): (u32, &[KeyHash]),
         timeout: Duration,
     ) -> std::result::Result<(), AppendError> {
         let call = |slot, step| async move {
-            let answer = writer.claim_step(&topic.stream, slot, step, timeout).await?;
-            self.with(topic, |known| known.learn(slot, answer));
+            let answer = writer.claim(&topic.stream, (slot, &[]), step, timeout).await?;
+            self.with(topic, |known| known.learn(answer));
             Ok::<_, AppendError>(answer)
         };
         let call_all = |step| join_all((0..topic.slots.count()).map(move |slot| call(slot, step)));
-        let is_known = || self.with(topic, |known| known.allows(homes).is_some());
+        let is_known = || self.with(topic, |known| known.need().is_some());
 
         // Nearly always, whichever answers first knows.
-        select_ok(homes.iter().take(8).chain([&slot]).map(|it| Box::pin(call(*it, ClaimStep::Ask)))).await?;
+        let near: BTreeSet<_> =
+            strays.iter().take(8).map(|it| topic.slots.of_hash(*it)).chain([slot]).collect();
+        select_ok(near.into_iter().map(|it| Box::pin(call(it, ClaimStep::Ask)))).await?;
         if is_known() {
             return Ok(());
         }
@@ -130,12 +183,13 @@ impl Claims {
                 }
             }
         }
+        self.with(topic, |known| known.is_all_granted = true);
         call_all(ClaimStep::Confirm).await;
         Ok(())
     }
 
     fn with<T>(&self, topic: &Topic, act: impl FnOnce(&mut Known) -> T) -> T {
-        let mut topics = lock(&self.0);
+        let mut topics = lock(&self.topics);
         if topics.len() >= MAX_TOPICS && !topics.contains_key(&topic.stream.id) {
             topics.pop_first();
         }
@@ -148,6 +202,6 @@ fn refusal(topic: &Topic) -> Error {
         Partitioner::Murmur2 => "murmur2, as Java does (partitioner=murmur2_random in librdkafka)",
         Partitioner::Crc32 => "CRC32, as librdkafka does by default",
     };
-    let why = "native producers write this topic, and would put a key of this batch in another partition";
+    let why = "native producers put a key of this batch in another partition, or have too many keys to tell";
     Error::new(ResponseError::InvalidRecord, format!("{why}: choose partitions by {advice}"))
 }

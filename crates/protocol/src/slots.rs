@@ -41,6 +41,12 @@ impl Slots {
         self.count
     }
 
+    /// How many keys a slot lists for native producers, and how many for Kafka's that place them in their own way.
+    /// Children inherit the lists while writes pause, so they must be short.
+    pub fn listed_keys(self) -> usize {
+        ((1 << 16) / self.count as usize).max(8)
+    }
+
     /// How keys choose among them.
     pub fn partitioner(self) -> Partitioner {
         self.partitioner

@@ -43,7 +43,7 @@ pub(crate) struct Appender {
     last_refusals: FastMap<ProducerId, u64>,
     /// For each row that earlier leaders made, whether its producer has yet to send this one a batch.
     unmet: Vec<bool>,
-    stamper: Stamper,
+    pub stamper: Stamper,
     /// One past the last record in flight.
     next_offset: Offset,
     in_flight: VecDeque<InFlight>,
@@ -144,7 +144,8 @@ impl Appender {
         }
         check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
         if let Some(slots) = spec.hash.slots() {
-            self.stamper.admit_native(batch, (slots, &state.slots), self.drafting(draft, around))?;
+            let drafting = self.drafting(draft, around);
+            self.stamper.claims.admit_native(batch, (slots, &state.slots), drafting)?;
         }
 
         let (first_offset, mut next_seq, mut skipped) = (draft.block.next_offset(), expected_seq, Vec::new());

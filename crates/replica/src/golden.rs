@@ -23,6 +23,7 @@ fn golden_formats() {
         .layout::<Command>("an entry")
         .layout::<State>("a snapshot")
         .layout::<crate::slots::Checks>("the end of a row that has its slot's top bit set")
+        .layout::<crate::slots::SlotSafeguards>("the end of a slot that has its next offset's top bit set")
         .bytes("a key table's row", keys.encoded())
         .bytes("a piece's rows with a receipt", &Piece::rows_with(&receipt, keys.encoded().to_vec()))
         .check("partitions", Versions::OF_THIS_BUILD.newest.0);

@@ -1,7 +1,7 @@
 //! The tables that a partition leaves in its file, and how an heir takes them in after a forced seal or a restore.
 //!
 //! ```text
-//! the rows of the key table | in a topic that is sealed by force: 22 bytes of 0xff | the table of slots
+//! the rows of the key table | in a topic: 22 bytes of 0xff | the table of slots
 //! ```
 //!
 //! The heir's leader puts them in its own log, a piece at a time, before any record. A new leader begins again. Of two
@@ -30,14 +30,24 @@ pub(crate) struct Legacy {
 
 impl State {
     /// Its tables, as an heir reads them.
-    pub fn into_legacy(self) -> Bytes {
-        let (keys, slots) = (self.keys.into_encoded(), &self.slots);
-        if slots.ends(0).next.is_empty() {
-            return keys;
-        }
-        [&keys[..], &SLOTS_FOLLOW, &codec::encode(&slots.rows_for(0..u32::MAX, 0..slots.row_count()))]
-            .concat()
-            .into()
+    pub fn into_legacy(mut self) -> Bytes {
+        let is_topic = !self.slots.ends(0).next.is_empty();
+        self.take_keys_with(is_topic.then(|| self.slots.rows_for(0..u32::MAX, 0..self.slots.row_count())))
+    }
+
+    /// The same after an ordinary seal. An heir reads it only if later records are lost, so slots need no rows.
+    pub fn take_tables(&mut self) -> Bytes {
+        self.take_keys_with(self.slots.is_guarded().then(|| self.slots.rows_for(0..u32::MAX, 0..0)))
+    }
+
+    fn take_keys_with(&mut self, slots: Option<SlotRows>) -> Bytes {
+        let keys = std::mem::take(&mut self.keys).into_encoded();
+        let Some(slots) = slots else { return keys };
+        // The keys may be much of the node's memory, so they are not copied.
+        let (mut bytes, slots) = (Vec::from(keys), codec::encode(&slots));
+        bytes.reserve_exact(SLOTS_FOLLOW.len() + slots.len());
+        bytes.extend(SLOTS_FOLLOW.into_iter().chain(slots));
+        bytes.into()
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{AckStatus, CallId, Caller, NodeFrame, Refusal, WriteAcks, Writes};
-use tidelog_protocol::{Decision, IntentId, NodeId, PartitionId};
+use tidelog_protocol::{Decision, IntentId, NodeId, PartitionId, RangeMap, StreamId};
 
 use crate::Signal;
 
@@ -38,6 +38,8 @@ pub enum Question {
     LastKeySeq(Bytes),
     /// Where each of its slots ends.
     SlotEnds,
+    /// The same, and where their offsets have jumped. Only once the cluster has its safeguards.
+    SlotJumps,
 }
 
 impl PartitionRequest {
@@ -131,6 +133,8 @@ pub enum Effect {
     Waited(Duration),
     /// Send this to every replica of a partition: to those named, or else to those in the map.
     Signal(PartitionId, Option<Vec<NodeId>>, Signal),
+    /// Send this to every replica of the stream's open partitions that have any of these hashes.
+    SignalAll(StreamId, RangeMap<bool>, Signal),
     /// Tell the controller how an intent ended.
     Outcome(IntentId, Decision),
 }

@@ -1,7 +1,7 @@
 //! What the partitions in a reshard say to each other, in about the order in which a merge says it.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Decision, Ending, Intent, IntentId, NodeId, PartitionId};
+use tidelog_protocol::{Decision, Ending, HashRange, Intent, IntentId, KeyHash, NodeId, PartitionId};
 
 use crate::piece::{Piece, Reach, Source};
 
@@ -48,6 +48,11 @@ pub enum Signal {
     Open(Intent, Vec<Ending>, Vec<Piece>),
     /// A child's answer, once it takes writes.
     Opened(IntentId, PartitionId),
+    /// No part of a reshard. From a topic's partition to the others, once the cluster has its safeguards: "Which keys
+    /// of this range have you? Take no more unless I know of them."
+    WantStrays(PartitionId, HashRange),
+    /// The answer, once that is committed, from the partition that has this range. There may be too many to list.
+    Strays(HashRange, Option<Vec<KeyHash>>),
 }
 
 impl Signal {

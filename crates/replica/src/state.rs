@@ -158,9 +158,8 @@ impl State {
     /// Starts turning the log into the partition's sealed file, if this is what was published. The key table
     /// goes with it, since it may be too large to copy.
     pub fn finalize(&mut self, partition: &Partition, store: &mut Store) -> bool {
-        let producers = || self.producers.iter().collect();
         partition.ending.is_some_and(|ending| ending.digest == self.digest)
-            && store.seal(partition, producers(), std::mem::take(&mut self.keys).into_encoded())
+            && store.seal(partition, self.producers.iter().collect(), self.take_tables())
     }
 
     pub fn apply(&mut self, position: LogPosition, command: Command, block: &[u8]) {
@@ -212,7 +211,7 @@ impl State {
             }
             Command::Adopt { rows, slot_rows, is_last } => {
                 self.keys.inherit(&rows);
-                self.slots.inherit(&slot_rows);
+                self.slots.adopt(&slot_rows, self.start, is_last);
                 self.inherited.extend(is_last.then_some((ANCESTORS, Reach::default())));
             }
             Command::Abort(id) => self.abort(id),

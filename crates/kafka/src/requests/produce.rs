@@ -20,7 +20,6 @@ use crate::arrival::{Answer, Arrival, Pending};
 use crate::context::Context;
 use crate::departures::should_refuse_batch;
 use crate::error::{Error, Result};
-use crate::gaps::Gaps;
 use crate::records::Batch;
 use crate::session::Session;
 use crate::topic::Topic;
@@ -73,7 +72,7 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         for (name, slots) in topics {
             let mut topic = TopicProduceResponse::default().with_name(name);
             for (index, queued) in slots {
-                topic.partition_responses.push(outcome(index, queued, &cx.session.gaps).await);
+                topic.partition_responses.push(outcome(index, queued, &cx.session).await);
             }
             response.responses.push(topic);
         }
@@ -140,20 +139,21 @@ async fn append(
     });
     let on_refused = || producer.into_iter().for_each(|it| session.gaps.on_refused(it));
     copied.inspect_err(|_| on_refused())?;
-    if !ours.misplaced().is_empty() {
+    if !ours.strays().is_empty() {
         session.on_misplaced_keys(topic);
-        let claimed = Box::pin(session.claims.make(&session.writer, topic, slot, ours.misplaced())).await;
+        let claimed = Box::pin(session.claims.make(&session.writer, topic, slot, &mut ours)).await;
         if claimed.as_ref().is_err_and(|error| error.kind == ResponseError::InvalidRecord) {
             on_refused();
         }
         claimed?;
     }
-    Ok(Queued { appending: session.writer.append(&topic.stream, ours, theirs.sequence, PATIENCE), producer })
+    let appending = session.writer.append(&topic.stream, ours, theirs.sequence, PATIENCE);
+    Ok(Queued { appending, topic: topic.clone(), producer })
 }
 
-async fn outcome(index: i32, queued: Result<Queued>, gaps: &Gaps) -> PartitionProduceResponse {
+async fn outcome(index: i32, queued: Result<Queued>, session: &Session) -> PartitionProduceResponse {
     let response = PartitionProduceResponse::default().with_index(index);
-    match async { queued?.offset(gaps).await }.await {
+    match async { queued?.offset(session).await }.await {
         Ok(offset) => response.with_base_offset(offset as i64),
         Err(Error { kind, message }) => {
             response.with_base_offset(-1).with_error_code(kind.code()).with_error_message(message)
@@ -163,14 +163,21 @@ async fn outcome(index: i32, queued: Result<Queued>, gaps: &Gaps) -> PartitionPr
 
 struct Queued {
     appending: Appending,
+    topic: Topic,
     producer: Option<u64>,
 }
 
 impl Queued {
-    async fn offset(self, gaps: &Gaps) -> Result<u64> {
-        let Self { appending, producer } = self;
+    async fn offset(self, session: &Session) -> Result<u64> {
+        let Self { appending, topic, producer } = self;
         appending.await.map_err(|error| match (error, producer) {
-            (AppendError::Gap, Some(producer)) => Error::new(gaps.error_for(producer), AppendError::Gap),
+            (AppendError::Gap, Some(producer)) => {
+                Error::new(session.gaps.error_for(producer), AppendError::Gap)
+            }
+            (AppendError::Unclaimed, _) => {
+                session.claims.on_native_producers(&topic);
+                AppendError::Unclaimed.into()
+            }
             (error, _) => error.into(),
         })
     }
@@ -179,7 +186,7 @@ impl Queued {
 impl From<AppendError> for Error {
     fn from(error: AppendError) -> Self {
         let kind = match error {
-            AppendError::Gap => ResponseError::NotEnoughReplicas,
+            AppendError::Gap | AppendError::Unclaimed => ResponseError::NotEnoughReplicas,
             AppendError::NoRoom => ResponseError::KafkaStorageError,
             AppendError::Behind => ResponseError::OutOfOrderSequenceNumber,
             // Clients take it for success.

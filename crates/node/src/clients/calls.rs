@@ -40,7 +40,12 @@ impl Clients {
             Request::Waits | Request::GiveUp(_) => {}
             Request::Members => self.bulletin.on_call(call, map, cx),
             Request::End(partition) => ask_leader(call, partition, Question::End, cx),
-            Request::SlotEnds(partition) => ask_leader(call, partition, Question::SlotEnds, cx),
+            Request::SlotJumps(partition) if map.has_safeguards() => {
+                ask_leader(call, partition, Question::SlotJumps, cx)
+            }
+            Request::SlotEnds(partition) | Request::SlotJumps(partition) => {
+                ask_leader(call, partition, Question::SlotEnds, cx)
+            }
             Request::LastKeySeq { ref stream, ref key } => {
                 match map.stream_named(stream).and_then(|it| map.open_at(it.id, it.hash.hash(key))) {
                     Some(partition) => ask_leader(call, partition.id, Question::LastKeySeq(key.clone()), cx),

@@ -116,6 +116,11 @@ impl Partitions {
                 Effect::Signal(to, replicas, signal) => {
                     signals::send(to, replicas.as_deref(), &signal, map, cx)
                 }
+                Effect::SignalAll(stream, hashes, signal) => {
+                    let open = map.open_partitions(stream);
+                    open.filter(|it| hashes.ranges_within(it.range).next().is_some())
+                        .for_each(|it| signals::send(it.id, None, &signal, map, cx))
+                }
                 Effect::Outcome(intent, decision) => {
                     cx.ask_controller(ControllerRequest::Outcome(intent, decision))
                 }

@@ -33,7 +33,9 @@ impl Partitions {
             Task::Ask(_, _, Question::LastKeySeq(_)) => {
                 return cx.answer(request.caller, request.unavailable());
             }
-            Task::Ask(call, _, Question::End | Question::SlotEnds) if released::is_released(id, map) => {
+            Task::Ask(call, _, Question::End | Question::SlotEnds | Question::SlotJumps)
+                if released::is_released(id, map) =>
+            {
                 let Ok((_, succession)) = released::succession(id, map, &mut cx.tiering) else {
                     return cx.answer(request.caller, request.unavailable());
                 };
@@ -42,7 +44,7 @@ impl Partitions {
                     NodeFrame::Reply(*call, Ok(Response::End(End::Sealed(succession)))),
                 );
             }
-            Task::Ask(call, _, Question::End | Question::SlotEnds) => {
+            Task::Ask(call, _, Question::End | Question::SlotEnds | Question::SlotJumps) => {
                 let end = succession(id, self.replicas.get(id), map)
                     .map(|(_, succession)| Response::End(End::Sealed(succession)));
                 let end = end.ok_or_else(|| Refusal::NotFound(format!("partition {id} no longer exists")));

@@ -117,6 +117,8 @@ pub enum AckStatus {
     Behind,
     /// The batch is for a slot that has no row for its producer, and a replica has no memory for another.
     NoRoomForProducer,
+    /// The batch is for a slot, and [has unclaimed keys](super::Batch::has_unclaimed_keys), but native producers have come.
+    Unclaimed,
 }
 
 impl AckStatus {

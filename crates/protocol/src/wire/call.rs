@@ -102,6 +102,8 @@ pub enum Request {
     Waits,
     /// Has this node wait no more. It is answered with [`AdminResponse::Done`].
     GiveUp(super::GiveUp),
+    /// As [`SlotEnds`](Self::SlotEnds), with their jumps. A cluster that keeps none answers as it does that.
+    SlotJumps(PartitionId),
 }
 
 /// One node's view of some of the cluster's nodes.
@@ -159,6 +161,8 @@ pub enum Response {
     SlotEnds(SlotEnds),
     /// The groups that wait.
     Waits(super::Waits),
+    /// The ends, and each jump after its slot, in order.
+    SlotJumps(SlotEnds, Vec<(u32, super::Jump)>),
 }
 
 /// Who a node is.

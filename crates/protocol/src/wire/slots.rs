@@ -66,6 +66,7 @@ impl Batch<'_> {
     const NEEDS_NO_OFFSET: u128 = 1 << 80;
     const CLAIMS: u128 = 1 << 81;
     const EPOCHS_BACK_AT: u32 = 82;
+    const HAS_UNCLAIMED_KEYS: u128 = 1 << 90;
     const OWNER_AT: u32 = 96;
 
     /// Stands for its sender's credential. It is zero unless the cluster is secured.
@@ -107,28 +108,45 @@ impl Batch<'_> {
         Self { producer, first_seq: self.first_seq | u64::from(former.first) << 32, ..self }
     }
 
-    /// The slot whose keys this probe asks to put in other slots. An ack that covers a number [answers](ClaimStep), and
+    /// Whether it has keys that belong in other slots, which have not been told since Kafka's producers have the whole topic.
+    pub fn has_unclaimed_keys(&self) -> bool {
+        self.producer.0 & Self::HAS_UNCLAIMED_KEYS != 0
+    }
+
+    /// The same batch, saying whether it has.
+    #[must_use]
+    pub fn with_unclaimed_keys(self, has_any: bool) -> Self {
+        Self {
+            producer: ProducerId(self.producer.0 | (Self::HAS_UNCLAIMED_KEYS * u128::from(has_any))),
+            ..self
+        }
+    }
+
+    /// The slot whose keys it asks to put in other slots: those whose hashes its records have, or all if it has none.
+    /// An ack that covers a number [answers](ClaimStep), and
     /// [`Behind`](super::AckStatus::Behind) refuses it. Any other ack is from a cluster that keeps no claims.
     pub fn claimed_slot(&self) -> Option<u32> {
         (self.producer.0 & Self::CLAIMS != 0).then_some(self.producer.0 as u32)
     }
 
-    /// Makes a probe into such a claim.
+    /// Makes it into such a claim.
     #[must_use]
     pub fn claiming(self, slot: u32) -> Self {
         Self { producer: ProducerId(Self::CLAIMS | u128::from(slot)), ..self }
     }
 }
 
-/// What a [claim](Batch::claimed_slot) wants. It is the probe's first number.
+/// What a [claim](Batch::claimed_slot) wants. It is the batch's first number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ClaimStep {
-    /// The slot, unless native producers have it.
+    /// The slot or the keys, unless native producers have them.
     Take,
     /// Only to know who has it.
     Ask,
     /// That the slot remember that all of its topic's have been taken.
     Confirm,
+    /// That the keys be left to native producers, which wrote them before the cluster kept claims.
+    Leave,
 }
 
 impl ClaimStep {
@@ -141,7 +159,10 @@ impl ClaimStep {
 
     /// That of a claim.
     pub fn of(batch: &Batch<'_>) -> Self {
-        [Self::Take, Self::Confirm].into_iter().find(|it| *it as u64 == batch.first_seq).unwrap_or(Self::Ask)
+        [Self::Take, Self::Confirm, Self::Leave]
+            .into_iter()
+            .find(|it| *it as u64 == batch.first_seq)
+            .unwrap_or(Self::Ask)
     }
 }
 
@@ -154,4 +175,13 @@ pub struct SlotEnds {
     pub first_slot: u32,
     /// The next slot offset of each, from that one on.
     pub next: Vec<u64>,
+}
+
+/// Slot offsets that a forced seal or a restore has passed over. No record that was kept has one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Jump {
+    /// Where the slot ended before, or zero if that is not known.
+    pub from: u64,
+    /// Where it went on.
+    pub to: u64,
 }

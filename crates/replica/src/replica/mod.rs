@@ -3,19 +3,21 @@
 mod adopting;
 mod ending;
 mod serving;
+mod strays;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
 use tidelog_consensus::{Committed, Group, Round, Surroundings, Trust};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::{Digest, Ending, Instant, IntentId, LogId, Offset, codec};
+use tidelog_protocol::{Digest, Ending, HashRange, Instant, IntentId, LogId, Offset, PartitionId, codec};
 
 pub use self::serving::Backlog;
 use crate::appender::Appender;
 use crate::legacy::Legacy;
 use crate::reshard::{Resharding, Turn};
+use crate::slots::Gathering;
 use crate::state::{Command, Phase, State, UNREADABLE};
 use crate::{Effect, Load, Outlook, PartitionRequest, Signal, Spec, Tuning};
 
@@ -29,6 +31,9 @@ struct Lead {
     appender: Appender,
     resharding: Resharding,
     legacy: Option<Legacy>,
+    gathering: Option<Gathering>,
+    /// The partitions that wait to hear which of their keys this one has.
+    askers: BTreeMap<PartitionId, HashRange>,
     /// Questions that wait for a majority to confirm this leader.
     confirming: VecDeque<(Round, PartitionRequest)>,
 }
@@ -83,6 +88,9 @@ impl Replica {
         outlook: Outlook<'_>,
         effects: &mut Vec<Effect>,
     ) {
+        if matches!(signal, Signal::WantStrays(..) | Signal::Strays(..)) {
+            return self.on_signal_of_strays(signal);
+        }
         let Self { spec, tuning, state, group, lead: Some(lead), .. } = self else { return };
         if group.leading_term() == Some(lead.term) {
             lead.resharding.on_signal(
@@ -164,8 +172,9 @@ impl Replica {
         }
         if let (None, Some(term)) = (&self.lead, term) {
             tracing::debug!(partition = %self.spec.id, term, "leading");
-            let (appender, resharding, confirming) = Default::default();
-            self.lead = Some(Lead { term, appender, resharding, legacy: None, confirming });
+            let (appender, resharding, askers, confirming) = Default::default();
+            self.lead =
+                Some(Lead { term, appender, resharding, legacy: None, gathering: None, askers, confirming });
         }
     }
 
@@ -173,11 +182,13 @@ impl Replica {
     pub fn wake_at(&self) -> Instant {
         let requests = self.waiting.front().map_or(Instant::NEVER, |(since, _)| *since + self.hold_time);
         let resharding = self.lead.as_ref().map_or(Instant::NEVER, |lead| lead.resharding.wake_at());
+        let gathering = self.lead.as_ref().and_then(|it| Some(it.gathering.as_ref()?.wake_at()));
         self.group
             .wake_at()
             .min(requests)
             .min(self.propose_at)
             .min(resharding)
+            .min(gathering.unwrap_or(Instant::NEVER))
             .min(self.state.receipts.wake_at())
     }
 

@@ -72,7 +72,9 @@ impl Replica {
                 lead.confirming.pop_front_if(|(round, _)| self.group.is_confirmed(*round))
         {
             match &request.task {
-                Task::Ask(_, _, Question::LastKeySeq(_)) if self.state.is_adopting(&self.spec) => {
+                Task::Ask(_, _, Question::LastKeySeq(_) | Question::SlotJumps)
+                    if self.state.is_adopting(&self.spec) =>
+                {
                     effects.push(Effect::Answer(request.caller, request.unavailable()))
                 }
                 Task::Ask(id, _, question) if self.may_tell_end() => {
@@ -81,6 +83,10 @@ impl Replica {
                         Question::SlotEnds => {
                             Response::SlotEnds(self.state.slots.ends(self.state.next_offset))
                         }
+                        Question::SlotJumps => Response::SlotJumps(
+                            self.state.slots.ends(self.state.next_offset),
+                            self.state.slots.jumps(),
+                        ),
                         Question::LastKeySeq(key) => {
                             Response::LastKeySeq(self.state.keys.get(key).map(|span| span.last))
                         }
@@ -103,7 +109,7 @@ impl Replica {
         self.lead.as_ref().is_some_and(|lead| lead.resharding.holds_writes(&self.group))
     }
 
-    fn takes_writes(&self) -> bool {
+    pub(super) fn takes_writes(&self) -> bool {
         self.lead.is_some()
             && !self.is_in_mid_step()
             && self.state.phase == Phase::Open
@@ -129,6 +135,13 @@ impl Replica {
                 // A queue that moves is worth waiting in. Refusing one batch has all later ones sent again.
                 self.waiting.front_mut().into_iter().for_each(|(since, _)| *since = now);
             }
+        }
+        self.mind_strays(now, effects);
+        if self.takes_writes()
+            && let Some(lead) = self.lead.as_mut().filter(|it| it.appender.stamper.claims.has_changes())
+        {
+            let draft = lead.appender.draft(&self.state, 0, &outlook);
+            lead.appender.propose((draft, now), &self.state, &mut self.group, around);
         }
         self.hold_time = REQUEST_TIMEOUT;
         if self.takes_writes() {

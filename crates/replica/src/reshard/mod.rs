@@ -97,6 +97,7 @@ impl Resharding {
             Signal::Present(intent, partition, node) => {
                 self.coordinator.on_present(turn.now, intent, partition, node)
             }
+            Signal::WantStrays(..) | Signal::Strays(..) => {}
         }
     }
 

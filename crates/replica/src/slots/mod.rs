@@ -2,7 +2,8 @@
 //!
 //! - [`row`] is what a slot remembers of one producer, and the rules by which that judges a batch.
 //! - [`checks`] is what it knows beside the numbers.
-//! - [`placer`] keeps a key out of a second slot.
+//! - [`placer`] keeps a key out of a second slot, through a leader's [`claims`] and its [`gathering`].
+//! - [`slot`] is all that is kept for one.
 //! - [`rows`] keeps rows compactly.
 //! - [`table`] is the replicated state, which children inherit.
 //! - [`stamper`] is the leader's view: the table, and what is in flight.
@@ -10,13 +11,19 @@
 #![allow(rustdoc::private_intra_doc_links, reason = "the module is private, and this is its map")]
 
 mod checks;
+mod claims;
+mod gathering;
 mod placer;
 mod row;
 mod rows;
+mod slot;
 mod stamper;
 mod table;
 
 #[cfg(test)]
 pub(crate) use checks::Checks;
+pub(crate) use gathering::Gathering;
+#[cfg(test)]
+pub(crate) use slot::SlotSafeguards;
 pub(crate) use stamper::{Drafting, Stamper};
 pub(crate) use table::{SlotAdvances, SlotChecks, SlotRows, SlotTable};

@@ -1,10 +1,10 @@
 //! A leader's view of its slots: the committed table, and its own entries that are in flight.
 
-use tidelog_protocol::wire::{AckStatus, Batch, ClaimStep, Sequence};
+use tidelog_protocol::wire::{AckStatus, Batch, Sequence};
 use tidelog_protocol::{FastMap, Records, Slots, marks};
 
 use super::checks::{Check, Contents};
-use super::placer::{NOT_FOR_NATIVE_PRODUCERS, Placer};
+use super::claims::Claims;
 use super::row::{Claim, Decision, Placed, Row, RowKey};
 use super::table::{SlotAdvances, SlotChecks, SlotTable};
 use crate::Spec;
@@ -22,8 +22,7 @@ pub(crate) struct Stamper {
     /// What the draft does to the table.
     draft: SlotAdvances,
     checks: SlotChecks,
-    /// What it has given the slots that had no placer.
-    placer: Placer,
+    pub claims: Claims,
 }
 
 /// How things stand for one entry.
@@ -78,15 +77,18 @@ impl Stamper {
             skipped: Vec::new(),
         };
         let said = |status| Ok(Placement { status, is_new: false });
-        if batch.is_probe() {
-            let answer = match batch.claimed_slot() {
-                Some(slot) => self.claim((slot, ClaimStep::of(batch)), table, drafting)?,
-                None => None,
-            };
-            return said(committed(answer.unwrap_or(0), sequence.first + u32::from(answer.is_some())));
+        if batch.is_probe() && batch.claimed_slot().is_none() {
+            return said(committed(0, sequence.first));
         }
         let invalid = |why: &str| AckStatus::Invalid(why.into());
         let slots = spec.hash.slots().ok_or_else(|| invalid("the stream is not a topic"))?;
+        if let Some(slot) = batch.claimed_slot() {
+            // A refusal waits for the entry too, since its cause may be in flight.
+            return said(match self.claims.claim((slot, batch), (slots, table), drafting) {
+                Ok(answer) => committed(answer.unwrap_or(0), sequence.first + u32::from(answer.is_some())),
+                Err(refusal) => refusal,
+            });
+        }
         let (slot, count, contents) = measure(batch, slots).map_err(invalid)?;
         let row = |owner| {
             let key = (slot as u16, sequence.producer, owner);
@@ -122,6 +124,9 @@ impl Stamper {
             marks::reached("new producer of a slot refused for want of memory");
             return Err(AckStatus::NoRoomForProducer);
         }
+        if decision == Decision::Append {
+            self.claims.admit_strays((slot, batch), (slots, table), drafting)?;
+        }
         // An earlier leader may have heard of the version before this node has.
         let may_check = drafting.has_safeguards || known.as_ref().is_some_and(|row| row.checks.run > 0);
         let is_new = decision == Decision::Append;
@@ -136,60 +141,6 @@ impl Stamper {
         Ok(Placement { status: committed(slot_offset, next), is_new })
     }
 
-    /// Leaves the placing of a slot's keys to Kafka's producers, or says who has it. There is no answer while the
-    /// cluster cannot keep that.
-    fn claim(
-        &mut self,
-        (slot, step): (u32, ClaimStep),
-        table: &SlotTable,
-        drafting: Drafting,
-    ) -> Result<Option<u64>, AckStatus> {
-        if !table.numbers().contains(&slot) {
-            return Err(AckStatus::Invalid("the slot is not this partition's".into()));
-        }
-        let wanted = if step == ClaimStep::Ask { Placer::Undecided } else { Placer::Producers };
-        match self.placer_of(slot, wanted, table, drafting) {
-            Placer::Partitioner => Err(AckStatus::Behind),
-            Placer::Undecided => Ok(drafting.has_safeguards.then_some(ClaimStep::FREE)),
-            Placer::Producers => {
-                let all = Placer::ProducersEverywhere;
-                if step == ClaimStep::Confirm && all.replaces(self.placer) {
-                    (self.placer, self.checks.placer) = (all, all);
-                }
-                Ok(Some(ClaimStep::TAKEN))
-            }
-            Placer::ProducersEverywhere => Ok(Some(ClaimStep::ALL_TAKEN)),
-        }
-    }
-
-    /// Refuses a native batch if Kafka's producers may have put one of its keys in another slot.
-    pub fn admit_native(
-        &mut self,
-        batch: &Batch<'_>,
-        (slots, table): (Slots, &SlotTable),
-        drafting: Drafting,
-    ) -> Result<(), AckStatus> {
-        for (record, _) in Records(batch.records).flatten() {
-            let (slot, is_by_key) = (slots.of_hash(record.hash), !record.filler && !record.explicit_hash);
-            if is_by_key && self.placer_of(slot, Placer::Partitioner, table, drafting) >= Placer::Producers {
-                return Err(AckStatus::Invalid(NOT_FOR_NATIVE_PRODUCERS.into()));
-            }
-        }
-        Ok(())
-    }
-
-    /// A slot's placer, which is the `wanted` one if it has none yet. The partition's other slots then get it too.
-    fn placer_of(&mut self, slot: u32, wanted: Placer, table: &SlotTable, drafting: Drafting) -> Placer {
-        let committed = table.slot(slot).placer;
-        if committed != Placer::Undecided {
-            return committed;
-        }
-        if self.placer == Placer::Undecided && drafting.has_safeguards {
-            (self.placer, self.checks.placer) = (wanted, wanted);
-        }
-        self.placer
-    }
-
     /// Ends the draft, and says what it does to the table.
     pub fn finish_draft(&mut self, table: &SlotTable) -> (SlotAdvances, SlotChecks) {
         let mut advances = std::mem::take(&mut self.draft);
@@ -197,7 +148,7 @@ impl Stamper {
             let (next, is_in_draft) = self.next_of(*slot, table);
             (*end, *is_in_draft) = (*next, false);
         }
-        (advances, std::mem::take(&mut self.checks))
+        (advances, SlotChecks { placers: self.claims.take_changes(), ..std::mem::take(&mut self.checks) })
     }
 
     /// The table has all the drafts up to this one.

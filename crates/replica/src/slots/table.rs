@@ -1,15 +1,17 @@
 //! The replicated state of a partition's slots. In a stream that is not a topic it stays empty.
 
+use std::cell::OnceCell;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Sequence, SlotEnds};
-use tidelog_protocol::{Offset, Timestamp, marks};
+use tidelog_protocol::wire::{Jump, Sequence, SlotEnds};
+use tidelog_protocol::{HashRange, KeyHash, Offset, Timestamp, marks};
 
 use super::checks::Check;
-use super::placer::Placer;
+use super::placer::{Change, Stage};
 use super::row::{Placed, Row, RowKey};
 use super::rows::Rows;
+use super::slot::Slot;
 use crate::keys::second_of;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -20,53 +22,20 @@ pub(crate) struct SlotTable {
     /// While a leader is copying the table to children, the place of each row that has changed since.
     #[serde(skip)]
     changes: Option<Vec<u32>>,
+    /// Unless they have changed since it was worked out.
+    #[serde(skip)]
+    summary: OnceCell<Summary>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "stored::Slot", into = "stored::Slot")]
-pub(super) struct Slot {
-    /// The next slot offset. It is never above the partition's next offset.
-    pub next: u64,
-    /// The highest issued id whose row has expired.
-    pub forgotten: u64,
-    pub placer: Placer,
+/// What its slots' placers come to.
+#[derive(Debug)]
+struct Summary {
+    listed_keys: usize,
+    is_guarded: bool,
 }
 
-/// Neither of a slot's numbers reaches its top bit, so those two bits hold its placer.
-mod stored {
-    use super::{Deserialize, Placer, Serialize};
-
-    const TOP: u64 = 1 << 63;
-
-    #[derive(Serialize, Deserialize)]
-    pub(super) struct Slot {
-        next: u64,
-        forgotten: u64,
-    }
-
-    impl From<super::Slot> for Slot {
-        fn from(super::Slot { next, forgotten, placer }: super::Slot) -> Self {
-            match placer {
-                Placer::Undecided => Self { next, forgotten },
-                Placer::Partitioner => Self { next: next | TOP, forgotten },
-                Placer::Producers => Self { next, forgotten: forgotten | TOP },
-                Placer::ProducersEverywhere => Self { next: next | TOP, forgotten: forgotten | TOP },
-            }
-        }
-    }
-
-    impl From<Slot> for super::Slot {
-        fn from(Slot { next, forgotten }: Slot) -> Self {
-            let placer = match (next & TOP, forgotten & TOP) {
-                (0, 0) => Placer::Undecided,
-                (_, 0) => Placer::Partitioner,
-                (0, _) => Placer::Producers,
-                _ => Placer::ProducersEverywhere,
-            };
-            Self { next: next & !TOP, forgotten: forgotten & !TOP, placer }
-        }
-    }
-}
+/// What a listed key takes in memory.
+const LISTED_KEY_BYTES: usize = 16;
 
 /// What one entry does to the table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -81,8 +50,7 @@ pub(crate) struct SlotAdvances {
 pub(crate) struct SlotChecks {
     /// One for each of its batches.
     pub(super) batches: Vec<Option<Check>>,
-    /// For every slot of the partition whose own it [replaces](Placer::replaces).
-    pub(super) placer: Placer,
+    pub(super) placers: Vec<Change>,
 }
 
 /// Part of a table, on its way to a child: all the child's slots, and some of their rows.
@@ -100,7 +68,7 @@ impl SlotAdvances {
 
 impl SlotChecks {
     pub fn is_empty(&self) -> bool {
-        self.placer == Placer::Undecided && self.batches.iter().all(Option::is_none)
+        self.placers.is_empty() && self.batches.iter().all(Option::is_none)
     }
 }
 
@@ -110,7 +78,7 @@ impl SlotTable {
 
     /// A partition that has no parent to ask starts every slot at its own `start`, which no slot offset has reached.
     pub fn new(slots: Range<u32>, start: Offset) -> Self {
-        let slot = Slot { next: start, forgotten: 0, placer: Placer::Undecided };
+        let slot = Slot { next: start, ..Slot::default() };
         Self { first_slot: slots.start, slots: vec![slot; slots.len()], ..Self::default() }
     }
 
@@ -118,8 +86,8 @@ impl SlotTable {
         self.first_slot..self.first_slot + self.slots.len() as u32
     }
 
-    pub(super) fn slot(&self, slot: u32) -> Slot {
-        self.slots[(slot - self.first_slot) as usize]
+    pub(super) fn slot(&self, slot: u32) -> &Slot {
+        &self.slots[(slot - self.first_slot) as usize]
     }
 
     fn slot_mut(&mut self, slot: u32) -> &mut Slot {
@@ -141,9 +109,12 @@ impl SlotTable {
             assert!(slot.next < next, "a slot offset is given once");
             slot.next = next;
         }
-        if checks.placer != Placer::Undecided {
-            let replaced = self.slots.iter_mut().filter(|slot| checks.placer.replaces(slot.placer));
-            replaced.for_each(|slot| slot.placer = checks.placer);
+        for &change in &checks.placers {
+            match change.slot() {
+                Some(slot) => self.slot_mut(slot).placer.apply(change),
+                None => self.slots.iter_mut().for_each(|slot| slot.placer.apply(change)),
+            }
+            self.summary.take();
         }
         for (number, batch) in batches.into_iter().enumerate() {
             let ((slot, producer), check) = (batch.key, checks.batches.get(number).copied().flatten());
@@ -159,22 +130,67 @@ impl SlotTable {
         let rows = places.filter_map(|place| self.rows.all().get(place));
         SlotRows {
             rows: rows.filter(|row| slots.contains(&row.key().0.into())).cloned().collect(),
-            slots: self.numbers().filter(|it| slots.contains(it)).map(|it| (it, self.slot(it))).collect(),
+            slots: self
+                .numbers()
+                .filter(|it| slots.contains(it))
+                .map(|it| (it, self.slot(it).clone()))
+                .collect(),
         }
     }
 
     /// Takes in part of a parent's table. Everything in it only rises, so order does not matter.
     pub fn inherit(&mut self, SlotRows { slots, rows }: &SlotRows) {
         for (number, theirs) in slots {
-            let slot = self.slot_mut(*number);
-            (slot.next, slot.forgotten) = (slot.next.max(theirs.next), slot.forgotten.max(theirs.forgotten));
-            slot.placer = slot.placer.max(theirs.placer);
+            self.slot_mut(*number).inherit(theirs);
+            self.summary.take();
         }
         for their_row in rows {
             self.rows.update(their_row.key(), |ours| {
                 ours.filter(|it| it.rank() >= their_row.rank()).unwrap_or(their_row).clone()
             });
         }
+    }
+
+    /// Takes in part of an ancestor's table, in an heir that begins at `start`. A slot that no ancestor has told of by
+    /// the last part may have ended anywhere, and none of its consumers is then told that it has missed records.
+    pub fn adopt(&mut self, part: &SlotRows, start: Offset, is_last: bool) {
+        self.inherit(part);
+        for (number, theirs) in &part.slots {
+            self.slot_mut(*number).note(Jump { from: theirs.next, to: start });
+        }
+        self.slots.iter_mut().filter(|_| is_last).for_each(|slot| slot.note(Jump { from: 0, to: start }));
+        self.summary.take();
+    }
+
+    /// Each jump, after its slot.
+    pub fn jumps(&self) -> Vec<(u32, Jump)> {
+        self.numbers().flat_map(|slot| self.slot(slot).jumps.iter().map(move |it| (slot, *it))).collect()
+    }
+
+    /// Whether it has had an entry since the cluster got its safeguards. Unlike the version, that is the same on every replica.
+    pub fn is_guarded(&self) -> bool {
+        self.summary().is_guarded
+    }
+
+    fn summary(&self) -> &Summary {
+        self.summary.get_or_init(|| Summary {
+            listed_keys: self.slots.iter().map(|it| it.placer.count_listed()).sum(),
+            is_guarded: self
+                .slots
+                .iter()
+                .any(|it| it.placer.stage > Stage::Unguarded || !it.jumps.is_empty()),
+        })
+    }
+
+    /// Whether its [strays](Self::strays) are all that it will ever have without their homes' knowledge.
+    pub fn is_fenced(&self) -> bool {
+        self.slots.iter().all(|slot| slot.placer.stage >= Stage::Fenced)
+    }
+
+    /// Kafka's keys whose homes are in `range`, unless it has had too many to list.
+    pub fn strays(&self, range: HashRange) -> Option<Vec<KeyHash>> {
+        let lists = self.slots.iter().map(|slot| slot.placer.strays(range));
+        Some(lists.collect::<Option<Vec<_>>>()?.into_iter().flatten().collect())
     }
 
     /// Dates the undated rows `now`, and forgets the producers that have been `silent_since` before then.
@@ -214,6 +230,9 @@ impl SlotTable {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.rows.memory_bytes() + size_of_val(&self.slots[..]) + size_of_val(self.changes())
+        self.rows.memory_bytes()
+            + size_of_val(&self.slots[..])
+            + size_of_val(self.changes())
+            + self.summary().listed_keys * LISTED_KEY_BYTES
     }
 }

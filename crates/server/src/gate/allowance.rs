@@ -47,6 +47,7 @@ pub(super) fn answer_bytes(map: &Map, request: &Request) -> usize {
                 + ROUTE_BYTES * map.count_partitions(stream, false)
         }
         Request::SlotEnds(partition) => SLOT_BYTES * slots_in(map, *partition).unwrap_or(0),
+        Request::SlotJumps(partition) => 4 * SLOT_BYTES * slots_in(map, *partition).unwrap_or(0),
         Request::Members => DESCRIPTION_BYTES * 4 + map.nodes().len(),
         Request::Admin(AdminRequest::Describe { stream, lineage }) => {
             DESCRIPTION_BYTES * map.count_partitions(stream, *lineage)

@@ -140,7 +140,7 @@ impl<'a> Bearer<'a> {
             }
             Request::Lineage { from, .. } => self.on_stream(Right::Consume, from.stream),
             Request::Partition(stream, _) => self.on_name(Right::Consume, Some(stream)),
-            Request::End(partition) | Request::SlotEnds(partition) => self
+            Request::End(partition) | Request::SlotEnds(partition) | Request::SlotJumps(partition) => self
                 .on_partition(Right::Produce, *partition)
                 .or_else(|_| self.on_partition(Right::Consume, *partition)),
             Request::Lifeline(group, _) => self.on_stream(Right::Consume, group.stream),

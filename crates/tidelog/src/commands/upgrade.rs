@@ -1,8 +1,11 @@
 //! `tidelog upgrade`
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde_json::json;
+use tidelog_client::Error;
 use tidelog_protocol::Version;
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tidelog_protocol::wire::Refusal;
 
 use crate::session::Session;
 
@@ -17,5 +20,36 @@ pub struct Args {
 
 pub async fn run(Args { to, session }: Args) -> Result<()> {
     session.admin()?.upgrade(Version(to)).await?;
+    if Version(to) == Version::SAFEGUARDS {
+        let unfinished = || {
+            format!("the cluster is at version {to}, but its topics' keys are not all known: run this again")
+        };
+        claim_old_keys(&session).await.with_context(unfinished)?;
+    }
     session.answer(json!({"outcome": "done", "version": to}), format_args!("The cluster is at version {to}."))
+}
+
+/// Until this has ended, a key from before the upgrade can still be put in a second slot.
+async fn claim_old_keys(session: &Session) -> Result<()> {
+    let (client, mut topics) = (session.client()?, session.admin()?.streams().await?);
+    topics.retain(|it| it.hash.slots().is_some_and(|slots| slots.count() > 1));
+    if !topics.is_empty() {
+        eprintln!(
+            "The version is switched on. Reading {} topics, to learn which slots have their keys.",
+            topics.len()
+        );
+        // For that long, a Kafka listener may go by what it heard before.
+        tokio::time::sleep(2 * REQUEST_TIMEOUT).await;
+    }
+    for topic in topics {
+        match client.claim_old_keys(&topic.name).await {
+            Ok(0) | Err(Error::StreamDeleted(_) | Error::Refused(Refusal::UnknownStream(_))) => {}
+            Ok(shared) => eprintln!(
+                "Topic `{}` has {shared} keys that native producers and Kafka's may both have placed. Kafka's are now refused them.",
+                topic.name
+            ),
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
 }

@@ -24,6 +24,7 @@ mod scaling;
 mod security;
 mod settings;
 mod slot_claims;
+mod slot_jumps;
 mod slots;
 mod stale_entry;
 mod streams;

@@ -1,35 +1,112 @@
 //! Native producers, and Kafka producers that place keys in their own way, never share a key.
 
-use tidelog_client::{Client, Outcome, SlotClaim, Write};
-use tidelog_protocol::wire::{ClaimStep, Reshard};
+use tidelog_client::machine::bootstrap_for;
+use tidelog_client::{AppendError, Client, SlotBatch, SlotClaim, SlotWriter, Write};
+use tidelog_protocol::wire::{Bootstrap, ClaimStep, Request, Reshard};
+use tidelog_protocol::{KeyHash, Record, Stream, Timestamp, Version};
 
 use crate::support::{PATIENCE, TestCluster};
 
-#[tokio::test]
-async fn whoever_places_a_key_first_keeps_its_slot_through_a_merge() {
-    let cluster = TestCluster::running(1);
-    cluster.tidelog("stream create s --slots 2 --partitions 2 --replicas 1").succeeds();
-    let client = Client::new(&cluster.addresses()).unwrap();
-    let (admin, writer, producer) =
-        (client.admin(), client.slot_writer(), client.producer("s").await.unwrap());
-    let topic = admin.stream("s").await.unwrap();
-    let slot_of = |key: &String| topic.hash.slots().unwrap().of_key(key.as_bytes());
-    let [theirs, ours] =
-        [0, 1].map(|slot| (0..).map(|n| format!("van-{n}")).find(|it| slot_of(it) == slot).unwrap());
-    let write = async |key: &String| producer.send(Write::new(key, "native")).await.await;
+/// Two slots, in a partition each.
+struct Topic {
+    client: Client,
+    stream: Stream,
+    writer: SlotWriter,
+}
 
-    for is_merged in [false, true] {
-        if is_merged {
-            let open = admin.describe("s", false).await.unwrap().partitions;
-            admin.reshard("s", Reshard::Merge(open[0].partition.id, open[1].partition.id)).await.unwrap();
-        } else {
-            assert_eq!(writer.claim_step(&topic, 1, ClaimStep::Ask, PATIENCE).await, Ok(SlotClaim::Free));
-            assert_eq!(writer.claim(&topic, 0, PATIENCE).await, Ok(SlotClaim::Granted));
-        }
-        // It is unknown, and no less refused, if an ack is lost.
-        let outcome = write(&theirs).await;
-        assert!(matches!(&outcome, Outcome::Refused(_) | Outcome::Unknown(_)), "{outcome:?}");
-        assert!(write(&ours).await.is_saved());
-        assert_eq!(writer.claim(&topic, 1, PATIENCE).await, Ok(SlotClaim::Refused));
+impl Topic {
+    async fn on(cluster: &TestCluster) -> Self {
+        cluster.tidelog("stream create s --slots 2 --partitions 2 --replicas 1").succeeds();
+        let client = Client::new(&cluster.addresses()).unwrap();
+        Self { stream: client.admin().stream("s").await.unwrap(), writer: client.slot_writer(), client }
     }
+
+    /// Keys that belong in slot 0.
+    fn vans<const N: usize>(&self) -> [String; N] {
+        let slots = self.stream.hash.slots().unwrap();
+        let mut vans = (0..).map(|n| format!("van-{n}")).filter(|it| slots.of_key(it.as_bytes()) == 0);
+        [(); N].map(|()| vans.next().unwrap())
+    }
+
+    async fn claim(&self, slot: u32, key: Option<&str>, step: ClaimStep) -> SlotClaim {
+        let key = key.map(|it| self.stream.hash.hash(it.as_bytes()));
+        self.writer.claim(&self.stream, (slot, key.as_slice()), step, PATIENCE).await.unwrap()
+    }
+
+    async fn put_in_slot_1(&self, key: &str, is_unclaimed: bool) -> Result<u64, AppendError> {
+        let mut batch = SlotBatch::new(self.stream.hash.slots().unwrap(), 1).unwrap();
+        batch
+            .push(Record { created_at: Some(Timestamp(1)), ..Record::new(KeyHash(0), key.as_bytes(), b"") })
+            .unwrap();
+        if is_unclaimed {
+            batch.leave_unclaimed();
+        }
+        self.writer.append(&self.stream, batch, None, PATIENCE).await
+    }
+
+    async fn takes_native(&self, key: &str) -> bool {
+        self.client.producer("s").await.unwrap().send(Write::new(key, "native")).await.await.is_saved()
+    }
+
+    async fn merge(&self) {
+        let open = self.client.admin().describe("s", false).await.unwrap().partitions;
+        self.client
+            .admin()
+            .reshard("s", Reshard::Merge(open[0].partition.id, open[1].partition.id))
+            .await
+            .unwrap();
+    }
+}
+
+#[tokio::test]
+async fn whoever_places_a_key_first_keeps_it_through_a_merge() {
+    let cluster = TestCluster::running(1);
+    let topic = Topic::on(&cluster).await;
+    let [theirs, ours, asked_for, new] = topic.vans();
+    assert_eq!(topic.claim(0, None, ClaimStep::Ask).await, SlotClaim::Free);
+    assert!(topic.takes_native(&ours).await);
+    assert_eq!(topic.claim(0, Some(&theirs), ClaimStep::Take).await, SlotClaim::Granted);
+    assert_eq!(topic.claim(0, Some(&asked_for), ClaimStep::Ask).await, SlotClaim::Free);
+
+    topic.merge().await;
+    assert_eq!(topic.claim(0, None, ClaimStep::Take).await, SlotClaim::Refused);
+    assert_eq!(topic.claim(0, Some(&ours), ClaimStep::Take).await, SlotClaim::Refused);
+    assert_eq!(topic.claim(0, Some(&new), ClaimStep::Take).await, SlotClaim::Granted);
+    assert!(!topic.takes_native(&theirs).await && topic.takes_native(&asked_for).await);
+}
+
+#[tokio::test]
+async fn the_first_native_write_finds_the_keys_that_are_in_other_partitions() {
+    let cluster = TestCluster::running(1);
+    let topic = Topic::on(&cluster).await;
+    let [theirs, ours] = topic.vans();
+    for slot in [0, 1] {
+        assert_eq!(topic.claim(slot, None, ClaimStep::Take).await, SlotClaim::Granted);
+    }
+    assert_eq!(topic.put_in_slot_1(&theirs, true).await, Ok(0));
+    cluster.reshard(&format!("roll s {}", cluster.open()[1]["id"]));
+
+    assert!(!topic.takes_native(&theirs).await && topic.takes_native(&ours).await);
+    assert_eq!(topic.put_in_slot_1(&ours, true).await, Err(AppendError::Unclaimed));
+}
+
+#[tokio::test]
+async fn a_key_from_before_the_upgrade_is_not_put_in_a_second_slot() {
+    let mut cluster = TestCluster::planned(1);
+    cluster.start(0).unwrap();
+    let admin = Client::new(&cluster.addresses()).unwrap().admin().only(&cluster.addresses().as_str().into());
+    let node = admin.identify().await.unwrap();
+    admin
+        .call(Request::Bootstrap(Bootstrap { version: Version(2), ..bootstrap_for(&[node]).unwrap() }))
+        .await
+        .unwrap();
+    let topic = Topic::on(&cluster).await;
+    let [theirs, ours, new] = topic.vans();
+    assert_eq!(topic.claim(0, None, ClaimStep::Take).await, SlotClaim::NotKept);
+    assert!(topic.put_in_slot_1(&theirs, false).await.is_ok() && topic.takes_native(&ours).await);
+
+    cluster.tidelog("upgrade --to 3").succeeds();
+    assert_eq!(topic.claim(0, Some(&ours), ClaimStep::Take).await, SlotClaim::Refused);
+    assert!(!topic.takes_native(&theirs).await && topic.takes_native(&new).await);
+    assert_eq!(topic.claim(0, Some(&theirs), ClaimStep::Take).await, SlotClaim::Granted);
 }

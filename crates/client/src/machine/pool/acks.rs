@@ -137,7 +137,10 @@ impl<T> Pool<T> {
                 self.hurry(now);
             }
             AckStatus::Invalid(why) => self.refuse(owner, Refusal::Invalid(why)),
-            AckStatus::StaleEpoch | AckStatus::Behind | AckStatus::NoRoomForProducer => {
+            AckStatus::StaleEpoch
+            | AckStatus::Behind
+            | AckStatus::NoRoomForProducer
+            | AckStatus::Unclaimed => {
                 self.refuse(owner, Refusal::Invalid(crate::Error::Protocol.to_string()))
             }
             AckStatus::Denied(why) => self.refuse(owner, Refusal::Denied(why)),

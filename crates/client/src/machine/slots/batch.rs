@@ -1,9 +1,7 @@
 //! Records on their way into one slot, and why they may not get there.
 
-use std::collections::BTreeSet;
-
 use tidelog_protocol::frame::MAX_REQUEST_BYTES;
-use tidelog_protocol::{Record, Slots};
+use tidelog_protocol::{KeyHash, Record, Slots};
 
 /// With whatever else is in its frame, a batch must stay under a node's limit.
 const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES - (512 << 10);
@@ -14,7 +12,8 @@ pub struct SlotBatch {
     slots: Slots,
     pub(crate) slot: u32,
     pub(super) count: u32,
-    misplaced: BTreeSet<u32>,
+    strays: Vec<KeyHash>,
+    pub(super) has_unclaimed_keys: bool,
     pub(crate) encoded: Vec<u8>,
 }
 
@@ -41,6 +40,9 @@ pub enum AppendError {
     /// The producer is new to the slot, and a node has no memory to remember another. Known producers go on.
     #[error("no room for another producer: raise --memory, or add nodes")]
     NoRoom,
+    /// It [relied on the whole topic](SlotBatch::leave_unclaimed), and native producers have come since.
+    #[error("native producers now write this topic too, so its keys must be claimed first")]
+    Unclaimed,
     /// It may or may not be stored. With a sequence, it is safe to send again.
     #[error("no answer came in time")]
     TimedOut,
@@ -62,7 +64,8 @@ impl SlotBatch {
             slots,
             slot,
             count: 0,
-            misplaced: BTreeSet::new(),
+            strays: Vec::new(),
+            has_unclaimed_keys: false,
             encoded: Vec::new(),
         })
     }
@@ -82,14 +85,27 @@ impl SlotBatch {
         Record { explicit_hash, null_key, null_value, created_at, headers, ..plain }
             .encode_into(&mut self.encoded);
         self.count += 1;
-        self.misplaced.extend(home.filter(|_| explicit_hash));
+        self.strays.extend(home.filter(|_| explicit_hash).map(|home| self.slots.place(home, key)));
         Ok(())
     }
 
-    /// The other slots that its keys belong in, by the topic's partitioner. A native producer sends such a key there,
-    /// and the two would be in no order. So [claim](crate::SlotWriter::claim) them first.
-    pub fn misplaced(&self) -> &BTreeSet<u32> {
-        &self.misplaced
+    /// Its keys that belong in other slots by the topic's partitioner, by the hashes that they have there. A native
+    /// producer sends such a key there, and the two would be in no order. So [claim](crate::SlotWriter::claim) them first.
+    pub fn strays(&self) -> &[KeyHash] {
+        &self.strays
+    }
+
+    /// Says that every slot of the topic has been claimed, and not these keys. Its own slot then lists them.
+    pub fn leave_unclaimed(&mut self) {
+        self.has_unclaimed_keys = true;
+    }
+
+    /// What a claim of these keys sends. It counts as having no records.
+    pub(super) fn naming(mut self, keys: &[KeyHash]) -> Self {
+        for key in keys {
+            Record { explicit_hash: true, ..Record::new(*key, &[], &[]) }.encode_into(&mut self.encoded);
+        }
+        self
     }
 
     pub(super) fn is_for(&self, slots: Option<Slots>) -> bool {

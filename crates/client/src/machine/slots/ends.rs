@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidelog_protocol::timing::RETRY;
-use tidelog_protocol::wire::{CallId, End, Refusal, Request, Response, Routes, SlotEnds};
+use tidelog_protocol::wire::{CallId, End, Jump, Refusal, Request, Response, Routes, SlotEnds};
 use tidelog_protocol::{FastMap, Instant, Offset, PartitionId, Slots, Stream};
 
 use super::routing::Routing;
@@ -34,13 +34,16 @@ pub(super) struct Ends {
     open: BTreeMap<PartitionId, (CallId, Ticket)>,
     wanted: BTreeMap<u32, Ticket>,
     known: FastMap<u32, SlotEnd>,
+    /// The calls after this one ask for jumps too. None does until a search needs them.
+    jumps_after: Option<Ticket>,
+    jumps: FastMap<u32, Vec<Jump>>,
     /// Something has happened since it last chose what to ask.
     has_news: bool,
 }
 
 impl Ends {
     pub fn new(stream: &Stream, slots: Slots) -> Self {
-        let (calls, open, wanted, known, has_news) = Default::default();
+        let (calls, open, wanted, known, jumps, has_news) = Default::default();
         Self {
             slots,
             routing: Routing::new(stream),
@@ -49,6 +52,8 @@ impl Ends {
             open,
             wanted,
             known,
+            jumps_after: None,
+            jumps,
             has_news,
         }
     }
@@ -58,6 +63,18 @@ impl Ends {
         self.wanted.insert(slot, self.calls);
         self.has_news = true;
         self.calls
+    }
+
+    /// Asks for the slots' jumps with their ends from now on.
+    pub fn want_jumps(&mut self) {
+        self.jumps_after.get_or_insert(self.calls);
+    }
+
+    /// The first slot offset from `offset` on that no jump has passed over, if the slot's end came with its jumps.
+    pub fn past_jumps(&self, slot: u32, offset: u64) -> Option<u64> {
+        self.get(slot, self.jumps_after?)?;
+        let jumps = self.jumps.get(&slot).into_iter().flatten();
+        Some(jumps.fold(offset, |next, it| if (it.from..it.to).contains(&next) { it.to } else { next }))
     }
 
     pub fn is_wanted(&self, slot: u32) -> bool {
@@ -100,7 +117,8 @@ impl Ends {
         {
             self.open.entry(partition).or_insert_with(|| {
                 self.calls.0 += 1;
-                (endpoints.call(Request::SlotEnds(partition)), self.calls)
+                let request = if self.jumps_after.is_some() { Request::SlotJumps } else { Request::SlotEnds };
+                (endpoints.call(request(partition)), self.calls)
             });
         }
     }
@@ -114,6 +132,12 @@ impl Ends {
             self.has_news = true;
             match answer {
                 Ok(Response::SlotEnds(ends)) => self.on_ends(now, call, ends),
+                Ok(Response::SlotJumps(ends, jumps)) => {
+                    for same in jumps.chunk_by(|a, b| a.0 == b.0) {
+                        self.jumps.insert(same[0].0, same.iter().map(|(_, jump)| *jump).collect());
+                    }
+                    self.on_ends(now, call, ends)
+                }
                 Ok(Response::End(End::Sealed(succession))) => {
                     let children = succession.children.iter().map(|it| (it.partition.range, it.partition.id));
                     self.routing.learn(&Routes { epoch: 0, partitions: children.collect() });

@@ -35,8 +35,10 @@ pub(super) struct Pending<T> {
     /// The tokens of the batches that were joined to it, each with the number of records before its own.
     joined: Vec<(T, u32)>,
     pub sequence: Sequence,
-    count: u32,
+    /// A claim has none.
+    pub count: u32,
     pub records: Vec<u8>,
+    pub has_unclaimed_keys: bool,
     /// The serial of its producer's previous batch, if that was unsettled when this came.
     previous: Option<u32>,
     deadline: Instant,
@@ -126,8 +128,19 @@ impl<T> Queue<T> {
         outcomes: &mut Outcomes<T>,
     ) {
         let (sequence, count, records) = (given.unwrap_or(self.own.0), batch.count, batch.encoded);
-        let (joined, previous, sent_at) = Default::default();
-        let batch = Pending { token, joined, sequence, count, records, previous, deadline, sent_at };
+        let ((joined, previous, sent_at), has_unclaimed_keys) =
+            (Default::default(), batch.has_unclaimed_keys);
+        let batch = Pending {
+            token,
+            joined,
+            sequence,
+            count,
+            records,
+            has_unclaimed_keys,
+            previous,
+            deadline,
+            sent_at,
+        };
         outcomes.held_bytes += batch.bytes();
         if given.is_some() { self.enqueue(batch) } else { self.unnumbered.push_back(batch) }
     }
@@ -147,6 +160,7 @@ impl<T> Queue<T> {
         {
             batch.joined.push((next.token, batch.count));
             batch.records.extend(next.records);
+            batch.has_unclaimed_keys |= next.has_unclaimed_keys;
             (batch.count, batch.deadline) = (batch.count + next.count, batch.deadline.min(next.deadline));
         }
         batch.sequence = self.own.0;

@@ -188,7 +188,10 @@ impl SlotReader {
             && let Some(place) = self.searches.take(id)
         {
             let end = place.as_ref().ok().map(|it| it.found).filter(|found| found.saved_at.is_none());
-            cursor.source = start_of(offset, place).map_or_else(Source::Failed, Source::Parked);
+            cursor.source = source_of(offset, place);
+            if cursor.source == Source::Unknown {
+                self.ends.want_jumps();
+            }
             if let Source::Parked(from) = cursor.source {
                 cursor.gap_end = end.map(|end| end.offset).filter(|end| *end > offset);
                 cursor.looked_at = cursor.looked_at.max(from);
@@ -268,12 +271,21 @@ impl SlotReader {
     }
 }
 
-/// The native offset to read from, for a fetch of `offset` that has been searched for.
-fn start_of(offset: u64, place: Result<Place, Error>) -> Result<u64, FetchError> {
-    let Place { found, from, is_at_floor } = place.map_err(FetchError::Failed)?;
-    // Anywhere but at the floor, a higher slot offset is the jump of a forced seal.
-    let is_out_of_range = found.offset < offset || found.offset > offset && is_at_floor;
-    if is_out_of_range { Err(FetchError::OutOfRange) } else { Ok(from) }
+/// Where to read from, for a fetch of `offset` that has been searched for. It is unknown if that depends on the slot's jumps.
+fn source_of(offset: u64, place: Result<Place, Error>) -> Source {
+    let Place { found, from, is_at_floor, past_jumps } = match place {
+        Ok(place) => place,
+        Err(error) => return Source::Failed(FetchError::Failed(error)),
+    };
+    // Anywhere but at the floor, a higher slot offset is a jump. There, it may be records that have been deleted.
+    let is_deleted = is_at_floor && found.offset > past_jumps.unwrap_or(offset);
+    if is_deleted && past_jumps.is_none() && found.offset >= LEAST_JUMP {
+        Source::Unknown
+    } else if is_deleted || found.offset < offset {
+        Source::Failed(FetchError::OutOfRange)
+    } else {
+        Source::Parked(from)
+    }
 }
 
 impl Endpoint for SlotReader {

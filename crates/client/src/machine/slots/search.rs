@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use tidelog_protocol::{Offset, SavedRecord, Timestamp, marks};
 
-use super::ends::SlotEnd;
+use super::ends::{Ends, SlotEnd};
 
 /// A probe aims this many of the slot's records short, since it can only read forwards.
 const AIM_SHORT: u64 = 32;
@@ -45,6 +45,8 @@ pub(super) struct Place {
     pub from: Offset,
     /// Retention has deleted whatever came just before it.
     pub is_at_floor: bool,
+    /// For a slot offset, the first from there on that no jump has passed over, if jumps were asked for.
+    pub past_jumps: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -58,6 +60,7 @@ pub(super) struct Search {
     /// The first record above `offsets`.
     above: Found,
     is_at_floor: bool,
+    past_jumps: Option<u64>,
     probes: u32,
     /// Where the probe under way has seen every record from.
     probed_from: Offset,
@@ -68,7 +71,7 @@ pub(super) struct Search {
 }
 
 impl Search {
-    pub fn new(slot: u32, mark: Mark, end: SlotEnd) -> Self {
+    pub fn new(slot: u32, mark: Mark, end: SlotEnd, ends: &Ends) -> Self {
         let start = match mark {
             Mark::Offset(wanted) if wanted < end.slot_offset => wanted,
             Mark::Earliest | Mark::Time(_) if end.slot_offset > 0 => 0,
@@ -83,6 +86,7 @@ impl Search {
             below: 0,
             above,
             is_at_floor: false,
+            past_jumps: if let Mark::Offset(wanted) = mark { ends.past_jumps(slot, wanted) } else { None },
             probes: 0,
             probed_from: start,
             has_narrowed: false,
@@ -91,8 +95,8 @@ impl Search {
     }
 
     pub fn place(&self) -> Option<Place> {
-        let Self { above: found, is_at_floor, .. } = *self;
-        self.offsets.is_empty().then_some(Place { found, from: self.offsets.start, is_at_floor })
+        let Self { above: found, is_at_floor, past_jumps, .. } = *self;
+        self.offsets.is_empty().then_some(Place { found, from: self.offsets.start, is_at_floor, past_jumps })
     }
 
     /// Where to read from next.

@@ -115,7 +115,7 @@ impl Searches {
         net: &mut dyn Network,
     ) -> Instant {
         self.unbounded.retain(|&id, &mut (slot, mark, ticket)| {
-            let Some(search) = ends.get(slot, ticket).map(|end| Search::new(slot, mark, end)) else {
+            let Some(search) = ends.get(slot, ticket).map(|end| Search::new(slot, mark, end, ends)) else {
                 return true;
             };
             match search.place() {

@@ -10,7 +10,7 @@ use tidelog_protocol::timing::{ACK_TIMEOUT, POLL, RECENT};
 use tidelog_protocol::wire::{
     Ack, AckStatus, Acks, Batch, Batches, ClaimStep, ClientFrame, NodeFrame, Refusal, Sequence, Tag,
 };
-use tidelog_protocol::{FastMap, Instant, Now, Slots, Stream, StreamId};
+use tidelog_protocol::{FastMap, Instant, KeyHash, Now, Slots, Stream, StreamId};
 
 use super::holes::{Holes, Place};
 use super::queue::{Outcomes, Queue};
@@ -138,18 +138,25 @@ impl<T> SlotWriter<T> {
         self.enqueue(token, (stream, slots), (batch, sequence), deadline);
     }
 
-    /// Asks that keys which belong in `slot` may be put in others. It is refused as [`Behind`](AppendError::Behind) if
-    /// native producers write there, and a cluster that keeps no claims says [`AlreadyStored`](AppendError::AlreadyStored).
-    pub fn claim(&mut self, token: T, stream: &Stream, (slot, step): (u32, ClaimStep), deadline: Instant) {
-        let Some((slots, empty)) = stream.hash.slots().and_then(|it| Some((it, SlotBatch::new(it, slot)?)))
-        else {
-            return self
-                .outcomes
-                .answers
-                .push_back((token, Err(AppendError::Invalid("no such slot".into()))));
+    /// Asks that these keys of `slot`, or all if none is named, may be put in others. It is refused as
+    /// [`Behind`](AppendError::Behind) if native producers have any of them,
+    /// and a cluster that keeps no claims says [`AlreadyStored`](AppendError::AlreadyStored).
+    pub fn claim(
+        &mut self,
+        token: T,
+        stream: &Stream,
+        (slot, keys, step): (u32, &[KeyHash], ClaimStep),
+        deadline: Instant,
+    ) {
+        let slots = stream.hash.slots().filter(|slots| keys.iter().all(|key| slots.of_hash(*key) == slot));
+        let Some((slots, empty)) = slots.and_then(|it| Some((it, SlotBatch::new(it, slot)?))) else {
+            return self.outcomes.answers.push_back((
+                token,
+                Err(AppendError::Invalid("no such slot, or the keys are not its own".into())),
+            ));
         };
         let nobodys = Sequence { producer: 0, epoch: 0, first: step as u32 };
-        self.enqueue(token, (stream, slots), (empty, Some(nobodys)), deadline);
+        self.enqueue(token, (stream, slots), (empty.naming(keys), Some(nobodys)), deadline);
     }
 
     /// The caller has refused a batch itself, and must say so before it submits that producer's next.
@@ -249,6 +256,7 @@ impl<T> SlotWriter<T> {
             (AckStatus::Behind, Some(serial)) => settle(queue, serial, Err(AppendError::Behind)),
             (AckStatus::StaleEpoch, Some(serial)) => settle(queue, serial, Err(AppendError::StaleEpoch)),
             (AckStatus::NoRoomForProducer, Some(serial)) => settle(queue, serial, Err(AppendError::NoRoom)),
+            (AckStatus::Unclaimed, Some(serial)) => settle(queue, serial, Err(AppendError::Unclaimed)),
             (AckStatus::Pending, _) => queue.on_pending(now),
             (AckStatus::Referral(address), _) => {
                 if self.endpoints.on_referral(now, conn, partition, &address, net) {
@@ -271,7 +279,11 @@ impl<T> SlotWriter<T> {
                 self.endpoints.complain(now, queue.stalled_since().unwrap_or(now), net);
             }
             (
-                AckStatus::Busy | AckStatus::Behind | AckStatus::StaleEpoch | AckStatus::NoRoomForProducer,
+                AckStatus::Busy
+                | AckStatus::Behind
+                | AckStatus::StaleEpoch
+                | AckStatus::NoRoomForProducer
+                | AckStatus::Unclaimed,
                 _,
             ) => queue.pause(now, is_probe, self.endpoints.random()),
             (AckStatus::StreamDeleted, _) => return self.abandon(stream, &AppendError::StreamDeleted),
@@ -368,8 +380,10 @@ impl<T> SlotWriter<T> {
                 let batch = Batch { tag, producer, first_seq, unsettled, records, ..empty };
                 let former = self.outcomes.holes.former(place, pending.sequence, records);
                 let batch = former.map_or(batch, |former| batch.having_been(former));
-                let batch =
-                    if batch.is_probe() { batch.claiming(place.slot) } else { batch.needing_no_offset() };
+                let batch = match pending.count {
+                    0 => batch.claiming(place.slot),
+                    _ => batch.needing_no_offset().with_unclaimed_keys(pending.has_unclaimed_keys),
+                };
                 frames.add(conn, &batch, net);
                 bytes += records.len();
             }

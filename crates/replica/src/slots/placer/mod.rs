@@ -1,35 +1,148 @@
 //! Who decides which slot a key goes to.
 //!
-//! A Kafka producer may put a key in any slot, and a native one always follows the topic's partitioner. If both wrote
-//! one key, its records would be in two slots and in no order. So before a gateway puts a key elsewhere, it claims the
-//! topic's slots. Whichever side comes first keeps a slot, and the other is refused.
+//! A Kafka producer may put a key in any slot, and a native one always puts it in its *home*, by the topic's partitioner.
+//! If both wrote one key, its records would be in two slots and in no order. So each key belongs to whichever side
+//! writes it first, and its home has the list. Neither side waits for another partition while it has a topic to itself:
+//!
+//! - Once native producers write a topic, a gateway claims a *stray* key at its home before it puts it elsewhere.
+//! - Until then, a gateway takes the whole topic, and strays are only listed where they land. The first native write
+//!   then waits while its leader [gathers](super::gathering) those lists, which ends that.
+//!
+//! Lists are bounded. The side that fills one gets all the slot's keys that the other has not listed.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use tidelog_protocol::{HashRange, KeyHash, Slots};
 
-/// Who places the keys that belong in a slot.
+/// How far a slot has got. It only rises.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Placer {
-    /// So far nobody has disagreed.
+pub(super) enum Stage {
+    /// Its partition has had no entry since the cluster got its safeguards.
     #[default]
+    Unguarded,
+    /// Neither side has come.
     Undecided,
-    /// A native producer has written here.
-    Partitioner,
-    /// A Kafka producer has been allowed to put one of them in another slot.
-    Producers,
+    /// It takes strays that nobody has claimed, and other slots may have some of its keys.
+    Taken,
     /// The same is true of every slot of the topic, so a gateway need not hear from the others.
-    ProducersEverywhere,
+    TakenEverywhere,
+    /// It takes no more of those.
+    Fenced,
+    /// Nor has any slot a key of its that it does not know of. So native producers may write here.
+    Native,
 }
 
-impl Placer {
-    /// Whether an entry that names it changes a slot that has `present`.
-    pub fn replaces(self, present: Self) -> bool {
-        present == Self::Undecided || (present, self) == (Self::Producers, Self::ProducersEverywhere)
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Side {
+    Native,
+    Kafka,
+}
+
+/// What an entry does to a partition's slots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Change {
+    /// Those that may go straight to this stage do so.
+    Reach(Stage),
+    /// They have all heard of their strays.
+    Gathered,
+    /// A slot lists a key, by the hash that it has in its home.
+    List(u32, Side, KeyHash),
+    /// A slot's unlisted keys are that side's.
+    GiveRest(u32, Side),
+}
+
+/// One slot's part.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Placer {
+    pub(super) stage: Stage,
+    rest: Option<Side>,
+    /// For each side. Kafka's has the strays that have landed here too.
+    lists: Option<Box<[BTreeSet<KeyHash>; 2]>>,
+}
+
+impl Side {
+    fn other(self) -> Self {
+        if self == Self::Native { Self::Kafka } else { Self::Native }
     }
 }
 
-pub(super) const NOT_FOR_NATIVE_PRODUCERS: &str = "Kafka producers put this topic's keys in other slots than its \
-    partitioner does, so this write would leave a key in two slots and in no order: write through Kafka as they do, \
-    or make a topic with their --partitioner (crc32 for librdkafka)";
+impl Change {
+    /// The only slot that it is for, unless it is for all.
+    pub fn slot(self) -> Option<u32> {
+        match self {
+            Self::Reach(_) | Self::Gathered => None,
+            Self::List(slot, ..) | Self::GiveRest(slot, _) => Some(slot),
+        }
+    }
+}
+
+impl Placer {
+    pub(super) fn apply(&mut self, change: Change) {
+        match change {
+            Change::Reach(Stage::Native) if self.stage > Stage::Undecided => {}
+            Change::Reach(Stage::TakenEverywhere) if self.stage != Stage::Taken => {}
+            Change::Reach(stage) => self.stage = self.stage.max(stage),
+            Change::Gathered => self.stage = Stage::Native,
+            Change::List(_, side, _) if self.rest == Some(side) => {}
+            Change::List(_, side, key) => _ = self.lists.get_or_insert_default()[side as usize].insert(key),
+            Change::GiveRest(_, side) => {
+                let side = *self.rest.get_or_insert(side);
+                self.lists.iter_mut().for_each(|lists| lists[side as usize].clear());
+            }
+        }
+    }
+
+    /// Takes in a parent's copy, which may be the older.
+    pub fn inherit(&mut self, theirs: &Self) {
+        self.stage = self.stage.max(theirs.stage);
+        theirs.rest.into_iter().for_each(|side| self.apply(Change::GiveRest(0, side)));
+        for side in [Side::Native, Side::Kafka] {
+            theirs.list(side).iter().for_each(|key| self.apply(Change::List(0, side, *key)));
+        }
+    }
+
+    /// Whether the key is known to be that side's.
+    fn has(&self, side: Side, key: KeyHash) -> bool {
+        self.list(side).contains(&key) || self.rest == Some(side) && !self.list(side.other()).contains(&key)
+    }
+
+    pub(super) fn refuses(&self, side: Side, key: KeyHash) -> bool {
+        self.has(side.other(), key)
+    }
+
+    /// What gives `key` to `side` in this slot, if anything is needed.
+    pub(super) fn giving(
+        &self,
+        (slots, slot): (Slots, u32),
+        side: Side,
+        key: KeyHash,
+        is_short: bool,
+    ) -> Option<Change> {
+        let is_full = self.rest.is_none() && (is_short || self.list(side).len() >= slots.listed_keys());
+        let change = if is_full { Change::GiveRest(slot, side) } else { Change::List(slot, side, key) };
+        (!self.has(side, key)).then_some(change)
+    }
+
+    /// Kafka's keys whose homes are in `range`, unless it has had too many to list.
+    pub fn strays(&self, range: HashRange) -> Option<impl Iterator<Item = KeyHash>> {
+        (self.rest != Some(Side::Kafka))
+            .then(|| self.list(Side::Kafka).range(range.first()..=range.last()).copied())
+    }
+
+    pub fn count_listed(&self) -> usize {
+        self.list(Side::Native).len() + self.list(Side::Kafka).len()
+    }
+
+    fn list(&self, side: Side) -> &BTreeSet<KeyHash> {
+        static EMPTY: BTreeSet<KeyHash> = BTreeSet::new();
+        self.lists.as_ref().map_or(&EMPTY, |lists| &lists[side as usize])
+    }
+}
+
+pub(super) const NOT_FOR_NATIVE_PRODUCERS: &str = "a Kafka producer has put this key in another slot than the topic's \
+    partitioner does, or has put too many there to tell, so this write could leave a key in two slots and in no order: \
+    write through Kafka as it does, or make a topic with its --partitioner (crc32 for librdkafka)";
 
 #[cfg(test)]
 mod tests;

@@ -6,8 +6,6 @@ use tidelog_protocol::{
 use crate::Spec;
 use crate::slots::{Drafting, SlotTable, Stamper};
 
-const KEY: &[u8] = b"van-7";
-
 /// The only partition of a topic. It has a new leader for each entry, which starts from a snapshot.
 struct Partition {
     table: SlotTable,
@@ -15,7 +13,7 @@ struct Partition {
 }
 
 fn slots() -> Slots {
-    Slots::new(2, Partitioner::Murmur2).unwrap()
+    Slots::new(Slots::MAX / 4, Partitioner::Murmur2).unwrap()
 }
 
 fn batch(records: &[u8]) -> Batch<'_> {
@@ -34,9 +32,15 @@ fn batch(records: &[u8]) -> Batch<'_> {
     }
 }
 
-fn record_in(slot: u32) -> Vec<u8> {
-    let (mut encoded, explicit_hash) = (Vec::new(), slot != slots().of_key(KEY));
-    Record { explicit_hash, ..Record::new(slots().place(slot, KEY), KEY, b"") }.encode_into(&mut encoded);
+/// Keys whose home is slot 0.
+fn vans(count: usize) -> Vec<String> {
+    (0..).map(|n| format!("van-{n}")).filter(|it| slots().of_key(it.as_bytes()) == 0).take(count).collect()
+}
+
+fn record_in(slot: u32, key: &str) -> Vec<u8> {
+    let (mut encoded, key) = (Vec::new(), key.as_bytes());
+    Record { explicit_hash: slot != 0, ..Record::new(slots().place(slot, key), key, b"") }
+        .encode_into(&mut encoded);
     encoded
 }
 
@@ -75,21 +79,41 @@ impl Partition {
         self.place(Batch { first_seq: step as u64, ..batch(&[]).claiming(0) })
     }
 
-    fn admits_native(&mut self) -> bool {
-        let record = record_in(slots().of_key(KEY));
-        self.entry(|it, table, drafting| it.admit_native(&batch(&record), (slots(), table), drafting).is_ok())
+    fn claim_key(&mut self, key: &str, step: ClaimStep) -> Result<Option<u64>, AckStatus> {
+        self.place(Batch { first_seq: step as u64, ..batch(&record_in(0, key)).claiming(0) })
+    }
+
+    /// In slot 1, as a gateway that has taken the whole topic does.
+    fn put_unclaimed(&mut self, key: &str, number: usize) -> Result<Option<u64>, AckStatus> {
+        self.place(Batch { first_seq: number as u64, ..batch(&record_in(1, key)).with_unclaimed_keys(true) })
+    }
+
+    fn write_native(&mut self, key: &str) -> Result<(), AckStatus> {
+        let record = record_in(0, key);
+        self.entry(|it, table, drafting| it.claims.admit_native(&batch(&record), (slots(), table), drafting))
+    }
+
+    fn refuses_native(&mut self, key: &str) -> bool {
+        matches!(self.write_native(key), Err(AckStatus::Invalid(_)))
+    }
+
+    fn gather(&mut self) {
+        self.entry(|it, table, _| it.claims.fence(table));
+        assert!(self.table.is_fenced());
+        let strays = self.table.strays(HashRange::ALL).map(|it| it.into_iter().collect());
+        self.entry(|it, table, _| it.claims.on_gathered(strays, (slots(), table)));
     }
 }
 
 fn partition(has_safeguards: bool) -> Partition {
-    Partition { table: SlotTable::new(0..2, 0), has_safeguards }
+    Partition { table: SlotTable::new(0..slots().count(), 0), has_safeguards }
 }
 
 #[test]
 fn to_ask_who_has_a_slot_does_not_take_it() {
     let mut partition = partition(true);
     assert_eq!(partition.claim(ClaimStep::Ask), Ok(Some(ClaimStep::FREE)));
-    assert!(partition.admits_native());
+    assert_eq!(partition.write_native(&vans(1)[0]), Ok(()));
     for step in [ClaimStep::Ask, ClaimStep::Take, ClaimStep::Confirm] {
         assert_eq!(partition.claim(step), Err(AckStatus::Behind));
     }
@@ -102,16 +126,56 @@ fn a_slot_remembers_that_the_whole_topic_is_claimed() {
     partition.has_safeguards = true;
     for step in [ClaimStep::Take, ClaimStep::Ask, ClaimStep::Confirm] {
         assert_eq!(partition.claim(step), Ok(Some(ClaimStep::TAKEN)));
-        assert!(!partition.admits_native());
+        assert_eq!(partition.write_native(&vans(1)[0]), Err(AckStatus::Busy));
     }
     assert_eq!(partition.claim(ClaimStep::Ask), Ok(Some(ClaimStep::ALL_TAKEN)));
 }
 
 #[test]
-#[should_panic(expected = "the key is in two slots")]
-fn known_issue_a_key_that_was_misplaced_before_the_upgrade_is_not_put_in_a_second_slot() {
-    let mut partition = partition(false);
-    assert_eq!(partition.place(batch(&record_in(1 - slots().of_key(KEY)))), Ok(Some(0)));
-    partition.has_safeguards = true;
-    assert!(!partition.admits_native(), "the key is in two slots");
+fn each_key_stays_with_the_side_that_had_it_first() {
+    let (mut partition, vans) = (partition(true), vans(3));
+    assert_eq!(partition.write_native(&vans[0]), Ok(()));
+    assert_eq!(partition.claim_key(&vans[0], ClaimStep::Take), Err(AckStatus::Behind));
+    assert_eq!(partition.claim_key(&vans[1], ClaimStep::Take), Ok(Some(ClaimStep::TAKEN)));
+    assert_eq!(partition.claim_key(&vans[2], ClaimStep::Ask), Ok(Some(ClaimStep::FREE)));
+    assert_eq!([0, 1, 2].map(|it| partition.refuses_native(&vans[it])), [false, true, false]);
+}
+
+#[test]
+fn a_slot_takes_no_unclaimed_key_once_it_has_told_of_its_strays() {
+    let (mut partition, vans) = (partition(true), vans(2));
+    assert_eq!(partition.put_unclaimed(&vans[0], 0), Ok(Some(0)));
+    assert_eq!(partition.write_native(&vans[0]), Err(AckStatus::Busy));
+    partition.gather();
+    assert_eq!(partition.put_unclaimed(&vans[1], 1), Err(AckStatus::Unclaimed));
+    // A repeat is still answered.
+    assert_eq!(partition.put_unclaimed(&vans[0], 0), Ok(Some(0)));
+    assert!(partition.refuses_native(&vans[0]));
+    assert_eq!(partition.write_native(&vans[1]), Ok(()));
+}
+
+#[test]
+fn the_side_that_fills_its_list_gets_the_keys_that_are_left() {
+    let (mut ours, mut theirs, mut vans) =
+        (partition(true), partition(true), vans(slots().listed_keys() + 3));
+    let (first, last) = (vans.remove(0), vans.pop().unwrap());
+    assert!(ours.claim_key(&first, ClaimStep::Take).is_ok());
+    for (number, van) in vans.iter().enumerate() {
+        assert!(ours.write_native(van).is_ok() && theirs.put_unclaimed(van, number).is_ok());
+    }
+    theirs.gather();
+    for van in vans.iter().chain([&last]) {
+        assert!(ours.claim_key(van, ClaimStep::Take).is_err() && theirs.refuses_native(van));
+    }
+    assert!(ours.refuses_native(&first) && ours.claim_key(&first, ClaimStep::Take).is_ok());
+    assert_eq!(ours.table.slot(0).placer.count_listed(), 1);
+}
+
+#[test]
+#[should_panic(expected = "a key that nobody has is refused")]
+fn known_issue_kafkas_producers_may_place_new_keys_beside_any_number_of_native_ones() {
+    let (mut partition, mut vans) = (partition(true), vans(slots().listed_keys() + 2));
+    let new = vans.pop().unwrap();
+    vans.iter().for_each(|van| partition.write_native(van).unwrap());
+    assert!(partition.claim_key(&new, ClaimStep::Take).is_ok(), "a key that nobody has is refused");
 }

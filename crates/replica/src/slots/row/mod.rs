@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::marks;
 use tidelog_protocol::wire::{AckStatus, REMEMBERED_BATCHES, Sequence};
 
+pub(super) use self::stored::take;
 use super::checks::{Check, Checks, Contents, Displaced, Reuse};
 
 /// A slot, a producer id, and the owner of the row.

@@ -55,6 +55,8 @@ impl<'de> Visitor<'de> for Fields {
     }
 }
 
-fn take<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
-    fields.next_element()?.ok_or_else(|| A::Error::custom("a row ends early"))
+pub(in crate::slots) fn take<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(
+    fields: &mut A,
+) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| A::Error::custom("its fields end early"))
 }

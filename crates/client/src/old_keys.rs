@@ -1,0 +1,76 @@
+//! Telling a topic's slots whose keys it had before the cluster kept claims.
+//!
+//! Only its records say so. Those of Kafka's producers have a time of their own, and native ones have none.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tidelog_protocol::wire::{ClaimStep, Refusal};
+use tidelog_protocol::{KeyHash, Slots};
+
+use crate::{AppendError, Client, Error, ReaderOptions, SlotClaim, SlotWriter};
+
+/// Keys of one side, by their homes.
+#[derive(Default)]
+struct Keys(BTreeMap<u32, BTreeSet<KeyHash>>);
+
+impl Keys {
+    /// One more than a slot lists tells it that there are too many.
+    fn add(&mut self, slots: Slots, key: &[u8]) {
+        let home = slots.of_key(key);
+        let keys = self.0.entry(home).or_default();
+        if keys.len() <= slots.listed_keys() {
+            keys.insert(slots.place(home, key));
+        }
+    }
+}
+
+impl Client {
+    /// Reads a topic to its end, and claims each key for the kind of producer that has placed it, so that the other is
+    /// refused it. One that both have written is left to native producers. Returns how many such keys it has found.
+    pub async fn claim_old_keys(&self, topic: &str) -> Result<usize, Error> {
+        let mut reader = self.reader(topic, ReaderOptions { until_end: true, ..Default::default() }).await?;
+        let (topic, mut native, mut strays) = (reader.stream().clone(), Keys::default(), Keys::default());
+        let Some(slots) = topic.hash.slots() else { return Ok(0) };
+        while let Some(records) = reader.next().await? {
+            for record in records.iter().map(|it| it.record).filter(|it| !it.null_key) {
+                if !record.explicit_hash && record.created_at.is_none() {
+                    native.add(slots, record.key);
+                } else if record.explicit_hash
+                    && record.hash == slots.place(slots.of_hash(record.hash), record.key)
+                {
+                    strays.add(slots, record.key);
+                }
+            }
+        }
+        let (writer, timeout) = (self.slot_writer(), self.options().call_timeout);
+        let mut claims: Vec<_> = [(ClaimStep::Leave, native), (ClaimStep::Take, strays)]
+            .into_iter()
+            .flat_map(|(step, keys)| {
+                keys.0.into_iter().map(move |(home, keys)| (step, home, Vec::from_iter(keys)))
+            })
+            .collect();
+        // A side that has too many to list goes last, since it gets all the rest.
+        claims.sort_by_key(|(_, _, keys)| keys.len() > slots.listed_keys());
+        let begin = |step, home, keys| (step, home, keys, writer.claim(&topic, (home, keys), step, timeout));
+        let mut calls = VecDeque::new();
+        for (step, home, keys) in &claims {
+            calls.extend(keys.chunks(SlotWriter::MAX_CLAIMED_KEYS).map(|keys| begin(*step, *home, keys)));
+        }
+        let unfinished =
+            |why: &str| Err(Refusal::Unavailable(format!("topic `{}`: {why}", topic.name)).into());
+        let mut shared = 0;
+        while let Some((step, home, keys, answer)) = calls.pop_front() {
+            match answer.await {
+                Ok(SlotClaim::Refused) if keys.len() == 1 => shared += 1,
+                Ok(SlotClaim::Refused) => {
+                    calls.extend(keys.chunks(keys.len() / 2).map(|it| begin(step, home, it)))
+                }
+                Ok(SlotClaim::NotKept) => return unfinished("a leader keeps no claims yet"),
+                Ok(_) => {}
+                Err(AppendError::StreamDeleted) => return Err(Error::StreamDeleted(topic.name.clone())),
+                Err(error) => return unfinished(&error.to_string()),
+            }
+        }
+        Ok(shared)
+    }
+}

@@ -1,0 +1,45 @@
+//! A leader's part in [gathering](crate::slots::Gathering) the keys that Kafka's producers have put in other slots.
+
+use tidelog_protocol::Instant;
+
+use super::Replica;
+use crate::slots::Gathering;
+use crate::{Effect, Signal};
+
+impl Replica {
+    pub(super) fn on_signal_of_strays(&mut self, signal: Signal) {
+        let Some(lead) = &mut self.lead else { return };
+        match (signal, &mut lead.gathering) {
+            (Signal::WantStrays(asker, range), _) => _ = lead.askers.insert(asker, range),
+            (Signal::Strays(from, strays), Some(gathering)) => gathering.on_strays(from, strays),
+            _ => {}
+        }
+    }
+
+    /// Leaves what it has to commit with the appender.
+    pub(super) fn mind_strays(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        let takes_writes = self.takes_writes();
+        let Self { spec, state, lead: Some(lead), .. } = self else { return };
+        let (Some(slots), claims) = (spec.hash.slots(), &mut lead.appender.stamper.claims) else { return };
+        if !lead.askers.is_empty() && state.slots.is_fenced() {
+            for (asker, range) in std::mem::take(&mut lead.askers) {
+                effects.push(Effect::Signal(
+                    asker,
+                    None,
+                    Signal::Strays(spec.range, state.slots.strays(range)),
+                ));
+            }
+        } else if !lead.askers.is_empty() && takes_writes {
+            claims.fence(&state.slots);
+        }
+        if std::mem::take(&mut claims.wants_strays) {
+            lead.gathering.get_or_insert_with(|| Gathering::new(now)).on_wanted(now);
+        }
+        if let Some(unheard) = lead.gathering.as_mut().and_then(|it| it.ask(now)) {
+            effects.push(Effect::SignalAll(spec.stream, unheard, Signal::WantStrays(spec.id, spec.range)));
+        }
+        if let Some(gathering) = lead.gathering.take_if(|it| it.is_done() && takes_writes) {
+            claims.on_gathered(gathering.into_strays(), (slots, &state.slots));
+        }
+    }
+}

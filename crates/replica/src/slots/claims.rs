@@ -1,0 +1,189 @@
+//! A leader's decisions on [who places keys](super::placer). It keeps a copy of the placers, with its entries in flight.
+
+use std::collections::BTreeSet;
+
+use tidelog_protocol::wire::{AckStatus, Batch, ClaimStep};
+use tidelog_protocol::{KeyHash, Records, Slots, marks};
+
+use super::placer::{Change, NOT_FOR_NATIVE_PRODUCERS, Placer, Side, Stage};
+use super::{Drafting, SlotTable};
+
+#[derive(Default)]
+pub(crate) struct Claims {
+    first_slot: u32,
+    placers: Vec<Placer>,
+    /// For the next entry.
+    changes: Vec<Change>,
+    /// A native write has been turned away until the partition has gathered its strays.
+    pub wants_strays: bool,
+}
+
+impl Claims {
+    /// Takes up the table, and says whether the cluster keeps claims. An earlier leader may have heard so first.
+    pub(super) fn begin(&mut self, table: &SlotTable, has_safeguards: bool) -> bool {
+        if self.placers.is_empty() && (has_safeguards || table.is_guarded()) {
+            self.first_slot = table.numbers().start;
+            self.placers.extend(table.numbers().map(|slot| table.slot(slot).placer.clone()));
+            if self.placers.iter().any(|it| it.stage == Stage::Unguarded) {
+                self.change(Change::Reach(Stage::Undecided));
+            }
+        }
+        !self.placers.is_empty()
+    }
+
+    /// Answers a gateway. There is no answer while the cluster cannot keep it.
+    pub(super) fn claim(
+        &mut self,
+        (slot, batch): (u32, &Batch<'_>),
+        (slots, table): (Slots, &SlotTable),
+        drafting: Drafting,
+    ) -> Result<Option<u64>, AckStatus> {
+        let keys = Records(batch.records).flatten().map(|(record, _)| (slot, record.hash));
+        if !table.numbers().contains(&slot) || keys.clone().any(|(_, key)| slots.of_hash(key) != slot) {
+            return Err(AckStatus::Invalid("the slot is not this partition's, or not its keys'".into()));
+        }
+        if !self.begin(table, drafting.has_safeguards) {
+            return Ok(None);
+        }
+        let step = ClaimStep::of(batch);
+        if step == ClaimStep::Leave {
+            return self.take_native(keys, slots, drafting).map(|()| Some(ClaimStep::TAKEN));
+        }
+        if !batch.is_probe() {
+            if keys.clone().any(|(_, key)| self.placer(slot).refuses(Side::Kafka, key)) {
+                marks::reached("a native producer's key was kept out of a second slot");
+                return Err(AckStatus::Behind);
+            }
+            if step == ClaimStep::Ask {
+                return Ok(Some(ClaimStep::FREE));
+            }
+            keys.for_each(|(_, key)| self.give((slots, slot), Side::Kafka, key, drafting.refuses_new_rows));
+            return Ok(Some(ClaimStep::TAKEN));
+        }
+        match (self.placer(slot).stage, step) {
+            (Stage::Fenced | Stage::Native, _) => return Err(AckStatus::Behind),
+            (Stage::TakenEverywhere, _) => return Ok(Some(ClaimStep::ALL_TAKEN)),
+            (Stage::Taken, ClaimStep::Confirm) => self.change(Change::Reach(Stage::TakenEverywhere)),
+            (Stage::Taken, _) => {}
+            (_, ClaimStep::Ask) => return Ok(Some(ClaimStep::FREE)),
+            _ => self.change(Change::Reach(Stage::Taken)),
+        }
+        Ok(Some(ClaimStep::TAKEN))
+    }
+
+    /// Lists the strays of a batch that is about to be stored in `slot`, unless their homes know of them.
+    pub(super) fn admit_strays(
+        &mut self,
+        (slot, batch): (u32, &Batch<'_>),
+        (slots, table): (Slots, &SlotTable),
+        drafting: Drafting,
+    ) -> Result<(), AckStatus> {
+        if !self.begin(table, drafting.has_safeguards || batch.has_unclaimed_keys())
+            || !batch.has_unclaimed_keys()
+        {
+            return Ok(());
+        }
+        match self.placer(slot).stage {
+            Stage::Fenced | Stage::Native => return Err(AckStatus::Unclaimed),
+            Stage::Taken | Stage::TakenEverywhere => {}
+            // A forced seal has made it forget.
+            Stage::Unguarded | Stage::Undecided => self.change(Change::Reach(Stage::Taken)),
+        }
+        for (record, _) in Records(batch.records).flatten().filter(|(it, _)| it.explicit_hash && !it.null_key)
+        {
+            let key = slots.place(slots.of_key(record.key), record.key);
+            self.give((slots, slot), Side::Kafka, key, drafting.refuses_new_rows);
+        }
+        Ok(())
+    }
+
+    /// Refuses a native batch if Kafka's producers may have put one of its keys in another slot.
+    pub fn admit_native(
+        &mut self,
+        batch: &Batch<'_>,
+        (slots, table): (Slots, &SlotTable),
+        drafting: Drafting,
+    ) -> Result<(), AckStatus> {
+        if batch.is_probe() || !self.begin(table, drafting.has_safeguards) || slots.count() == 1 {
+            return Ok(());
+        }
+        let keys = Records(batch.records)
+            .flatten()
+            .filter(|(record, _)| !record.filler && !record.explicit_hash)
+            .map(|(record, _)| (slots.of_hash(record.hash), record.hash));
+        if keys.clone().any(|(slot, key)| self.placer(slot).refuses(Side::Native, key)) {
+            return Err(AckStatus::Invalid(NOT_FOR_NATIVE_PRODUCERS.into()));
+        }
+        self.take_native(keys, slots, drafting)
+    }
+
+    /// Gives native producers those of these keys that are not Kafka's.
+    fn take_native(
+        &mut self,
+        keys: impl Iterator<Item = (u32, KeyHash)>,
+        slots: Slots,
+        drafting: Drafting,
+    ) -> Result<(), AckStatus> {
+        for (slot, key) in keys {
+            match self.placer(slot).stage {
+                Stage::Native => {}
+                Stage::Unguarded | Stage::Undecided => self.change(Change::Reach(Stage::Native)),
+                Stage::Taken | Stage::TakenEverywhere | Stage::Fenced => {
+                    self.wants_strays = true;
+                    return Err(AckStatus::Busy);
+                }
+            }
+            if !self.placer(slot).refuses(Side::Native, key) {
+                self.give((slots, slot), Side::Native, key, drafting.refuses_new_rows);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes no more strays that nobody has claimed.
+    pub fn fence(&mut self, table: &SlotTable) {
+        if self.begin(table, true) && self.placers.iter().any(|it| it.stage < Stage::Fenced) {
+            self.change(Change::Reach(Stage::Fenced));
+        }
+    }
+
+    /// These are all the partition's keys that are in other slots, unless there are too many to say.
+    pub fn on_gathered(&mut self, strays: Option<BTreeSet<KeyHash>>, (slots, table): (Slots, &SlotTable)) {
+        marks::reached("a partition gathered its strays");
+        self.begin(table, true);
+        for slot in table.numbers().filter(|_| strays.is_none()) {
+            if self.placer(slot).stage != Stage::Native {
+                self.change(Change::GiveRest(slot, Side::Kafka));
+            }
+        }
+        for key in strays.into_iter().flatten() {
+            self.give((slots, slots.of_hash(key)), Side::Kafka, key, false);
+        }
+        self.change(Change::Gathered);
+    }
+
+    /// Whether it needs an entry, even one without records.
+    pub fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
+    pub(super) fn take_changes(&mut self) -> Vec<Change> {
+        std::mem::take(&mut self.changes)
+    }
+
+    fn give(&mut self, place: (Slots, u32), side: Side, key: KeyHash, is_short: bool) {
+        self.placer(place.1).giving(place, side, key, is_short).into_iter().for_each(|it| self.change(it));
+    }
+
+    fn change(&mut self, change: Change) {
+        match change.slot() {
+            Some(slot) => self.placers[(slot - self.first_slot) as usize].apply(change),
+            None => self.placers.iter_mut().for_each(|it| it.apply(change)),
+        }
+        self.changes.push(change);
+    }
+
+    fn placer(&self, slot: u32) -> &Placer {
+        &self.placers[(slot - self.first_slot) as usize]
+    }
+}

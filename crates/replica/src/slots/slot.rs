@@ -1,0 +1,80 @@
+//! What a partition keeps for each of its slots.
+
+use std::fmt;
+
+use serde::de::{SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tidelog_protocol::wire::Jump;
+
+use super::placer::Placer;
+use super::row::take;
+
+/// A slot remembers this many of its latest jumps. Only a disaster makes one.
+const MAX_JUMPS: usize = 8;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Slot {
+    /// The next slot offset. It is never above the partition's next offset.
+    pub next: u64,
+    /// The highest issued id whose row has expired.
+    pub forgotten: u64,
+    pub placer: Placer,
+    /// In order. Retention may delete the records on both sides, and then nothing else tells a jump from those.
+    pub jumps: Vec<Jump>,
+}
+
+/// What follows a slot's numbers if the first has its top bit set. Any other is just as it was before the safeguards.
+pub(crate) type SlotSafeguards = (Placer, Vec<Jump>);
+const HAS_SAFEGUARDS: u64 = 1 << 63;
+
+impl Slot {
+    /// Takes in a parent's copy. Everything in it only rises, so order does not matter.
+    pub fn inherit(&mut self, theirs: &Self) {
+        (self.next, self.forgotten) = (self.next.max(theirs.next), self.forgotten.max(theirs.forgotten));
+        self.placer.inherit(&theirs.placer);
+        theirs.jumps.iter().for_each(|jump| self.note(*jump));
+    }
+
+    /// Of two words on where a jump began, the later is from the nearer ancestor.
+    pub fn note(&mut self, jump: Jump) {
+        match self.jumps.binary_search_by_key(&jump.to, |it| it.to) {
+            Ok(place) => self.jumps[place].from = self.jumps[place].from.max(jump.from),
+            Err(place) => self.jumps.insert(place, jump),
+        }
+        self.jumps.drain(..self.jumps.len().saturating_sub(MAX_JUMPS));
+    }
+}
+
+impl Serialize for Slot {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { next, forgotten, placer, jumps } = self;
+        if *placer == Placer::default() && jumps.is_empty() {
+            (next, forgotten).serialize(serializer)
+        } else {
+            (next | HAS_SAFEGUARDS, forgotten, (placer, jumps)).serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Slot {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_struct("Slot", &["next", "forgotten", "safeguards"], Fields)
+    }
+}
+
+struct Fields;
+
+impl<'de> Visitor<'de> for Fields {
+    type Value = Slot;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a slot")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Slot, A::Error> {
+        let (next, forgotten): (u64, u64) = (take(&mut fields)?, take(&mut fields)?);
+        let (placer, jumps): SlotSafeguards =
+            if next & HAS_SAFEGUARDS == 0 { Default::default() } else { take(&mut fields)? };
+        Ok(Slot { next: next & !HAS_SAFEGUARDS, forgotten, placer, jumps })
+    }
+}

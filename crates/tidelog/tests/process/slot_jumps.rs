@@ -1,0 +1,65 @@
+//! A slot's offsets jump at a restore. Retention then deletes the records before the jump, and it is still no gap.
+
+use tidelog_client::{Client, Fetch, FetchError, ReaderMemory};
+
+use crate::support::{PATIENCE, TestCluster, eventually};
+
+fn save(cluster: &TestCluster, count: usize) {
+    cluster.tidelog("produce s").input("van 1\n".repeat(count)).succeeds();
+}
+
+fn roll(cluster: &TestCluster) {
+    cluster.reshard(&format!("roll s {}", cluster.open()[0]["id"]));
+}
+
+fn expire_all(cluster: &TestCluster) {
+    cluster.tidelog("stream configure s --retention 1s").succeeds();
+    eventually("they expire", || {
+        let read = cluster.tidelog("consume s --until-end").run();
+        (read.code == Some(0) && read.stdout.is_empty()).then_some(())
+    });
+    cluster.tidelog("stream configure s --retention off").succeeds();
+}
+
+/// The slot offset of the first record that it is given.
+async fn fetch(cluster: &TestCluster, offset: u64) -> Result<u64, FetchError> {
+    let client = Client::new(&cluster.addresses()).unwrap();
+    let topic = client.admin().stream("s").await.unwrap();
+    let reader = client.slot_reader(&topic, ReaderMemory::shared(1 << 20).part(1 << 20)).unwrap();
+    let fetched =
+        reader.fetch(&[Fetch { slot: 0, offset, max_bytes: 1 << 20 }], 1 << 20, PATIENCE).await.remove(0)?;
+    Ok(fetched.iter().next().and_then(|it| it.record.slot_offset).expect("it has a record"))
+}
+
+#[tokio::test]
+async fn only_a_consumer_that_has_missed_records_is_out_of_range_after_a_restore() {
+    let (mut old, mut new) = (TestCluster::planned(1), TestCluster::planned(1));
+    let url = format!("file://{}", old.folder().join("store").display());
+    old.up_with(&["--object-store".into(), url.clone()]).unwrap();
+    old.tidelog("stream create s --slots 1 --replicas 1").succeeds();
+    save(&old, 10);
+    roll(&old);
+    eventually("it is archived", || {
+        let description = old.tidelog("stream describe s --lineage --json").json();
+        description["partitions"].as_array()?.iter().any(|it| it["archived"] == true).then_some(())
+    });
+    // These are lost, though a consumer may have read them.
+    save(&old, 2);
+    old.kill_all().unwrap();
+    new.up_with(&["--restore".into(), url]).unwrap();
+
+    // A child must know of the jump too.
+    roll(&new);
+    expire_all(&new);
+    save(&new, 5);
+    let first = fetch(&new, 10).await.unwrap();
+    assert_eq!([fetch(&new, 12).await, fetch(&new, 9).await], [Ok(first), Err(FetchError::OutOfRange)]);
+
+    roll(&new);
+    expire_all(&new);
+    save(&new, 1);
+    assert_eq!(
+        [fetch(&new, 10).await, fetch(&new, first + 5).await],
+        [Err(FetchError::OutOfRange), Ok(first + 5)]
+    );
+}
