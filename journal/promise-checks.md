@@ -4,6 +4,45 @@
 The numbers are the checklist's. **Held** means only as far as that line is checked: the checklist says what is left out.
 Each run before f03cd7d had nine or ten scenarios at once on eight cores, which that fills, of a machine that was busy building. The programs after 0aab3ce were release builds without LTO.
 
+## cb27d75: the review's reproductions
+
+All 171 were run once, ten at a time on a busy machine, and 149 showed no bug. The log of each of the others was read.
+
+| verdict | what the reproduction showed |
+|---|---|
+| **unfixed, and in no known issue** | A sealed partition that loses its only holder before its upload stops all later archiving. A salvage and a restore then empty every later partition, though the store has them. |
+| **unfixed, and in no known issue** | At 64 kbit/s with 5% loss, a backlog saved 102 records in 90 s, where a paced producer saved 2,483. |
+| known issues (11) | A Kafka group skips after a restore. A planned stop reorders a producer without an id (44 records, none doubled). Failover is slow on busy disks (two scripts). Large records (two) and overload on thin links. A cut-off zone holds Kafka's writes, and so do resets. Reads need pages that they do not read. A frozen node holds a librdkafka whose keys are being refused. |
+| a right fix that the script cannot pass (6) | Three do not know [`give-up`](bugs/one-lost-disk-ended-a-cluster.md). One has a proxy that [hides the KPL](bugs/kinesis-doubled-what-it-could-have-stopped.md). Two stop at a step that is now refused: [a deleted stream's name](bugs/a-deleted-stream-said-saved.md), and [a key's second slot](bugs/one-key-in-two-slots.md). Each journal file says why, and names a test of the same steps. What the first of those two also counts, a reader of the deleted stream, is a known issue. |
+| its own set-up failed (3) | The one on an old producer's first batch found no nodes to suit it, and passed when run again. The one on a cut restore twice dialled a node before that listened, and passed in a copy that waits 2 s. The one on merges behind busy disks, a known issue, was answered 503. |
+
+## cb27d75: new scenarios, seeds 5101 to 5105
+
+[Thirty scenarios](../audit/PROMISES.md#attacks-on-the-fixes) were added, and played as they were written. These found bugs, and are unchanged:
+
+| failed | promise | what was seen |
+|---|---|---|
+| `fork-of-a-sealed-partition` | 109 | The node with the only copy of 100 saved records came back after their partition had rolled. It took the others' sealed file, dropped its own entries, and said nothing. |
+| `five-replicas-around-a-hub` | 12 | The only node that reached a majority restarted half a second after a split. One child had no leader until the cut healed, 7 s later. |
+| `leader-without-the-store` | 36, 75 | The store was slow for one node of five. A reader waited 8 s at every released partition that fell to that node, and had 148 of 460 after a minute. |
+| `life-after-two-restores` | 121 | Two records with a `key_seq` were in doubt in a partition that was born after the last catalogue. They were saved again, and running readers got them twice. It was a known issue without a test. |
+| `kinesis-sdk-retries` | 123 | About one call in five was stored twice. It was a known issue. |
+
+These failures were the new scenarios' own:
+
+- The three `fork-…` scenarios could not find the records in a folder, since the edge of a sector cut some. Each value now has its words twice.
+- In `life-after-a-restore` and `life-after-two-restores`, the Kinesis readers stopped at shards that were born after the last catalogue, and so are not found. In these scenarios alone they now also list the shards, as the KCL does. **A consumer that only follows `ChildShards` does stop there.**
+- In `readers-beside-hung-reads`, the Kinesis reader gave each request up after 1.5 s, and so never got through. It now waits 10 s, where an SDK waits 60, and has 60 s in all. It was done within 10 s.
+
+**The late checkpoints of `damaged-shared-files` were the harness's.** The record now notes when the harness itself is late. With seed 5103 two readers seemed to have no checkpoint from 3.06 s to 5.11 and 4.73 s.
+The harness was 0.60 and then 1.25 s late between 3.11 and 5.08 s, while eight of its threads built 128 MB of lines. Those are now built as they are sent. The lines, the pauses, the faults and the limits are the same.
+
+**The watcher of syncs no longer has a blind spot at a kill.** It logs where a write will go before it makes it. If the kill keeps the marks out of the log, the harness reads that part of the file before the next start,
+and counts only those that are there. They still need a sync.
+
+`kafka-hung-disks` is `kafka-stalled-disks` with syncs that are held from outside. Its longest wait was 1.1 s, which supports the guess that the other's fault outlasts its stated end.
+`paged-history` now also demands that the restored cluster reads the old one's pages.
+
 ## f03cd7d, seed 2718391
 
 All 165 scenarios were run once, 22 at a time on 29 cores, and 161 passed. No saved record was seen lost, doubled or reordered, but for the losses that scenarios bring about.

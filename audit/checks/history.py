@@ -96,6 +96,11 @@ class History:
     def load_around(self, time):
         return min(self.of("load"), key=lambda event: abs(event["t"] - time), default={}).get("average")
 
+    def lag_between(self, start, end):
+        """The longest that the harness itself was seen to be late."""
+        lags = (each["seconds"] for each in self.of("lag") if each["since"] < end and start < each["t"])
+        return max(lags, default=0)
+
     def _take(self, event):
         kind, client = event["kind"], self.clients.get(event.get("client"))
         if kind == "spawn":

@@ -85,8 +85,10 @@ def checkpoints_come_every_second_and_at_exit(h):
             elif uncovered_since is None:
                 uncovered_since = each.at
             elif each.at - uncovered_since > CHECKPOINT_EVERY_S + PIPE_S:
-                load = h.load_around(each.at)
-                yield f"{reader.name} had none from {uncovered_since:.2f} to {each.at:.2f} s, load average {load}"
+                yield (
+                    f"{reader.name} had none from {uncovered_since:.2f} to {each.at:.2f} s, load average "
+                    f"{h.load_around(each.at)}, the harness {h.lag_between(uncovered_since, each.at):.2f} s late"
+                )
                 break
         if reader.ended_cleanly and reader.output and isinstance(reader.output[-1], Delivery):
             yield f"{reader.name} ended without one"

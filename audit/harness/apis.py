@@ -109,15 +109,15 @@ class EveryApi:
         """A value that is not the one that was sent is kept with no mark."""
         reads = self._reads[reader] = []
 
-        def keep(key, value, caught_up_at=0, offset=None):
+        def keep(key, value, caught_up_at=0, offset=None, slot_offset=None):
             write = self.writes.get(int(value[-7:])) if value[-7:].isdigit() else None
             mark = write["mark"] if write and value == value_of(write["mark"], write["size"]) else None
             times = {"at": self._record.now(), "caught_up_at": caught_up_at}
-            reads.append({"key": key, "mark": mark, "offset": offset, **times})
+            reads.append({"key": key, "mark": mark, "offset": offset, "slot_offset": slot_offset, **times})
 
         def keep_line(line):
             if "key" in (each := json.loads(line)):
-                keep(each["key"], each["value"], offset=each.get("offset"))
+                keep(each["key"], each["value"], offset=each.get("offset"), slot_offset=each.get("slot_offset"))
 
         return keep if is_parsed else keep_line
 

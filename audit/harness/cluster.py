@@ -29,7 +29,7 @@ class Node:
         self.host, self.enter = machine
         self.address, self.http = f"{self.host}:{port}", f"{self.host}:{port + 1}"
         self.dir, self.log = folder / "data" / name, folder / f"{name}.log"
-        self.process = self.program = None
+        self.process = self.program = self.before_start = None
 
     def open(self, path, body=None, headers=None, patience_s=10):
         scheme, headers, handlers = "http", dict(headers or {}), [urllib.request.ProxyHandler({})]
@@ -114,6 +114,8 @@ class Cluster:
     def run(self, node, *args):
         argv = self._cli.argv(*args)
         argv[0] = node.program or argv[0]
+        if node.before_start:
+            node.before_start(node)
         with open(node.log, "a") as log:
             node.process = subprocess.Popen([*node.enter, *argv], stdout=log, stderr=log)
         return node.process
@@ -225,6 +227,10 @@ class Cluster:
         pairs = [(sender.host, receiver.host) for sender, receiver in links]
         self._network.drop(pairs)
         self.note("sever", impaired={node for link in links for node in link}, spared=spared, links=pairs)
+
+    def distance(self, pairs, round_trip_ms=0, largest_bytes=1500):
+        """What the first node of each pair sends to the second is late, and is lost if large. See `Network.hinder`."""
+        return self._network.hinder([(a.host, b.host) for a, b in pairs], round_trip_ms / 2, largest_bytes)
 
     def reset_connections(self, node):
         """All that it has, to clients and to other nodes, in the middle of whatever they carry."""

@@ -4,8 +4,10 @@ import itertools
 import json
 import time
 
+from . import kinesis
 from .apis import SLOTS, STREAM, TICK_S, EveryApi, value_of
 from .hashing import murmur2
+from .resharder import Resharder
 from .traffic import drain
 
 
@@ -47,3 +49,49 @@ class Disaster(EveryApi):
 
     def stop_resharding(self):
         self._resharder.stop()
+
+
+class Aftermath(Disaster):
+    """It adds a native group and one of Kafka's, which may repeat records, and readers that start afterwards."""
+
+    def __enter__(self):
+        super().__enter__()
+        self._members = {
+            "group": self._spawn("cli", "consume", self._keeper("group"), "--group", "through"),
+            "Kafka group": self._spawn("kafka", "member", self._keeper("Kafka group"), "group.id=through-kafka"),
+        }
+        self._readers += self._members.values()
+        for reader in self._shard_readers:
+            self._record.background(reader.keep_listing)
+        self._is_resharding = True
+        return self
+
+    def stop_resharding(self):
+        super().stop_resharding()
+        self._is_resharding = False
+
+    def resume_resharding(self):
+        if not self._is_resharding:
+            self._resharder = Resharder(self._cli, self._s.random.random(), range(2, 5), STREAM)
+
+    def saved_since(self, time):
+        return [w for w in list(self.writes.values()) if w["sent_at"] > time and w.get("outcome") == "saved"]
+
+    def add_late_readers(self):
+        self._readers += [self._spawn(api, "consume", self._keeper(f"late {api}")) for api in ("rust", "kafka")]
+        keep = self._keeper("late GetRecords", is_parsed=True)
+        self._shard_readers.append(kinesis.ShardReader(self._s, STREAM, keep, subscribes=False))
+
+    def __exit__(self, *failure):
+        super().__exit__(*failure)
+        for name in self._members:
+            self._reads[name] = _without_repeats(self._reads[name], self.writes)
+
+
+def _without_repeats(reads, writes):
+    """A mark that the log may have twice is told apart by its offset."""
+    first = {}
+    for each in reads:
+        may_repeat = each["mark"] is not None and writes[each["mark"]].get("may_repeat")
+        first.setdefault((each["mark"], may_repeat and (each["offset"], each["slot_offset"])), each)
+    return list(first.values())

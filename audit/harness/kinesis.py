@@ -17,9 +17,10 @@ NOT_STORED = "ProvisionedThroughputExceededException"
 READER_PATIENCE_S = 1.5
 
 
-def _open(node, operation, request, patience_s):
+def _open(node, operation, request, patience_s, extra_headers=()):
     body = json.dumps(request).encode()
     headers = {"X-Amz-Target": f"Kinesis_20131202.{operation}", "Content-Type": "application/x-amz-json-1.1"}
+    headers.update(extra_headers)
     if node.secrets:
         headers |= _signature(node, headers, body)
     return node.open("/", body, headers, patience_s)
@@ -41,11 +42,11 @@ def _signature(node, headers, body):
     return {"X-Amz-Date": now, "Authorization": proof}
 
 
-def ask(node, operation, patience_s=10, **request):
+def ask(node, operation, patience_s=10, headers=(), **request):
     """Any failure is an answer with a `__type`."""
     try:
         try:
-            return json.load(_open(node, operation, request, patience_s))
+            return json.load(_open(node, operation, request, patience_s, headers))
         except urllib.error.HTTPError as error:
             return json.load(error)
     except (OSError, HTTPException) as error:
@@ -69,12 +70,12 @@ def _events(node, **request):
 class ShardReader:
     """Reads each shard once it has finished the shard's parents, through any node. Make it before the first reshard."""
 
-    def __init__(self, s, stream, on_record, subscribes):
+    def __init__(self, s, stream, on_record, subscribes, patience_s=READER_PATIENCE_S):
         """`on_record` gets a key, a value, and when a request was sent that was told it had all of the shard."""
         self._nodes, self._record, self._stream, self._on_record = s.cluster.nodes, s.record, stream, on_record
         self._read, self._is_stopped = self._subscribe if subscribes else self._poll, False
         self._lock, self._begun, self._finished = threading.Lock(), set(), set()
-        node = self._nodes[0]
+        self._patience_s, node = patience_s, self._nodes[0]
         if subscribes:
             arn = ask(node, "DescribeStreamSummary", StreamName=stream)["StreamDescriptionSummary"]["StreamARN"]
             consumer = ask(node, "RegisterStreamConsumer", StreamARN=arn, ConsumerName="audit")
@@ -86,21 +87,32 @@ class ShardReader:
     def stop(self):
         self._is_stopped = True
 
+    def keep_listing(self):
+        """As the KCL does. A restore gives other children to a shard whose own were born after the last catalogue."""
+        while not self._is_stopped:
+            time.sleep(3)
+            for shard in self._ask("ListShards", StreamName=self._stream).get("Shards", ()):
+                if parents := [shard[name] for name in ("ParentShardId", "AdjacentParentShardId") if name in shard]:
+                    self._begin_after(parents, shard["ShardId"])
+
     def _follow(self, shard):
         children = self._read(shard)
+        self._finished.add(shard)
+        for child in children or ():
+            self._begin_after(child["ParentShards"], child["ShardId"])
+
+    def _begin_after(self, parents, shard):
         with self._lock:
-            self._finished.add(shard)
-            for child in children or ():
-                if set(child["ParentShards"]) <= self._finished and child["ShardId"] not in self._begun:
-                    self._begun.add(child["ShardId"])
-                    self._record.background(self._follow, child["ShardId"])
+            if self._finished.issuperset(parents) and shard not in self._begun:
+                self._begun.add(shard)
+                self._record.background(self._follow, shard)
 
     def _deliver(self, page, caught_up_at=0):
         for each in page["Records"]:
             self._on_record(each["PartitionKey"], base64.b64decode(each["Data"]).decode(), caught_up_at)
 
     def _ask(self, operation, **request):
-        return ask(random.choice(self._nodes), operation, READER_PATIENCE_S, **request)
+        return ask(random.choice(self._nodes), operation, self._patience_s, **request)
 
     def _poll(self, shard):
         """Now and then it drops its iterator, and resumes from the last sequence number."""

@@ -3,8 +3,11 @@
 A cut is a rule in the router, so packets vanish and nothing is reset.
 """
 
+import contextlib
 import os
 import subprocess
+import tempfile
+from pathlib import Path
 
 from . import memory
 from .record import within
@@ -59,10 +62,32 @@ class Network:
 
     def drop(self, pairs):
         """Loses every packet from the first host of each pair to the second."""
-        rules = [f"from {source} to {target} blackhole" for source, target in pairs]
+        rules = [f"pref 100 from {source} to {target} blackhole" for source, target in pairs]
         _ip(self._router.enter, *(f"rule add {rule}" for rule in rules))
         self._rules += rules
 
     def heal(self):
         _ip(self._router.enter, *(f"rule del {rule}" for rule in self._rules))
         self._rules = []
+
+    @contextlib.contextmanager
+    def hinder(self, pairs, delay_ms, largest_bytes):
+        """Sends the packets from the first host of each pair to the second through slow_wire.c. One use at a time."""
+        with tempfile.TemporaryDirectory() as folder:
+            subprocess.run(["cc", "-o", f"{folder}/wire", Path(__file__).with_name("slow_wire.c")], check=True)
+            argv = [*self._router.enter, f"{folder}/wire", str(delay_ms), str(largest_bytes)]
+            wire = subprocess.Popen(argv, stdout=subprocess.PIPE)
+            assert wire.stdout.readline(), "the audit needs /dev/net/tun"
+        lenient = "for each in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 > $each; done"
+        subprocess.run([*self._router.enter, "sh", "-c", lenient], check=True)
+        # A cut's rule comes before these, whenever it is made.
+        rules = [
+            f"pref 32000 from {source} to {target} iif port{self.hosts.index(source)} table 7"
+            for source, target in pairs
+        ]
+        _ip(self._router.enter, "link set wire up txqueuelen 10000", "route add default dev wire table 7")
+        _ip(self._router.enter, *(f"rule add {rule}" for rule in rules))
+        yield
+        _ip(self._router.enter, *(f"rule del {rule}" for rule in rules))
+        wire.kill()
+        wire.wait()

@@ -6,6 +6,8 @@ import threading
 import time
 import traceback
 
+LAG_S = 0.1
+
 
 class Record:
     def __init__(self, path):
@@ -15,6 +17,7 @@ class Record:
         self._origin = time.monotonic()
         self.add("begin", unix_time=time.time())
         self.background(self._watch_load)
+        self.background(self._watch_lag)
 
     def now(self):
         return self.time_of(time.monotonic())
@@ -56,6 +59,16 @@ class Record:
         while True:
             self.add("load", average=round(os.getloadavg()[0], 1))
             time.sleep(1)
+
+    def _watch_lag(self):
+        """Notes when the harness itself is late to give a line its time. That excuses nothing."""
+        while True:
+            due = self.now() + LAG_S / 5
+            time.sleep(LAG_S / 5)
+            with self._lock:
+                lag_s = self.now() - due
+            if lag_s > LAG_S:
+                self.add("lag", since=due, seconds=lag_s)
 
 
 def within(limit_s, condition, every_s=0.2):

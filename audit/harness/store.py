@@ -25,6 +25,8 @@ class Store:
         self.objects, self.record = {}, record
         self.fault, self.lock, self.uploads = None, threading.Lock(), {}
         self._connections = set()
+        # `pick_fault` takes a request's host, method and path. `fetched` has the host and name of every GET.
+        self.pick_fault, self.fetched = lambda *_: None, set()
         os.environ.update(
             AWS_ACCESS_KEY_ID="audit",
             AWS_SECRET_ACCESS_KEY="audit-secret",
@@ -95,7 +97,12 @@ class _Request(BaseHTTPRequestHandler):
 
     def serve(self):
         length = int(self.headers.get("Content-Length", 0))
-        body, fault, is_change = self.rfile.read(length), self.store.fault, self.command not in ("GET", "HEAD")
+        body, fault, is_change = (
+            self.rfile.read(length),
+            self.store.fault,
+            self.command not in ("GET", "HEAD"),
+        )
+        fault = self.store.pick_fault(self.client_address[0], self.command, unquote(self.path)) or fault
         if len(body) < length or fault == "stopped":
             self.close_connection = True
             return
@@ -170,6 +177,8 @@ class _Request(BaseHTTPRequestHandler):
     def _get(self, name):
         if (content := self.store.objects.get(name)) is None:
             return _error(404, "NoSuchKey")
+        if self.command == "GET":
+            self.store.fetched.add((self.client_address[0], name))
         headers = {"ETag": _etag(content), "Last-Modified": self.date_time_string()}
         if not (asked := re.fullmatch(r"bytes=(\d*)-(\d*)", self.headers.get("Range", ""))):
             return 200, content, headers

@@ -1,5 +1,7 @@
 """Real syncs, delayed and watched from outside the program. See watched_syncs.c."""
 
+import contextlib
+import re
 import struct
 import subprocess
 from pathlib import Path
@@ -14,15 +16,31 @@ def fit(nodes, folder):
         behave(node)
         variables = (f"LD_PRELOAD={library}", f"SYNC_ORDERS={_orders(node)}", f"SYNC_LOG={_log(node)}")
         node.enter = [*node.enter, "env", *variables]
+        node.before_start = log_cut_writes
 
 
-def behave(node, delay_ms=0, fails=False, lies_about=""):
+def behave(node, delay_ms=0, fails=False, lies_about="", writes_hang=False, reads_hang=False):
     """Each sync takes from half the delay to one and a half times it, so that those of two files race.
 
     While the delay is negative, syncs hang.
     """
     with open(_orders(node), "r+b") as file:
-        file.write(struct.pack("ii16s", delay_ms, fails, lies_about.encode()))
+        file.write(struct.pack("ii16sii", delay_ms, fails, lies_about.encode(), writes_hang, reads_hang))
+
+
+def log_cut_writes(node):
+    """For a node that is down. Of each write that it did not live to log, adds the marks that reached the file."""
+    with open(_log(node), "a+") as log:
+        log.seek(0)
+        last = {}
+        for word, thread, where in re.findall(r"^(writing|logged) (\d+)(.*)$", log.read(), re.MULTILINE):
+            last[thread] = where.split() if word == "writing" else None
+        for thread, (name, place, size) in filter(lambda each: each[1], last.items()):
+            with contextlib.suppress(FileNotFoundError), open(path := node.dir / name, "rb") as file:
+                file.seek(int(place))
+                for mark in re.findall(rb"mark-(\d{7})", file.read(int(size))):
+                    log.write(f"wrote {path.stat().st_ino} {mark.decode()}\n")
+            log.write(f"logged {thread}\n")
 
 
 def first_durable(node):

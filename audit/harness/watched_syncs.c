@@ -3,6 +3,10 @@
  *
  *     wrote INODE MARK      began INODE SYNC      synced SYNC NAME TIME
  *
+ * A kill can come between a write and its lines. So those stand between two more, which say where to look:
+ *
+ *     writing THREAD NAME PLACE SIZE      logged THREAD
+ *
  * The file $SYNC_ORDERS is mapped, so writing to it changes how the disk behaves. */
 
 #define _GNU_SOURCE
@@ -25,6 +29,7 @@ static const volatile struct {
     int32_t delay_ms;
     int32_t fails;
     char lies_about[16]; /* Syncs of files whose names begin so return at once, and are done a second later. */
+    int32_t writes_hang, reads_hang;
 } *orders;
 static int log_file;
 
@@ -53,18 +58,39 @@ static unsigned long inode(int file) {
     return fstat(file, &facts) ? 0 : facts.st_ino;
 }
 
+static void name_of(int file, char name[64]) {
+    char link[32], path[4096] = "/?";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    readlink(link, path, sizeof path - 1);
+    sscanf(strrchr(path, '/') + 1, "%63s", name);
+}
+
 /* Any other way of writing goes unseen, which makes the check fail and not pass. */
 ssize_t pwrite64(int file, const void *bytes, size_t size, off64_t place) {
+    while (orders->writes_hang) usleep(10000);
+    const char *at = memmem(bytes, size, "mark-", PREFIX);
+    if (!at) return syscall(SYS_pwrite64, file, bytes, size, place);
+    char name[64];
+    long thread = syscall(SYS_gettid);
+    name_of(file, name);
+    dprintf(log_file, "writing %ld %s %ld %zu\n", thread, name, (long)place, size);
     ssize_t written = syscall(SYS_pwrite64, file, bytes, size, place);
-    if (written <= 0) return written;
-    const char *at = bytes, *end = at + written;
-    while ((at = memmem(at, end - at, "mark-", PREFIX)) && end - at >= PREFIX + DIGITS) {
+    int error = errno;
+    const char *end = (const char *)bytes + (written > 0 ? written : 0);
+    while (at < end && (at = memmem(at, end - at, "mark-", PREFIX)) && end - at >= PREFIX + DIGITS) {
         char digits[DIGITS + 1] = {0};
         at += PREFIX;
         if (strspn(memcpy(digits, at, DIGITS), "0123456789") == DIGITS)
             dprintf(log_file, "wrote %lu %s\n", inode(file), digits);
     }
+    dprintf(log_file, "logged %ld\n", thread);
+    errno = error;
     return written;
+}
+
+ssize_t pread64(int file, void *bytes, size_t size, off64_t place) {
+    while (orders->reads_hang) usleep(10000);
+    return syscall(SYS_pread64, file, bytes, size, place);
 }
 
 /* The delay comes first, so a node that is killed during it has synced nothing. */
@@ -87,11 +113,8 @@ static void *carry_out_later(void *later) {
 }
 
 static int watch(int call, int file) {
-    char link[32], path[4096] = "/?";
     struct sync sync = {.call = call, .file = file, .id = now_ns() % 1000000000000 * 100000 + file};
-    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-    readlink(link, path, sizeof path - 1);
-    sscanf(strrchr(path, '/') + 1, "%63s", sync.name);
+    name_of(file, sync.name);
     dprintf(log_file, "began %lu %ld\n", inode(file), sync.id);
 
     const char *lie = (const char *)orders->lies_about;

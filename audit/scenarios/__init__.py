@@ -3,7 +3,10 @@
 from harness.stage import SCENARIOS
 
 from . import (
+    aftermath,
     apis,
+    archiving,
+    assurances,
     billing,
     busy,
     certificates,
@@ -12,9 +15,12 @@ from . import (
     cuts,
     disasters,
     disks,
+    distance,
     fine_print,
     folders,
+    forks,
     health,
+    history,
     kafka,
     kafka_questions,
     keys,
@@ -39,7 +45,10 @@ from . import (
 
 __all__ = [
     "SCENARIOS",
+    "aftermath",
     "apis",
+    "archiving",
+    "assurances",
     "billing",
     "busy",
     "certificates",
@@ -48,9 +57,12 @@ __all__ = [
     "cuts",
     "disasters",
     "disks",
+    "distance",
     "fine_print",
     "folders",
+    "forks",
     "health",
+    "history",
     "kafka",
     "kafka_questions",
     "keys",

@@ -5,6 +5,7 @@ However nodes are parted in two, each group of three or five has a majority on o
 
 import itertools
 import time
+from functools import partial
 
 from harness.cluster import HEALTHY_WITHIN_S
 from harness.record import within
@@ -83,3 +84,26 @@ def cuts_in_mid_reshard(s):
         s.cluster.await_step(step)
         s.cluster.sever(links, spared="all")
         _heal_after(s, LONG_S)
+
+
+def _leave_a_majority(s, is_star):
+    """Three nodes are linked both ways, or one of them to the other two. Most other links are cut, one way or both."""
+    hub, a, b, *_ = s.random.sample(s.cluster.nodes, 5)
+    kept = _both_ways([hub], [a, b]) + ([] if is_star else _both_ways([a], [b]))
+    links = itertools.permutations(s.cluster.nodes, 2)
+    return [link for link in links if link not in kept and s.random.random() < 0.7]
+
+
+def _five_replicas_in_cuts(s, is_star):
+    """Any node may restart meanwhile, and the limit then counts from its start."""
+    for _ in range(5):
+        s.cluster.sever(_leave_a_majority(s, is_star), spared="all")
+        time.sleep(LONG_S)
+        s.cluster.kill(node := s.random.choice(s.cluster.nodes))
+        s.cluster.launch(node)
+        s.cluster.note("it is back in the cut", impaired=[node], spared="all")
+        _heal_after(s, LONG_S)
+
+
+for name, is_star in (("five-replicas-in-random-cuts", False), ("five-replicas-around-a-hub", True)):
+    scenario(name, stream_flags=("--replicas", 5), is_long=True)(partial(_five_replicas_in_cuts, is_star=is_star))

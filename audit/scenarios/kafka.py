@@ -2,7 +2,7 @@
 
 import time
 
-from harness import disks
+from harness import disks, syncs
 from harness.record import within
 from harness.stage import scenario
 from harness.topic import TOPIC, Topic, open_kafka_ports
@@ -68,6 +68,27 @@ def kafka_stalled_disks(s):
                 for node in s.cluster.nodes:
                     (node.dir / "sync-delay-ms").write_text("0")
                 time.sleep(10)
+            s.cluster.await_healthy()
+            time.sleep(LONG_S)
+
+
+def with_watched_disks(s):
+    open_kafka_ports(s)
+    syncs.fit(s.cluster.nodes, s.folder)
+
+
+@scenario(nodes=3, **WITH_KAFKA | {"prepare": with_watched_disks})
+def kafka_hung_disks(s):
+    """As above, but the syncs are held from outside, so the fault ends exactly when it is said to."""
+    with Topic(s):
+        for seconds in (12, 22):
+            s.cluster.note("syncs hang", impaired=s.cluster.nodes)
+            for node in s.cluster.nodes:
+                syncs.behave(node, delay_ms=-1)
+            time.sleep(seconds)
+            for node in s.cluster.nodes:
+                syncs.behave(node)
+            s.cluster.note("syncs go on", well=s.cluster.nodes)
             s.cluster.await_healthy()
             time.sleep(LONG_S)
 

@@ -5,10 +5,12 @@ import itertools
 import random
 import threading
 import time
+import uuid
+from collections import Counter
 
 from harness.kinesis import NOT_STORED, ShardReader, ask
 from harness.record import within
-from harness.resharder import open_partitions
+from harness.resharder import Resharder, open_partitions
 from harness.stage import scenario
 
 from .crashes import kills_and_pauses
@@ -112,3 +114,50 @@ def _reshard(rng, shards, ask_any):
         return {one["ShardId"], other["ShardId"]}, answer
     middle = sum(map(int, one["HashKeyRange"].values())) // 2
     return {one["ShardId"]}, ask_any("SplitShard", ShardToSplit=one["ShardId"], NewStartingHashKey=str(middle))
+
+
+def _put_as_an_sdk(s, key, count, stop, sent):
+    """It retries a call under one id, at any node, and often gives up on an answer too soon. Its values count up."""
+    rng = random.Random(f"{key} {s.random.random()}")
+    while not stop.wait(0.02):
+        values = [str(len(sent) + n) for n in range(count)]
+        records = [{"PartitionKey": key, "Data": base64.b64encode(value.encode()).decode()} for value in values]
+        operation, request = ("PutRecord", records[0]) if count == 1 else ("PutRecords", {"Records": records})
+        call = str(uuid.uuid4())
+        for attempt in itertools.count(1):
+            headers = {"amz-sdk-invocation-id": call, "amz-sdk-request": f"attempt={attempt}"}
+            node, patience_s = rng.choice(s.cluster.nodes), rng.choice([0.002, 0.02, 2, 2])
+            answer = ask(node, operation, patience_s, headers, StreamName="retried", **request)
+            if "__type" not in answer and not answer.get("FailedRecordCount"):
+                break
+            time.sleep(0.02)
+        sent += values
+
+
+@scenario(is_long=True)
+def kinesis_sdk_retries(s):
+    """While the stream reshards, and nodes are killed and paused."""
+    assert s.cli.call("stream", "create", "retried", "--partitions", 2).code == 0
+    resharder, stop = Resharder(s.cli, s.random.random(), range(2, 6), "retried"), threading.Event()
+    sent = {f"van-{n}": [] for n in range(8)}
+    threads = [
+        s.record.background(_put_as_an_sdk, s, key, 1 + n % 2 * 3, stop, sent[key]) for n, key in enumerate(sent)
+    ]
+    kills_and_pauses(s)
+    s.cluster.kill(*s.cluster.nodes)
+    s.cluster.start(*s.cluster.nodes)
+    time.sleep(5)
+    stop.set()
+    for thread in threads:
+        thread.join()
+    resharder.stop()
+    stored = s.cli.call("consume", "retried", "--until-end", is_large=True).objects
+    for key, values in sent.items():
+        got = [each["value"] for each in stored if each.get("key") == key]
+        saw = (
+            key,
+            len(got),
+            len(values),
+            [value for value, copies in Counter(got).items() if copies > 1][:5],
+        )
+        s.expect("K5", got == values, "a call that an SDK retries is stored once, in order", saw)

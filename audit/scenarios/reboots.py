@@ -1,8 +1,10 @@
 """Folders that are put back or moved, and machines that lose their memory."""
 
+import itertools
 import shutil
 import subprocess
 import time
+from functools import partial
 
 from harness import disks, memory
 from harness.stage import scenario
@@ -84,3 +86,48 @@ def moved_folders(s):
     time.sleep(LONG_S)
     _move(s, others)
     time.sleep(LONG_S)
+
+
+def _stop_somehow(s, node):
+    """A crash, a loss of power, a restart or a clean reboot."""
+    s.random.choice([s.cluster.kill, s.cluster.terminate])(node)
+    if s.random.random() < 0.6:
+        memory.lose(node)
+
+
+def _storm_of_reboots(s, rounds):
+    """Nodes stop, start and are cut apart at random. In each round one disk keeps going back, without its memory.
+
+    Every other disk is honest, and all nodes return. So writes may wait meanwhile, but nothing may be lost.
+    """
+    cluster, nodes = s.cluster, s.cluster.nodes
+    for _ in range(rounds):
+        shifty = s.random.choice(nodes)
+        images = [disks.copy(shifty.dir)]
+        cluster.note("a storm of reboots", impaired=nodes)
+        for _ in range(4 * len(nodes)):
+            node = s.random.choice([*nodes, shifty])
+            if s.random.random() < 0.25:
+                cluster.heal()
+                pairs = [pair for pair in itertools.combinations(nodes, 2) if s.random.random() < 0.35]
+                cluster.sever(pairs + [pair[::-1] for pair in pairs], spared=())
+            elif node.process:
+                _stop_somehow(s, node)
+                images += [disks.copy(node.dir)] if node is shifty else []
+            else:
+                if node is shifty and s.random.random() < 0.6:
+                    disks.restore_in_place(node.dir, s.random.choice(images))
+                    cluster.note("its disk goes back", unable=[node])
+                cluster.note("it starts", impaired=[node])
+                cluster.launch(node)
+            time.sleep(s.random.choice([0.1, 1, 2.5]))
+        cluster.heal()
+        cluster.note("all start", impaired=nodes)
+        for node in (node for node in nodes if not node.process):
+            cluster.launch(node)
+        cluster.await_healthy()
+        cluster.note("the storm is over", well=nodes)
+
+
+scenario("reboot-storm", nodes=3, is_long=True)(partial(_storm_of_reboots, rounds=6))
+scenario("reboot-storm-of-five", stream_flags=("--replicas", 5), is_long=True)(partial(_storm_of_reboots, rounds=4))

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import threading
 import time
 from functools import partial
 
@@ -45,10 +46,10 @@ def start_again(s, prepare=lambda s, nodes: None):
     return nodes
 
 
-def _restore(s, lose):
+def _restore(s, lose, begin=start_again):
     old, archived = list(s.cluster.nodes), [each["id"] for each in note_lineage(s) if each.get("archived")]
     lose(s, old)
-    start_again(s)
+    begin(s)
     s.record.add("replaced", hosts=[node.host for node in old])
     if lose is _pause:
         _wake_and_delete(s, old)
@@ -133,12 +134,19 @@ def salvage_in_mid_reshard(s):
         s.cluster.await_healthy()
 
 
+def _restore_from_pages(s):
+    old, pages = {node.host for node in s.cluster.nodes}, set(s.store.named("pages/"))
+    _restore(s, wipe_all)
+    read = {name for host, name in list(s.store.fetched) if host not in old}
+    s.expect("harness", pages & read, "the restored cluster reads history from the old one's pages", pages)
+
+
 @scenario(
     has_store=True,
     is_long=True,
     partitions=range(199, 200),
     stream_flags=("--local-retention", "10s", "--roll-age", "1s"),
-    epilogue=partial(_restore, lose=wipe_all),
+    epilogue=_restore_from_pages,
 )
 def paged_history(s):
     """So many partitions are released that the oldest leave the map. They are read, and restored, from a page."""
@@ -146,3 +154,55 @@ def paged_history(s):
     kills_and_pauses(s)
     assert within(200, lambda: s.store.named("pages/")), "no page was written"
     time.sleep(LONG_S)
+
+
+def _cut_short_at(s, nodes, method, prefix):
+    """The new nodes are killed as a request of their restore reaches the store, which then carries it out."""
+    has_come, are_dead = threading.Event(), threading.Event()
+
+    def hold(_, its_method, path):
+        if its_method == method and prefix in path:
+            has_come.set()
+            are_dead.wait(10)
+
+    s.store.pick_fault = hold
+    asking = s.record.background(s.cli.call, "init", "--restore", URL, "--timeout", 5)
+    was_cut = has_come.wait(5)
+    s.cluster.kill(*nodes)
+    are_dead.set()
+    asking.join()
+    s.store.pick_fault = lambda *_: None
+    s.record.add("restore cut short", at=(method, prefix), was_cut=was_cut)
+    return was_cut
+
+
+def _start_again_by_fits(s):
+    """After each cut the nodes come back, or are given up for new ones. An operator also tries a plain `init`."""
+    for method, prefix, is_mistaken in (
+        ("GET", "catalogue/", False),
+        ("PUT", "catalogue/", True),
+        ("PUT", "restored-from/", False),
+        ("PUT", "catalogue-copy/", True),
+        ("PUT", "catalogue/", False),
+    ):
+        nodes = [s.cluster.stranger(f"new-{s.record.now()}") for _ in range(3)]
+        s.cli.addresses = [node.address for node in nodes]
+        s.cluster.start(*nodes)
+        was_cut = _cut_short_at(s, nodes, method, prefix)
+        s.expect("harness", was_cut or prefix != "catalogue/", "a restore is cut short", (method, prefix))
+        s.cluster.start(*nodes)
+        if is_mistaken:
+            s.cli.call("init", "--object-store", URL, "--timeout", 5)
+            time.sleep(LONG_S)
+        else:
+            reply = s.cli.call("init", "--restore", URL)
+            s.expect("R1", reply.code == 0, "a restore that was cut short can be asked for again", (prefix, reply))
+            time.sleep(s.random.uniform(0, 6))
+        s.cluster.kill(*nodes)
+    return start_again(s)
+
+
+for name, lose in (("interrupted-restores", wipe_all), ("interrupted-restores-of-a-salvage", _salvage)):
+    scenario(name, **WITH_A_STORE, epilogue=partial(_restore, lose=lose, begin=_start_again_by_fits))(
+        let_the_store_fall_behind
+    )

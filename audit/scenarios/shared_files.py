@@ -139,21 +139,21 @@ def _value(key, n):
 def _pour(s, number, half_way):
     """This is too big for the record, so only its tallies are there."""
     keys = [_key(number, k) for k in range(KEYS_EACH)]
-    lines = [f'{{"key": "{key}", "value": "{_value(key, n)}"}}\n' for n in range(RECORDS_PER_KEY) for key in keys]
-    producer, saved = run_unrecorded(s, "produce", STREAM), 0
+    producer, saved, count = run_unrecorded(s, "produce", STREAM), 0, RECORDS_PER_KEY * KEYS_EACH
 
     def feed():
+        """Made all at once, the lines would keep the harness from its readers' pipes for over a second."""
         with producer.stdin:
-            for at in range(0, len(lines), KEYS_EACH):
-                producer.stdin.writelines(lines[at : at + KEYS_EACH])
+            for n in range(RECORDS_PER_KEY):
+                producer.stdin.writelines(f'{{"key": "{key}", "value": "{_value(key, n)}"}}\n' for key in keys)
                 time.sleep(0.01)  # With a backlog, large entries would bypass the shared files.
 
     s.record.background(feed)
     for line in producer.stdout:
         saved += json.loads(line)["outcome"] == "saved"
-        if saved == len(lines) // 2:
+        if saved == count // 2:
             half_way.set()
-    s.expect("I6", saved == len(lines), "a producer with no deadline gets every record saved", saved)
+    s.expect("I6", saved == count, "a producer with no deadline gets every record saved", saved)
 
 
 def _expect_everything(s, keys, *flags):
