@@ -16,3 +16,6 @@ The same 600 readers now get 680 MB where ten get 714, and the node takes 167 MB
 Tests: `readers_on_a_full_link_hold_little_between_them_and_are_served_in_turn`, `live_readers_that_are_cut_off_hold_little_between_them`, `only_those_that_keep_others_out_are_closed`.
 
 It costs more and smaller reads while the outboxes are over half full, and two look-ups for each write to a client. When thousands of readers are cut off at once, the others can wait 3 s.
+
+**A second reader** looked for bytes that wait anywhere but in an outbox. On a secured node each connection encrypts up to 256 KiB ahead of its socket, and none of that was counted: 2,000 readers that were cut off could hold 500 MB
+with no pressure at all. It now counts as backlog, and so does what a writer thread brings back. Test: `what_is_encrypted_for_a_client_that_does_not_read_is_backlog`.

@@ -75,7 +75,7 @@ impl Endpoint for Metered {
     fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
         let bytes = self.reader.held_bytes();
         let is_overdrawing = bytes > self.counted_bytes.max(self.memory.own_bytes);
-        if self.count(bytes) > self.memory.shared_bytes && is_overdrawing {
+        if self.count(bytes) > crate::headroom().of_limit(self.memory.shared_bytes) && is_overdrawing {
             self.reader.shed(now.instant);
             self.count(0);
         }

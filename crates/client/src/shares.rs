@@ -48,7 +48,7 @@ impl<K: Ord + Clone> Shares<K> {
             let moved_at = {
                 let held = self.lock();
                 let (bytes, moved_at) = held.by_key.get(key).copied().unwrap_or((0, Instant::now()));
-                if bytes + held.bytes < self.buffer_bytes {
+                if bytes + held.bytes < crate::headroom().of_limit(self.buffer_bytes) {
                     return true;
                 }
                 moved_at

@@ -46,9 +46,9 @@ async fn read(
 ) -> Result<()> {
     while !input.fill_buf().await?.is_empty() {
         let place = begun.reserve().await?;
-        // One that is larger than its room is still held whole, so it may have no more than a quarter of `--memory`.
         let length =
-            wire::read_length(&mut input, MAX_REQUEST_BYTES.min(4 * session.rooms.frames.bytes())).await?;
+            wire::read_length(&mut input, MAX_REQUEST_BYTES.min(session.rooms.largest_request_bytes()))
+                .await?;
         let (frame, space) = match receive(&mut input, length, &session.rooms, &connection.room).await {
             Ok(received) => received,
             Err(error) => {

@@ -122,8 +122,9 @@ impl Service {
             };
             let refused = async { until_refused(caller?).map(Some).await };
             tokio::select! {
+                biased;
+                Some(()) = refused => anyhow::bail!("its credential is no longer valid, or has too many connections"),
                 ending = connection::serve(connection, session, input, output) => ending,
-                Some(()) = refused => anyhow::bail!("its credential is no longer valid"),
             }
         };
         if let Err(error) = serving.await {

@@ -6,15 +6,20 @@
 //! - A request is charged as its bytes arrive, for as long as there is room to do that.
 //! - Each connection has a little room of its own, so what is small never queues behind what is large.
 //! - While anyone waits for room, a connection that holds some and has stopped moving is closed.
+//!
+//! As the node runs short of memory, each byte is charged for more, so the rooms hold less.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tidelog_client::headroom;
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 /// The most that fits in a connection's own room.
 pub(crate) const SMALL_BYTES: usize = OWN_BYTES / 4 * 3;
 const OWN_BYTES: usize = 64 << 10;
+/// Twice what clients send by default.
+const ORDINARY_REQUEST_BYTES: usize = 2 << 20;
 
 /// A request takes from them in the order that they are listed, so no two can wait for each other.
 pub(crate) struct Rooms {
@@ -35,11 +40,16 @@ pub(crate) struct Room {
     bytes: usize,
     /// Its own, and then those of the rooms that it is part of.
     pools: Vec<Arc<Pool>>,
+    /// It is a connection's own, and only the rooms that it is part of shrink.
+    is_fixed: bool,
 }
 
 struct Pool {
+    bytes: usize,
     free: Arc<Semaphore>,
     waiting: AtomicUsize,
+    /// Only the first that waits has been told its charge, which may be long out of date for the last.
+    queue: Mutex<()>,
 }
 
 /// Some of a room, until it is dropped.
@@ -61,8 +71,18 @@ impl Rooms {
         Self { arriving, frames, decoded, answers, group_answers, fetches, small }
     }
 
+    /// One that is larger than its room is still held whole, so it may have no more than a quarter of `--memory`.
+    pub fn largest_request_bytes(&self) -> usize {
+        4 * self.frames.bytes
+    }
+
+    /// Whether the node can spare the memory for a request, however empty the rooms are.
+    pub fn can_spare(&self, bytes: usize) -> bool {
+        bytes <= headroom().of_limit(self.largest_request_bytes()).max(ORDINARY_REQUEST_BYTES)
+    }
+
     pub fn for_connection(&self) -> Room {
-        self.small.part(OWN_BYTES)
+        Room { is_fixed: true, ..self.small.part(OWN_BYTES) }
     }
 
     /// Whether anyone waits for room that this credential's connections could give back.
@@ -78,8 +98,8 @@ impl Rooms {
 
 impl Room {
     pub fn of(bytes: usize) -> Self {
-        let pool = Pool { free: Arc::new(Semaphore::new(bytes)), waiting: AtomicUsize::new(0) };
-        Self { bytes, pools: vec![Arc::new(pool)] }
+        let (free, (waiting, queue)) = (Arc::new(Semaphore::new(bytes)), Default::default());
+        Self { bytes, pools: vec![Arc::new(Pool { bytes, free, waiting, queue })], is_fixed: false }
     }
 
     /// A smaller room, whose space is taken from this one too.
@@ -98,7 +118,7 @@ impl Room {
     }
 
     pub fn free_bytes(&self) -> usize {
-        self.pools.iter().map(|pool| pool.free.available_permits()).min().unwrap_or(0)
+        headroom().of_limit(self.pools.iter().map(|pool| pool.free.available_permits()).min().unwrap_or(0))
     }
 
     /// From this room, or if it is small from the connection's `own`, whichever has space first.
@@ -120,8 +140,10 @@ impl Room {
     }
 
     pub fn try_reserve(&self, bytes: usize) -> Option<Space> {
-        let take = |pool: &Arc<Pool>| pool.free.clone().try_acquire_many_owned(self.charge(bytes)).ok();
-        self.pools.iter().map(take).collect::<Option<_>>().map(Space)
+        let take = |(level, pool): (_, &Arc<Pool>)| {
+            pool.free.clone().try_acquire_many_owned(self.charge(level, bytes)).ok()
+        };
+        self.pools.iter().enumerate().map(take).collect::<Option<_>>().map(Space)
     }
 
     async fn wait_for(&self, bytes: usize) -> Space {
@@ -132,18 +154,23 @@ impl Room {
             }
         }
         let mut permits = Vec::new();
-        for Pool { free, waiting } in self.pools.iter().map(Arc::as_ref) {
+        for (level, Pool { free, waiting, queue, .. }) in self.pools.iter().map(Arc::as_ref).enumerate() {
             waiting.fetch_add(1, Relaxed);
-            let _waiting = Waiting(waiting);
-            permits
-                .push(free.clone().acquire_many_owned(self.charge(bytes)).await.expect("it is never closed"));
+            let (_waiting, _first) = (Waiting(waiting), queue.lock().await);
+            permits.push(
+                free.clone().acquire_many_owned(self.charge(level, bytes)).await.expect("it is never closed"),
+            );
         }
         Space(permits)
     }
 
     /// What is larger than the room goes in alone, but leaves a quarter. A member that waits to join its group holds a
     /// little for minutes, and everyone would queue behind a request for the whole.
-    fn charge(&self, bytes: usize) -> u32 {
-        bytes.min(self.bytes / 4 * 3) as u32
+    fn charge(&self, level: usize, bytes: usize) -> u32 {
+        let (bytes, room) = match self.is_fixed {
+            true if level == 0 => (bytes, &self.pools[0]),
+            is_fixed => (headroom().charge_for(bytes), &self.pools[usize::from(is_fixed)]),
+        };
+        bytes.min(room.bytes / 4 * 3) as u32
     }
 }

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tidelog_protocol::timing::{BACKOFF, IDLE_TIMEOUT};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::READ_BUFFER_BYTES;
 use crate::room::{Room, Rooms, Space};
@@ -33,7 +33,15 @@ pub(crate) async fn receive(
         arrived.push(space);
         pace.read(input, &mut body, step).await?;
     }
-    let space = rooms.frames.reserve(REQUEST_BYTES + length, own).await;
+    let space = loop {
+        let space = rooms.frames.reserve(REQUEST_BYTES + length, own).await;
+        if rooms.can_spare(length) {
+            break space;
+        }
+        drop(space);
+        ensure!(Instant::now() < pace.deadline, "the node has no memory for so large a request");
+        sleep(BACKOFF).await;
+    };
     drop(arrived);
     let rest = length - body.len();
     Pace::new(rooms).read(input, &mut body, rest).await?;

@@ -20,6 +20,9 @@ use crate::session::lock;
 /// What a request takes beside its headers and its body.
 const REQUEST_BYTES: usize = 4 << 10;
 
+/// However short of memory the node is, the largest request can arrive.
+const LEAST_BYTES: usize = MAX_BODY_BYTES + (1 << 20);
+
 pub(crate) struct Arrivals {
     limit_bytes: usize,
     queue: Mutex<Queue>,
@@ -98,7 +101,8 @@ impl Arrival<'_> {
         let mut queue = lock(&self.arrivals.queue);
         let Some(sender) = queue.remove(self.place) else { return };
         self.place = queue.push(self.bytes, sender);
-        while queue.bytes > self.arrivals.limit_bytes
+        let limit_bytes = tidelog_client::headroom().of_limit(self.arrivals.limit_bytes).max(LEAST_BYTES);
+        while queue.bytes > limit_bytes
             && let Some(&quietest) = queue.requests.keys().next()
         {
             queue.remove(quietest);

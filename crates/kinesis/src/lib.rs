@@ -37,13 +37,13 @@ mod view;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
+use axum::{Extension, Router};
 use tidelog_client::{Client, ClientOptions, Deputy, PoolOptions};
-use tidelog_protocol::Version;
+use tidelog_protocol::{CredentialId, Version};
 use tidelog_security::{ClusterKey, NodeIdentity};
 
 use arrivals::{Arrival, Arrivals};
@@ -66,13 +66,15 @@ struct Service {
     arrivals: Arrivals,
 }
 
-/// Serves `POST /` through `client`. Given a node's identity, it checks each request's signature.
+/// Serves `POST /` through `client`. Given a node's identity, it checks each request's signature, and its
+/// response has the caller's [`CredentialId`] as an extension.
 /// A request should have the cluster's [`Version`] as an extension.
 pub fn routes(client: &Client, identity: Option<&NodeIdentity>, memory_bytes: usize) -> Router {
     let pool = PoolOptions { buffer_bytes: session::BUFFER_BYTES, ..PoolOptions::default() };
     let client = client.with(ClientOptions { call_timeout: PATIENCE, pool, credentials: None });
+    let rooms = [memory_bytes; 3].map(room::NodeRoom::within);
     let service = Service {
-        deputy: Deputy::new(client, identity.cloned()),
+        deputy: Deputy::with(client, identity.cloned(), move |client| Session::new(client, &rooms)),
         key: identity.map(|identity| identity.cluster_key().clone()),
         arrivals: Arrivals::within(memory_bytes),
     };
@@ -81,8 +83,9 @@ pub fn routes(client: &Client, identity: Option<&NodeIdentity>, memory_bytes: us
 
 async fn serve(State(service): State<Arc<Service>>, request: Request) -> Response {
     let encoding = text(request.headers(), header::CONTENT_TYPE.as_str()).and_then(Encoding::named);
+    let mut caller = None;
     let answer = match encoding {
-        Some(encoding) => service.answer(encoding, request).await,
+        Some(encoding) => service.answer(encoding, request, &mut caller).await,
         None => Err(Kind::UnknownOperation.because(
             "this is the Kinesis API, which takes application/x-amz-json-1.1 or application/x-amz-cbor-1.1",
         )),
@@ -90,11 +93,16 @@ async fn serve(State(service): State<Arc<Service>>, request: Request) -> Respons
     let encoding = encoding.unwrap_or(Encoding::Json);
     let refuse = |error: Error| (error.status(), encoding.response(encoding.encode(&error))).into_response();
     let request_id = format!("{:032x}", rand::random::<u128>());
-    ([("x-amzn-requestid", request_id)], answer.unwrap_or_else(refuse)).into_response()
+    ([("x-amzn-requestid", request_id)], caller.map(Extension), answer.unwrap_or_else(refuse)).into_response()
 }
 
 impl Service {
-    async fn answer(&self, encoding: Encoding, request: Request) -> Result<Response> {
+    async fn answer(
+        &self,
+        encoding: Encoding,
+        request: Request,
+        proven: &mut Option<CredentialId>,
+    ) -> Result<Response> {
         let (head, body) = request.into_parts();
         let signature = Signature::parse(&head.headers);
         let admit = async |mut arrival: Arrival<'_>| {
@@ -106,6 +114,7 @@ impl Service {
                 None => None,
             };
             let session = self.deputy.session(caller);
+            *proven = caller;
             Ok((session.requests.reserve(arrival.bytes).await?, (caller, session), body))
         };
         let target = text(&head.headers, "x-amz-target").unwrap_or_default();

@@ -1,9 +1,10 @@
 //! The memory that requests and answers may hold. Each caller has its own, so one that sends or reads slowly holds
-//! up only itself.
+//! up only itself. Those are parts of the node's, and as that runs short of memory each byte is charged for more.
 
 use std::sync::Arc;
 
 use axum::body::Bytes;
+use tidelog_client::headroom;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -14,25 +15,38 @@ use crate::error::{Error, Kind, Result};
 pub(crate) const MAX_BODY_BYTES: usize = 8 << 20;
 const ROOM_BYTES: usize = 4 * MAX_BODY_BYTES;
 
-pub(crate) struct Room(Arc<Semaphore>);
+/// A caller's own, and the node's that it is part of.
+pub(crate) struct Room([Arc<Semaphore>; 2]);
+
+/// What all callers share.
+pub(crate) struct NodeRoom(Arc<Semaphore>);
 
 /// Some of a room, until it is dropped.
-pub(crate) struct Space(OwnedSemaphorePermit);
+pub(crate) struct Space([OwnedSemaphorePermit; 2]);
 
-impl Default for Room {
-    fn default() -> Self {
-        Self(Arc::new(Semaphore::new(ROOM_BYTES)))
+impl NodeRoom {
+    pub fn within(memory_bytes: usize) -> Self {
+        Self(Arc::new(Semaphore::new((memory_bytes / 4).max(2 * ROOM_BYTES))))
+    }
+
+    pub fn for_caller(&self) -> Room {
+        Room([Arc::new(Semaphore::new(ROOM_BYTES)), self.0.clone()])
     }
 }
 
 impl Room {
     pub async fn reserve(&self, bytes: usize) -> Result<Space> {
-        let permit = timeout(PATIENCE, self.0.clone().acquire_many_owned(bytes as u32)).await;
-        Ok(Space(permit.map_err(|_| full())?.expect("it is never closed")))
+        let take = async |room: Arc<Semaphore>| {
+            room.acquire_many_owned(charge(bytes)).await.expect("it is never closed")
+        };
+        let [own, shared] = self.0.clone();
+        timeout(PATIENCE, async { Space([take(own).await, take(shared).await]) }).await.map_err(|_| full())
     }
 
     pub fn try_reserve(&self, bytes: usize) -> Result<Space> {
-        self.0.clone().try_acquire_many_owned(bytes as u32).map(Space).map_err(|_| full())
+        let [own, shared] =
+            self.0.clone().map(|room| room.try_acquire_many_owned(charge(bytes)).map_err(|_| full()));
+        Ok(Space([own?, shared?]))
     }
 }
 
@@ -45,9 +59,16 @@ impl Space {
                 &self.0
             }
         }
-        drop(self.0.split(self.0.num_permits().saturating_sub(answer.capacity())));
+        for permit in &mut self.0 {
+            drop(permit.split(permit.num_permits().saturating_sub(charge(answer.capacity()) as usize)));
+        }
         Bytes::from_owner(Held(answer, self))
     }
+}
+
+/// Some is always left for what is small.
+fn charge(bytes: usize) -> u32 {
+    headroom().charge_for(bytes).min(bytes.max(ROOM_BYTES / 4 * 3)) as u32
 }
 
 fn full() -> Error {

@@ -11,7 +11,7 @@ use tidelog_protocol::{Stream, StreamId};
 use crate::calls::Calls;
 use crate::error::Result;
 use crate::pages::Pages;
-use crate::room::Room;
+use crate::room::{NodeRoom, Room};
 
 /// With more streams than this in use, some are looked up again.
 const MAX_WRITERS: usize = 1024;
@@ -49,9 +49,10 @@ pub(crate) struct Writer {
     stream: Mutex<Option<(Arc<Stream>, Instant)>>,
 }
 
-impl From<Client> for Session {
-    fn from(client: Client) -> Self {
-        let (requests, answers, subscriptions, writers) = Default::default();
+impl Session {
+    pub fn new(client: Client, rooms: &[NodeRoom; 3]) -> Self {
+        let ([requests, answers, subscriptions], writers) =
+            (rooms.each_ref().map(NodeRoom::for_caller), Mutex::default());
         Self {
             admin: client.admin(),
             pages: Pages::new(&client),
@@ -64,9 +65,7 @@ impl From<Client> for Session {
             writers,
         }
     }
-}
 
-impl Session {
     /// Whoever has changed a stream may write to it at once.
     pub fn on_stream_changed(&self, stream: &str) {
         if let Some(writer) = lock(&self.writers).get(stream) {

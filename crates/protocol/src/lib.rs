@@ -18,6 +18,7 @@ mod cipher;
 mod fast_map;
 mod hash;
 mod headers;
+mod headroom;
 mod ids;
 mod kinesis;
 mod lineage;
@@ -39,6 +40,7 @@ pub use cipher::Cipher;
 pub use fast_map::{FastMap, FastSet, KeyedHasher};
 pub use hash::{BadHash, HashFunction, HashRange, KeyHash};
 pub use headers::{Header, HeaderBuf, Headers};
+pub use headroom::Headroom;
 pub use ids::{
     Address, BootId, ClusterId, IntentId, LogId, Member, MemberId, NodeId, Offset, PartitionId, ProducerId,
     StreamId,

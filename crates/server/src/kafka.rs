@@ -22,6 +22,7 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::kafka_writes::Writes;
+use crate::places::{Place, Places};
 use crate::{NodeHandle, net, spare_descriptors};
 
 /// What its threads are called. They hold nothing of the node's, so a panic on one ends only that connection.
@@ -53,6 +54,8 @@ pub struct KafkaNode {
     /// The map's count.
     revocations: watch::Receiver<u64>,
     writes: Writes,
+    /// That of the connection that it was given to.
+    place: Option<Arc<Place>>,
 }
 
 impl KafkaNode {
@@ -62,7 +65,11 @@ impl KafkaNode {
     }
 
     /// Ends a little after the credential is revoked, or if the node does not come to know it in the time for a greeting.
+    /// It ends at once if the credential has too many connections.
     pub async fn until_refused(mut self, id: CredentialId) {
+        if self.place.as_ref().is_some_and(|place| !place.claim(id)) {
+            return;
+        }
         let known_by = Instant::now() + GREETING_TIME;
         loop {
             self.revocations.mark_unchanged();
@@ -155,9 +162,16 @@ pub(crate) fn start(
         revocations: watch::Sender::new(0),
         writes: Writes::default(),
     };
-    let node = KafkaNode { node, revocations: port.revocations.subscribe(), writes: port.writes.clone() };
+    let node = KafkaNode {
+        node,
+        revocations: port.revocations.subscribe(),
+        writes: port.writes.clone(),
+        place: None,
+    };
+    let places = Places::new(connections, identity.is_some());
+    runtime.spawn(places.clone().shed_when_overdrawn());
     let greeter = Greeter { identity: identity.cloned(), service, node };
-    runtime.spawn(serve(socket.local_addr()?, socket, port.standing.subscribe(), connections, greeter));
+    runtime.spawn(serve(socket.local_addr()?, socket, port.standing.subscribe(), places, greeter));
     // Dropping it would wait for any name look-up that a request has begun.
     std::mem::forget(runtime);
     Ok(port)
@@ -167,13 +181,13 @@ async fn serve(
     address: SocketAddr,
     mut socket: TcpListener,
     mut standing: watch::Receiver<Standing>,
-    connections: usize,
+    places: Arc<Places>,
     greeter: Greeter,
 ) {
     loop {
         let mut tasks = JoinSet::new();
         tokio::select! {
-            () = accept(socket, &mut tasks, connections, &greeter) => {}
+            () = accept(socket, &mut tasks, &places, &greeter) => {}
             () = until_unfit(&mut standing) => {}
         }
         // The process is about to end, and its last line must say why.
@@ -207,23 +221,27 @@ async fn until_unfit(standing: &mut watch::Receiver<Standing>) {
     }
 }
 
-async fn accept(socket: TcpListener, tasks: &mut JoinSet<()>, connections: usize, greeter: &Greeter) {
+async fn accept(socket: TcpListener, tasks: &mut JoinSet<()>, places: &Arc<Places>, greeter: &Greeter) {
     loop {
-        while spare_descriptors() == 0 {
+        while spare_descriptors() == 0 || !places.has_room() {
             tokio::time::sleep(RETRY).await;
         }
         let accepted = tokio::select! {
             Some(_) = tasks.join_next() => continue,
-            accepted = socket.accept(), if tasks.len() < connections => accepted,
+            accepted = socket.accept() => accepted,
         };
         let Ok((socket, peer)) = accepted else {
             tokio::time::sleep(RETRY).await;
             continue;
         };
-        let serving = greeter.clone();
+        let (mut serving, (place, lost)) = (greeter.clone(), places.take());
+        serving.node.place = Some(place);
         tasks.spawn(async move {
-            if let Err(error) = serving.serve(socket, peer.ip()).await {
-                tracing::debug!(%error, %peer, "a Kafka connection has failed");
+            tokio::select! {
+                ending = serving.serve(socket, peer.ip()) => if let Err(error) = ending {
+                    tracing::debug!(%error, %peer, "a Kafka connection has failed");
+                },
+                _ = lost => tracing::debug!(%peer, "a Kafka connection has had to make way"),
             }
         });
     }

@@ -103,6 +103,7 @@ impl NodeLoop {
             self.gate.node.on_job_done(now, done)?;
         }
         self.object_store.finished().for_each(|done| self.gate.node.on_store_job_done(now, done));
+        self.gate.node.set_headroom(crate::headroom());
         self.sockets.receive(now, self.node().read_budget(), &mut self.gate);
         self.obey(now);
         let due = self.gate.turn(now, self.sockets.network());

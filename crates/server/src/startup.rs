@@ -27,6 +27,8 @@ use crate::{
 
 /// One connection may be shaking hands for each so much of `--memory`. It holds a quarter of that at worst.
 const BYTES_PER_STRANGER: usize = 128 << 10;
+/// While memory is short, clients are let in only up to one for each so much of what the headroom leaves.
+const BYTES_PER_CLIENT: usize = 16 << 10;
 
 /// Runs a node on this thread until SIGTERM, SIGINT or a failure of its disk. It takes the process
 /// over: a panic on any thread but HTTP's and Kafka's aborts it.
@@ -37,6 +39,7 @@ pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Res
     let descriptors = process::raise_descriptor_limit();
     process::make_room_for_descriptors(descriptors);
     descriptors::set_limit(descriptors);
+    crate::heap::set_limit(config.memory_bytes);
     let http_places = http::Places::within(descriptors, config.memory_bytes);
     let connections =
         kafka.as_ref().map_or(0, |_| kafka::connections_within(descriptors, config.memory_bytes));
@@ -111,6 +114,7 @@ fn limits(descriptors: usize, for_other_ports: usize, memory_bytes: usize) -> Li
     Limits {
         connections,
         connections_for_clients: connections - FOR_NODES.min(connections / 4),
+        affordable_clients: memory_bytes / BYTES_PER_CLIENT,
         client_bytes: memory_bytes / 4,
         strangers: memory_bytes / BYTES_PER_STRANGER,
         greeting_time: GREETING_TIME,

@@ -19,6 +19,13 @@ impl<K: Hash + Eq, V: Clone> Cache<K, V> {
         Self { young: FastMap::default(), old: FastMap::default(), young_weight: 0, budget }
     }
 
+    /// Changes its budget. If the young generation has more than half of that, the old one goes at once.
+    pub fn resize(&mut self, budget: usize) {
+        if budget < std::mem::replace(&mut self.budget, budget) && self.young_weight > budget / 2 {
+            self.old.clear();
+        }
+    }
+
     /// A value, which now counts as used.
     pub fn get(&mut self, key: K) -> Option<V> {
         if let Some((value, _)) = self.young.get(&key) {

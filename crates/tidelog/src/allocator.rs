@@ -1,9 +1,45 @@
-//! The program's allocator, and how long it may keep memory that has been freed.
+//! The program's allocator, which keeps count, and how long it may keep memory that has been freed.
 
-use libmimalloc_sys::{mi_option_set, mi_option_t, mi_option_use_numa_nodes};
+use std::alloc::{GlobalAlloc, Layout};
+
+use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t, mi_option_use_numa_nodes};
+use mimalloc::MiMalloc;
+use tidelog_protocol::Headroom;
+use tidelog_protocol::timing::{HEARTBEAT, POLL};
+use tidelog_server::{count_allocation, headroom};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Counted = Counted;
+
+struct Counted;
+
+// SAFETY: each call is passed on unchanged, and counting neither allocates nor unwinds. A failure aborts the process.
+#[allow(unsafe_code, reason = "an allocator has no safe interface")]
+unsafe impl GlobalAlloc for Counted {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        count_allocation(layout.size() as isize);
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        count_allocation(layout.size() as isize);
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        count_allocation(-(layout.size() as isize));
+        unsafe { MiMalloc.dealloc(block, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+        count_allocation(bytes as isize - layout.size() as isize);
+        unsafe { MiMalloc.realloc(block, layout, bytes) }
+    }
+}
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY_MS: mi_option_t = mi_option_use_numa_nodes - 1;
@@ -11,11 +47,23 @@ const PURGE_DELAY_MS: mi_option_t = mi_option_use_numa_nodes - 1;
 const ROOMY_BYTES: usize = 256 << 20;
 
 /// Freed memory is kept for a second, which saves page faults. Under a flood that is about 50 MiB, which a small node
-/// cannot spare. Call this before there are other threads.
+/// cannot spare, and nor can one whose heap is filling. Call this before there are other threads.
 #[allow(unsafe_code, reason = "the allocator's options have no safe interface")]
 pub fn fit_to(memory_bytes: usize) {
     if memory_bytes < ROOMY_BYTES {
         // SAFETY: it only stores a number, which no other thread is reading.
-        unsafe { mi_option_set(PURGE_DELAY_MS, 10) }
+        return unsafe { mi_option_set(PURGE_DELAY_MS, 10) };
     }
+    std::thread::spawn(|| {
+        // It does nothing for a thread that has never allocated.
+        std::hint::black_box(Box::new(0));
+        loop {
+            std::thread::sleep(HEARTBEAT);
+            while headroom() < Headroom::AMPLE {
+                // SAFETY: any thread may call it at any time.
+                unsafe { mi_collect(true) };
+                std::thread::sleep(POLL);
+            }
+        }
+    });
 }

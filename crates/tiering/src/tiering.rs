@@ -159,6 +159,11 @@ impl Tiering {
         self.reads.cancel(tickets);
     }
 
+    /// Keeps less of what it has fetched while the node's memory is short.
+    pub fn set_headroom(&mut self, now: Instant, headroom: tidelog_protocol::Headroom) {
+        self.reads.set_headroom(now, headroom);
+    }
+
     /// Nobody is reading these hashes of a partition for now.
     pub fn abandon(&mut self, now: Instant, partition: PartitionId, range: HashRange) {
         self.reads.abandon(now, partition, range);

@@ -10,7 +10,7 @@ use kafka_protocol::ResponseError::{self, UnknownTopicOrPartition};
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{FetchRequest, FetchResponse, TopicName};
-use tidelog_client::{Fetch, FetchError, Fetched, Mark};
+use tidelog_client::{Fetch, FetchError, Fetched, Mark, headroom};
 use tidelog_protocol::timing::{BACKOFF, RETRY};
 use tidelog_protocol::{FastSet, Slots, StreamId};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -57,7 +57,8 @@ pub(super) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
     }
 
     let room = &cx.session.rooms.fetches;
-    let max_bytes = size(request.max_bytes).clamp(1, MAX_ANSWER_BYTES.min(room.bytes() / 8));
+    let max_bytes =
+        size(request.max_bytes).clamp(1, MAX_ANSWER_BYTES.min(headroom().of_limit(room.bytes() / 8)));
     let min_bytes = size(request.min_bytes).min(max_bytes);
     let may_wait = min_bytes > 0 && is_all_served;
     if may_wait {

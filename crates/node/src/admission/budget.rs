@@ -4,6 +4,7 @@
 //! The rest is for caches, clients' buffers and the allocator's own slack, which under a flood is a good third of
 //! what is in use.
 
+use tidelog_protocol::Headroom;
 use tidelog_storage::Options;
 
 /// What does not shrink with the queues: the program, its threads and their buffers.
@@ -34,8 +35,9 @@ impl Budget {
     }
 
     /// The limits while tables hold this much. Records must flow however large they are.
-    pub fn beside_tables(self, table_bytes: usize) -> Self {
-        Self { queues: self.whole.saturating_sub(table_bytes).max(self.whole / 4), ..self }
+    pub fn beside_tables(self, table_bytes: usize, headroom: Headroom) -> Self {
+        let queues = self.whole.saturating_sub(table_bytes).min(headroom.of_limit(self.whole));
+        Self { queues: queues.max(self.whole / 4), ..self }
     }
 
     /// With this much in the open partitions' key tables, new keys are refused. A reshard needs as much again,

@@ -3,6 +3,7 @@
 mod budget;
 mod reserve;
 
+use tidelog_protocol::Headroom;
 use tidelog_replica::Backlog;
 use tidelog_storage::Store;
 
@@ -32,6 +33,8 @@ impl From<&Store> for StoreUse {
 
 pub(crate) struct Admission {
     budget: Budget,
+    table_bytes: usize,
+    headroom: Headroom,
     /// What storage and the transport held at the end of the last turn.
     buffered_bytes: usize,
     /// A start may find the whole write-ahead log waiting to go to the partitions' files, which can take seconds. This
@@ -42,7 +45,14 @@ pub(crate) struct Admission {
 
 impl Admission {
     pub fn new(budget: Budget, store: StoreUse) -> Self {
-        let mut admission = Self { budget, buffered_bytes: 0, excused_bytes: usize::MAX, was_behind: false };
+        let mut admission = Self {
+            budget,
+            table_bytes: 0,
+            headroom: Headroom::AMPLE,
+            buffered_bytes: 0,
+            excused_bytes: usize::MAX,
+            was_behind: false,
+        };
         admission.on_turn_ended(store, 0);
         admission
     }
@@ -57,7 +67,13 @@ impl Admission {
 
     /// The replicas' tables hold this much, and the queues have what they leave.
     pub fn on_tables_weighed(&mut self, table_bytes: usize) {
-        self.budget = self.budget.beside_tables(table_bytes);
+        self.table_bytes = table_bytes;
+        self.on_headroom(self.headroom);
+    }
+
+    /// The queues also shrink as anything else fills the memory.
+    pub fn on_headroom(&mut self, headroom: Headroom) {
+        (self.headroom, self.budget) = (headroom, self.budget.beside_tables(self.table_bytes, headroom));
     }
 
     pub fn on_turn_ended(&mut self, store: StoreUse, unsent_bytes: usize) {
@@ -133,6 +149,14 @@ mod tests {
             (admission.may_lead(100, Backlog::Long, 0, writing(mib)), admission.may_follow(writing(mib)))
         };
         assert_eq!([99, 100, 150].map(&mut room_with), [(true, true), (false, true), (false, false)]);
+    }
+
+    #[test]
+    fn leaders_stop_sooner_while_other_things_fill_the_memory_but_go_on() {
+        let mut admission = started_with(writing(0));
+        admission.on_headroom(Headroom::OVERDRAWN);
+        let room_with = |mib: usize| admission.may_lead(100, Backlog::Long, mib * MIB, writing(0));
+        assert_eq!([24, 25].map(room_with), [true, false]);
     }
 
     #[test]

@@ -191,6 +191,14 @@ impl Node {
         self.load.read_budget
     }
 
+    /// Shrinks its queues and caches as the process's memory fills, and lets them grow again.
+    pub fn set_headroom(&mut self, headroom: tidelog_protocol::Headroom) {
+        self.admission.on_headroom(headroom);
+        self.cx.peers.set_budget(self.admission.budget());
+        self.cx.tiering.set_headroom(self.cx.now.instant, headroom);
+        self.partitions.feeds_mut().set_headroom(headroom);
+    }
+
     /// Starts handing leadership to other nodes.
     pub fn begin_shutdown(&mut self, now: Now) {
         self.cx.is_stopping = true;

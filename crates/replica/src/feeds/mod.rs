@@ -17,7 +17,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidelog_protocol::net::{ConnId, Network, Pressure};
 use tidelog_protocol::wire::{NodeFrame, Push, Subscription, SubscriptionId, Succession};
-use tidelog_protocol::{FastMap, HashRange, Instant, NodeId, Offset, Page, PartitionId, StreamId};
+use tidelog_protocol::{FastMap, HashRange, Headroom, Instant, NodeId, Offset, Page, PartitionId, StreamId};
 
 use self::feed::{Feed, UNCLOG_TIME};
 use self::reads::Reads;
@@ -26,6 +26,8 @@ use self::subscriber::{Key, Subscriber};
 const MAX_SUBSCRIPTIONS: usize = 250_000;
 /// One stream may have this many times what is left. Rights go by stream, so one's readers cannot shut out another's.
 const SHARE_OF_WHAT_IS_LEFT: usize = 4;
+/// A stream may have this many however short of memory the node is.
+const FEW: usize = 1024;
 
 /// What this node has of a partition.
 #[derive(Clone, Debug)]
@@ -80,9 +82,15 @@ pub struct Feeds {
     /// What the subscriptions that have been given up or become idle since the last turn were reading from the object store.
     left: Vec<(PartitionId, HashRange)>,
     catch_up_bytes: u64,
+    headroom: Headroom,
 }
 
 impl Feeds {
+    /// While memory is short, there may be fewer subscriptions.
+    pub fn set_headroom(&mut self, headroom: Headroom) {
+        self.headroom = headroom;
+    }
+
     /// Begins a subscription to a partition of `stream`.
     pub fn subscribe(
         &mut self,
@@ -94,7 +102,8 @@ impl Feeds {
         self.unsubscribe(conn, request.id);
         let stream = self.feeds.get(&request.partition).map_or(stream, |feed| feed.stream);
         let count = self.count_by_stream.get(&stream).copied().unwrap_or(0);
-        if count >= SHARE_OF_WHAT_IS_LEFT * (MAX_SUBSCRIPTIONS - self.partition_of.len()) {
+        let is_dear = count >= FEW && self.partition_of.len() >= self.headroom.of_limit(MAX_SUBSCRIPTIONS);
+        if is_dear || count >= SHARE_OF_WHAT_IS_LEFT * (MAX_SUBSCRIPTIONS - self.partition_of.len()) {
             return net.send(conn, &NodeFrame::Push(request.id, Push::Elsewhere));
         }
         self.count_by_stream.insert(stream, count + 1);

@@ -12,6 +12,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
+use tidelog_protocol::CredentialId;
 use tidelog_protocol::wire::GREETING_TIME;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -20,14 +21,16 @@ use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::io::InspectWriter;
 
+use crate::places::Place;
+
 const MAX_HEADER_BYTES: u32 = 32 << 10;
 /// Each holds about 2 KiB until its answer has been read. Clients open more connections if they need more.
 const MAX_REQUESTS_AT_ONCE: u32 = 24;
 
 pub(super) struct Connection {
     pub routes: Router,
-    /// It is closed after its first request.
-    pub is_overflow: bool,
+    /// Without one, it is closed after its first request.
+    pub place: Option<Arc<Place>>,
 }
 
 impl Connection {
@@ -44,10 +47,21 @@ impl Connection {
         // Each request holds a clone until its answer begins.
         let asked = Arc::new(Notify::new());
         let (routes, requests) = (TowerToHyperService::new(self.routes), Arc::downgrade(&asked));
+        // Its credential has too many others. Anything that it is still being sent may be cut off for a newcomer.
+        let (unwelcome, place) = (Arc::new(Notify::new()), self.place.clone());
+        let refusal = unwelcome.clone();
         let service = service_fn(move |request| {
             let in_hand = requests.upgrade().inspect(|asked| asked.notify_one());
             let answering = routes.call(with_host(request));
-            async move { (answering.await, in_hand).0 }
+            let (place, refusal) = (place.clone(), refusal.clone());
+            async move {
+                let (answer, _in_hand) = (answering.await, in_hand);
+                let caller = answer.as_ref().ok().and_then(|it| it.extensions().get::<CredentialId>());
+                if place.zip(caller).is_some_and(|(place, id)| !place.claim(*id)) {
+                    refusal.notify_one();
+                }
+                answer
+            }
         });
         let has_written = Arc::new(AtomicBool::new(false));
         let written = has_written.clone();
@@ -59,7 +73,8 @@ impl Connection {
         loop {
             tokio::select! {
                 ending = &mut connection => return ending.map_err(|error| anyhow!(error)),
-                () = asked.notified(), if self.is_overflow => connection.as_mut().graceful_shutdown(),
+                () = asked.notified(), if self.place.is_none() => connection.as_mut().graceful_shutdown(),
+                () = unwelcome.notified() => connection.as_mut().graceful_shutdown(),
                 () = sleep(GREETING_TIME) => {
                     let is_idle = !has_written.swap(false, Ordering::Relaxed) && Arc::strong_count(&asked) == 1;
                     ensure!(!(is_idle && was_idle), "the client is not reading");

@@ -68,7 +68,7 @@ pub(super) async fn require_credential(
     match node.look_at_loop(honoured).await {
         Some(Some(credential)) => {
             request.extensions_mut().insert(credential);
-            next.run(request).await
+            (axum::Extension(id), next.run(request).await).into_response()
         }
         Some(_) => refusal.into_response(),
         None => super::health::SILENT.into_response(),

@@ -4,13 +4,11 @@
 //! check. When there are too many of those as well, the oldest is closed.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use axum::Router;
 use tidelog_protocol::timing::RETRY;
 use tidelog_security::NodeIdentity;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
 use super::connection::Connection;
@@ -49,7 +47,8 @@ pub(super) struct Listener {
 
 impl Listener {
     pub async fn run(self) {
-        let places = Arc::new(Semaphore::new(self.places.served));
+        let places = crate::places::Places::new(self.places.served, self.identity.is_some());
+        tokio::spawn(places.clone().shed_when_overdrawn());
         let mut overflow = VecDeque::<JoinHandle<()>>::new();
         loop {
             let Ok((socket, _)) = self.socket.accept().await else {
@@ -59,16 +58,19 @@ impl Listener {
             if spare_for(Purpose::Caller) == 0 {
                 continue;
             }
-            let place = places.clone().try_acquire_owned().ok().filter(|_| spare_for(Purpose::Client) > 0);
+            let (place, lost) =
+                (places.has_room() && spare_for(Purpose::Client) > 0).then(|| places.take()).unzip();
             let is_overflow = place.is_none();
             let routes = if is_overflow { &self.overflow_routes } else { &self.routes }.clone();
             let tls = self.identity.as_ref().map(|identity| identity.http_acceptor().into());
-            let serving = Connection { routes, is_overflow }.serve(socket, tls);
+            let serving = Connection { routes, place }.serve(socket, tls);
             let task = tokio::spawn(async move {
-                if let Err(error) = serving.await {
-                    tracing::debug!(%error, "an HTTP connection has failed");
+                tokio::select! {
+                    ending = serving => if let Err(error) = ending {
+                        tracing::debug!(%error, "an HTTP connection has failed");
+                    },
+                    Some(_) = async { Some(lost?.await) } => tracing::debug!("an HTTP connection has had to make way"),
                 }
-                drop(place);
             });
             if is_overflow {
                 overflow.retain(|task| !task.is_finished());

@@ -169,6 +169,12 @@ impl Figures {
                 "Memory held by records on their way to peers or disk",
                 metrics.buffered_bytes,
             ),
+            ("heap_bytes", "Memory in use, for whatever purpose", crate::heap::bytes()),
+            (
+                "headroom_percent",
+                "How much of its limit each queue and port may use",
+                crate::headroom().of_limit(1600) / 16,
+            ),
             ("key_table_bytes", "Memory held by the keys that have a key_seq", metrics.key_table_bytes),
             ("key_table_limit_bytes", "How far that may grow", metrics.key_table_limit_bytes),
             ("refusing_new_keys", "Whether it has got there", metrics.refuses_new_keys.into()),

@@ -13,7 +13,7 @@ use tidelog_protocol::{FastMap, Instant};
 const SLOW_AFTER: Duration = Duration::from_secs(10);
 
 pub(super) struct Backlogs {
-    limit_bytes: usize,
+    pub limit_bytes: usize,
     bytes: usize,
     /// Only those that are not empty.
     by_conn: FastMap<ConnId, Backlog>,

@@ -54,6 +54,8 @@ pub(super) struct Connection {
     pub in_write_queue: bool,
     /// What a writer thread is sending for it. Nothing else may be written until that is back.
     pub lent_bytes: usize,
+    /// Shared by its credential's connections, to count them.
+    pub token: Option<std::sync::Arc<()>>,
 }
 
 impl Connection {
@@ -70,13 +72,15 @@ impl Connection {
             hung_up: false,
             in_read_queue: false,
             in_write_queue: false,
-
             lent_bytes: 0,
+            token: None,
         }
     }
 
+    /// A client's includes what has been encrypted ahead, since thousands of them may leave that unread.
     pub fn backlog(&self) -> usize {
-        self.outbox.len()
+        let ahead = self.transport.as_ref().filter(|_| self.party == Party::Client);
+        self.outbox.len() + ahead.map_or(0, Transport::unsent_bytes)
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -155,5 +159,48 @@ impl Connection {
                 return Ok(before - self.outbox.len());
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use mio::{Poll, Token};
+    use rustls::ClientConnection;
+    use tidelog_security::{Authority, node_name};
+
+    use super::*;
+    use crate::net::Keys;
+
+    #[test]
+    fn what_is_encrypted_for_a_client_that_does_not_read_is_backlog() -> anyhow::Result<()> {
+        let (authority, listener, poll) =
+            (Authority::generate()?, TcpListener::bind("127.0.0.1:0")?, Poll::new()?);
+        let (mut socket, tls) =
+            (TcpStream::connect(listener.local_addr()?)?, authority.first_credentials()?.tls());
+        let mut client = ClientConnection::new(tls, node_name())?;
+        let (accepted, session) = (listener.accept()?.0, Keys(authority.issue("127.0.0.1", None)?).accept()?);
+        [&socket, &accepted].into_iter().try_for_each(|it| it.set_nonblocking(true))?;
+        let transport = Transport::new(
+            mio::net::TcpStream::from_std(accepted),
+            Some(session),
+            poll.registry(),
+            Token(1),
+        )?;
+        let mut connection = Connection::new(Some(transport), Party::Client, Instant(0));
+        let mut buffers = ReadBuffers { wire: vec![0; 4096], decrypted: Vec::new() };
+        while connection.is_handshaking() {
+            _ = client.complete_io(&mut socket);
+            connection.read(Instant(0), &mut buffers, 4096)?;
+            connection.write()?;
+        }
+        while connection.writable {
+            assert_eq!(connection.backlog(), 0);
+            connection.outbox.buffer().extend([0; 16_000]);
+            connection.write()?;
+        }
+        assert!(connection.outbox.len() == 0 && connection.backlog() > 0);
+        Ok(())
     }
 }

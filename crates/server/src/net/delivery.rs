@@ -3,13 +3,14 @@
 use tidelog_protocol::inbox::Frames;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{Greeting, NodeFrame, Role};
-use tidelog_protocol::{Now, codec, frame};
+use tidelog_protocol::{Headroom, Now, codec, frame};
 use tidelog_security::Proof;
 
 use super::connection::{Party, Trust};
 use super::table::Table;
 use super::{Limits, Service};
 use crate::descriptors::{Purpose, spare_for};
+use crate::places;
 
 pub(super) struct Delivery<'a, S> {
     pub now: Now,
@@ -59,19 +60,32 @@ impl<S: Service> Delivery<'_, S> {
         Ok(Party::Stranger(Trust::Credential(id)))
     }
 
+    fn has_room_for(&self, trust: Trust) -> bool {
+        let (open, headroom) = (self.table.open.len(), crate::headroom());
+        let Some(left) = self.limits.connections_for_clients.checked_sub(open) else { return false };
+        let (own, is_fair) = match trust {
+            Trust::Credential(id) => {
+                let own = self.table.connections_of(id);
+                (own, places::is_fair(own, left))
+            }
+            Trust::None | Trust::Full => (open, true),
+        };
+        let is_dear = headroom < Headroom::AMPLE && open > headroom.of_limit(self.limits.affordable_clients);
+        is_fair && (own < places::FEW || !is_dear) && spare_for(Purpose::Client) > 0
+    }
+
     fn greet(&mut self, trust: Trust, body: &[u8]) -> Result<Party, NodeFrame> {
-        let crowded =
-            self.table.open.len() > self.limits.connections_for_clients || spare_for(Purpose::Client) == 0;
         let party = match Greeting::accept(body).map_err(|bad| NodeFrame::Goodbye(bad.to_string()))? {
             Role::Node if trust == Trust::Full => Party::Node,
             Role::Node => return Err(NodeFrame::Denied("only a node's certificate lets a node in".into())),
-            Role::Client if crowded => {
+            Role::Client if !self.has_room_for(trust) => {
                 return Err(NodeFrame::Goodbye("this node has no room for more clients".into()));
             }
             Role::Client => Party::Client,
         };
         self.service.on_frame(self.now, self.conn, body, self.table);
         if let Trust::Credential(id) = trust {
+            self.table.count_for(id, self.conn);
             self.service.restrict(self.now, self.conn, id, self.table);
         }
         Ok(party)

@@ -6,18 +6,20 @@ use std::time::Duration;
 
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
-use tidelog_protocol::Instant;
 use tidelog_protocol::net::{ConnId, Network, Pressure};
 use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::NodeFrame;
+use tidelog_protocol::{Headroom, Instant};
 
 use super::connection::Party;
 use super::table::Table;
 use crate::descriptors::{Purpose, spare_for};
+use crate::headroom;
 
 pub(super) const DOOR: Token = Token(0);
 
 const ACCEPTS_PER_TURN: usize = 128;
+const LEAST_CLIENT_BYTES: usize = 12 << 20;
 const NOT_KEEPING_UP: &str = "the node is short of memory, and this connection is not keeping up";
 
 /// What connections may take up.
@@ -27,6 +29,8 @@ pub(crate) struct Limits {
     pub connections: usize,
     /// At this many connections no more clients are served, which leaves room for nodes.
     pub connections_for_clients: usize,
+    /// While memory is short, only a credential that has few gets a connection beyond what is left of this many.
+    pub affordable_clients: usize,
     /// What all clients together may hold in unfinished frames and unread answers. Readers are fed up to half of it.
     pub client_bytes: usize,
     /// At this many that have yet to greet, nobody more is accepted.
@@ -108,24 +112,46 @@ impl Door {
     pub fn show_out(&mut self, now: Instant, table: &mut Table) {
         self.expire_strangers(now, table);
         let moved_bytes = table.traffic.received_bytes + table.traffic.sent_bytes;
-        let may_have_grown = moved_bytes - self.swept_bytes > self.limits.client_bytes as u64 / 4;
-        let is_pressed = table.pressure() > Pressure::Low;
+        let (headroom, client_bytes) = (headroom(), self.client_bytes());
+        table.backlogs.limit_bytes = client_bytes / 2;
+        let may_have_grown = moved_bytes - self.swept_bytes > client_bytes as u64 / 4;
+        let is_pressed = table.pressure() > Pressure::Low || headroom < Headroom::AMPLE;
         if (may_have_grown || is_pressed) && now - self.swept_at >= RETRY {
             (self.swept_at, self.swept_bytes) = (now, moved_bytes);
             for conn in table.backlogs.to_shed() {
                 table.turn_away(conn, &NodeFrame::Goodbye(NOT_KEEPING_UP.into()));
             }
             self.shed_hoarders(table);
+            if headroom == Headroom::OVERDRAWN {
+                self.shed_the_silent(table);
+            }
+        }
+    }
+
+    /// A few of the largest frames can always be under way.
+    fn client_bytes(&self) -> usize {
+        headroom().of_limit(self.limits.client_bytes).max(self.limits.client_bytes.min(LEAST_CLIENT_BYTES))
+    }
+
+    /// A connection takes some memory that no limit counts, such as a part of a TLS record.
+    fn shed_the_silent(&self, table: &mut Table) {
+        let clients = table.open.iter().filter(|(_, connection)| connection.party == Party::Client);
+        let mut clients: Vec<_> = clients.map(|(&conn, connection)| (connection.heard_at, conn)).collect();
+        clients.sort_unstable();
+        let excess = clients.len().saturating_sub(Headroom::LEAST.of_limit(self.limits.affordable_clients));
+        for &(_, conn) in &clients[..excess.div_ceil(8)] {
+            table.turn_away(conn, &NodeFrame::Goodbye("the node is short of memory".into()));
         }
     }
 
     /// Those that have greeted or gone are weeded out only when the queue is long, and then make it much shorter.
     fn is_crowded_by_strangers(&mut self, table: &Table) -> bool {
-        if self.strangers.len() < self.limits.strangers {
+        let limit = headroom().of_limit(self.limits.strangers);
+        if self.strangers.len() < limit {
             return false;
         }
         self.strangers.retain(|(_, conn)| table.is_stranger(*conn));
-        self.strangers.len() > self.limits.strangers / 8 * 7
+        self.strangers.len() > limit / 8 * 7
     }
 
     /// With every place taken, silent connections get a tenth of their time, so they cannot keep nodes out.
@@ -153,10 +179,10 @@ impl Door {
             .filter(|&(.., held_bytes)| held_bytes > 0)
             .collect();
         hoarders.sort_unstable();
-        let mut total_bytes = 0;
+        let (mut total_bytes, limit_bytes) = (0, self.client_bytes());
         for &(_, conn, held_bytes) in hoarders.iter().rev() {
             total_bytes += held_bytes;
-            if total_bytes > self.limits.client_bytes && total_bytes > held_bytes {
+            if total_bytes > limit_bytes && total_bytes > held_bytes {
                 table.turn_away(conn, &NodeFrame::Goodbye(NOT_KEEPING_UP.into()));
             }
         }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Weak;
 
 use bytes::Bytes;
 use mio::event::Event;
@@ -10,7 +11,7 @@ use mio::net::TcpStream;
 use mio::{Registry, Token};
 use tidelog_protocol::net::{ConnId, Network, Pressure};
 use tidelog_protocol::wire::NodeFrame;
-use tidelog_protocol::{Address, FastMap, Instant, frame};
+use tidelog_protocol::{Address, CredentialId, FastMap, Instant, frame};
 
 use super::Traffic;
 use super::backlogs::Backlogs;
@@ -41,6 +42,8 @@ pub(super) struct Table {
     pub backlogs: Backlogs,
     /// The client whose outbox was handed out last, and may have grown since.
     latest: Option<ConnId>,
+    /// Each of a credential's connections holds a clone.
+    tokens: FastMap<CredentialId, Weak<()>>,
 }
 
 impl Table {
@@ -66,6 +69,7 @@ impl Table {
             traffic: Traffic::default(),
             backlogs: Backlogs::new(backlog_bytes),
             latest: None,
+            tokens: FastMap::default(),
         }
     }
 
@@ -107,6 +111,20 @@ impl Table {
         while let Some((conn, found)) = self.resolver.next_answer() {
             self.connect(conn, found);
         }
+    }
+
+    pub fn connections_of(&self, id: CredentialId) -> usize {
+        self.tokens.get(&id).map_or(0, Weak::strong_count)
+    }
+
+    /// Counts a connection as a credential's, for as long as it is open.
+    pub fn count_for(&mut self, id: CredentialId, conn: ConnId) {
+        let Some(connection) = self.open.get_mut(&conn) else { return };
+        let token = connection.token.insert(self.tokens.get(&id).and_then(Weak::upgrade).unwrap_or_default());
+        if self.tokens.len() == self.tokens.capacity() {
+            self.tokens.retain(|_, it| it.strong_count() > 0);
+        }
+        self.tokens.insert(id, std::sync::Arc::downgrade(token));
     }
 
     pub fn is_stranger(&self, conn: ConnId) -> bool {

@@ -17,6 +17,7 @@ use crate::mailbox::Mailbox;
 const ROOMY: Limits = Limits {
     connections: 100,
     connections_for_clients: 100,
+    affordable_clients: 1000,
     client_bytes: 64 << 20,
     strangers: 1000,
     greeting_time: Duration::from_secs(60),

@@ -10,7 +10,7 @@ use tidelog_security::{ClusterKey, NodeIdentity, node_name};
 use super::nonblocking::{Sent, zero_if_blocked};
 use crate::handshake;
 
-/// What is encrypted ahead of the socket. The rest waits in the outbox, where it counts as backlog.
+/// What is encrypted ahead of the socket. The rest waits in the outbox.
 const SEND_AHEAD_BYTES: usize = 256 << 10;
 /// Every TLS connection begins with this byte, and no plain greeting does.
 const HANDSHAKE_RECORD: u8 = 22;
@@ -37,13 +37,15 @@ pub(super) struct Session {
     tls: rustls::Connection,
     heard: bool,
     handshake_bytes: usize,
+    /// About what has been encrypted and not sent.
+    pub unsent_bytes: usize,
 }
 
 impl Session {
     fn new(tls: impl Into<rustls::Connection>) -> Self {
         let mut tls = tls.into();
         tls.set_buffer_limit(Some(SEND_AHEAD_BYTES));
-        Self { tls, heard: false, handshake_bytes: 0 }
+        Self { tls, heard: false, handshake_bytes: 0, unsent_bytes: 0 }
     }
 
     pub fn is_handshaking(&self) -> bool {
@@ -99,11 +101,15 @@ impl Session {
     pub fn send(&mut self, bytes: &[u8], socket: &mut impl Write) -> io::Result<Sent> {
         let mut taken = 0;
         loop {
-            taken += self.tls.writer().write(&bytes[taken..])?;
+            let count = self.tls.writer().write(&bytes[taken..])?;
+            (taken, self.unsent_bytes) = (taken + count, self.unsent_bytes + count);
             if !self.tls.wants_write() {
+                self.unsent_bytes = 0;
                 return Ok(Sent { bytes: taken, blocked: false });
             }
-            if zero_if_blocked(self.tls.write_tls(socket))? == 0 {
+            let sent = zero_if_blocked(self.tls.write_tls(socket))?;
+            self.unsent_bytes = self.unsent_bytes.saturating_sub(sent);
+            if sent == 0 {
                 return Ok(Sent { bytes: taken, blocked: true });
             }
         }

@@ -114,6 +114,11 @@ impl Transport {
         self.returned.is_empty() && self.session.as_ref().is_none_or(|session| session.is_flushed())
     }
 
+    /// About how much it has been given that has yet to go to the socket.
+    pub fn unsent_bytes(&self) -> usize {
+        self.returned.len() + self.session.as_ref().map_or(0, |session| session.unsent_bytes)
+    }
+
     /// Makes `bytes` ready for the wire, for someone else to write to the socket. It must be flushed.
     pub fn pack(&mut self, bytes: Vec<u8>) -> io::Result<(Arc<Socket>, Vec<u8>)> {
         let Some(session) = &mut self.session else { return Ok((self.socket.clone(), bytes)) };

@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidelog_protocol::{HashRange, Instant, Offset, Page, PageWriter, PartitionId, ProducerId, marks};
+use tidelog_protocol::{
+    HashRange, Headroom, Instant, Offset, Page, PageWriter, PartitionId, ProducerId, marks,
+};
 use tidelog_storage::Cache;
 
 use self::runs::{Need, Runs};
@@ -73,6 +75,7 @@ pub(crate) struct Reads {
     large_runs: Cache<Key, usize>,
     /// What is being fetched, and who is waiting for it.
     fetches: BTreeMap<Key, Vec<Question>>,
+    max_fetches: usize,
     ready: VecDeque<Question>,
     /// Those that found no room to fetch what they need, oldest first.
     blocked: VecDeque<Question>,
@@ -94,9 +97,16 @@ impl Reads {
             runs: Runs::new(options.cache_bytes / 4 * 3),
             large_runs: Cache::new(LARGE_RUNS),
             fetches: BTreeMap::new(),
+            max_fetches: MAX_FETCHES,
             ready: VecDeque::new(),
             blocked: VecDeque::new(),
         }
+    }
+
+    pub fn set_headroom(&mut self, now: Instant, headroom: Headroom) {
+        self.sources.resize(headroom.of_limit(self.options.cache_bytes / 4));
+        self.runs.resize(now, headroom.of_limit(self.options.cache_bytes / 4 * 3));
+        self.max_fetches = headroom.of_limit(MAX_FETCHES);
     }
 
     pub fn ask(&mut self, ticket: u64, stored: Stored, ask: Ask) {
@@ -271,7 +281,7 @@ impl Reads {
         let (key, page_bytes) = (Key::Run(partition, chunk, range), self.options.page_bytes);
         // Deep lineage is mostly small objects, and one of those takes less to decode than to hand to a thread.
         let at_hand = source.pages_in_memory((chunk, range), page_bytes);
-        if at_hand.is_none() && self.fetches.len() >= MAX_FETCHES {
+        if at_hand.is_none() && self.fetches.len() >= self.max_fetches {
             return Err(Wait::Room(Instant::NEVER));
         }
         let bytes = self.large_runs.get(key).unwrap_or_else(|| source.share(chunk, range));
@@ -296,7 +306,7 @@ impl Reads {
         work: impl FnOnce(Arc<dyn crate::Bucket>) -> F + Send + 'static,
     ) -> Wait {
         if !self.fetches.contains_key(&key) {
-            if self.fetches.len() >= MAX_FETCHES {
+            if self.fetches.len() >= self.max_fetches {
                 return Wait::Room(Instant::NEVER);
             }
             self.fetches.insert(key, Vec::new());

@@ -43,6 +43,17 @@ impl Runs {
         Self { runs: BTreeMap::new(), bytes: 0, budget_bytes }
     }
 
+    /// Those that are being read stay, until their room is wanted.
+    pub fn resize(&mut self, now: Instant, budget_bytes: usize) {
+        if budget_bytes < std::mem::replace(&mut self.budget_bytes, budget_bytes) {
+            self.runs.retain(|_, run| {
+                let stays = run.kept_until > now || self.bytes <= budget_bytes;
+                self.bytes -= if stays { 0 } else { run.bytes };
+                stays
+            });
+        }
+    }
+
     pub fn has(&self, key: &Key) -> bool {
         self.runs.contains_key(key)
     }

@@ -130,6 +130,7 @@ pub fn run(mut args: Args) -> Result<()> {
         network_faults: args.network_faults,
     };
     tidelog_client::ration_descriptors(tidelog_server::spare_descriptors);
+    tidelog_client::ration_memory(tidelog_server::headroom);
     // The services on the other ports are clients of the cluster like any other, which find it through this node.
     let (client, identity) = (Client::new(options.listen.as_str())?, options.security.identity());
     let memory_bytes = options.node.memory_bytes;

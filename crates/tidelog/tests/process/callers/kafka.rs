@@ -26,11 +26,15 @@ impl Kafka<TcpStream> {
 
 impl Kafka<Tls> {
     pub fn secured(cluster: &TestCluster, credentials: &Credentials) -> Self {
-        let mut kafka = Self(connect_tls(cluster.nodes()[0].kafka.as_ref().unwrap(), credentials).unwrap());
+        Self::try_secured(cluster, credentials).unwrap()
+    }
+
+    pub fn try_secured(cluster: &TestCluster, credentials: &Credentials) -> io::Result<Self> {
+        let mut kafka = Self(connect_tls(cluster.nodes()[0].kafka.as_ref().unwrap(), credentials)?);
         let password = format!("\0{}\0{}", credentials.proof().id, credentials.proof().secret.reveal());
-        kafka.call(&frame(&SaslHandshakeRequest::default().with_mechanism("PLAIN".into()), 1)).unwrap();
-        kafka.call(&frame(&SaslAuthenticateRequest::default().with_auth_bytes(password.into()), 0)).unwrap();
-        kafka
+        kafka.call(&frame(&SaslHandshakeRequest::default().with_mechanism("PLAIN".into()), 1))?;
+        kafka.call(&frame(&SaslAuthenticateRequest::default().with_auth_bytes(password.into()), 0))?;
+        Ok(kafka)
     }
 }
 

@@ -1,7 +1,8 @@
 //! What one caller can and cannot do to a node, and to the others.
 
 mod crowds;
-mod kafka;
+pub(crate) mod kafka;
+mod places;
 mod process;
 mod restoring;
 mod retries;

@@ -9,10 +9,10 @@ use super::kafka::{Kafka, fetch};
 use crate::support::{TestCluster, eventually, exchange, http_get, http_request};
 
 /// The cluster's first node, started by a shell after `prelude`.
-struct ByHand(Child);
+pub(super) struct ByHand(Child);
 
 impl ByHand {
-    fn start(cluster: &TestCluster, prelude: &str, stderr: Stdio) -> Self {
+    pub fn start(cluster: &TestCluster, prelude: &str, stderr: Stdio) -> Self {
         let mut command = Command::new("sh");
         command.args(["-c", &format!("{prelude}; exec \"$@\""), "sh"]).args(cluster.argv(0));
         let node = Self(command.stderr(stderr).spawn().unwrap());

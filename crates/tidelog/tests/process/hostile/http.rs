@@ -95,7 +95,7 @@ pub fn page(path: &str, target: &Target, Proof { id, secret }: &Proof, random: &
     request.header(header::AUTHORIZATION, format!("Basic {password}")).body(Full::default()).unwrap()
 }
 
-fn signed(operation: &str, body: &Value, Proof { id, secret }: &Proof) -> Http {
+pub fn signed(operation: &str, body: &Value, Proof { id, secret }: &Proof) -> Http {
     let (uri, body, target) = ("https://node/", body.to_string(), format!("Kinesis_20131202.{operation}"));
     let headers = [("content-type", "application/x-amz-json-1.1"), ("x-amz-target", &target)];
     let identity =

@@ -4,6 +4,7 @@
 //! The nodes are built with overflow checks, so arithmetic that trusts a client ends in a panic here. For a longer
 //! search: `HOSTILE_SEED=7 HOSTILE_PASSES=20 cargo test -p tidelog hostile -- --nocapture`.
 
+mod every_port;
 mod http;
 mod inventor;
 mod kafka;
@@ -245,14 +246,15 @@ async fn check_after_a_restart(cluster: &mut TestCluster, victim: &Producer) {
 }
 
 fn peaks_mib(cluster: &mut TestCluster) -> Vec<u64> {
-    let peak = |node| {
-        let pid = cluster.pid(node).expect("a node has died");
-        // Only Linux says.
-        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-        let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
-        kib.map_or(0, |kib| kib.parse::<u64>().unwrap() >> 10)
-    };
-    (0..3).map(peak).collect()
+    (0..3).map(|node| peak_mib(cluster, node)).collect()
+}
+
+fn peak_mib(cluster: &mut TestCluster, node: usize) -> u64 {
+    let pid = cluster.pid(node).expect("a node has died");
+    // Only Linux says.
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
+    kib.map_or(0, |kib| kib.parse::<u64>().unwrap() >> 10)
 }
 
 impl Target {

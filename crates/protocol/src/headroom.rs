@@ -1,0 +1,62 @@
+//! The one budget behind all of a node's limits on memory.
+//!
+//! Each queue, cache and listener has a limit that suits it when nothing else is busy, and those add up to several times
+//! `--memory`. So they all shrink together as the heap fills, whatever fills it.
+
+/// A limit shrinks in so many steps, and never below one of them. What is left keeps every kind of work going.
+const STEPS: usize = 16;
+/// The program, its stacks and the disk's buffers.
+const OUTSIDE_THE_HEAP_BYTES: usize = 32 << 20;
+
+/// How much of its limit each user of a node's memory may have just now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Headroom(usize);
+
+impl Default for Headroom {
+    fn default() -> Self {
+        Self::AMPLE
+    }
+}
+
+impl Headroom {
+    /// All of it.
+    pub const AMPLE: Self = Self(STEPS);
+    /// The least.
+    pub const LEAST: Self = Self(1);
+    /// No less, but the heap has gone on growing, and callers have to be closed.
+    pub const OVERDRAWN: Self = Self(0);
+
+    /// Limits are whole until the heap has three eighths of its memory, and least at five eighths. The allocator needs
+    /// what is beyond three quarters: under a flood it keeps a third more than is in use.
+    pub fn of(heap_bytes: usize, memory_bytes: usize) -> Self {
+        let bytes = memory_bytes - OUTSIDE_THE_HEAP_BYTES.min(memory_bytes / 4);
+        if heap_bytes > bytes / 4 * 3 {
+            return Self::OVERDRAWN;
+        }
+        let spare_bytes = (bytes / 8 * 5).saturating_sub(heap_bytes);
+        Self((spare_bytes / (bytes / 4 / STEPS).max(1)).clamp(1, STEPS))
+    }
+
+    /// What is left of `limit`.
+    pub fn of_limit(self, limit: usize) -> usize {
+        limit - limit / STEPS * (STEPS - self.0.max(1))
+    }
+
+    /// What `bytes` count for against a limit that cannot itself be changed.
+    pub fn charge_for(self, bytes: usize) -> usize {
+        bytes.saturating_mul(STEPS) / self.0.max(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limits_shrink_as_the_heap_fills_but_never_to_nothing() {
+        let at = |mib: usize| Headroom::of(mib << 20, 512 << 20);
+        assert_eq!([0, 180, 240, 300, 999].map(|mib| at(mib).of_limit(1600)), [1600, 1600, 800, 100, 100]);
+        assert_eq!([0, 240, 999].map(|mib| at(mib).charge_for(100)), [100, 200, 1600]);
+        assert_eq!([at(360), at(361)], [Headroom::LEAST, Headroom::OVERDRAWN]);
+    }
+}
