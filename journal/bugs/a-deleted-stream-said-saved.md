@@ -13,14 +13,25 @@ look-ups to the controller instead would have kept new clients from starting whi
 
 **Cost.** `create` takes up to half a second longer just after `delete`. With most of an old partition's replicas down, it needs them started or removed.
 
-**What is left.** A node that is cut off can still give a new *reader* the deleted stream's records.
-
 The review's script now stops where it makes the stream again, since that is refused. The scenario demands the refusal, and a saved record once the cut has healed.
 
 **A second reader** killed two replicas just after the name was used again, and started them cut off. They saved nothing:
-`replicas_that_restart_just_after_hearing_of_a_deletion_save_nothing_for_it`. The review's script also counts readers that are given the old stream, which the scenario above does not.
-That part is open: `known_issue_a_node_that_is_cut_off_gives_a_new_reader_a_deleted_stream`. To close it, `create` would have to wait for every replica, or readers for the metadata group.
+`replicas_that_restart_just_after_hearing_of_a_deletion_save_nothing_for_it`.
 An older scenario had been held at version 2, since it uses the name again. `a_producer_hears_that_its_stream_is_deleted_while_the_name_is_kept` plays it at version 3.
 
 Nodes that were cut off for an hour were forgotten, which freed the name while they could still save. They now stay in the map until they hear, or are removed:
 `replicas_that_have_not_heard_of_a_deletion_are_not_forgotten_until_they_are_removed`.
+
+## New readers
+
+A node that was cut off could still give a new reader the deleted stream's records, from its own copy or from the store.
+
+**Fix.** A reader or member that starts from a name now waits for one open partition to say where it ends, which takes a majority, or else for the metadata group. The rule above makes
+either a proof. If the name means a later stream, it reads that one. A start from a time, and a Kinesis iterator on a closed shard, ask the same. A checkpoint names its stream, and needs no proof.
+
+**Other ways.** `create` could have waited for every node, but then one dead node would keep a name from being used again. Asking only the metadata group would have stopped new readers whenever that is down.
+
+**Tests.** `a_node_that_is_cut_off_does_not_give_a_new_reader_a_deleted_stream` and `a_new_reader_needs_only_the_metadata_group_or_one_open_partition`.
+
+**Cost.** One round of a partition's group when a reader opens. While neither the metadata group nor any open partition of the stream has a majority, a reader can start only from a checkpoint:
+a lone survivor cannot tell that from being cut off. Of a stream with over 64 partitions, only 64 are asked.

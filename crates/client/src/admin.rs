@@ -15,6 +15,7 @@ use tidelog_security::{Proof, Secret};
 
 use crate::client::fresh_random;
 use crate::machine::Endpoints;
+use crate::machine::Resolver;
 use crate::{Client, Driver, Error};
 
 /// Asks things of the cluster. Each call is retried, through any node, until the client's
@@ -95,6 +96,15 @@ impl Admin {
             return Err(Error::Protocol);
         };
         Ok(stream)
+    }
+
+    /// The same, on the word of either the metadata group or one of the stream's open partitions. So it is never a
+    /// deleted stream whose name is in use again.
+    pub async fn current_stream(&self, name: &str) -> Result<Stream, Error> {
+        let driver = Driver::spawn(&self.client, Resolver::new(self.client.endpoints(), name));
+        let waited = self.client.options().call_timeout;
+        let timed_out = |_| Error::TimedOut { waited, trouble: driver.peek(|it| it.trouble().into()) };
+        tokio::time::timeout(waited, driver.wait(|it, _| it.found.clone())).await.map_err(timed_out)?
     }
 
     /// A stream and its open partitions, and with `lineage` its sealed ones too. While the metadata group is out of

@@ -19,7 +19,7 @@ impl Admin {
         range: HashRange,
         time: Timestamp,
     ) -> Result<Checkpoint, Error> {
-        let stream = self.stream(stream).await?;
+        let stream = self.current_stream(stream).await?;
         let mut legs = self.partitions_at(Checkpoint::origin(stream.id, range), time).await?;
         let mut next = RangeMap::default();
         legs.iter().for_each(|(range, partition)| next.set(*range, partition.start));

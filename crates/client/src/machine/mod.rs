@@ -17,7 +17,7 @@ pub use endpoints::{Answer, Endpoints, Score};
 pub use member::{GroupEvent, GroupOptions, Member};
 pub use pool::{Full, Pool, PoolOptions, PoolStats, ProducerHandle};
 pub use read::{Reader, ReaderOptions, Records, Start, Waiting};
-pub(crate) use read::{Search, Seeker};
+pub(crate) use read::{Resolver, Search, Seeker};
 pub use slots::{
     AppendError, Fetch, FetchError, Fetched, Found, Mark, SearchId, SlotBatch, SlotReader, SlotWriter,
     TooLarge,

@@ -74,6 +74,12 @@ impl Position {
     pub async fn find(&self, stream: &Stream, shard: ShardId, context: &Context) -> Result<ShardIterator> {
         let partition = Layout::of(stream).partition(shard);
         let mut shard = View::of(&context.session, &stream.name, partition).await?;
+        // A node that is cut off can serve a closed shard of a stream that has been deleted and made again.
+        if !shard.children.is_empty()
+            && context.session.admin.current_stream(&stream.name).await?.id != stream.id
+        {
+            return Err(Kind::ResourceNotFound.because("the stream has just been deleted and made again"));
+        }
         let number = |text: &str| {
             let number = text.parse::<SequenceNumber>().map_err(|why| Kind::InvalidArgument.because(why))?;
             // A restore or a forced seal may have ended the shard below a number that it once gave.

@@ -86,25 +86,52 @@ fn replicas_that_restart_just_after_hearing_of_a_deletion_save_nothing_for_it() 
     });
 }
 
-/// A node answers a reader from its own map, so that reading goes on while the metadata group is down.
+/// Gives a replica of the old stream that has not heard, and a record that it has.
+fn make_again_behind_a_cut(s: &mut Stage) -> (usize, tidelog_sim::WriteId) {
+    let [_, stale, _] = s.members(P1);
+    let old = s.send(Van(1));
+    s.saved(old);
+    s.wait(secs(1));
+    let others: Vec<_> = s.nodes().filter(|node| *node != stale).collect();
+    s.cut(&hosts(&[stale]), &hosts(&others));
+    s.connect_operator(Some(others[0]));
+    s.wait(secs(2));
+    s.administer(AdminChange::DeleteStream(STREAM.into()));
+    s.create(STREAM);
+    s.write_through(others[0]);
+    (stale, old)
+}
+
 #[test]
-#[should_panic(expected = "was given a record of the deleted stream")]
-fn known_issue_a_node_that_is_cut_off_gives_a_new_reader_a_deleted_stream() {
-    Scenario::of(6, 1).play(|s| {
-        let [_, stale, _] = s.members(P1);
-        let old = s.send(Van(1));
-        s.saved(old);
-        s.wait(secs(1));
-        let others: Vec<_> = s.nodes().filter(|node| *node != stale).collect();
-        s.cut(&hosts(&[stale]), &hosts(&others));
-        s.connect_operator(Some(others[0]));
-        s.wait(secs(2));
-        s.administer(AdminChange::DeleteStream(STREAM.into()));
-        s.create(STREAM);
+fn a_node_that_is_cut_off_does_not_give_a_new_reader_a_deleted_stream() {
+    Scenario::of(6, 1).reaches("reader was given a deleted stream, and found the new one").play(|s| {
+        let (stale, old) = make_again_behind_a_cut(s);
         let reader = s.add_consumer(STREAM, ReaderOptions::default(), ms(0), Some(stale));
         let is_misled = s.comes_true(secs(5), |world| world.output(reader).contains(&old));
         s.expect(Promise::Saved, !is_misled, "a new reader was given a record of the deleted stream");
+        s.reconnect_all();
+        s.wait(secs(3));
+        let new = s.send(Van(1));
+        s.delivered(reader, new);
     });
+}
+
+#[test]
+fn a_new_reader_needs_only_the_metadata_group_or_one_open_partition() {
+    for is_metadata_down in [false, true] {
+        Scenario::of(9, 1).variant(format!("metadata down: {is_metadata_down}")).play(|s| {
+            let write = s.send(Van(1));
+            s.saved(write);
+            let child = s.rolled(P1);
+            s.wait(secs(1));
+            let (voters, replicas) = (s.members::<3>(METADATA), s.members::<3>(child));
+            let (down, up) = if is_metadata_down { (voters, replicas) } else { (replicas, voters) };
+            s.assume(up.iter().filter(|node| down[..2].contains(node)).count() <= 1);
+            down[..2].iter().for_each(|node| s.kill(*node));
+            let reader = s.read(ReaderOptions::default());
+            s.delivered(reader, write);
+        });
+    }
 }
 
 fn hosts(nodes: &[usize]) -> Vec<Host> {

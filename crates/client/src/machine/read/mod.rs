@@ -1,6 +1,6 @@
 //! Reads a hash range of a stream, in each key's order, through any resharding.
 //!
-//! - [`opening`] finds the stream and the bounds of the read.
+//! - [`opening`] finds the stream and the bounds of the read. [`proof`] shows that the name is current.
 //! - [`position`] knows where each hash is in the lineage, and so what may be delivered.
 //! - [`feed`] gets one partition's pages, through [`subscriptions`]. [`quiet`] finds those that are given none.
 //! - [`walk`] keeps the right feeds going, within one buffer. A group's member has one too.
@@ -12,6 +12,7 @@ mod lookups;
 mod opening;
 mod options;
 mod position;
+mod proof;
 mod quiet;
 mod records;
 mod seek;
@@ -26,6 +27,7 @@ use tidelog_protocol::{Checkpoint, Instant, Now, Stream};
 
 pub(crate) use opening::{Bounds, Opening};
 pub use options::{ReaderOptions, Start, Waiting};
+pub(crate) use proof::Resolver;
 pub use records::Records;
 pub(crate) use seek::{Search, Seeker};
 pub(crate) use walk::Walk;

@@ -7,6 +7,7 @@ use tidelog_protocol::wire::{CallId, End, Refusal, Request, Response};
 use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, PartitionId, RangeMap, Stream, marks};
 
 use super::Start;
+use super::proof::{Proof, Verdict};
 use crate::Error;
 use crate::machine::{Answer, Endpoints};
 
@@ -34,6 +35,7 @@ pub(crate) struct Opening {
     open: Vec<(CallId, Question)>,
     to_ask: BTreeMap<PartitionId, HashRange>,
     asked: BTreeSet<PartitionId>,
+    proof: Option<Proof>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -57,12 +59,13 @@ impl Opening {
             open: Vec::new(),
             to_ask: BTreeMap::new(),
             asked: BTreeSet::new(),
+            proof: None,
         }
     }
 
     /// When it needs a turn even if no answer comes.
     pub fn due(&self) -> Instant {
-        self.resolve_at
+        self.proof.as_ref().map_or(self.resolve_at, Proof::due)
     }
 
     /// Takes its answers and asks its next questions. It gives the bounds once, when all are answered.
@@ -73,6 +76,7 @@ impl Opening {
                 None => self.open.push((call, question)),
             }
         }
+        self.advance_proof(now, endpoints)?;
         if self.resolve_at <= now {
             self.resolve_at = Instant::NEVER;
             self.open.push((endpoints.call(Request::Resolve(self.name.clone())), Question::Stream));
@@ -83,12 +87,31 @@ impl Opening {
             self.asked.insert(partition);
             self.open.push((endpoints.call(Request::End(partition)), Question::EndOf(range)));
         }
-        let is_done = self.open.is_empty() && self.resolve_at == Instant::NEVER;
+        let is_done = self.open.is_empty() && self.proof.is_none() && self.resolve_at == Instant::NEVER;
         let mut bounds = self.bounds.take_if(|_| is_done);
         if let (Some(bounds), Some(Start::Latest)) = (&mut bounds, &self.start) {
             bounds.start = bounds.end.clone();
         }
         Ok(bounds)
+    }
+
+    fn advance_proof(&mut self, now: Instant, endpoints: &mut Endpoints) -> Result<(), Error> {
+        let Some(proof) = &mut self.proof else { return Ok(()) };
+        let Some(verdict) = proof.advance(now, endpoints)? else { return Ok(()) };
+        self.proof = None;
+        if let Verdict::Named(named) = verdict
+            && self.bounds.take_if(|bounds| bounds.stream.id != named.id).is_some()
+        {
+            marks::reached("reader was given a deleted stream, and found the new one");
+            self.open.drain(..).for_each(|(call, _)| endpoints.cancel(call));
+            self.on_stream(*named, endpoints)?;
+        }
+        Ok(())
+    }
+
+    /// A checkpoint says which stream it means, and an end can be found only in one that is alive.
+    fn needs_proof(&self) -> bool {
+        !self.needs_end && !matches!(self.start, Some(Start::Checkpoint(_)))
     }
 
     fn on_answer(
@@ -110,6 +133,9 @@ impl Opening {
             }
             (Question::Stream | Question::StreamAfresh, Ok(Response::Resolve(stream, routes)), _) => {
                 self.on_stream(stream, endpoints)?;
+                if self.needs_proof() {
+                    self.proof = Some(Proof::begin(now, (&self.name, self.range), &routes, endpoints));
+                }
                 routes.partitions.into_iter().for_each(|(range, partition)| self.want_end(partition, range));
             }
             (Question::Floor, Ok(Response::Lineage(page)), Some(bounds)) => bounds.start = page.floor,
