@@ -21,6 +21,21 @@ Sending only the changed fields was the other choice. But Kinesis's "increase" a
 on real processes, `of_two_changes_made_from_the_same_settings_only_one_is_taken` in the simulator, and
 `a_deletion_that_follows_the_end_of_retention_in_the_log_does_nothing`.
 
-**Cost.** 1 and 3 need cluster version 3. Clients of release 0.2 still write everything back, and can still undo a change. In a cluster that
+**Cost.** 1 and 3 need cluster version 3. In a cluster that
 began below version 3, a change first asks for the status, which takes up to 0.8 s, and so does `stream list` in any cluster.
 Without the metadata group, `credential list` and a description of an unknown stream now wait for it.
+
+## Clients of release 0.2
+
+They still write everything back, and do not say what they read. From version 3 their entry node says it for them: it keeps a digest of the settings that it last
+showed each connection, and the map refuses the change if they are no longer those. A client that has moved, or has read nothing, may make any change but one that has records or keys go sooner.
+
+**Tests.** `an_old_client_does_not_undo_a_change_that_came_after_its_read` and `an_old_client_that_has_moved_to_another_node_does_not_bring_retention_back`.
+The search now has two operators who change settings at once, and checks that nothing acknowledged is undone.
+
+**Cost.** A new change and a new entry, and about 50 bytes for each connection. Such a client is told to try again, where a new one does so itself. A program on 0.2's Rust
+library must read a stream's settings before it shortens its retention.
+
+**What is left.** The request of a client that has moved is the same bytes as a deliberate replacement, which 0.2's library offers and which must go on working:
+`known_issue_an_old_client_that_has_moved_can_undo_a_change_that_deletes_nothing`. Below version 3 any node may run 0.2 and lead the metadata group. It can be sent nothing but the new
+settings, and takes them: `known_issue_below_version_3_a_change_of_settings_can_undo_another`. `status` warns until the upgrade.

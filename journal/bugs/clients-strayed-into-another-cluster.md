@@ -18,10 +18,25 @@ A client that outlives its cluster waits, and says why, until it is started agai
 
 **What failed.** Holding subscriptions back until the node had answered cost a round trip at each reshard, which a test noticed. Their pages are held instead.
 
-**What is left.** A `tl1_` token, and a client of the last release, cannot tell. An old token has nothing in it to tell by, and must stay valid:
-`known_issue_an_undated_checkpoint_of_another_cluster_is_accepted`. A producer, reader or administrator whose very first contact is a stranger stays with it, even if
-others of the same `Client` are at home. One that has looked up no stream takes any restored cluster for its own, and none can tell a restored copy of its own cluster.
-
 **A second reader** found that any cluster that had ever been restored was taken for the client's own, and saved its records. A client now remembers up to eight
 streams that it has looked up, and a restored cluster must show one of them, with the same id and time of birth: `a_cluster_that_was_restored_from_another_is_sent_no_record`.
 That costs a round trip after a restore. A client whose streams were all made too late to be restored must be started again.
+
+## Old clients and old tokens
+
+A `tl1_` token, and a batch of a 0.2 client, carry only the stream's id. So from cluster version 3 a new stream's id ends in 24 bits of its cluster's id. Such a token is then an error in
+any other cluster, and so is any older token in such a stream. A node drops a batch whose stream its cluster cannot have made, and the producer moves on as from a dead node.
+
+Refusing `tl1_` tokens for new streams was the other choice. But 0.2's clients go on printing them, and they must stay valid.
+
+**Tests.** `an_undated_checkpoint_is_valid_only_in_its_own_cluster` and `a_batch_for_another_clusters_stream_is_not_stored`. The fuzzer of frames now asks for its stream's id, which it took to be 1.
+
+**Cost.** Three more bytes in each batch and token, and four from a cluster's sixteenth stream on.
+
+**What has no fix.**
+
+- Two streams from before version 3 can have one id, and a `tl1_` token of one is then byte for byte a token that the other could have given. To refuse it is to refuse valid checkpoints:
+  `known_issue_an_undated_checkpoint_of_another_cluster_is_accepted`.
+- A client is given only addresses. At its first contact, a stranger there says just what its own cluster would: `known_issue_a_producer_whose_first_contact_is_a_stranger_stays_with_it`.
+  Comparing all the addresses would end the promise that one live address is enough. Credentials are the way to name a cluster, and tell at once. Nor can a client tell a restored copy of its own cluster.
+- A 0.2 reader's subscription names only a partition, so a stranger at a holder's address can still serve it. And a restored cluster drops no batch, since it has had other clusters' streams. Upgrade the client.

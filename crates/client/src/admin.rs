@@ -14,8 +14,7 @@ use tidelog_protocol::{
 use tidelog_security::{Proof, Secret};
 
 use crate::client::fresh_random;
-use crate::machine::Endpoints;
-use crate::machine::Resolver;
+use crate::machine::{Endpoints, Resolver};
 use crate::{Client, Driver, Error};
 
 /// Asks things of the cluster. Each call is retried, through any node, until the client's
@@ -224,7 +223,7 @@ impl Admin {
 
     /// Replaces all of a stream's settings. To change some, use [`amend_stream`](Self::amend_stream).
     pub async fn configure_stream(&self, stream: &str, settings: StreamSettings) -> Result<(), Error> {
-        self.change(AdminChange::ConfigureStream(stream.into(), settings)).await.map(drop)
+        self.amend_stream(stream, |_| Ok(settings.clone())).await
     }
 
     /// Deletes a stream and all its records.

@@ -169,6 +169,8 @@ pub enum Edit {
     GiveUpHistory(PartitionId, Vec<NodeId>),
     /// Replaces a stream's settings, if they are still those that were read. From [`Version::SAFEGUARDS`] on.
     AmendStream(Box<tidelog_protocol::wire::Amendment>),
+    /// Replaces a stream's settings, unless that may undo another change. From [`Version::SAFEGUARDS`] on.
+    ReplaceSettings(StreamId, StreamSettings, Option<tidelog_protocol::Digest>),
 }
 
 /// A stream that is about to be made.

@@ -51,7 +51,7 @@ macro_rules! random_id {
 }
 
 counted_id! {
-    /// A stream. One that is deleted and made again under the same name has a new id.
+    /// A stream. One that is deleted and made again under the same name has a new id, which is higher.
     StreamId
 }
 counted_id! {

@@ -57,6 +57,25 @@ pub struct StreamSettings {
     pub tags: BTreeMap<String, String>,
 }
 
+impl Stream {
+    /// It tells these settings, of this very stream, from any others.
+    pub fn settings_digest(&self) -> crate::Digest {
+        crate::Digest(self.id.0).then(&crate::codec::encode(&self.settings))
+    }
+}
+
+impl StreamSettings {
+    /// Whether some record or key would go sooner than under `other`.
+    pub fn keeps_less_than(&self, other: &Self) -> bool {
+        fn is_less<T: Ord>(limit: Option<T>, other: Option<T>) -> bool {
+            limit.is_some_and(|limit| other.is_none_or(|other| limit < other))
+        }
+        is_less(self.retention.age, other.retention.age)
+            || is_less(self.retention.bytes, other.retention.bytes)
+            || is_less(self.key_expiry, other.key_expiry)
+    }
+}
+
 impl Default for StreamSettings {
     fn default() -> Self {
         Self {

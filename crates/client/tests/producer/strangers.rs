@@ -56,3 +56,15 @@ fn a_cluster_that_was_restored_from_another_is_sent_no_record() {
     world.run_ms(2000);
     assert!(world.outcomes[&0].is_saved());
 }
+
+/// It has been told only addresses. A stranger at one of them is just what its own cluster would be.
+#[test]
+#[should_panic(expected = "it has joined a stranger")]
+fn known_issue_a_producer_whose_first_contact_is_a_stranger_stays_with_it() {
+    let mut world = World::new(1, 1, PoolOptions::default());
+    world.strangers.extend(NODES.map(Into::into));
+    let producer = world.pool.open(STREAM);
+    world.submit(producer, Write::new("van", "x"));
+    world.run_ms(1000);
+    assert!(world.outcomes.is_empty(), "it has joined a stranger");
+}

@@ -308,7 +308,7 @@ fn a_reader_leaves_a_holder_that_answers_pings_and_has_nothing_of_the_tail() {
     world.run_until(5000, |world| world.has_read_all(reader, ALL));
 }
 
-/// The last release's tokens must stay valid, and have nothing in them to tell clusters by.
+/// Both streams were made before cluster version 3, so they have one id. The token is just what ours could have given.
 #[test]
 #[should_panic(expected = "it passed over records")]
 fn known_issue_an_undated_checkpoint_of_another_cluster_is_accepted() {

@@ -46,6 +46,12 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
             check_change(map, &amendment.from, &amendment.to)?;
             Ok(Edit::AmendStream(amendment))
         }
+        AdminChange::ReplaceSettings(name, settings, read) => {
+            require(map.has_safeguards(), || "that needs a newer cluster version".into())?;
+            let stream = named(name)?;
+            check_change(map, &stream.settings, &settings)?;
+            Ok(Edit::ReplaceSettings(stream.id, settings, read))
+        }
         AdminChange::DeleteStream(name) => Ok(Edit::DeleteStream(named(name)?.id)),
         AdminChange::Reshard(name, reshard) => {
             if let Reshard::Merge(left, right) = reshard {

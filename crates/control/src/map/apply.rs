@@ -2,7 +2,7 @@
 
 use tidelog_protocol::wire::{AdminResponse, Bootstrap, Nonce, Refusal};
 use tidelog_protocol::{
-    KinesisState, LogId, NodeId, Partition, PartitionId, Stream, StreamId, StreamSettings, Timestamp,
+    Digest, KinesisState, LogId, NodeId, Partition, PartitionId, Stream, StreamId, StreamSettings, Timestamp,
 };
 
 use super::{Entry, Lineage, Map};
@@ -108,6 +108,7 @@ impl Map {
                 Ok(())
             }
             Ok(Edit::AmendStream(it)) => self.configure_stream(it.stream, &it.to),
+            Ok(Edit::ReplaceSettings(id, settings, read)) => self.replace_settings(*id, settings, *read),
             Ok(Edit::DeleteStream(id)) => self.delete_stream(*id, applied),
             Ok(Edit::Reshard(plan)) => self.begin(plan, Some(nonce), applied),
             Ok(Edit::SetDraining(id, draining)) => {
@@ -148,7 +149,7 @@ impl Map {
         if replicas.is_empty() || !replicas.iter().all(|group| self.roster.is_group(group)) {
             return Err(nodes_changed());
         }
-        self.last_stream.0 += 1;
+        self.last_stream = self.next_stream_id();
         let stream = self.last_stream;
         self.names.insert(name.clone(), stream);
         let (first_partition, first_count) = (PartitionId(self.last_partition.0 + 1), replicas.len() as u32);
@@ -175,6 +176,26 @@ impl Map {
         stream.had_key_expiry |= stream.settings.key_expiry.is_some();
         stream.settings = settings.clone();
         Ok(())
+    }
+
+    /// Its sender may have made `settings` from old ones. Unless those are known, it may not have anything deleted sooner.
+    fn replace_settings(
+        &mut self,
+        id: StreamId,
+        settings: &StreamSettings,
+        read: Option<Digest>,
+    ) -> Result<(), Refusal> {
+        let stream = self.stream(id).ok_or_else(just_deleted)?;
+        let why = match read {
+            Some(read) if read != stream.settings_digest() => {
+                "its settings have changed since they were read"
+            }
+            None if settings.keeps_less_than(&stream.settings) => {
+                "to keep records or keys for less long, read its settings first, through the same node"
+            }
+            _ => return self.configure_stream(id, settings),
+        };
+        Err(Refusal::Invalid(format!("stream `{}` is unchanged: {why}. Try again", stream.name)))
     }
 
     fn delete_stream(&mut self, id: StreamId, applied: &mut Applied) -> Result<(), Refusal> {

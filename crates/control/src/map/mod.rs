@@ -29,6 +29,7 @@ mod roster;
 mod safeguards;
 mod salvage;
 mod stamps;
+mod stream_ids;
 mod version;
 
 use std::collections::{BTreeMap, BTreeSet};

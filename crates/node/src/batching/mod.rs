@@ -17,7 +17,7 @@ use std::time::Duration;
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{Batches, Call, GroupChange, GroupRequest, NodeFrame, WriteAcks, Writes};
-use tidelog_protocol::{FastSet, Instant, NodeId, Now, PartitionId, codec, marks};
+use tidelog_protocol::{FastSet, Instant, NodeId, Now, PartitionId, StreamId, codec, marks};
 use tidelog_replica::PartitionRequest;
 use tidelog_storage::Job;
 
@@ -189,12 +189,13 @@ impl Batcher {
     }
 
     /// Takes a client's batches, and says how many there were. Those for a partition that `may_wait` go with the next
-    /// interval, and the rest in this turn.
+    /// interval, and the rest in this turn. One whose stream `is_foreign` gets no answer, so its client goes to another node.
     pub fn hold_writes(
         &mut self,
         conn: ConnId,
         batches: &Batches,
         may_wait: impl Fn(PartitionId) -> bool,
+        is_foreign: impl Fn(StreamId) -> bool,
     ) -> Result<u64, Malformed> {
         self.writes_due_at = self.writes_due_at.min(self.schedule.deadline(Traffic::Write));
         let is_early = self.writes_due_at > self.now;
@@ -207,6 +208,10 @@ impl Batcher {
         };
         batches.iter().try_fold(0, |count, batch| {
             let (batch, encoded) = batch?;
+            if is_foreign(batch.stream) {
+                marks::reached("batch of another cluster's stream was dropped");
+                return Ok(count);
+            }
             self.writes.add(conn, (batch, encoded), || waits(batch.partition));
             Ok(count + 1)
         })

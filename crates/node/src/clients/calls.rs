@@ -65,13 +65,20 @@ impl Clients {
                 cx.ask_controller(ControllerRequest::Call(call, request))
             }
             // The controller's node may still run a build that could not read it.
-            Request::Admin(AdminRequest::Change(_, AdminChange::AmendStream(..), _))
-                if !map.has_safeguards() =>
+            Request::Admin(AdminRequest::Change(
+                _,
+                AdminChange::AmendStream(..) | AdminChange::ReplaceSettings(..),
+                _,
+            )) if !map.has_safeguards() => cx.reply(
+                call,
+                Err(Refusal::Unavailable("this node is still at an older cluster version".into())),
+            ),
+            Request::Admin(AdminRequest::Change(nonce, AdminChange::ConfigureStream(name, to), by))
+                if map.has_safeguards() =>
             {
-                cx.reply(
-                    call,
-                    Err(Refusal::Unavailable("this node is still at an older cluster version".into())),
-                )
+                let read = self.shown.source_of(call.caller.conn, &name, nonce);
+                let change = AdminRequest::Change(nonce, AdminChange::ReplaceSettings(name, to, read), by);
+                cx.ask_controller(ControllerRequest::Call(call, Request::Admin(change)))
             }
             Request::Admin(_) | Request::ResolveAfresh(_) => {
                 cx.ask_controller(ControllerRequest::Call(call, request))

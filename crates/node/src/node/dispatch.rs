@@ -349,7 +349,8 @@ impl Node {
         let (map, youth) = (self.map.map(), self.batcher.interval() * INTERVALS_OF_YOUTH);
         let is_grown = |opened_at: Timestamp| self.cx.now.wall - opened_at >= youth;
         let may_wait = |partition| map.settled_since(partition).is_some_and(is_grown);
-        self.cx.counters.batches += self.batcher.hold_writes(conn, batches, may_wait)?;
+        self.cx.counters.batches +=
+            self.batcher.hold_writes(conn, batches, may_wait, |it| map.is_foreign(it))?;
         Ok(())
     }
 
@@ -495,7 +496,10 @@ impl Node {
         if caller.node == cx.me {
             return match answer {
                 _ if caller.boot != cx.store.boot() => {}
-                Answer::Frame(frame) => self.batcher.hold_answer(caller.conn, *frame),
+                Answer::Frame(frame) => {
+                    self.clients.on_answer(caller.conn, &frame);
+                    self.batcher.hold_answer(caller.conn, *frame)
+                }
                 Answer::Acks(acks) => self.batcher.hold_acks(acks),
             };
         }

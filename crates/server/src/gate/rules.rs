@@ -168,6 +168,7 @@ impl<'a> Bearer<'a> {
                 AdminChange::CreateStream { name, .. }
                 | AdminChange::ConfigureStream(name, _)
                 | AdminChange::AmendStream(name, _)
+                | AdminChange::ReplaceSettings(name, ..)
                 | AdminChange::DeleteStream(name)
                 | AdminChange::Kinesis(name, _)
                 | AdminChange::Reshard(name, _),

@@ -24,6 +24,7 @@ mod majorities;
 mod nemesis;
 mod reshaping;
 mod topic;
+mod tuners;
 mod upgrade;
 mod workload;
 
@@ -34,6 +35,7 @@ use self::bad_disks::BadDisks;
 use self::kafka_group::KafkaGroup;
 use self::nemesis::Nemesis;
 use self::topic::Topic;
+use self::tuners::Tuners;
 use self::upgrade::Upgrade;
 use self::workload::Workload;
 use crate::dice::{Dice, secs};
@@ -78,6 +80,7 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     let bad_disks = BadDisks::new(&world, &setup, workload.replicas, &mut random);
     let mut nemesis = Nemesis::new(&mut world, bad_disks, random.fork());
     let mut kafka_group = KafkaGroup::draw(world.now(), Random::seed_from_u64(seed ^ 1 << 62));
+    let mut tuners = Tuners::draw(world.now(), workload.streams[0], Random::seed_from_u64(seed ^ 1 << 53));
     let longest_storm = if random.chance(0.04) { secs(45) } else { secs(8) };
     let storm_ends_at = world.now() + secs(1) + random.up_to(longest_storm);
     while world.now() < storm_ends_at {
@@ -88,6 +91,7 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
                 .min(kafka_group.next_at)
                 .min(topic.next_at)
                 .min(upgrade.next_at)
+                .min(tuners.next_at)
                 .min(storm_ends_at),
         )?;
         nemesis.act(&mut world)?;
@@ -95,6 +99,7 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
         kafka_group.act(&mut world);
         topic.act(&mut world);
         upgrade.act(&mut world)?;
+        tuners.act(&mut world)?;
     }
     nemesis.bad_disks.clones.iter().for_each(|clone| world.scrap(*clone));
     if setup.store.is_some() && store_dice.chance(0.3) {
@@ -119,6 +124,7 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     }
     workload::end_drains(&mut world)?;
     world.settle()?;
+    tuners.check(&world)?;
     let machines = world.nodes().len() - nemesis.bad_disks.clones.len();
     let can_spare_one = workload.replicas >= 3 && machines > bootstrap_nodes.max(workload.replicas.into());
     if can_spare_one && !setup.config.strict_recovery && random.chance(0.15) {

@@ -1,7 +1,7 @@
 //! An operator grows and shrinks a cluster that has history, and changes how many replicas its streams have.
 
 use rand::Rng;
-use tidelog_protocol::wire::AdminChange;
+use tidelog_protocol::wire::{AdminChange, Request};
 use tidelog_protocol::{Random, StreamSettings, marks};
 
 use super::assurances::{running, status};
@@ -43,6 +43,8 @@ fn recount(world: &mut World, was: u8, random: &mut Random) -> Checked<u8> {
     let Some(replicas) = random.any_of([3, 5].into_iter().filter(is_possible)) else { return Ok(was) };
     marks::reached("sim: streams were given another count of replicas");
     for stream in world.map().streams().cloned().collect::<Vec<_>>() {
+        // As a client does, lest the node take the change for one that was made from an earlier description.
+        world.ask(Request::ResolveAfresh(stream.name.clone()))?.ok();
         let settings = StreamSettings { replicas, ..stream.settings };
         require!(
             Sanity,

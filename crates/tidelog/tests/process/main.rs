@@ -27,5 +27,6 @@ mod slot_claims;
 mod slot_jumps;
 mod slots;
 mod stale_entry;
+mod strangers;
 mod streams;
 mod support;

@@ -19,12 +19,14 @@ const EDGES: [u64; 9] = [0, 0, 0, 1, 2, u32::MAX as u64, i64::MAX as u64, u64::M
 
 /// Strings the protocol's likeliest and worst values together, and keeps what happens to decode. That
 /// finds every kind of frame without being told of any.
-fn any_frames(random: &mut Random) -> Vec<ClientFrame> {
+fn any_frames(stream: StreamId, random: &mut Random) -> Vec<ClientFrame> {
     let mut words: Vec<_> = EDGES.iter().map(codec::encode).collect();
     words.extend([
         vec![0],
         vec![1],
         vec![1],
+        codec::encode(&stream),
+        codec::encode(&stream),
         codec::encode("s"),
         codec::encode("s"),
         vec![0; 8],
@@ -56,7 +58,7 @@ fn kind_of(frame: &ClientFrame) -> Vec<String> {
     names.take(7).map(String::from).collect()
 }
 
-fn any_batch(function: HashFunction, random: &mut Random) -> ClientFrame {
+fn any_batch(stream: StreamId, function: HashFunction, random: &mut Random) -> ClientFrame {
     let edge = |random: &mut Random| *EDGES.choose(random).unwrap();
     let mut records = Vec::new();
     for _ in 0..random.random_range(0..4) {
@@ -82,7 +84,7 @@ fn any_batch(function: HashFunction, random: &mut Random) -> ClientFrame {
     let batch = Batch {
         tag: Tag(edge(random) as u32, edge(random) as u32),
         producer,
-        stream: StreamId(if random.random_bool(0.9) { 1 } else { edge(random) }),
+        stream: if random.random_bool(0.9) { stream } else { StreamId(edge(random)) },
         partition,
         epoch: edge(random),
         first_seq: edge(random),
@@ -111,8 +113,9 @@ fn bombard(flags: &str, function: HashFunction) {
     cluster.tidelog("produce s").input("a 1\nb 2\nc 3\nd 4\n").succeeds();
     cluster.reshard("split s 1");
     let mut random = Random::seed_from_u64(1);
-    let mut frames = any_frames(&mut random);
-    frames.extend((0..3000).map(|_| any_batch(function, &mut random)));
+    let stream = cluster.place_at_end().stream;
+    let mut frames = any_frames(stream, &mut random);
+    frames.extend((0..3000).map(|_| any_batch(stream, function, &mut random)));
     frames.shuffle(&mut random);
 
     let mut connections = Vec::new();

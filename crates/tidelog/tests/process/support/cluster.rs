@@ -77,6 +77,12 @@ impl TestCluster {
     }
 
     #[track_caller]
+    /// The checkpoint at the end of the stream `s`.
+    pub fn place_at_end(&self) -> tidelog_protocol::Checkpoint {
+        let lines = self.tidelog("consume s --json --from end --until-end").lines();
+        lines.last().unwrap()["checkpoint"].as_str().unwrap().parse().unwrap()
+    }
+
     pub fn expect_healthy(&self) {
         self.wait_until_healthy(PATIENCE).unwrap();
     }
