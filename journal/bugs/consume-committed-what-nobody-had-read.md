@@ -14,9 +14,19 @@ there. A plain `consume` stops likewise, with an exact checkpoint.
 **Cost.** A `poll` for each 4 KB written to a pipe, and a wait for the pipe's reader when keys change hands, or at the end of `--until-end`. A parent
 that waits for that exit before it reads now waits for ever, as it always did with more than a pipe holds.
 
-**What is left.** A pipe cannot say what its reader has done with a line. Nor can lines be taken back from it. So after a signal, or on a pipe that others write to, a live reader
-gets 2 s and the rest is then committed: otherwise it would be printed twice at every such stop. `known_issue_a_member_that_is_terminated_commits_what_a_live_reader_never_takes` shows it.
-
 **A second reader** lost all of a pipe's lines with a reader that was busy for some seconds and then died, since those 2 s applied whenever keys changed hands, and 10 s at the end.
 Both now wait for the reader: `lines_that_a_busy_reader_has_yet_to_take_are_not_committed_at_the_end` and `..._when_keys_change_hands`. Three members with slow readers
 printed each of 12,000 records once, on three pipes and on one.
+
+## After a signal
+
+A live reader got 2 s, and what it had left was then committed, since it would otherwise be printed twice. If it never took those lines, they were lost. The same went for a pipe with other writers.
+
+We had supposed that lines cannot be taken back from a pipe. They can: Linux lets the writer open the other end through `/proc`, and `tee` shows what is there without taking it.
+So a member now finds exactly which of its lines are unread, among any others. After a signal it takes them back in one read, returns the rest of a line that the reader has begun, and commits up to there.
+
+**Tests.** `a_member_that_is_terminated_does_not_commit_what_a_live_reader_never_takes`, `a_reader_that_is_in_mid_line_at_a_signal_gets_whole_lines_and_none_is_repeated` and
+`a_member_that_shares_its_pipe_commits_just_the_lines_that_were_taken`.
+
+**Cost.** A copy of what is in the pipe. A parent that signals, waits for the exit and only then reads finds fewer lines, and the next member prints them. On a shared pipe, or one of another user,
+nothing can be taken back: lines that are unread after 6 s are repeated and not lost, and it says so. A pipe still cannot say what its reader has done with a line that it took.

@@ -11,6 +11,7 @@ mod interrupt;
 mod log_queue;
 mod logging;
 mod output;
+mod pipe;
 mod place;
 mod printer;
 mod session;

@@ -11,6 +11,7 @@ use rustix::io::ioctl_fionread;
 use serde::Serialize;
 
 use crate::interrupt::Interrupt;
+use crate::pipe::{ReadEnd, unread_bytes};
 
 /// A pipe takes this much whole or not at all.
 const ATOMIC_BYTES: usize = 4096;
@@ -25,13 +26,20 @@ pub struct Printer {
     is_pipe: bool,
     lines: Vec<u8>,
     written: u64,
+    /// The last lines that it has written, if it keeps them: all that may still be in the pipe.
+    recent: Option<Vec<u8>>,
 }
 
 impl Printer {
     pub fn new() -> io::Result<Self> {
         let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
         let is_pipe = stdout.metadata()?.file_type().is_fifo();
-        Ok(Self { stdout: Arc::new(stdout), is_pipe, lines: Vec::new(), written: 0 })
+        Ok(Self { stdout: Arc::new(stdout), is_pipe, lines: Vec::new(), written: 0, recent: None })
+    }
+
+    /// From now on it can tell its own lines from others in the pipe.
+    pub fn keep_recent_lines(&mut self) {
+        self.recent = self.is_pipe.then(Vec::new);
     }
 
     pub fn json(&mut self, value: &impl Serialize) {
@@ -58,8 +66,30 @@ impl Printer {
         Ok(self.written.saturating_sub(self.waiting()?))
     }
 
+    /// The same, where others may write to the pipe too. A line counts once its first byte has left. This looks into the
+    /// pipe, if it may.
+    pub fn lines_taken(&self) -> io::Result<u64> {
+        if let Some(recent) = &self.recent
+            && let Ok(in_pipe) = ReadEnd::of(&self.stdout).and_then(|end| end.peek())
+        {
+            return Ok(self.written - unread_bytes(recent, &in_pipe) as u64);
+        }
+        self.taken()
+    }
+
+    /// Takes back the lines that are still in the pipe, if it may and nobody else writes to it. They were never written.
+    pub fn take_back(&mut self) {
+        if let Some(recent) = &mut self.recent
+            && let Ok(bytes) =
+                ReadEnd::of(&self.stdout).and_then(|mut end| end.take_back(recent, &self.stdout))
+        {
+            recent.truncate(recent.len() - bytes);
+            self.written -= bytes as u64;
+        }
+    }
+
     /// How much is in the pipe, whoever wrote it.
-    pub fn waiting(&self) -> io::Result<u64> {
+    fn waiting(&self) -> io::Result<u64> {
         Ok(if self.is_pipe { ioctl_fionread(&*self.stdout)? } else { 0 })
     }
 
@@ -86,6 +116,12 @@ impl Printer {
         let written;
         (written, self.lines) = tokio::task::spawn_blocking(write).await??;
         self.written += written as u64;
+        let waiting = if self.recent.is_some() { self.waiting()? as usize } else { 0 };
+        if let Some(recent) = &mut self.recent {
+            recent.extend(&self.lines[..written]);
+            let gone = recent[..recent.len().saturating_sub(waiting)].iter().rposition(|byte| *byte == b'\n');
+            recent.drain(..gone.map_or(0, |end| end + 1));
+        }
         self.lines.clear();
         Ok(())
     }

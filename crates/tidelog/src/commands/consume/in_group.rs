@@ -6,7 +6,7 @@ use tidelog_protocol::HashRange;
 use tokio::time::sleep;
 
 use super::lines::Lines;
-use super::unread::{LOOK_INTERVAL, Unread};
+use super::unread::{Batch, LOOK_INTERVAL, Unread};
 use super::{Args, WAIT_NOTE_INTERVAL, every, open};
 use crate::interrupt::Interrupt;
 use crate::output;
@@ -36,6 +36,7 @@ pub async fn run(
         return Ok(());
     };
     lines.on_opened(member.stream());
+    lines.printer().keep_recent_lines();
     let (mut unread, mut wait_notes) = (Unread::default(), every(WAIT_NOTE_INTERVAL));
     loop {
         unread.commit_taken(&mut member, lines.printer())?;
@@ -56,14 +57,10 @@ pub async fn run(
         };
         let goes_on = match event {
             Some(GroupEvent::Records(records)) => {
-                lines.records(&records);
-                let (left_out, mut places) = (lines.flush(interrupt).await?, member.checkpoints());
-                if let Some(offset) = left_out {
-                    let between = |after| before.iter().map(move |place| place.towards(after, offset));
-                    places = places.iter().flat_map(between).collect();
-                }
-                unread.on_written(places, lines.printer());
-                left_out.is_none()
+                let starts = lines.records(&records);
+                let end = lines.printer().position();
+                unread.push(Batch { starts, end, before, after: member.checkpoints() });
+                lines.flush(interrupt).await?.is_none()
             }
             Some(GroupEvent::Expelled) => {
                 output::note("the group took this member for dead, so some records may be printed twice");

@@ -47,12 +47,14 @@ impl Lines {
         self.keys_may_expire = stream.had_key_expiry || stream.settings.key_expiry.is_some();
     }
 
-    pub fn printer(&self) -> &Printer {
-        &self.printer
+    pub fn printer(&mut self) -> &mut Printer {
+        &mut self.printer
     }
 
-    pub fn records(&mut self, records: &Records) {
+    /// Gives where each begins in the output, and its offset.
+    pub fn records(&mut self, records: &Records) -> Vec<(u64, Offset)> {
         records.iter().for_each(|saved| self.record(records.partition(), saved));
+        self.unwritten.clone()
     }
 
     /// One record, and now and then a checkpoint first. `place_of` gives the one that is just before an offset.

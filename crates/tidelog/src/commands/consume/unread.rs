@@ -5,68 +5,95 @@ use std::io;
 use std::time::Duration;
 
 use tidelog_client::GroupMember;
-use tidelog_protocol::Checkpoint;
+use tidelog_protocol::{Checkpoint, Offset};
 use tokio::time::{Instant, sleep};
 
 use crate::interrupt::Interrupt;
+use crate::output;
 use crate::printer::Printer;
 
 /// How often the pipe is looked at while it has lines.
 pub const LOOK_INTERVAL: Duration = Duration::from_millis(20);
-/// How long its reader gets to empty it, when that cannot be waited for.
+/// After a signal, how long its reader gets to empty it before the lines are taken back.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// The same for lines that cannot be. Leaving the group needs the rest of the signal's grace.
+const LAST_CHANCE: Duration = Duration::from_secs(6);
 
-/// For each batch that has been written and not committed, where it ends in the output and in the stream.
+/// The batches that have been printed and not committed.
 #[derive(Debug, Default)]
-pub struct Unread(VecDeque<(u64, Vec<Checkpoint>)>);
+pub struct Unread(VecDeque<Batch>);
+
+/// Records of one partition.
+#[derive(Debug)]
+pub struct Batch {
+    /// Where each begins in the output, and its offset.
+    pub starts: Vec<(u64, Offset)>,
+    /// Where the last ends.
+    pub end: u64,
+    /// The member's places without them, and with them.
+    pub before: Vec<Checkpoint>,
+    pub after: Vec<Checkpoint>,
+}
 
 impl Unread {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    /// All that has been written so far takes the member to `places`.
-    pub fn on_written(&mut self, places: Vec<Checkpoint>, printer: &Printer) {
-        self.0.push_back((printer.written(), places));
+    pub fn push(&mut self, batch: Batch) {
+        self.0.push_back(batch);
     }
 
     pub fn commit_taken(&mut self, member: &mut GroupMember, printer: &Printer) -> io::Result<()> {
-        self.commit_below(printer.taken()?, member);
+        self.commit_batches(printer.taken()?, member);
         Ok(())
     }
 
     /// Before hashes go to another member, which would print again whatever is not committed. It waits for the reader to
-    /// take the rest, as it would for room in a full pipe, and gives false if the reader goes instead.
-    ///
-    /// The reader is trusted to take the rest only if this process must end, or if others write to the pipe, which may
-    /// then never be empty.
+    /// take the rest, as it would for room in a full pipe. It gives false if the reader goes instead, or a signal ends the wait.
     pub async fn hand_over(
         &mut self,
         interrupt: &Interrupt,
         member: &mut GroupMember,
-        printer: &Printer,
+        printer: &mut Printer,
     ) -> io::Result<bool> {
-        let (mut trust_at, mut waiting) = (None, printer.waiting()?);
-        loop {
+        let mut interrupted_at = None;
+        while !self.is_empty() {
+            interrupted_at = interrupted_at.or(interrupt.is_raised().then(Instant::now));
+            let waited = interrupted_at.map_or(Duration::ZERO, |at| at.elapsed());
             let is_deserted = printer.is_deserted();
-            self.commit_taken(member, printer)?;
-            let waited = std::mem::replace(&mut waiting, printer.waiting()?);
-            if interrupt.is_raised() || waiting > waited {
-                trust_at.get_or_insert(Instant::now() + PATIENCE);
+            if waited >= PATIENCE && !is_deserted {
+                printer.take_back();
             }
-            if self.is_empty() || is_deserted {
-                return Ok(self.is_empty());
-            } else if trust_at.is_some_and(|at| at <= Instant::now()) {
-                self.commit_below(u64::MAX, member);
-            } else {
-                sleep(LOOK_INTERVAL).await;
+            // A reader that has gone has not finished the line that it began.
+            let taken = if is_deserted { printer.taken()? } else { printer.lines_taken()? };
+            self.commit_batches(taken, member);
+            if is_deserted || taken == printer.written() || waited >= LAST_CHANCE {
+                self.commit_lines(taken, member);
+                if !is_deserted && taken < printer.written() {
+                    output::note(
+                        "some lines are still in the pipe, and not committed: they will be printed again",
+                    );
+                }
+                break;
             }
+            sleep(LOOK_INTERVAL).await;
+        }
+        Ok(std::mem::take(&mut self.0).is_empty())
+    }
+
+    fn commit_batches(&mut self, taken: u64, member: &mut GroupMember) {
+        while let Some(batch) = self.0.pop_front_if(|batch| batch.end <= taken) {
+            batch.after.iter().for_each(|place| member.done_with(place));
         }
     }
 
-    fn commit_below(&mut self, taken: u64, member: &mut GroupMember) {
-        while let Some((_, places)) = self.0.pop_front_if(|(end, _)| *end <= taken) {
-            places.iter().for_each(|place| member.done_with(place));
+    /// As far as whole lines of the first batch have been taken.
+    fn commit_lines(&self, taken: u64, member: &mut GroupMember) {
+        let Some(Batch { starts, before, after, .. }) = self.0.front() else { return };
+        let Some((_, offset)) = starts.iter().rfind(|(at, _)| *at <= taken) else { return };
+        for after in after {
+            before.iter().for_each(|place| member.done_with(&place.towards(after, *offset)));
         }
     }
 }

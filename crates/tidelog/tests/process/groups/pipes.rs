@@ -1,6 +1,7 @@
 //! `tidelog consume` into a pipe whose reader is slow, or dies.
 
-use std::io::{BufRead, BufReader};
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader, Read, Write};
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
@@ -95,10 +96,8 @@ fn lines_that_a_busy_reader_has_yet_to_take_are_not_committed_when_keys_change_h
     assert_eq!(joiner + cluster.tidelog("consume s --json --group g --until-end").lines().len(), 10);
 }
 
-/// It must end, and cannot know whether its reader will go on. Not to commit would repeat lines at every such stop.
 #[test]
-#[should_panic(expected = "lines that nobody read were committed")]
-fn known_issue_a_member_that_is_terminated_commits_what_a_live_reader_never_takes() {
+fn a_member_that_is_terminated_does_not_commit_what_a_live_reader_never_takes() {
     let cluster = TestCluster::with_stream(1, 1);
     cluster.save_numbers(0..10);
     let mut member = unread(&cluster, &["--group", "g"], 1);
@@ -107,4 +106,42 @@ fn known_issue_a_member_that_is_terminated_commits_what_a_live_reader_never_take
     drop(member.stdout.take());
     let rest = cluster.tidelog("consume s --json --group g --until-end").lines();
     assert_eq!(rest.len(), 10, "lines that nobody read were committed");
+}
+
+#[test]
+fn a_reader_that_is_in_mid_line_at_a_signal_gets_whole_lines_and_none_is_repeated() {
+    let cluster = TestCluster::with_stream(1, 2);
+    cluster.save_numbers(0..20_000);
+    let mut member = unread(&cluster, &["--group", "g"], 50_000);
+    let mut taken = vec![0; 10_001];
+    member.stdout.as_mut().unwrap().read_exact(&mut taken).unwrap();
+    terminate(&member);
+    assert!(member.wait().unwrap().success());
+    member.stdout.take().unwrap().read_to_end(&mut taken).unwrap();
+    let lines = taken.lines().map(|line| serde_json::from_str(&line.unwrap()).unwrap());
+    let all: Vec<Value> =
+        lines.chain(cluster.tidelog("consume s --json --group g --until-end").lines()).collect();
+    let distinct: BTreeSet<_> = all.iter().map(|line| line["value"].as_str()).collect();
+    assert_eq!((all.len(), distinct.len()), (20_000, 20_000));
+}
+
+/// Its lines cannot be taken back from among the other's.
+#[test]
+fn a_member_that_shares_its_pipe_commits_just_the_lines_that_were_taken() {
+    let cluster = TestCluster::with_stream(1, 1);
+    cluster.save_numbers(0..10);
+    let (mut reader, mut other) = std::io::pipe().unwrap();
+    let mut command = cluster.command();
+    command.args(["consume", "s", "--json", "--group", "g"]).stdout(other.try_clone().unwrap());
+    let mut member = command.spawn().unwrap();
+    let mut byte = [0];
+    while byte != *b"\n" {
+        reader.read_exact(&mut byte).unwrap();
+    }
+    other.write_all(b"another's\n").unwrap();
+    terminate(&member);
+    assert!(member.wait().unwrap().success());
+    assert_eq!(cluster.tidelog("consume s --json --group g --until-end").lines().len(), 9);
+    drop((command, other));
+    assert!(std::io::read_to_string(reader).unwrap().contains("another's\n"));
 }
