@@ -43,10 +43,8 @@ The random search asks five seconds of a majority without the disks that have ju
 
 ## What is left
 
-- A snapshot that includes the machine's memory, while every node that could tell is away. Or while the one that could has just lost power, cannot hear every member, and cannot pass its last entries on.
-- A witness that stays up, but is cut off for the whole of B's next run, vouches for a snapshot of that clean stop. A must have been down at the stop, back for the run, and away again. To the witness that is the same as a slow
-  reboot with A dead. It could be closed only by having a restart of B's process wait for the witness, which may be dead for good. To narrow it, a witness is named only where one is needed, and keeps nothing on disk.
-- A clean reboot waits too if the witness restarts meanwhile, or if the third member dies only after the stop.
+- A snapshot that includes the machine's memory, while every node that could tell is away, or is unfit to lead.
+- Two waits after a clean stop, which [no design avoids](#a-witness-that-was-cut-off). A clean reboot waits too if the witness restarts meanwhile.
 
 ## A second reader
 
@@ -55,7 +53,8 @@ A may not lead now, so B elected C. Waiting for A would stop two sound replicas 
 could have sent, and B waits up to 1.5 s for them. That needs no new message. The test is as it was, and fails without this. The split one stays, as `the_only_observer_restarts_in_other_ways`.
 
 If a later term has begun, B takes them only where they overwrite nothing, and does not acknowledge them: `the_only_observer_loses_power_before_an_election_and_is_cut_off_from_one_member` lost the record without that.
-The record is still lost if they do not reach B in time, or cannot be taken. That case and the witness that was cut off are `known_issue_…` scenarios in `doubt_left.rs`.
+The record was still lost if they did not reach B in time, or could not be taken. So the limit of 1.5 s has since gone: `the_only_observer_has_lost_power_and_can_neither_lead_nor_pass_its_entries_on`.
+That costs a wait for as long as the cut lasts, where A has lost power, B has restarted, and A's entries cannot be passed on.
 The mutant of a leader whose followers wait had survived, since its test did not cast the metadata group's leader. It now does.
 
 `--trust-disk` did not end a doubt that an earlier start had noted, so it was of no use once the wait had begun. Before version 3 that left only a forced seal, which forgets `key_seq` numbers there.
@@ -64,3 +63,20 @@ It now does: `a_wait_before_the_cluster_has_been_upgraded_is_ended_by_trusting_t
 **A third reader found two holes in that,** by reasoning. A replica whose entries a leader had replaced in the same turn sent the stored, stale ones in the new term, which could overwrite a committed entry.
 It now sends nothing until its stored log ends as Raft's does: `a_replica_in_doubt_passes_on_no_entry_that_a_leader_has_just_replaced`. And two changes of members could be passed on without word that
 the first was committed, which allows two majorities. The tail now stops before any: `a_replica_in_doubt_passes_on_no_change_of_members`. So entries of the metadata group behind such a change are not passed on.
+
+## A witness that was cut off
+
+**Showed as** a lost record. B stopped while A was down, and named C. B restarted, and saved a record with A while C was cut off. Then A died, B went back to a snapshot of its stop, and C vouched for it.
+
+**Cause.** Two things are wanted after a clean stop: that a restart of the process goes on without C, and that a reboot goes on with C alone. The story above is the first and then the second, and
+in each half every node has the disk and the inputs that it would have if the silent one were dead. So no design has both and loses nothing.
+
+**Fix.** A node that has named a witness promises nothing in that group until one of its runs has met it. That is noted on disk with the naming. A witness that has lost its vote is not waited for, and its word no longer counts.
+Test: `a_witness_that_is_cut_off_for_a_whole_run_has_no_old_disk_to_vouch_for`.
+
+**Cost.** If A is down when B stops, and C dies before B is back, A and B wait for `node give-up` or `--trust-disk`. No seal is forced. Stopping a whole cluster in turn would often have come to that, so
+a member that has itself stopped cleanly in the last 30 s is no reason to name a witness. A reboot in that time then waits for it.
+`a_witness_that_was_down_meanwhile_does_not_vouch` saved a record during just such a run. Its witness now meets that run before it is killed.
+
+**Why a clean reboot waits if a replica dies after the stop.** B cannot know which of the two will die, so each would have to be able to vouch alone. Then B can reboot on A's word while C is cut off, save a record with A, and go back
+to the snapshot on C's word. Naming one in every case would cover half of the deaths, but by the rule above every ordinary restart would then depend on that one node. Both waits have a test in `doubt_left.rs`.

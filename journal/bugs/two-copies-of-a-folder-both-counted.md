@@ -14,3 +14,7 @@ A sole replica that has no proof and shows a sign of being a copy waits for [`no
 **Left.** A sole replica that is copied beneath the file system, and keeps its address, has the same disk and inputs as one that has lost power. A copy that includes the machine's memory is the same as a restart.
 
 **A second reader** showed what is left, as a `known_issue_…` scenario in `doubt_left.rs`.
+
+**Why it has no fix.** The original must go on when it reaches no other node, and so must a sole replica that has lost power. The copy is that second case, input for input. Having it wait for the metadata group
+would not stop an original that is cut off from that group, and a cluster of one node has nobody to ask. A mark of the machine would be a sign, but those that a copy of the disk does not take along either
+need root to read (the firmware's id) or change at an ordinary restart of a container (network addresses).

@@ -101,8 +101,10 @@ pub(crate) struct Inquiry {
     /// When it began to think of doing without a majority.
     answered_at: Option<Instant>,
     given_up: BTreeSet<NodeId>,
-    /// The latest inquiry of each other member, and when its first question came.
-    askers: BTreeMap<NodeId, (InquiryId, Instant)>,
+    /// Those that would vouch for an earlier state of this disk, since they have yet to meet this run.
+    pub unmet_witnesses: Vec<NodeId>,
+    /// The witness whose word has ended the doubt.
+    vouched_by: Option<NodeId>,
     /// The term that it moves the others on to, if it must do without some of them.
     fence: Option<u64>,
     /// Enough members have answered for the replica to follow a leader.
@@ -129,7 +131,8 @@ impl Inquiry {
             footings: BTreeMap::new(),
             answered_at: None,
             given_up: BTreeSet::new(),
-            askers: BTreeMap::new(),
+            unmet_witnesses: Vec::new(),
+            vouched_by: None,
             fence: None,
             concluded: false,
         }
@@ -158,6 +161,9 @@ impl Inquiry {
         if report.members.0 > self.members.0 {
             self.members = report.members.clone();
             self.next_ask = Instant::default();
+            // An earlier run will not have waited for a witness that has lost its vote.
+            self.doubted |=
+                !self.concluded && self.vouched_by.is_some_and(|it| !self.members.1.voters.contains(&it));
         }
         self.answers.insert(from, report);
         self.footings.insert(from, footing);
@@ -170,11 +176,22 @@ impl Inquiry {
         self.given_up.insert(member);
     }
 
-    /// When `member` first asked a question of its inquiry `id`, given that it has just asked one.
-    pub fn first_asked_by(&mut self, member: NodeId, id: InquiryId, now: Instant) -> Instant {
-        let since = self.askers.get(&member).filter(|(asked, _)| *asked == id).map_or(now, |(_, at)| *at);
-        self.askers.insert(member, (id, since));
-        since
+    pub fn on_vouched_for(&mut self, witness: NodeId) {
+        if self.doubted && self.members.1.voters.contains(&witness) {
+            (self.doubted, self.vouched_by) = (false, Some(witness));
+        }
+    }
+
+    /// Whether it may have forgotten a promise, or could forget its next one unnoticed.
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubted || self.awaited_witnesses().next().is_some()
+    }
+
+    fn awaited_witnesses(&self) -> impl Iterator<Item = NodeId> {
+        self.unmet_witnesses
+            .iter()
+            .copied()
+            .filter(|it| !self.concluded && self.members.1.voters.contains(it))
     }
 
     pub fn answer_of(&self, member: NodeId) -> Option<&LogReport> {
@@ -192,7 +209,7 @@ impl Inquiry {
 
     /// Gives what has been found out, as soon as enough members have answered.
     pub fn conclude(&mut self, now: Instant, random: &mut Random) -> Option<Conclusion> {
-        if self.concluded {
+        if self.concluded || self.awaited_witnesses().next().is_some() {
             return None;
         }
         let term = self.answers.values().map(|answer| answer.term).max().unwrap_or(0);
@@ -265,7 +282,13 @@ impl Inquiry {
     pub fn awaited(&self, own: LogPosition) -> impl Iterator<Item = NodeId> {
         let has_more = move |node: &NodeId| self.answers.get(node).is_some_and(|answer| answer.last > own);
         let is_awaited = move |node: &NodeId| has_more(node) || !(self.concluded || self.has_heard(*node));
-        self.members.1.voters.iter().copied().filter(is_awaited).filter(|_| self.doubted)
+        let is_witness = |node: &NodeId| self.awaited_witnesses().any(|it| it == *node);
+        self.members
+            .1
+            .voters
+            .iter()
+            .copied()
+            .filter(move |it| (self.doubted && is_awaited(it)) || is_witness(it))
     }
 
     /// The members that have lost the end of their log, if they are a majority.
@@ -300,7 +323,7 @@ impl Inquiry {
     /// The least log that doubt alone lets this replica back. Nothing will do until it has heard enough members,
     /// which a cut link may prevent for ever.
     pub fn demand(&self) -> LogPosition {
-        match (self.doubted, self.concluded) {
+        match (self.is_in_doubt(), self.concluded) {
             (false, _) => LogPosition::default(),
             (true, false) => NOTHING_WILL_DO,
             (true, true) => self.floor(|_| true),

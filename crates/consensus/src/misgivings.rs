@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::NodeId;
+use tidelog_protocol::{LogId, NodeId};
 use tidelog_storage::LogEnds;
 
 /// The node keeps this on its disk.
@@ -13,6 +13,10 @@ pub struct Misgivings {
     pub given_up: BTreeSet<NodeId>,
     /// Present while logs that are demoted may lack acknowledged entries, and nothing says how many.
     pub loss: Option<Loss>,
+    /// The members that would still vouch for its disk as it was at a stop, each with its group. It promises nothing
+    /// there until it has met them. They are kept in a note of their own.
+    #[serde(skip)]
+    pub unmet_witnesses: BTreeSet<(LogId, NodeId)>,
 }
 
 /// The end of what a node wrote is missing from its folder.

@@ -16,7 +16,7 @@ use tidelog_storage::{Proof, Store, Watermark};
 
 use crate::doubt::Doubt;
 use crate::peers::Peers;
-use crate::{Config, identity};
+use crate::{Config, identity, witness};
 
 /// Set while the node may be missing whole logs that it once had. It outlasts a restart.
 const SUSPECT_NOTE: &str = "suspect";
@@ -67,8 +67,10 @@ impl Suspicion {
             doubt = Doubt::default();
             doubt.save(store);
         }
-        let misgivings =
+        let mut misgivings: Misgivings =
             store.note(MISGIVINGS_NOTE).and_then(|it| codec::decode(&it).ok()).unwrap_or_default();
+        misgivings.unmet_witnesses = witness::load_unmet(store);
+        witness::forget_unmet(&mut misgivings.unmet_witnesses, |_| config.trust_disk, store);
         let mut suspicion = Self { strict: config.strict_recovery, doubt, misgivings, ..Self::default() };
         // A copy that was made beneath the file system shows in nothing but its address.
         let has_moved = identity::has_moved(&config.advertise, store);

@@ -4,17 +4,19 @@
 //! node, one member that has answered is named its *witness*, on the node's disk. A disk with that note therefore has all
 //! that the run ever promised. The witness vouches for it to the next run that it meets, and to no other.
 //!
-//! It keeps that in memory only. A witness that was down cannot tell whether the node has run meanwhile.
+//! A witness cannot tell a long reboot from a run that it was cut off from. So the node's later runs promise nothing in that
+//! group until one has met the witness, whatever other proof they have. That is why none is named without need.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidelog_consensus::Group;
-use tidelog_protocol::timing::{DOWN_AFTER, HEARTBEAT, RECENT, REQUEST_TIMEOUT};
+use tidelog_protocol::timing::{DOWN_AFTER, HEARTBEAT, IDLE_TIMEOUT, RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::{BootId, Instant, LogId, NodeId, codec};
 use tidelog_storage::Store;
 
 const WITNESSES_NOTE: &str = "witnesses";
+const UNMET_NOTE: &str = "unmet witnesses";
 
 /// Each names the boot that has stopped.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -31,21 +33,48 @@ pub(crate) enum Message {
 /// The groups that each witness was named for.
 type Named = BTreeMap<NodeId, Vec<LogId>>;
 
-/// What a node has been told by those that stopped, and how many of their runs it has met since.
+/// The witnesses that no run has met since they were named, each with its group.
+type Unmet = BTreeSet<(LogId, NodeId)>;
+
+pub(crate) fn load_unmet(store: &Store) -> Unmet {
+    store.note(UNMET_NOTE).and_then(|it| codec::decode(&it).ok()).unwrap_or_default()
+}
+
+/// Waits no more for those that `are_met`.
+pub(crate) fn forget_unmet(unmet: &mut Unmet, are_met: impl Fn(NodeId) -> bool, store: &mut Store) {
+    if unmet.extract_if(.., |(_, witness)| are_met(*witness)).count() > 0 {
+        store.set_note(UNMET_NOTE, codec::encode(unmet).into());
+    }
+}
+
+/// What a node has been told by those that stopped. It is kept in memory only, where it cannot go back in time.
 #[derive(Default)]
-pub(crate) struct LastWords(BTreeMap<NodeId, (BootId, u32)>);
+pub(crate) struct LastWords(BTreeMap<NodeId, LastWord>);
+
+struct LastWord {
+    boot: BootId,
+    heard_at: Instant,
+    /// How many of that node's runs it has met since.
+    runs: u32,
+}
 
 impl LastWords {
-    pub fn hear(&mut self, from: NodeId, boot: BootId) {
-        self.0.insert(from, (boot, 0));
+    pub fn hear(&mut self, from: NodeId, boot: BootId, now: Instant) {
+        self.0.insert(from, LastWord { boot, heard_at: now, runs: 0 });
     }
 
     pub fn on_restarted(&mut self, node: NodeId) {
-        self.0.entry(node).and_modify(|(_, runs)| *runs = runs.saturating_add(1));
+        self.0.entry(node).and_modify(|it| it.runs = it.runs.saturating_add(1));
     }
 
     pub fn vouches_for(&self, node: NodeId, boot: BootId) -> bool {
-        self.0.get(&node) == Some(&(boot, 1))
+        self.0.get(&node).is_some_and(|it| it.boot == boot && it.runs == 1)
+    }
+
+    /// The nodes that have only just stopped.
+    pub fn recent(&self, now: Instant) -> BTreeSet<NodeId> {
+        let recent = self.0.iter().filter(|(_, it)| it.runs == 0 && now - it.heard_at < IDLE_TIMEOUT);
+        recent.map(|(node, _)| *node).collect()
     }
 }
 
@@ -119,16 +148,23 @@ impl Farewell {
         &self,
         now: Instant,
         groups: impl Iterator<Item = &'a Group>,
+        last_words: &LastWords,
         is_reachable: impl Fn(NodeId) -> bool,
     ) -> Option<Named> {
         let Self::Told { told, heard, until } = self else { return None };
         if now < *until && told.difference(heard).any(|node| is_reachable(*node)) {
             return None;
         }
-        let is_needed = |group: &&Group| !group.members().has_majority(|node| heard.contains(&node));
+        // If nodes are being stopped in turn, a witness would be next, and would only be waited for.
+        let stopped = last_words.recent(now);
+        let is_needed = |group: &&Group| {
+            !group.members().has_majority(|node| heard.contains(&node) || stopped.contains(&node))
+        };
         let mut named = Named::new();
         for group in groups.filter(is_needed).filter(|group| !group.is_in_doubt()) {
-            if let Some(witness) = group.members().voters.iter().find(|voter| heard.contains(voter)) {
+            if let Some(witness) =
+                group.members().voters.iter().find(|it| heard.contains(it) && !stopped.contains(it))
+            {
                 named.entry(*witness).or_default().push(group.id());
             }
         }
@@ -138,6 +174,9 @@ impl Farewell {
     pub fn write(named: &Named, store: &mut Store) -> Self {
         store.save_commits();
         if !named.is_empty() {
+            let mut unmet = load_unmet(store);
+            unmet.extend(named.iter().flat_map(|(witness, logs)| logs.iter().map(|log| (*log, *witness))));
+            store.set_note(UNMET_NOTE, codec::encode(&unmet).into());
             store.set_note(WITNESSES_NOTE, codec::encode(&(store.boot(), named)).into());
         }
         Self::Written(store.written())
@@ -156,7 +195,7 @@ mod tests {
     #[test]
     fn a_witness_vouches_to_the_first_run_that_it_meets_and_to_no_other() {
         let (mut words, node, boot) = (LastWords::default(), NodeId(1), BootId(7));
-        words.hear(node, boot);
+        words.hear(node, boot, Instant(0));
         words.on_restarted(node);
         assert!(words.vouches_for(node, boot) && !words.vouches_for(node, BootId(8)));
         words.on_restarted(node);

@@ -1,7 +1,7 @@
 //! What ends a replica's doubt of its disk, other than hearing every member, and what it waits for meanwhile.
 
 use tidelog_protocol::timing::CONNECT_TIMEOUT;
-use tidelog_protocol::{Instant, LogId, LogPosition, Version, marks};
+use tidelog_protocol::{Instant, LogId, LogPosition, NodeId, Version, marks};
 use tidelog_storage::{Lost, Store};
 
 use super::Group;
@@ -13,14 +13,14 @@ use crate::{Misgivings, Peers, Wait};
 impl Group {
     /// Whether it may have forgotten a promise, with or without a sign of that.
     pub fn is_in_doubt(&self) -> bool {
-        self.inquiry.as_ref().is_some_and(|inquiry| inquiry.doubted)
+        self.inquiry.as_ref().is_some_and(Inquiry::is_in_doubt)
     }
 
     /// A member has vouched for this very disk. Any sign that it is old counts for more.
-    pub fn on_vouched_for(&mut self) {
+    pub fn on_vouched_for(&mut self, witness: NodeId) {
         if let Some(inquiry) = self.inquiry.as_mut().filter(|_| !self.log.is_demoted()) {
             marks::reached("a witness vouched for a disk");
-            inquiry.doubted = false;
+            inquiry.on_vouched_for(witness);
         }
     }
 
@@ -45,6 +45,8 @@ impl Group {
         if !matches!(self.id, LogId::Partition(_)) {
             misgivings.given_up.iter().for_each(|member| inquiry.give_up(*member));
         }
+        let named = misgivings.unmet_witnesses.range((self.id, NodeId(0))..=(self.id, NodeId(u64::MAX)));
+        inquiry.unmet_witnesses = named.map(|(_, witness)| *witness).collect();
         inquiry.lost = self.lost(Some(inquiry), misgivings);
     }
 

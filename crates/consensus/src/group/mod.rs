@@ -148,6 +148,10 @@ impl Group {
             dismissed_at: None,
         };
         group.start_with(trust, around.now.instant);
+        if let Some(mut inquiry) = group.inquiry.take() {
+            group.heed_misgivings(&mut inquiry, around.misgivings);
+            group.inquiry = Some(inquiry);
+        }
         group
     }
 

@@ -76,7 +76,7 @@ impl Group {
         let is_cut_off = self.is_in_doubt() && self.misses_a_member(peers);
         // An asker that is in doubt waits for the longest log in any case.
         let is_sound = demand == LogPosition::default();
-        let is_stranded = is_unfit || (is_cut_off && !(is_sound && self.pass_tail_on(from, id, now, peers)));
+        let is_stranded = is_unfit || (is_cut_off && !(is_sound && self.pass_tail_on(from, peers)));
         let log = &self.raw.raft.raft_log;
         let report = LogReport {
             term: self.raw.raft.term,

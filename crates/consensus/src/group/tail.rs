@@ -8,35 +8,24 @@
 
 use raft::eraftpb::{self, MessageType};
 use raft::{GetEntriesContext, Storage};
-use tidelog_protocol::timing::CONNECT_TIMEOUT;
-use tidelog_protocol::{Instant, LogPosition, NodeId, codec, marks};
+use tidelog_protocol::{LogPosition, NodeId, codec, marks};
 
 use super::{Group, MAX_APPEND_BYTES};
 use crate::Peers;
-use crate::inquiry::InquiryId;
 use crate::log::Command;
 use crate::message::{Body, Raft};
 
 impl Group {
-    /// Sends `member`, which has just asked, what it lacks. Returns whether it should wait for that.
-    pub(super) fn pass_tail_on(
-        &mut self,
-        member: NodeId,
-        id: InquiryId,
-        now: Instant,
-        peers: &mut dyn Peers,
-    ) -> bool {
+    /// Sends `member`, which has just asked, what it lacks. Returns whether it should wait for that, however long it takes.
+    pub(super) fn pass_tail_on(&self, member: NodeId, peers: &mut dyn Peers) -> bool {
         let last = self.last();
-        let Some(inquiry) = &mut self.inquiry else { return false };
-        // The entries may be unreadable, or the member may have no room for them.
-        let is_patient = now - inquiry.first_asked_by(member, id, now) < CONNECT_TIMEOUT;
-        let Some(theirs) = inquiry.answer_of(member) else { return is_patient };
+        let Some(theirs) = self.inquiry.as_ref().and_then(|it| it.answer_of(member)) else { return true };
         if theirs.has_leader || theirs.last >= last {
             return false;
         }
         // A leader has replaced entries in this turn. The stored ones must not be sent in its name.
         if self.raw.store().term(last.index) != Ok(last.term) {
-            return is_patient;
+            return true;
         }
         let is_shared = |at: &LogPosition| self.raw.store().term(at.index) == Ok(at.term);
         let after = [theirs.last, theirs.committed].into_iter().find(is_shared);
@@ -45,7 +34,7 @@ impl Group {
             self.send(member, Body::Raft(last.term, append), peers);
             self.send(member, Body::Resigned, peers);
         }
-        is_patient
+        true
     }
 
     /// Whether `message` is such an append, from a term that is over, and would only lengthen this log.

@@ -106,8 +106,8 @@ fn tail_passed_on(stored: Message, unstored: Option<Message>) -> Vec<u64> {
     group.start_with(Trust::Doubted, now.instant);
     let inquiry = group.inquiry.as_mut().unwrap();
     inquiry.on_answer(asker, LogReport::default(), Footing::Sound);
-    let (id, mut peers) = (inquiry.id, Quiet::default());
-    group.pass_tail_on(asker, id, now.instant, &mut peers);
+    let mut peers = Quiet::default();
+    group.pass_tail_on(asker, &mut peers);
     let entries = peers.0.into_iter().filter_map(|Message(body)| match body {
         Body::Raft(_, Raft::Append { entries, .. }) => Some(entries),
         _ => None,

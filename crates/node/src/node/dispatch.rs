@@ -145,6 +145,7 @@ impl Node {
         }
         let envelope: Envelope = codec::take(&mut body)?;
         if self.cx.peers.on_envelope(from, &envelope) {
+            self.on_met(from);
             while !body.is_empty() {
                 let message = self.cx.peers.transport().expand(from, &envelope, codec::take(&mut body)?)?;
                 self.on_message(from, message);

@@ -11,7 +11,7 @@ use tidelog_protocol::{LogId, Member, NodeId, PartitionId, Version};
 use super::Node;
 use crate::message::{ControllerRequest, PeerMessage};
 use crate::notices::Notices;
-use crate::witness::{Farewell, Message};
+use crate::witness::{Farewell, Message, forget_unmet};
 
 impl Node {
     /// Call this after the groups have had their turn.
@@ -55,15 +55,29 @@ impl Node {
             }
             self.farewell = Farewell::begin(told, now);
         }
-        if let Some(named) = self.farewell.name(now, self.groups(), |node| self.cx.peers.is_reachable(node)) {
+        if let Some(named) =
+            self.farewell.name(now, self.groups(), &self.last_words, |node| self.cx.peers.is_reachable(node))
+        {
             self.farewell = Farewell::write(&named, &mut self.cx.store);
+        }
+    }
+
+    /// `peer` has linked with this run, or never will, so it vouches for no earlier disk to a later one.
+    pub(super) fn on_met(&mut self, peer: NodeId) {
+        // The note may by now name it again.
+        if !self.cx.is_stopping {
+            forget_unmet(
+                &mut self.cx.suspicion.misgivings.unmet_witnesses,
+                |it| it == peer,
+                &mut self.cx.store,
+            );
         }
     }
 
     pub(super) fn on_witness_message(&mut self, from: NodeId, message: Message) {
         match message {
             Message::LastWord(boot) => {
-                self.last_words.hear(from, boot);
+                self.last_words.hear(from, boot, self.cx.now.instant);
                 self.cx.peers.post(from, PeerMessage::Witness(Message::Heard(boot)));
             }
             Message::Heard(_) => self.farewell.on_heard(from),
@@ -73,7 +87,7 @@ impl Node {
             Message::Claim(_) => {}
             Message::Vouch(boot) => {
                 let logs = self.claims.on_vouch(from, boot);
-                self.for_each_group(|group| logs.contains(&group.id()), Group::on_vouched_for);
+                self.for_each_group(|group| logs.contains(&group.id()), |group| group.on_vouched_for(from));
             }
         }
     }
@@ -160,6 +174,7 @@ impl Node {
         tracing::warn!(%node, "an operator has given this node up");
         self.cx.suspicion.misgivings.given_up.insert(node);
         self.cx.peers.shut_out(node, net);
+        self.on_met(node);
     }
 
     fn act_on_misgivings(&mut self) {

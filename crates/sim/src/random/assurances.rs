@@ -26,7 +26,7 @@ pub(super) fn test(world: &mut World, workload: &Workload, random: &mut Random) 
     let map = world.map();
     let can_spare_one =
         map.streams().flat_map(|it| map.open_partitions(it.id)).all(|it| it.replicas.len() >= 3);
-    let has_faults = can_spare_one && random.chance(0.6);
+    let has_faults = can_spare_one && running(world).count() > 1 && random.chance(0.6);
     for _ in 0..if has_faults { random.random_range(1..=2) } else { 0 } {
         begin_fault(world, random);
     }

@@ -5,6 +5,7 @@ use tidelog_sim::Damage;
 use tidelog_storage::FileName;
 
 use crate::bad_disks::{EVERY_KIND, Kept, Observer, refuses_without, roll_back};
+use crate::giving_up::waits_for;
 use crate::script::*;
 
 fn five() -> Scenario {
@@ -160,8 +161,11 @@ fn a_witness_that_was_down_meanwhile_does_not_vouch() {
         s.kill(a);
         s.stop(b);
         let backup = s.back_up(b);
+        // It meets the next run, and forgets both that and the stop.
+        s.start(b);
+        s.wait(ms(100));
         s.kill(witness);
-        [a, b].into_iter().for_each(|node| s.start(node));
+        s.start(a);
         s.save(Van(1));
         s.kill(a);
         s.restore(b, &backup, Restoration::Rebooted);
@@ -278,4 +282,90 @@ fn the_only_observer_loses_power_before_an_election_and_is_cut_off_from_one_memb
         s.write_through(b);
         s.save(Van(1));
     });
+}
+
+/// `a` may not lead, and its last entries never reach the member that could.
+#[test]
+fn the_only_observer_has_lost_power_and_can_neither_lead_nor_pass_its_entries_on() {
+    Scenario::of(3, 1).play(|s| {
+        s.allow_forks();
+        let [a, b, c] = s.members(P1);
+        s.kill(c);
+        let backup = s.back_up(b);
+        s.save(Van(1));
+        s.cut_power(a);
+        s.restore(b, &backup, Restoration::Blocks);
+        s.hold(appends(P1).from(a));
+        s.cut(&[Host::Node(a)], &[Host::Node(c)]);
+        [a, b, c].into_iter().for_each(|node| s.start(node));
+        let is_led = s.comes_true(secs(6), |world| world.leader_of(P1.into()).is_some());
+        s.expect(Promise::Agreement, !is_led, "it has a leader that lacks a saved record");
+    });
+}
+
+#[test]
+fn a_witness_that_is_cut_off_for_a_whole_run_has_no_old_disk_to_vouch_for() {
+    for restarts in [false, true] {
+        Scenario::of(3, 1).play(|s| {
+            let [a, b, witness] = s.members(P1);
+            s.kill(a);
+            s.stop(b);
+            let backup = s.back_up(b);
+            s.isolate(witness);
+            [a, b].into_iter().for_each(|node| s.start(node));
+            if restarts {
+                s.wait(secs(1));
+                s.kill(b);
+                s.start(b);
+            }
+            s.write_through(a);
+            waits_for(s, witness);
+            s.kill(a);
+            s.restore(b, &backup, Restoration::Rebooted);
+            s.reconnect_all();
+            s.start(b);
+            s.write_through(b);
+            s.save(Van(2));
+        });
+    }
+}
+
+#[test]
+fn a_witness_has_restarted_too_while_the_third_member_is_dead() {
+    Scenario::of(3, 1).play(|s| {
+        let [a, b, witness] = s.members(P1);
+        s.cut_power(a);
+        s.stop(b);
+        s.kill(witness);
+        [b, witness].into_iter().for_each(|node| s.start(node));
+        EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
+    });
+}
+
+/// The disks are proved, so no seal is forced.
+#[test]
+fn a_witness_that_has_died_is_given_up_and_nothing_is_lost() {
+    Scenario::of(3, 1).play(|s| {
+        let [a, b, witness] = s.members(P1);
+        s.save(Van(1));
+        s.kill(a);
+        s.stop(b);
+        s.cut_power(witness);
+        [a, b].into_iter().for_each(|node| s.start(node));
+        waits_for(s, witness);
+        s.give_up_and_save(witness);
+        s.expect(Promise::Saved, !s.map().is_condemned(P1), "its seal is forced");
+        s.wipe(witness);
+    });
+}
+
+#[test]
+fn the_nodes_are_stopped_in_turn_and_one_never_returns() {
+    for dead in 0..3 {
+        Scenario::of(3, 1).play(|s| {
+            s.nodes().for_each(|node| s.stop(node));
+            s.nodes().filter(|node| *node != dead).for_each(|node| s.start(node));
+            EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
+        });
+    }
 }

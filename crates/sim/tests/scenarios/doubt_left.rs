@@ -1,29 +1,6 @@
-//! Old disks that still get past the doubt of a start. Each of these is expected to fail.
+//! What the doubt of a start still lets past, or holds up. Each of these is expected to fail.
 
-use crate::bad_disks::{Kept, refuses_without};
 use crate::script::*;
-
-/// To the witness this is a slow reboot of `b`, with `a` dead.
-#[test]
-#[should_panic(expected = "has a leader that lacks a committed entry")]
-fn known_issue_a_witness_that_was_cut_off_for_a_whole_run_vouches_for_an_old_disk() {
-    Scenario::of(3, 1).play(|s| {
-        s.allow_forks();
-        let [a, b, witness] = s.members(P1);
-        s.kill(a);
-        s.stop(b);
-        let backup = s.back_up(b);
-        s.isolate(witness);
-        [a, b].into_iter().for_each(|node| s.start(node));
-        s.write_through(a);
-        s.save(Van(1));
-        s.kill(a);
-        s.restore(b, &backup, Restoration::Rebooted);
-        s.reconnect_all();
-        s.start(b);
-        refuses_without(s, a, Kept::Records);
-    });
-}
 
 /// The copy has the same disk and inputs as an original that has lost power.
 #[test]
@@ -47,22 +24,37 @@ fn known_issue_a_copy_of_a_sole_replicas_blocks_keeps_its_address() {
     });
 }
 
-/// `a` may not lead, and its last entries never reach the member that could.
+/// To the member that is left, the third might have gone on with `b`, whose disk was then put back.
 #[test]
-#[should_panic(expected = "has a leader that lacks a saved record")]
-fn known_issue_the_only_observer_has_lost_power_and_can_neither_lead_nor_pass_its_entries_on() {
+#[should_panic(expected = "it waits for the dead")]
+fn known_issue_a_clean_reboot_waits_if_another_replica_dies_after_the_stop() {
     Scenario::of(3, 1).play(|s| {
-        s.allow_forks();
         let [a, b, c] = s.members(P1);
-        s.kill(c);
-        let backup = s.back_up(b);
-        s.save(Van(1));
+        s.stop(b);
+        s.reboot(b);
         s.cut_power(a);
-        s.restore(b, &backup, Restoration::Blocks);
-        s.hold(appends(P1).from(a));
-        s.cut(&[Host::Node(a)], &[Host::Node(c)]);
-        [a, b, c].into_iter().for_each(|node| s.start(node));
-        let is_led = s.comes_true(secs(6), |world| world.leader_of(P1.into()).is_some());
-        s.expect(Promise::Agreement, !is_led, "it has a leader that lacks a saved record");
+        s.start(b);
+        expect_writes_through(s, c);
     });
+}
+
+/// To `b`, its witness may only be cut off, and would then vouch for a snapshot of the stop.
+#[test]
+#[should_panic(expected = "it waits for the dead")]
+fn known_issue_a_restart_waits_if_its_witness_dies_after_the_stop() {
+    Scenario::of(3, 1).play(|s| {
+        let [a, b, witness] = s.members(P1);
+        s.kill(a);
+        s.stop(b);
+        s.cut_power(witness);
+        [a, b].into_iter().for_each(|node| s.start(node));
+        expect_writes_through(s, a);
+    });
+}
+
+fn expect_writes_through(s: &mut Stage, node: usize) {
+    s.write_through(node);
+    let write = s.send(Van(1));
+    s.wait(secs(5));
+    s.expect(Promise::Majority, s.answer(write).is_some(), "it waits for the dead");
 }
