@@ -28,3 +28,13 @@ every campaign was not built. A replica with one bad link would depose a good le
 **Test.** `a_forgotten_term_is_not_held_again_once_the_leader_from_before_it_has_gone`.
 
 **Cost.** The first election after such a start takes one more round trip.
+
+## The same, once the partition had been sealed
+
+**Found by** the audit's `fork-of-a-sealed-partition`. A node stopped at a fork only while the partition was open. If that had rolled, the node copied the sealed file and dropped its log in silence.
+
+**Fix.** A copy is [compared with the log](../../crates/storage/src/segment/fork.rs) as its chunks are checked. If the log has committed entries that the file lacks, their records are set aside before the file gets its name, and `status` warns.
+It costs nothing otherwise. Test: `saved_records_are_set_aside_before_a_sealed_file_that_lacks_them_takes_their_place`.
+
+**Left,** as a `known_issue_…` scenario in `forks.rs`. A node that is no longer to hold the file has only its ending to go by, and a fork's looks like that of any partition that went on without the node.
+To know, it would have to read the file or its object before it drops any log. The map could instead keep where each term of each sealed partition began. Neither was tried.

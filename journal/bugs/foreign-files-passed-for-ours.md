@@ -18,4 +18,7 @@ made a node take the peer's id, and exit at every start.
 dropped all its own logs and took up the other's. Now every write ends with its node's id, which costs about ten bytes and needs cluster version 3.
 Test: `no_write_ahead_file_of_another_node_gives_entries_or_hides_ours`.
 
-**Left.** A file that was written before version 3 may hold no id, and nothing else in it says whose it is.
+A file that was written before version 3 may hold no id, and still passed. Once a node's writes name it, they all do. So a file that ends in a nameless write, numbered after one that names the node, now counts as lost too.
+The same test has that case. A start reads two more writes of each file for it.
+
+**Left,** as a `known_issue_…` test beside that one. Before the upgrade neither file has an id. A gap in the numbers is no proof, since damage leaves one too, and a file that is wrongly disowned takes the node's own last entries with it.

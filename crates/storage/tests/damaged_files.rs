@@ -267,20 +267,35 @@ fn another_nodes_file_does_not_change_whose_folder_it_is() {
 
 #[test]
 fn no_write_ahead_file_of_another_node_gives_entries_or_hides_ours() {
+    plant_each_write_ahead_file(Version::SAFEGUARDS, Version::SAFEGUARDS);
+    plant_each_write_ahead_file(Version::SAFEGUARDS, Version::DIRECT_WRITES);
+}
+
+#[test]
+#[should_panic(expected = "passes for ours")]
+fn known_issue_another_nodes_write_ahead_file_passes_for_ours_before_the_upgrade() {
+    plant_each_write_ahead_file(Version::DIRECT_WRITES, Version::DIRECT_WRITES);
+}
+
+fn plant_each_write_ahead_file(our_version: Version, their_version: Version) {
     let options = Options { wal_bytes: 1 << 20, ..OPTIONS.without_shared_files() };
-    let folder = |seed, id, entries: &[Entry]| {
+    let folder = |seed, version, id, entries: &[Entry]| {
         let disk = Arc::new(MemoryDisk::new());
         let mut store = open(&disk, options, &mut seeded(seed));
-        store.raise_version(Version::SAFEGUARDS);
+        store.raise_version(version);
         fill(&mut store, id, entries);
         disk
     };
-    let theirs = folder(2, PartitionId(2), &log_entries());
+    let theirs = folder(2, their_version, PartitionId(2), &log_entries());
     for stray in theirs.list().unwrap().into_iter().filter(|file| matches!(file, FileName::Wal(_))) {
         // Our own writes are all in the first file.
-        let ours = folder(1, ID, &log_entries()[..1]);
+        let ours = folder(1, our_version, ID, &log_entries()[..1]);
         ours.tamper(FileName::Wal(1), |file| *file = theirs.read(stray, 0, usize::MAX).unwrap());
-        assert_eq!(open(&ours, options, &mut seeded(3)).logs(), [LogId::Partition(ID)], "{stray}");
+        assert_eq!(
+            open(&ours, options, &mut seeded(3)).logs(),
+            [LogId::Partition(ID)],
+            "{stray} passes for ours"
+        );
     }
 }
 

@@ -1,6 +1,7 @@
 //! A start is in doubt unless there is proof for it.
 
 use tidelog_node::Purpose;
+use tidelog_protocol::wire::AdminChange;
 use tidelog_sim::Damage;
 use tidelog_storage::FileName;
 
@@ -100,6 +101,29 @@ fn every_node_loses_power_and_the_longest_log_needs_repairing() {
         s.nodes().for_each(|node| s.cut_power(node));
         s.damage(a, Some(FileName::Segment(P1)), Damage::Lose);
         s.reconnect_all();
+        s.nodes().for_each(|node| s.start(node));
+        s.save(Van(2));
+    });
+}
+
+/// The others would lend the entry only if they knew it to be committed, and they wait for the longest log.
+#[test]
+fn the_longest_log_needs_an_entry_that_only_it_knows_to_be_committed() {
+    Scenario::of(3, 1).with_nodes(|node| node.storage.chunk_entries = 1).play(|s| {
+        let [a, ..] = s.members::<3>(P1);
+        s.write_through(a);
+        s.save(Van(1));
+        s.wait(secs(1));
+        let (late, write) = (s.hold(acks(P1)), s.send(Van(1)));
+        s.catch(late);
+        let news = s.hold(appends(P1));
+        s.release(late);
+        s.saved(write);
+        s.send(Van(1));
+        s.wait(secs(3));
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.damage(a, Some(FileName::Segment(P1)), Damage::Lose);
+        s.lift(news);
         s.nodes().for_each(|node| s.start(node));
         s.save(Van(2));
     });
@@ -366,6 +390,29 @@ fn the_nodes_are_stopped_in_turn_and_one_never_returns() {
             s.nodes().for_each(|node| s.stop(node));
             s.nodes().filter(|node| *node != dead).for_each(|node| s.start(node));
             EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
+        });
+    }
+}
+
+/// Each time, the disk that goes back has voted under members that are being changed, and one of those is away.
+#[test]
+fn a_disk_goes_back_while_one_of_five_voters_is_being_replaced() {
+    for after_ms in [0, 3, 6, 10, 20, 50, 150, 400] {
+        Scenario::of(6, 1).bootstrapped_by(5).play(|s| {
+            let [leader, old, leaving, laggard, _] = s.members(METADATA);
+            let backup = s.back_up(old);
+            let (voters, lag) = (s.map().voters().to_vec(), s.hold(appends(METADATA).to(laggard)));
+            s.change(AdminChange::Drain(Host::Node(leaving).address()));
+            s.until("other voters are wanted", |world| world.map().voters() != voters);
+            s.wait(ms(after_ms));
+            Kept::Metadata.commit(s);
+            s.isolate(leader);
+            s.restore(old, &backup, Restoration::Rebooted);
+            s.lift(lag);
+            s.start(old);
+            s.wait(secs(4));
+            s.reconnect_all();
+            Kept::Metadata.commit(s);
         });
     }
 }

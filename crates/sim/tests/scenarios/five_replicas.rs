@@ -1,5 +1,8 @@
 //! Five replicas must elect a leader wherever one of them reaches a majority.
 
+use tidelog_sim::Damage;
+use tidelog_storage::{Disk, FileName};
+
 use crate::script::*;
 
 fn five() -> Scenario {
@@ -92,5 +95,31 @@ fn two_are_dead_and_the_disk_of_a_third_is_slow() {
         s.slow_disk(slow, ms(600));
         s.write_through(leader);
         (0..10).for_each(|_| _ = s.save(Van(1)));
+    });
+}
+
+/// Each write is tried again and again, so the disk never seems to have stalled.
+#[test]
+fn the_longest_log_is_on_a_disk_with_no_room_at_all() {
+    five().play(|s| {
+        let [longest, b, c, d, e] = s.members(P1);
+        s.write_through(longest);
+        s.save(Van(1));
+        let tail = s.hold(appends(P1).from(longest));
+        s.send(Van(1));
+        s.wait(ms(50));
+        // Its write-ahead log needs a new file, and has no room for one.
+        for file in s.back_up(longest).list().unwrap().into_iter().filter(|it| matches!(it, FileName::Wal(_)))
+        {
+            s.damage(longest, Some(file), Damage::Lose);
+        }
+        s.fill_disk(longest, 0);
+        s.wait(secs(3));
+        [b, c, d, e].into_iter().for_each(|node| s.kill(node));
+        s.wait(secs(2));
+        s.lift(tail);
+        [b, c, d, e].into_iter().for_each(|node| s.start(node));
+        s.write_through(b);
+        s.save(Van(2));
     });
 }

@@ -1,5 +1,6 @@
 //! A disk has gone back together with its machine's memory, and the others have gone on without the node that knew.
 
+use crate::forced_seals::expect_set_aside;
 use crate::script::*;
 
 #[test]
@@ -49,5 +50,55 @@ fn a_forgotten_term_is_not_held_again_once_the_leader_from_before_it_has_gone() 
         s.write_through(c);
         s.save(Van(2));
         s.expect(Promise::Agreement, term(s) > forgotten, "a term has had two leaders");
+    });
+}
+
+/// `a` has two saved records that the sealed partition lacks, and is down.
+fn seal_a_fork(s: &mut Stage, later_records: usize) -> usize {
+    s.allow_forks();
+    let [a, b, c] = s.members(P1);
+    s.save(Van(1));
+    s.wait(secs(2));
+    s.kill(c);
+    s.wait(secs(5));
+    s.assume(s.leader_of(METADATA).is_some());
+    let backup = s.back_up(b);
+    (0..2).for_each(|_| _ = s.save(Van(1)));
+    s.wait(secs(2));
+    s.kill(a);
+    s.restore(b, &backup, Restoration::Blocks);
+    [b, c].into_iter().for_each(|node| s.start(node));
+    s.write_through(b);
+    (0..later_records).for_each(|_| _ = s.save(Van(2)));
+    s.rolled(P1);
+    s.wait(secs(3));
+    a
+}
+
+#[test]
+fn saved_records_are_set_aside_before_a_sealed_file_that_lacks_them_takes_their_place() {
+    for later_records in [2, 5] {
+        Scenario::of(3, 1).losing_records().play(|s| {
+            let a = seal_a_fork(s, later_records);
+            s.start(a);
+            s.wait(secs(10));
+            expect_set_aside(s, a, P1, 2);
+        });
+    }
+}
+
+/// All that it has to compare with is the ending in the map, which is that of any partition that went on without it.
+#[test]
+#[should_panic(expected = "has set aside 0 records")]
+fn known_issue_saved_records_are_deleted_if_the_sealed_file_that_lacks_them_has_other_holders() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        let leader = s.leader(P1);
+        let id = s.id_of(leader).unwrap();
+        let a = seal_a_fork(s, 5);
+        s.join();
+        s.until("another holds the file", |world| !world.map().should_hold(id, P1));
+        s.start(a);
+        s.wait(secs(10));
+        expect_set_aside(s, a, P1, 2);
     });
 }

@@ -11,6 +11,7 @@
 mod chunk;
 mod file;
 mod footer;
+mod fork;
 mod majority;
 mod order;
 mod patchwork;
@@ -26,6 +27,7 @@ pub(crate) use chunk::Row;
 pub use chunk::{Chunk, Index};
 pub use file::{Pieces, Region, SegmentFile};
 pub use footer::{Footer, ProducerCounts};
+pub use fork::ForkCheck;
 pub use order::by_offset;
 #[cfg(test)]
 pub use patchwork::Remaining;

@@ -13,7 +13,7 @@ use super::majority::DamagedCopies;
 use super::patchwork::{Patchwork, remaining_entries};
 use super::splice::splice;
 use super::stub::{self, Effort, Stub};
-use super::{Chunk, Footer, Region, SegmentFile};
+use super::{Chunk, Footer, ForkCheck, Region, SegmentFile};
 use crate::error::{WriteError, if_intact};
 use crate::{Fatal, FileName, Options};
 
@@ -77,6 +77,9 @@ pub struct Repair {
     /// The cluster's, which says what may be asked for.
     pub(crate) version: Version,
     digest: Digest,
+    pub(crate) fork_check: ForkCheck,
+    /// The copy is whole, and waits for the log's records after this index to be set aside.
+    pub(crate) forked_after: Option<u64>,
     unsynced_bytes: usize,
     checked_bytes: u64,
 }
@@ -153,6 +156,8 @@ impl Repair {
             draft,
             copies,
             patchwork: None,
+            fork_check: ForkCheck::default(),
+            forked_after: None,
             version: Version::NONE,
             digest,
             unsynced_bytes,
@@ -297,6 +302,7 @@ impl Repair {
             }
             if let Some(chunk) = chunk.filter(|_| self.is_copy()) {
                 let Ok(entries) = chunk.decode(&self.file, ours) else { return self.reject() };
+                self.fork_check.compare(&entries);
                 let blocks = entries.iter().map(|entry| &entry.block).filter(|block| !block.is_empty());
                 self.digest = blocks.fold(self.digest, |digest, block| digest.then(block));
             }
@@ -358,6 +364,10 @@ impl Repair {
         let SegmentFile { disk, partition, name } = &self.file;
         if self.is_copy() && self.ending.is_none_or(|ending| ending.digest != self.digest) {
             return self.reject();
+        }
+        self.forked_after = self.forked_after.or(std::mem::take(&mut self.fork_check).fork());
+        if self.forked_after.is_some() {
+            return Ok(Progress::Paused);
         }
         disk.sync(*name)?;
         disk.evict(*name, 0..self.footer.as_ref().map_or(0, Footer::at));

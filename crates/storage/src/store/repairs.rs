@@ -8,7 +8,7 @@ use tidelog_protocol::{Ending, LogId, PartitionId};
 
 use super::{Event, Glance, Scrubbed, Store};
 use crate::error::if_intact;
-use crate::segment::{Part, Progress, Repair, SegmentFile};
+use crate::segment::{ForkCheck, Part, Progress, Repair, SegmentFile};
 use crate::{Fatal, FileName, Lane, Unavailable};
 
 /// A step of a repair or a scrub covers about this many chunks.
@@ -65,10 +65,15 @@ impl Store {
     pub fn plan_repair(&mut self, id: PartitionId, ending: Option<Ending>) -> Option<Box<Repair>> {
         let window_bytes = self.window_bytes();
         let damaged_at = self.shared.damage.borrow().place(id);
-        if !self.has_sealed(id) && ending.is_some() {
+        if let Some(Ending { position: end, .. }) = ending.filter(|_| !self.has_sealed(id)) {
             let file =
                 SegmentFile { name: FileName::Incoming(id), ..SegmentFile::sealed(&self.shared.disk, id) };
-            return Some(Box::new(Repair::new(file, ending, 0, window_bytes)));
+            let mut copy = Box::new(Repair::new(file, ending, 0, window_bytes));
+            if let Some(log) = self.logs.get(&LogId::Partition(id)) {
+                let outline = &log.state().content.outline;
+                copy.fork_check = ForkCheck::new(outline.terms.clone(), outline.committed.min(end.index));
+            }
+            return Some(copy);
         }
         let mut repair = Box::new(Repair::new(self.file_of(id)?, ending, damaged_at, window_bytes));
         if !self.has_sealed(id) {
@@ -88,7 +93,12 @@ impl Store {
         let options = self.shared.options;
         repair.version = self.version;
         self.copying.extend(repair.is_copy().then_some(partition));
-        let work = move || (repair.step(answer.as_deref(), &options), repair);
+        let set_aside = repair.forked_after.and_then(|index| self.plan_setting_aside_after(partition, index));
+        let work = move || {
+            let result = set_aside.map_or(Ok(()), |write| write());
+            repair.forked_after.take_if(|_| result.is_ok());
+            (result.and_then(|()| repair.step(answer.as_deref(), &options)), repair)
+        };
         self.spawn(Lane::Write, work, move |store, (result, mut repair)| {
             let mut progress = store.unless_full(result)?.unwrap_or(Progress::NoRoom);
             if store.copying.remove(&partition) {

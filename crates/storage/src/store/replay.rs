@@ -20,6 +20,8 @@ pub struct Replay {
     pub travelled_bytes: u64,
     /// Each node that some write has named, and the last write that did.
     pub owners: BTreeMap<NodeId, u64>,
+    /// Some write has ended with its node's id.
+    pub has_named_writes: bool,
     /// The last write that was needed and could not be read.
     pub last_lost: Option<u64>,
     /// Notes that outlived the basics that they belong with.
@@ -61,7 +63,10 @@ impl Replay {
                 self.owners.insert(basics.node, write);
                 self.basics = Some(basics);
             }
-            Op::Owner(node) => _ = self.owners.insert(node, write),
+            Op::Owner(node) => {
+                self.owners.insert(node, write);
+                self.has_named_writes = true;
+            }
             Op::Note(key, value) => {
                 self.basics
                     .as_mut()

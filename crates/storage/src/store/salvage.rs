@@ -60,7 +60,11 @@ impl Salvage {
         }
         let node = named_in_wal.unwrap_or(new_node);
         let blank = Manifest { version: Version::NONE, revision: 0, node, files: wal_files, next_shared: 0 };
-        let (mut manifest, manifests_agree) = loaded.unwrap_or((blank, false));
+        let (mut manifest, mut manifests_agree) = loaded.unwrap_or((blank, false));
+        // Once its writes have named it they must all do so, even if the manifests are lost.
+        if replay.has_named_writes && manifest.version < Version::SAFEGUARDS {
+            (manifest.version, manifests_agree) = (Version::SAFEGUARDS, false);
+        }
         manifest.next_shared = manifest.next_shared.max(shared.last().map_or(0, |last| last + 1));
 
         for partition in sealed.clone() {
@@ -160,6 +164,13 @@ fn replay_own(
     let mut strangers = Vec::new();
     loop {
         let scan = Scan::without(disk.clone(), files, &strangers)?;
+        let nameless =
+            loaded.as_ref().map_or(Ok(Vec::new()), |(manifest, _)| scan.nameless(manifest.node))?;
+        if !nameless.is_empty() {
+            tracing::warn!(file = %nameless[0].name(), "a write-ahead file is not this node's, and is taken for lost");
+            strangers.extend(nameless);
+            continue;
+        }
         let replay = Replay::run(&scan, options)?;
         let is_other = |node: &NodeId| loaded.as_ref().is_some_and(|(manifest, _)| manifest.node != *node);
         let write =

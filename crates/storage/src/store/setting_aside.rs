@@ -49,8 +49,25 @@ impl Store {
         let file = self.file_of(partition)?;
         let remainder = match self.has_sealed(partition) {
             true => Remainder::SealedFile(kept),
-            false => Remainder::of_log(&self.logs[&LogId::Partition(partition)].state().content, kept)?,
+            false => {
+                let content = &self.logs[&LogId::Partition(partition)].state().content;
+                Remainder::of_log(content, last_shared_index(content, kept.position))?
+            }
         };
+        Some(move || remainder.write(&file))
+    }
+
+    /// The same, for a log that has been found to part from the partition's sealed file after that index.
+    pub(super) fn plan_setting_aside_after(
+        &self,
+        partition: PartitionId,
+        index: u64,
+    ) -> Option<impl FnOnce() -> Result<(), WriteError> + use<>> {
+        marks::reached("storage: a log has forked from its sealed file");
+        tracing::error!(%partition, index, "its log has forked from the sealed file: another node's disk went back in time");
+        let remainder =
+            Remainder::of_log(&self.logs.get(&LogId::Partition(partition))?.state().content, index)?;
+        let file = self.file_of(partition)?;
         Some(move || remainder.write(&file))
     }
 
@@ -112,8 +129,8 @@ pub(super) fn count_records(disk: &dyn Disk, files: &[FileName], earlier: &Count
 }
 
 impl Remainder {
-    fn of_log(content: &Content, Ending { position: end, .. }: Ending) -> Option<Self> {
-        let (image, after_index) = (content.image(), last_shared_index(content, end));
+    fn of_log(content: &Content, after_index: u64) -> Option<Self> {
+        let image = content.image();
         let mut chunks = image.outline.chunks;
         chunks.retain(|chunk| chunk.last_index > after_index);
         let has_records = |entry: &Entry| entry.index > after_index && !entry.block.is_empty();
@@ -146,6 +163,7 @@ impl Remainder {
             }
         }
         if records > 0 {
+            disk.resize(name, at)?;
             disk.sync(name)?;
             disk.sync_folder()?;
             marks::reached("storage: records set aside");

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidelog_protocol::{FastMap, codec, marks};
+use tidelog_protocol::{FastMap, NodeId, codec, marks};
 
 use super::files::{Files, Head};
 use super::manifest::WalFile;
 use super::sectors::{self, Sector};
-use super::{Batch, Manifest, Writer};
+use super::{Batch, Manifest, Op, Writer};
 use crate::disk::SECTOR_BYTES;
 use crate::{Disk, Fatal, FileName, Options};
 
@@ -86,6 +86,34 @@ impl Scan {
         Ok(self.find(write)?.map(|(_, extent)| extent.file))
     }
 
+    /// The files that end in a write which names nobody, though `node` had by then begun to name itself in each.
+    pub fn nameless(&self, node: NodeId) -> Result<Vec<WalFile>, Fatal> {
+        let extents = || self.extents.iter().flat_map(|(write, all)| all.iter().map(move |it| (*write, *it)));
+        let (oldest, newest) =
+            (self.first_in_each_file(extents())?, self.first_in_each_file(extents().rev())?);
+        let named =
+            oldest.iter().chain(&newest).filter(|(.., batch)| batch.ops.last() == Some(&Op::Owner(node)));
+        let Some(named_from) = named.map(|(_, write, _)| *write).min() else { return Ok(Vec::new()) };
+        let is_nameless =
+            |batch: &Batch| !batch.ops.iter().any(|op| matches!(op, Op::Owner(_) | Op::Basics(_)));
+        let nameless = newest.iter().filter(|(_, write, batch)| *write >= named_from && is_nameless(batch));
+        Ok(nameless.map(|(file, ..)| *file).collect())
+    }
+
+    /// For each file, the first of `writes` that is whole in it.
+    fn first_in_each_file(
+        &self,
+        writes: impl Iterator<Item = (u64, Extent)>,
+    ) -> Result<Vec<(WalFile, u64, Batch)>, Fatal> {
+        let mut found: Vec<(WalFile, u64, Batch)> = Vec::new();
+        for (write, extent) in writes {
+            if found.iter().all(|(file, ..)| *file != extent.file) {
+                found.extend(self.recover(write, &extent)?.map(|batch| (extent.file, write, batch)));
+            }
+        }
+        Ok(found)
+    }
+
     /// Whether writes after the last whole one may have been durable.
     pub fn is_suspect(&self) -> bool {
         self.is_copy || self.is_cut
@@ -155,12 +183,16 @@ impl Scan {
 
     fn find(&self, write: u64) -> Result<Option<(Batch, Extent)>, Fatal> {
         for extent in self.extents.get(&write).into_iter().flatten() {
-            let payload = sectors::recover(write, extent.sectors, &mut self.sectors(extent)?);
-            if let Some(batch) = payload.and_then(|payload| codec::decode(&payload).ok()) {
+            if let Some(batch) = self.recover(write, extent)? {
                 return Ok(Some((batch, *extent)));
             }
         }
         Ok(None)
+    }
+
+    fn recover(&self, write: u64, extent: &Extent) -> Result<Option<Batch>, Fatal> {
+        let payload = sectors::recover(write, extent.sectors, &mut self.sectors(extent)?);
+        Ok(payload.and_then(|payload| codec::decode(&payload).ok()))
     }
 
     /// Only the write after the last whole one can have been torn, and tearing garbles no sector.
