@@ -23,7 +23,7 @@ at a boot and in place, reboots after clean stops, and clones without any sign.
 On the way, a leader of a quiet group whose first handover had failed turned out never to try again, so that its node ran into the 3 s limit and named no witness. It now looks again, and the last word is said after 2 s in any case.
 
 Seed 2294 found a deadlock. Two replicas in doubt waited for the longest log, whose file only they could repair, with entries that they did not know to be committed. They now take its word for that.
-That seed then passed, but the scenario written for it passes without the fix too, so no test holds it.
+Test: `the_longest_log_needs_an_entry_that_only_it_knows_to_be_committed`.
 
 Seed 6305 found that a kill between a run's first write and its count left the next start in doubt. A run that is proved is now counted from its start.
 
@@ -77,6 +77,7 @@ Test: `a_witness_that_is_cut_off_for_a_whole_run_has_no_old_disk_to_vouch_for`.
 **Cost.** If A is down when B stops, and C dies before B is back, A and B wait for `node give-up` or `--trust-disk`. No seal is forced. Stopping a whole cluster in turn would often have come to that, so
 a member that has itself stopped cleanly in the last 30 s is no reason to name a witness. A reboot in that time then waits for it.
 `a_witness_that_was_down_meanwhile_does_not_vouch` saved a record during just such a run. Its witness now meets that run before it is killed.
+The random search met the wait in 2 seeds of 4,000 (2266 and 2867). The majority that it heals now includes the witnesses that its nodes have yet to meet, with the same five seconds.
 
 **Why a clean reboot waits if a replica dies after the stop.** B cannot know which of the two will die, so each would have to be able to vouch alone. Then B can reboot on A's word while C is cut off, save a record with A, and go back
 to the snapshot on C's word. Naming one in every case would cover half of the deaths, but by the rule above every ordinary restart would then depend on that one node. Both waits have a test in `doubt_left.rs`.

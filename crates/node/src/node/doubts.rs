@@ -11,7 +11,7 @@ use tidelog_protocol::{LogId, Member, NodeId, PartitionId, Version};
 use super::Node;
 use crate::message::{ControllerRequest, PeerMessage};
 use crate::notices::Notices;
-use crate::witness::{Farewell, Message, forget_unmet};
+use crate::witness::{Farewell, Message, forget_unmet, load_unmet};
 
 impl Node {
     /// Call this after the groups have had their turn.
@@ -34,6 +34,11 @@ impl Node {
     /// Whether a restart of the process would find any log in doubt for lack of proof.
     pub fn is_in_doubt(&self) -> bool {
         !self.cx.suspicion.doubt.is_over() || self.cx.store.durable() < self.cx.suspicion.doubt_write
+    }
+
+    /// The nodes that it, or its next run, must meet before it promises anything in some group.
+    pub fn unmet_witnesses(&self) -> BTreeSet<NodeId> {
+        load_unmet(&self.cx.store).into_iter().map(|(_, witness)| witness).collect()
     }
 
     /// Once it has handed over all that it can, a node that is stopping takes no more part in any group.

@@ -10,7 +10,8 @@ use crate::{Checked, World, require};
 /// Gives up every lost disk that a group waits for. All faults must have ended. Says whether the run can go on.
 pub(super) fn give_up(world: &mut World) -> Checked<bool> {
     for _ in 0..3 {
-        if world.nodes().any(|node| world.has_unproven_disk(node) && world.is_running(node)) {
+        let may_wait = |node| world.has_unproven_disk(node) || world.unmet_witnesses(node).next().is_some();
+        if world.nodes().any(|node| may_wait(node) && world.is_running(node)) {
             world.run_for(secs(3))?;
         }
         for node in world.awaited_in_vain() {

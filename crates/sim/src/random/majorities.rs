@@ -124,7 +124,10 @@ fn choose_core(
 ) -> Option<BTreeSet<usize>> {
     let groups = groups(world);
     let is_enough = |core: &BTreeSet<usize>| {
+        // A node that stopped while a member was away has named another, which it must meet again.
+        let is_inside = |witness| world.node_of(witness).is_some_and(|node| core.contains(&node));
         core.first().is_some_and(|first| *first < seeds)
+            && core.iter().all(|node| world.unmet_witnesses(*node).all(is_inside))
             && groups.iter().all(|group| holds_majority(core, group, world))
     };
     let mut candidates: Vec<_> = world.nodes().filter(|node| !spoilt.contains(node)).collect();

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use tidelog_client::machine::Stakes;
 use tidelog_control::Standing;
-use tidelog_protocol::Address;
 use tidelog_protocol::wire::{AdminChange, GiveUp, Request, Response};
+use tidelog_protocol::{Address, NodeId};
 
 use super::World;
 use crate::dice::{ms, secs};
@@ -15,6 +15,11 @@ impl World {
     /// Whether a node's machine has booted, and the node has not caught up since.
     pub fn has_unproven_disk(&self, node: usize) -> bool {
         self.servers[node].is_unproven
+    }
+
+    /// The witnesses that a node named at a stop, and has not met since.
+    pub fn unmet_witnesses(&self, node: usize) -> impl Iterator<Item = NodeId> {
+        self.servers[node].unmet_witnesses.iter().copied()
     }
 
     /// Does what `tidelog node give-up` does for the address of `node`. Gives the reason if it is refused.

@@ -38,6 +38,8 @@ pub(super) struct Server {
     pub own_store: Option<ObjectStore>,
     /// It has booted, and its node has not caught up since.
     pub is_unproven: bool,
+    /// Those that it named at a stop, and has not met since.
+    pub unmet_witnesses: std::collections::BTreeSet<NodeId>,
 }
 
 pub(super) struct Process {
@@ -73,6 +75,7 @@ impl Server {
             is_scrapped,
             own_store: None,
             is_unproven: false,
+            unmet_witnesses: Default::default(),
         }
     }
 
@@ -213,6 +216,9 @@ impl World {
         let next_job = next_job.min(process.store_jobs.begin(moment.real, store, &mut process.node));
         let has_unread = process.wait.clients_at.is_none() && !process.unread.is_empty();
         server.is_unproven &= process.node.is_in_doubt();
+        if process.is_stopping || !server.unmet_witnesses.is_empty() {
+            server.unmet_witnesses = process.node.unmet_witnesses();
+        }
         self.wake_at(host, if has_unread || self.net.has_arrivals(host) { moment.real } else { next_job });
         self.observe_node(index)?;
         Ok(wake_at)
