@@ -20,3 +20,12 @@ The test is `test_a_repeat_from_before_the_last_five_batches_is_called_saved`.
 **A second reader** found that a raised epoch doubles a batch through the *same* node too, if that node stored it in time and only the answer was lost. docs/kafka.md said otherwise.
 `test_a_batch_whose_answer_is_lost_is_stored_once_if_its_producer_raises_its_epoch` is expected to fail. No exact fix exists: the nodes see the same if the answer arrived, and the next batch is just like it.
 To compare the records' times as well would make that rare, but would turn a double into an acknowledged record that is lost. Nodes could tell each other of the batches that they have timed out, which was not tried.
+
+## It fails loudly now
+
+The twins are real, so no answer of success is right for both: to store the batch may double it, and not to may lose it. An error is true of both. A row now has the checksums of its batches' times, and a batch that is
+one of the last five down to those, under a later epoch, gets `UNKNOWN_SERVER_ERROR` and is not stored. librdkafka had doubled all three of its unanswered batches in
+`test_librdkafka_doubles_nothing_when_it_raises_its_epoch_with_answers_lost`, and now doubles none. The test by hand asked for success, and is replaced by `test_a_batch_whose_answer_is_lost_is_not_stored_again_under_a_new_epoch`.
+
+**Cost.** Such records are reported as failed though they are almost surely stored, and an application that sends them again doubles them itself. It happens only beside a batch that has failed for good.
+Each failure raises the epoch again, so a producer whose batches are all alike, times too, has up to 16 refused. A client that cut its records into other batches would not be recognised.

@@ -20,3 +20,26 @@ is taken for its retry, even if its time differs.
 
 **A second reader** wrote what is left as two tests in `test_known_issues.py`, which are expected to fail. No slot can fix either. Each has a twin with the same requests in the same order,
 and the opposite right answer: a retry that KafkaJS gave a new time, and a record that was acknowledged and then sent again on purpose. A retry that comes over two minutes after its batch was displaced is doubled too.
+
+## A refusal tells the twins apart
+
+That argument held only for a node that must answer the first request. One that refuses it, with an error that KafkaJS retries, sees [what comes next](../../crates/kafka/src/contests.rs).
+
+| a batch that | is one of | and after a refusal |
+|---|---|---|
+| has a stored one's numbers, and other records | the next send; a request that was given up | only the first has a producer that goes on under those numbers, on that connection |
+| has a stored one's records, and other times | a retry; new readings with their caller's times | the first has moved on with the clock, and the second comes back unchanged |
+
+A row now has a checksum of each batch's times too. The tests are in `test_retries.py`, most with the real client behind a proxy that loses answers, and in `row/tests.rs`.
+
+**What failed on the way.** Taking any other times for a retry lost a record when twelve tasks sent the same value. They must move as a clock does, and no batch like them may have come back unchanged.
+Sarama sets new times after a lost connection but not after a refusal, so the rule would double its retries. It is left out by its ApiVersions, or by its batches' missing latest time. That was read in its source, and not run.
+A Sarama that does neither, on a Produce version up to 7, can have such a retry doubled. A leader that also remembered whom it had refused would have let sends to several slots refuse each other for ever.
+
+**Cost.** One more backoff, 300 ms at first and twice the last after a failover, for a retry of a stored batch. A row grows from 104 to 128 bytes. The format is new.
+
+**What is left,** each with a twin that no node can tell from it:
+- While a refused record waits for its retry, another task sends the same one with the time of its call. The node sees one record's times move with the clock, as in every ordinary retry. To wait for the first to come back would
+  hold those for KafkaJS's longest backoff, 30 s. `test_a_kafkajs_record_is_stored_if_it_is_sent_while_one_just_like_it_waits_to_be_retried` is expected to fail.
+- A record whose time KafkaJS sets is one with a failed record just like it. Its caller was told of one success, and the log has one such record, at that offset.
+- The very request that follows a refusal is given up too, and overtaken on its way to the leader. It is then doubled, as before.

@@ -8,6 +8,7 @@ use kafka_protocol::protocol::StrBytes;
 use tidelog_protocol::timing::RETRY;
 
 use crate::brokers::Cluster;
+use crate::contests::Contests;
 use crate::departures::Prompts;
 use crate::group_state::GroupState;
 use crate::readers::Readers;
@@ -22,6 +23,7 @@ pub(crate) struct Connection {
     pub find_brokers: FindBrokers,
     pub begin_write: BeginWrite,
     pub prompts: Mutex<Prompts>,
+    pub contests: Mutex<Contests>,
     pub groups: Mutex<GroupState>,
     pub readers: Readers,
     /// For what is small, when its credential's rooms are full.

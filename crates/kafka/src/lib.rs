@@ -10,6 +10,7 @@
 //! | `sasl` | who is asking |
 //! | `requests` | what each request means |
 //! | `gaps` | how a producer is told that its batches are out of order |
+//! | `contests` | how KafkaJS is made to show whether a batch is new |
 //! | `claims` | when a key may go to another slot than the topic's choice |
 //! | `settings` | what Kafka calls a stream's settings |
 //! | `groups` | the same, for consumer groups |
@@ -22,6 +23,7 @@ mod arrival;
 mod brokers;
 mod claims;
 mod connection;
+mod contests;
 mod context;
 mod departures;
 mod error;
@@ -52,6 +54,7 @@ use tidelog_security::{ClusterKey, NodeIdentity};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::time::timeout;
 
+use contests::Contests;
 use context::Connection;
 use readers::ReaderRooms;
 use room::Rooms;
@@ -102,9 +105,11 @@ impl Service {
     ) {
         let serving = async {
             let mut input = BufReader::with_capacity(READ_BUFFER_BYTES, input);
+            let mut contests = Contests::default();
             let (caller, session) = match &self.key {
                 Some(key) => {
-                    let authenticating = sasl::authenticate(&mut input, &mut output, key, &self.deputy);
+                    let authenticating =
+                        sasl::authenticate(&mut input, &mut output, key, &self.deputy, &mut contests);
                     let (caller, session) = timeout(GREETING_TIME, Box::pin(authenticating)).await??;
                     (Some(caller), session)
                 }
@@ -118,6 +123,7 @@ impl Service {
                 groups,
                 readers,
                 prompts,
+                contests: contests.into(),
                 room: session.rooms.for_connection(),
             };
             let refused = async { until_refused(caller?).map(Some).await };

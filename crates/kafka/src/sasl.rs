@@ -16,6 +16,7 @@ use tidelog_protocol::wire::Refusal;
 use tidelog_security::{ClusterKey, Proof, Secret};
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use crate::contests::Contests;
 use crate::requests;
 use crate::session::Session;
 use crate::wire::{self, Label, send};
@@ -30,9 +31,11 @@ pub(crate) async fn authenticate(
     output: &mut (impl AsyncWrite + Unpin),
     key: &ClusterKey,
     deputy: &Deputy<Session>,
+    contests: &mut Contests,
 ) -> Result<(CredentialId, Arc<Session>)> {
     let (mut label, mut frame) = read(input).await?;
     while label.key == ApiVersionsRequest::KEY {
+        contests.on_api_versions(label.version);
         send(output, requests::versions(label)?).await?;
         (label, frame) = read(input).await?;
     }

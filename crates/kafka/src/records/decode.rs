@@ -18,6 +18,8 @@ const TRANSACTIONAL: i16 = 3 << 4;
 pub(crate) struct Batch<'a> {
     /// An idempotent producer's batches have one.
     pub sequence: Option<Sequence>,
+    /// Its header gives the latest time of its records.
+    pub has_latest_time: bool,
     base_timestamp: i64,
     count: i32,
     codec: i16,
@@ -36,7 +38,7 @@ impl<'a> Batch<'a> {
             return Err(CorruptMessage);
         }
         let (attributes, last_offset_delta) = (header.get_i16(), header.get_i32());
-        let (base_timestamp, _max_timestamp) = (header.get_i64(), header.get_i64());
+        let (base_timestamp, max_timestamp) = (header.get_i64(), header.get_i64());
         let (producer, epoch, first, count) =
             (header.get_i64(), header.get_i16(), header.get_i32(), header.get_i32());
         if attributes & TRANSACTIONAL != 0 {
@@ -50,7 +52,14 @@ impl<'a> Batch<'a> {
             (Ok(producer), Ok(epoch), Ok(first)) => Some(Sequence { producer, epoch, first }),
             _ => return Err(InvalidRecord),
         };
-        Ok(Self { sequence, base_timestamp, count, codec: attributes & CODEC, records })
+        Ok(Self {
+            sequence,
+            has_latest_time: max_timestamp >= 0,
+            base_timestamp,
+            count,
+            codec: attributes & CODEC,
+            records,
+        })
     }
 
     /// Its records have no hashes yet.

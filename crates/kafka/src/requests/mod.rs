@@ -18,8 +18,8 @@ use kafka_protocol::messages::{self, ApiKey, ApiVersionsResponse};
 use kafka_protocol::protocol::Request;
 
 use crate::arrival::{Answer, Arrival, Pending, despite_hang_up};
-use crate::groups;
 use crate::wire::Label;
+use crate::{groups, lock};
 
 const PRODUCE: i16 = ApiKey::Produce as i16;
 const OFFSET_COMMIT: i16 = ApiKey::OffsetCommit as i16;
@@ -86,7 +86,10 @@ pub(crate) async fn begin(arrival: Arrival) -> Result<Pending> {
         AT_ONCE.iter().any(|&(key, min, max)| key == label.key && (min..=max).contains(&label.version));
     match label.key {
         PRODUCE if is_listed => produce::begin(arrival).await,
-        API_VERSIONS => Ok(Box::pin(async move { Ok(Answer { frame: versions(label)?, context: None }) })),
+        API_VERSIONS => {
+            lock(&arrival.connection.contests).on_api_versions(label.version);
+            Ok(Box::pin(async move { Ok(Answer { frame: versions(label)?, context: None }) }))
+        }
         OFFSET_COMMIT if is_listed => Box::pin(groups::commits::begin(arrival)).await,
         // Connect hangs up without waiting for the answer, and its tasks would stand still for a session timeout.
         LEAVE_GROUP => Box::pin(in_turn(arrival)).await.map(despite_hang_up),

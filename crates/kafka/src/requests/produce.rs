@@ -15,14 +15,15 @@ use tidelog_protocol::timing::{REQUEST_TIMEOUT, RETRY};
 use tidelog_protocol::wire::Refusal;
 use tidelog_protocol::{MAX_KEY_BYTES, Stream};
 
-use crate::PATIENCE;
 use crate::arrival::{Answer, Arrival, Pending};
+use crate::contests::Print;
 use crate::context::Context;
 use crate::departures::should_refuse_batch;
 use crate::error::{Error, Result};
 use crate::records::Batch;
 use crate::session::Session;
 use crate::topic::Topic;
+use crate::{PATIENCE, lock};
 
 /// After one that takes this long to copy, other connections have their turn.
 const LONG_BATCH: Duration = Duration::from_micros(200);
@@ -34,6 +35,7 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     let label = arrival.label;
     let (mut cx, request) = arrival.decode::<ProduceRequest>().await?;
     cx.write = (cx.connection.begin_write)();
+    let is_listening = lock(&cx.connection.contests).on_request();
     let mut topics = Vec::with_capacity(request.topic_data.len());
     for data in request.topic_data {
         let topic = match (&request.transactional_id, request.acks) {
@@ -52,7 +54,7 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
             let began = Instant::now();
             slots.push((
                 slot.index,
-                queue(&cx, (&data.name, if has_room { &topic } else { &stuck }), &slot).await,
+                queue(&cx, (&data.name, if has_room { &topic } else { &stuck }), &slot, is_listening).await,
             ));
             // A request may hold thousands of batches that each take milliseconds to decompress.
             if began.elapsed() > LONG_BATCH {
@@ -68,14 +70,15 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     }
 
     Ok(Box::pin(async move {
-        let mut response = ProduceResponse::default();
+        let (mut response, mut verdicts) = (ProduceResponse::default(), Verdicts::default());
         for (name, slots) in topics {
             let mut topic = TopicProduceResponse::default().with_name(name);
             for (index, queued) in slots {
-                topic.partition_responses.push(outcome(index, queued, &cx.session).await);
+                topic.partition_responses.push(describe(index, verdicts.wait_for(queued, &cx.session).await));
             }
             response.responses.push(topic);
         }
+        verdicts.report(&cx);
         if request.acks != 0 {
             return Ok(Answer { frame: label.encode(&response)?, context: Some(cx) });
         }
@@ -106,6 +109,7 @@ async fn queue(
     cx: &Context,
     (name, topic): (&str, &Result<Topic>),
     data: &PartitionProduceData,
+    is_listening: bool,
 ) -> Result<Queued> {
     let (slot, theirs) = (data.index as u32, Batch::decode(data.records.as_deref().unwrap_or_default()));
     let (session, sequence) = (&cx.session, theirs.as_ref().ok().and_then(|it| it.sequence));
@@ -113,7 +117,7 @@ async fn queue(
         Ok(topic) if should_refuse_batch(cx, (topic.stream.id, slot), sequence) => {
             Err(ResponseError::NotLeaderOrFollower.into())
         }
-        Ok(topic) => append(session, topic, slot, &theirs).await,
+        Ok(topic) => append(cx, (topic, slot), &theirs, is_listening).await,
         Err(error) => Err(error.clone()),
     };
     if let (Err(_), Some(sequence)) = (&queued, sequence) {
@@ -123,15 +127,18 @@ async fn queue(
 }
 
 async fn append(
-    session: &Session,
-    topic: &Topic,
-    slot: u32,
+    Context { session, connection, version, .. }: &Context,
+    (topic, slot): (&Topic, u32),
     theirs: &std::result::Result<Batch<'_>, ResponseError>,
+    is_listening: bool,
 ) -> Result<Queued> {
     let mut ours = SlotBatch::new(topic.slots, slot).ok_or(ResponseError::UnknownTopicOrPartition)?;
     let theirs = theirs.as_ref().map_err(|error| *error)?;
     let producer = theirs.sequence.map(|it| it.producer);
+    let may_be_kafkajs = lock(&connection.contests).may_be_kafkajs(*version, theirs.has_latest_time);
+    let mut print = producer.filter(|_| may_be_kafkajs).map(|it| Print::new(topic.stream.id, slot, it));
     let copied = theirs.for_each(|record| {
+        print.iter_mut().for_each(|it| it.add(&record));
         // Told that a small batch is too large, Java's producer would split it and send it again for ever.
         let is_key = record.key.len() > MAX_KEY_BYTES;
         let kind = if is_key { ResponseError::InvalidRecord } else { ResponseError::MessageTooLarge };
@@ -147,13 +154,17 @@ async fn append(
         }
         claimed?;
     }
+    if let Some(print) = print {
+        ours.caution = lock(&connection.contests).caution(&print, is_listening);
+    }
+    ours.caution.doubts_new_epochs = producer.is_some();
     let appending = session.writer.append(&topic.stream, ours, theirs.sequence, PATIENCE);
-    Ok(Queued { appending, topic: topic.clone(), producer })
+    Ok(Queued { appending, topic: topic.clone(), producer, print })
 }
 
-async fn outcome(index: i32, queued: Result<Queued>, session: &Session) -> PartitionProduceResponse {
+fn describe(index: i32, outcome: Result<u64>) -> PartitionProduceResponse {
     let response = PartitionProduceResponse::default().with_index(index);
-    match async { queued?.offset(session).await }.await {
+    match outcome {
         Ok(offset) => response.with_base_offset(offset as i64),
         Err(Error { kind, message }) => {
             response.with_base_offset(-1).with_error_code(kind.code()).with_error_message(message)
@@ -165,28 +176,52 @@ struct Queued {
     appending: Appending,
     topic: Topic,
     producer: Option<u64>,
+    /// If it may be from KafkaJS.
+    print: Option<Print>,
 }
 
-impl Queued {
-    async fn offset(self, session: &Session) -> Result<u64> {
-        let Self { appending, topic, producer } = self;
-        appending.await.map_err(|error| match (error, producer) {
-            (AppendError::Gap, Some(producer)) => {
-                Error::new(session.gaps.error_for(producer), AppendError::Gap)
+/// What has become of a request's batches. KafkaJS sends them all again if any fails.
+#[derive(Default)]
+struct Verdicts {
+    prints: Vec<Print>,
+    contested: usize,
+    failed: usize,
+}
+
+impl Verdicts {
+    async fn wait_for(&mut self, queued: Result<Queued>, session: &Session) -> Result<u64> {
+        let Queued { appending, topic, producer, print } = queued.inspect_err(|_| self.failed += 1)?;
+        self.prints.extend(print);
+        appending.await.map_err(|error| {
+            self.failed += 1;
+            match (&error, producer) {
+                (AppendError::Gap, Some(producer)) => {
+                    return Error::new(session.gaps.error_for(producer), error);
+                }
+                (AppendError::MayBeStored, Some(producer)) => session.gaps.on_refused(producer),
+                (AppendError::Unclaimed, _) => session.claims.on_native_producers(&topic),
+                (AppendError::Contested, _) => self.contested += 1,
+                _ => {}
             }
-            (AppendError::Unclaimed, _) => {
-                session.claims.on_native_producers(&topic);
-                AppendError::Unclaimed.into()
-            }
-            (error, _) => error.into(),
+            error.into()
         })
+    }
+
+    fn report(self, cx: &Context) {
+        if self.failed > 0 && self.failed == self.contested {
+            lock(&cx.connection.contests).on_contested(self.prints);
+        }
     }
 }
 
 impl From<AppendError> for Error {
     fn from(error: AppendError) -> Self {
         let kind = match error {
-            AppendError::Gap | AppendError::Unclaimed => ResponseError::NotEnoughReplicas,
+            AppendError::Gap | AppendError::Unclaimed | AppendError::Contested => {
+                ResponseError::NotEnoughReplicas
+            }
+            // Of the errors that no client retries, only this one does not say that nothing was stored.
+            AppendError::MayBeStored => ResponseError::UnknownServerError,
             AppendError::NoRoom => ResponseError::KafkaStorageError,
             AppendError::Behind => ResponseError::OutOfOrderSequenceNumber,
             // Clients take it for success.

@@ -119,6 +119,10 @@ pub enum AckStatus {
     NoRoomForProducer,
     /// The batch is for a slot, and [has unclaimed keys](super::Batch::has_unclaimed_keys), but native producers have come.
     Unclaimed,
+    /// The batch is for a slot, which cannot judge it until its producer has sent it again: see [`Caution`](super::Caution).
+    Contested,
+    /// The batch is for a slot, which has the very same records under an earlier epoch, and did not store them again.
+    MayBeStored,
 }
 
 impl AckStatus {

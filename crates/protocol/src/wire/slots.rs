@@ -67,6 +67,7 @@ impl Batch<'_> {
     const CLAIMS: u128 = 1 << 81;
     const EPOCHS_BACK_AT: u32 = 82;
     const HAS_UNCLAIMED_KEYS: u128 = 1 << 90;
+    const CAUTION_AT: u32 = 91;
     const OWNER_AT: u32 = 96;
 
     /// Stands for its sender's credential. It is zero unless the cluster is secured.
@@ -108,6 +109,20 @@ impl Batch<'_> {
         Self { producer, first_seq: self.first_seq | u64::from(former.first) << 32, ..self }
     }
 
+    /// What its slot is not to guess.
+    pub fn caution(&self) -> Caution {
+        let bits = (self.producer.0 >> Self::CAUTION_AT) as usize;
+        let times = [Times::Afresh, Times::Unknown, Times::Own, Times::Afresh][bits >> 2 & 3];
+        Caution { doubts_new_epochs: bits & 1 != 0, may_be_given_up: bits & 2 != 0, times }
+    }
+
+    /// The same batch, saying so.
+    #[must_use]
+    pub fn with_caution(self, Caution { doubts_new_epochs, may_be_given_up, times }: Caution) -> Self {
+        let bits = u128::from(doubts_new_epochs) | u128::from(may_be_given_up) << 1 | (times as u128) << 2;
+        Self { producer: ProducerId(self.producer.0 | bits << Self::CAUTION_AT), ..self }
+    }
+
     /// Whether it has keys that belong in other slots, which have not been told since Kafka's producers have the whole topic.
     pub fn has_unclaimed_keys(&self) -> bool {
         self.producer.0 & Self::HAS_UNCLAIMED_KEYS != 0
@@ -134,6 +149,29 @@ impl Batch<'_> {
     pub fn claiming(self, slot: u32) -> Self {
         Self { producer: ProducerId(Self::CLAIMS | u128::from(slot)), ..self }
     }
+}
+
+/// Where numbers and records do not say whether a batch is new, a slot takes the likelier answer, unless it is told not to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Caution {
+    /// If it begins an epoch, and is a recent batch down to its times, it gets [`MayBeStored`](super::AckStatus::MayBeStored).
+    pub doubts_new_epochs: bool,
+    /// Its producer may have gone on without it, so it is [contested](super::AckStatus::Contested) if it has another's numbers.
+    pub may_be_given_up: bool,
+    /// What a difference in them means.
+    pub times: Times,
+}
+
+/// Where the times of a batch's records come from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Times {
+    /// They may be set at each try, so a repeat may have others.
+    #[default]
+    Afresh,
+    /// If only they tell it from a stored batch, it is [contested](super::AckStatus::Contested).
+    Unknown,
+    /// They are part of the records.
+    Own,
 }
 
 /// What a [claim](Batch::claimed_slot) wants. It is the batch's first number.

@@ -13,11 +13,12 @@ use tidelog_protocol::{Record, codec};
 const DISPLACED_SECONDS: u32 = 120;
 const MAX_DISPLACED: usize = 64;
 
-/// Checksums of a batch's records, without their times, which some clients set afresh at each try. Zero is unknown.
+/// Checksums of a batch's records, and apart from those of their times, which some clients set afresh at each try. Zero is unknown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Contents {
     pub all: u32,
     pub first_record: u32,
+    pub times: u32,
 }
 
 impl Contents {
@@ -27,6 +28,8 @@ impl Contents {
         // Checksums are linear, so without this a change in one field could undo a change in another.
         let mix = |sum: u32, part: u32| (sum ^ part).wrapping_mul(0x9e37_79b1).rotate_left(15);
         self.all = [key, value, headers, nulls].into_iter().fold(self.all ^ 1, mix).max(1);
+        let time = codec::checksum(&record.created_at.unwrap_or_default().0.to_le_bytes());
+        self.times = mix(self.times ^ 1, time).max(1);
         if self.first_record == 0 {
             self.first_record = self.all;
         }
@@ -55,6 +58,7 @@ pub(crate) struct Checks {
     pub(super) run: u32,
     /// Of each batch, the latest first.
     pub(super) sums: [u32; REMEMBERED_BATCHES],
+    pub(super) times: [u32; REMEMBERED_BATCHES],
     /// Of the latest batch's first record.
     pub(super) first_record: u32,
     pub(super) reuse: Option<Box<Reuse>>,
@@ -74,6 +78,7 @@ pub(super) struct Displaced {
     pub first: u32,
     pub next: u32,
     pub sum: u32,
+    pub times: u32,
     pub slot_offset: u64,
     pub second: u32,
 }

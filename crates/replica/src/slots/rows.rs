@@ -1,4 +1,4 @@
-//! A partition's rows, end to end, and an index of their places. A row costs about 115 bytes.
+//! A partition's rows, end to end, and an index of their places. A row costs about 140 bytes.
 
 use std::hash::BuildHasher;
 

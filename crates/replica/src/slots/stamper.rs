@@ -98,8 +98,16 @@ impl Stamper {
         let known = row(batch.owner()).or_else(|| row(0)).cloned();
         let forgotten = || table.slot(slot).forgotten.max(spec.forgotten_producers.lowest(slots.range(slot)));
         let Drafting { number: draft, second, .. } = drafting;
-        let sent_before_as = batch.sent_before_as();
-        let claim = Claim { sequence, count, follows: batch.unsettled > 0, contents, second, sent_before_as };
+        let (sent_before_as, caution) = (batch.sent_before_as(), batch.caution());
+        let claim = Claim {
+            sequence,
+            count,
+            follows: batch.unsettled > 0,
+            contents,
+            second,
+            sent_before_as,
+            caution,
+        };
         let next = sequence.after(count).first;
         let is_before_a_loss = |row: &Row| {
             table.slot(slot).next.saturating_sub(row.rank().0) >= LEAST_JUMP

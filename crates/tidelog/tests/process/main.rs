@@ -25,6 +25,7 @@ mod security;
 mod settings;
 mod slot_claims;
 mod slot_jumps;
+mod slot_retries;
 mod slots;
 mod stale_entry;
 mod strangers;

@@ -140,7 +140,9 @@ impl<T> Pool<T> {
             AckStatus::StaleEpoch
             | AckStatus::Behind
             | AckStatus::NoRoomForProducer
-            | AckStatus::Unclaimed => {
+            | AckStatus::Unclaimed
+            | AckStatus::Contested
+            | AckStatus::MayBeStored => {
                 self.refuse(owner, Refusal::Invalid(crate::Error::Protocol.to_string()))
             }
             AckStatus::Denied(why) => self.refuse(owner, Refusal::Denied(why)),

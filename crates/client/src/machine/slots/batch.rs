@@ -1,6 +1,7 @@
 //! Records on their way into one slot, and why they may not get there.
 
 use tidelog_protocol::frame::MAX_REQUEST_BYTES;
+use tidelog_protocol::wire::Caution;
 use tidelog_protocol::{KeyHash, Record, Slots};
 
 /// With whatever else is in its frame, a batch must stay under a node's limit.
@@ -14,6 +15,8 @@ pub struct SlotBatch {
     pub(super) count: u32,
     strays: Vec<KeyHash>,
     pub(super) has_unclaimed_keys: bool,
+    /// What its slot is not to guess, if it has a sequence.
+    pub caution: Caution,
     pub(crate) encoded: Vec<u8>,
 }
 
@@ -43,6 +46,14 @@ pub enum AppendError {
     /// It [relied on the whole topic](SlotBatch::leave_unclaimed), and native producers have come since.
     #[error("native producers now write this topic too, so its keys must be claimed first")]
     Unclaimed,
+    /// It is not stored, and its [caution](SlotBatch::caution) kept the slot from guessing whether it is new.
+    #[error("the slot has a batch with the same numbers or records: send this one again")]
+    Contested,
+    /// It is stored already, unless its producer has made the same records twice, down to their times.
+    #[error(
+        "these records are probably stored: the slot has the same ones, with the same times, from this producer's earlier epoch"
+    )]
+    MayBeStored,
     /// It may or may not be stored. With a sequence, it is safe to send again.
     #[error("no answer came in time")]
     TimedOut,
@@ -66,6 +77,7 @@ impl SlotBatch {
             count: 0,
             strays: Vec::new(),
             has_unclaimed_keys: false,
+            caution: Caution::default(),
             encoded: Vec::new(),
         })
     }

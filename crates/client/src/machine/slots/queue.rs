@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidelog_protocol::timing::ACK_TIMEOUT;
-use tidelog_protocol::wire::{REMEMBERED_BATCHES, Sequence};
+use tidelog_protocol::wire::{Caution, REMEMBERED_BATCHES, Sequence};
 use tidelog_protocol::{FastMap, Instant, KeyHash, PartitionId, Random, StreamId, marks};
 
 use super::holes::{Holes, Place};
@@ -39,6 +39,7 @@ pub(super) struct Pending<T> {
     pub count: u32,
     pub records: Vec<u8>,
     pub has_unclaimed_keys: bool,
+    pub caution: Caution,
     /// The serial of its producer's previous batch, if that was unsettled when this came.
     previous: Option<u32>,
     deadline: Instant,
@@ -128,8 +129,8 @@ impl<T> Queue<T> {
         outcomes: &mut Outcomes<T>,
     ) {
         let (sequence, count, records) = (given.unwrap_or(self.own.0), batch.count, batch.encoded);
-        let ((joined, previous, sent_at), has_unclaimed_keys) =
-            (Default::default(), batch.has_unclaimed_keys);
+        let (has_unclaimed_keys, caution) = (batch.has_unclaimed_keys, batch.caution);
+        let (joined, previous, sent_at) = Default::default();
         let batch = Pending {
             token,
             joined,
@@ -137,6 +138,7 @@ impl<T> Queue<T> {
             count,
             records,
             has_unclaimed_keys,
+            caution,
             previous,
             deadline,
             sent_at,

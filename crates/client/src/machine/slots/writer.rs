@@ -257,6 +257,8 @@ impl<T> SlotWriter<T> {
             (AckStatus::StaleEpoch, Some(serial)) => settle(queue, serial, Err(AppendError::StaleEpoch)),
             (AckStatus::NoRoomForProducer, Some(serial)) => settle(queue, serial, Err(AppendError::NoRoom)),
             (AckStatus::Unclaimed, Some(serial)) => settle(queue, serial, Err(AppendError::Unclaimed)),
+            (AckStatus::Contested, Some(serial)) => settle(queue, serial, Err(AppendError::Contested)),
+            (AckStatus::MayBeStored, Some(serial)) => settle(queue, serial, Err(AppendError::MayBeStored)),
             (AckStatus::Pending, _) => queue.on_pending(now),
             (AckStatus::Referral(address), _) => {
                 if self.endpoints.on_referral(now, conn, partition, &address, net) {
@@ -283,7 +285,9 @@ impl<T> SlotWriter<T> {
                 | AckStatus::Behind
                 | AckStatus::StaleEpoch
                 | AckStatus::NoRoomForProducer
-                | AckStatus::Unclaimed,
+                | AckStatus::Unclaimed
+                | AckStatus::Contested
+                | AckStatus::MayBeStored,
                 _,
             ) => queue.pause(now, is_probe, self.endpoints.random()),
             (AckStatus::StreamDeleted, _) => return self.abandon(stream, &AppendError::StreamDeleted),
@@ -382,7 +386,10 @@ impl<T> SlotWriter<T> {
                 let batch = former.map_or(batch, |former| batch.having_been(former));
                 let batch = match pending.count {
                     0 => batch.claiming(place.slot),
-                    _ => batch.needing_no_offset().with_unclaimed_keys(pending.has_unclaimed_keys),
+                    _ => batch
+                        .needing_no_offset()
+                        .with_caution(pending.caution)
+                        .with_unclaimed_keys(pending.has_unclaimed_keys),
                 };
                 frames.add(conn, &batch, net);
                 bytes += records.len();

@@ -6,10 +6,13 @@ mod tests;
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::marks;
-use tidelog_protocol::wire::{AckStatus, REMEMBERED_BATCHES, Sequence};
+use tidelog_protocol::wire::{AckStatus, Caution, REMEMBERED_BATCHES, Sequence, Times};
 
 pub(super) use self::stored::take;
 use super::checks::{Check, Checks, Contents, Displaced, Reuse};
+
+/// A producer raises its epoch each time that a batch fails. One whose batches are all alike gets through after this many.
+const EPOCHS_IN_DOUBT: u16 = 16;
 
 /// A slot, a producer id, and the owner of the row.
 pub(super) type RowKey = (u16, u64, u32);
@@ -45,7 +48,7 @@ pub(super) struct Row {
     pub checks: Checks,
 }
 
-const _: () = assert!(size_of::<Row>() == 104);
+const _: () = assert!(size_of::<Row>() == 128);
 
 /// What to do with a batch that is not refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +72,7 @@ pub(super) struct Claim {
     pub contents: Contents,
     pub second: u32,
     pub sent_before_as: Option<(u16, u32)>,
+    pub caution: Caution,
 }
 
 impl Row {
@@ -86,11 +90,13 @@ impl Row {
         }
         if let Some(check) = check {
             let before = previous.map(|known| &known.checks);
-            let (run, [a, b, c, d, _]) = before.map_or(Default::default(), |it| (it.run, it.sums));
+            let (run, sums, times) = before.map_or(Default::default(), |it| (it.run, it.sums, it.times));
+            let push = |latest, [a, b, c, d, _]: [u32; REMEMBERED_BATCHES]| [latest, a, b, c, d];
             row.checks = Checks {
                 owner: check.owner,
                 run: run.saturating_add(Sequence::between(first, next)),
-                sums: [check.contents.all, a, b, c, d],
+                sums: push(check.contents.all, sums),
+                times: push(check.contents.times, times),
                 first_record: check.contents.first_record,
                 reuse: known.and_then(|it| it.reuse_after(batch, check)),
             };
@@ -115,6 +121,7 @@ impl Row {
             first: self.firsts[place],
             next: place.checked_sub(1).map_or(self.next, |later| self.firsts[later]),
             sum: self.checks.sums[place],
+            times: self.checks.times[place],
             slot_offset: self.steps[..place].iter().fold(self.slot_offset, |it, step| it - u64::from(*step)),
             second,
         })
@@ -155,10 +162,11 @@ impl Row {
     }
 
     /// Where the batch with just these numbers and records is.
-    fn find(&self, first: u32, next: u32, sum: u32) -> Option<u64> {
+    fn find(&self, first: u32, next: u32, sum: u32, times: Option<u32>) -> Option<u64> {
         let nexts = std::iter::once(self.next).chain(self.firsts);
         let place = self.firsts.into_iter().zip(nexts).position(|batch| batch == (first, next))?;
         [0, sum].contains(&self.checks.sums[place]).then_some(())?;
+        times.is_none_or(|it| [0, it].contains(&self.checks.times[place])).then_some(())?;
         let mut steps = self.steps[..place].iter();
         steps.try_fold(self.slot_offset, |later, step| (*step > 0).then(|| later - u64::from(*step)))
     }
@@ -174,6 +182,48 @@ impl Row {
 impl Claim {
     /// Judges the batch by its producer's row. Ids up to `forgotten` may have had one that is gone.
     pub fn judge(self, known: Option<&Row>, forgotten: u64) -> Result<Decision, AckStatus> {
+        let is_stored = |it: &Result<_, _>| matches!(it, Ok(Decision::Repeat(_) | Decision::Renumber(_)));
+        let decision = self.judge_by_rules(known, forgotten);
+        let Some(row) = known else { return decision };
+        if self.caution.times == Times::Unknown && !is_stored(&decision) {
+            let afresh = Self { caution: Caution { times: Times::Afresh, ..self.caution }, ..self };
+            if is_stored(&afresh.judge_by_rules(known, forgotten)) {
+                marks::reached("a batch differed from a stored one only in its times");
+                return Err(AckStatus::Contested);
+            }
+        }
+        match decision? {
+            Decision::Append if self.caution.doubts_new_epochs && self.may_be_from_before(row) => {
+                marks::reached("a batch that began an epoch was just like an earlier one");
+                Err(AckStatus::MayBeStored)
+            }
+            Decision::Append | Decision::Renumber(_)
+                if self.caution.may_be_given_up && self.displaces(row) =>
+            {
+                marks::reached("a batch that had another's numbers was asked for again");
+                Err(AckStatus::Contested)
+            }
+            decision => Ok(decision),
+        }
+    }
+
+    /// Whether it is one of the row's batches under a later epoch, unless its producer has made the same again.
+    fn may_be_from_before(self, row: &Row) -> bool {
+        let mut stored = row.batches(self.second).chain(row.checks.displaced(self.second).copied());
+        (1..=EPOCHS_IN_DOUBT).contains(&(self.sequence.epoch - row.epoch))
+            && stored.any(|it| self.is_same_as(&it) && it.times == self.contents.times)
+    }
+
+    fn displaces(self, row: &Row) -> bool {
+        self.sequence.epoch == row.epoch && self.sequence.first != row.next
+    }
+
+    /// The checksum of its times, unless a repeat may have others.
+    fn times(self) -> Option<u32> {
+        (self.caution.times != Times::Afresh).then_some(self.contents.times)
+    }
+
+    fn judge_by_rules(self, known: Option<&Row>, forgotten: u64) -> Result<Decision, AckStatus> {
         let Self { sequence, count, follows, contents, .. } = self;
         let expected = match known {
             Some(row) if sequence.epoch < row.epoch => return Err(AckStatus::StaleEpoch),
@@ -187,7 +237,7 @@ impl Claim {
             }
             Some(row) => {
                 let next = sequence.after(count).first;
-                if let Some(slot_offset) = row.find(sequence.first, next, contents.all) {
+                if let Some(slot_offset) = row.find(sequence.first, next, contents.all, self.times()) {
                     marks::reached("slot recognised a repeated batch");
                     return Ok(Decision::Repeat(slot_offset));
                 }
@@ -232,6 +282,7 @@ impl Claim {
 
     fn is_same_as(self, other: &Displaced) -> bool {
         (other.sum, Sequence::between(other.first, other.next)) == (self.contents.all, self.count)
+            && self.times().is_none_or(|it| it == other.times)
     }
 
     /// Where it is, if it was stored and then lost its numbers.

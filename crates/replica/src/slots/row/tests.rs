@@ -1,11 +1,11 @@
-use tidelog_protocol::{KeyHash, Record, codec};
+use tidelog_protocol::{KeyHash, Record, Timestamp, codec};
 
 use super::*;
 
 const APPEND: Result<Decision, AckStatus> = Ok(Decision::Append);
 
 fn claim(epoch: u16, first: u32, count: u32) -> Claim {
-    let (contents, second, sent_before_as) = Default::default();
+    let (contents, second, sent_before_as, caution) = Default::default();
     Claim {
         sequence: Sequence { producer: 7, epoch, first },
         count,
@@ -13,6 +13,7 @@ fn claim(epoch: u16, first: u32, count: u32) -> Claim {
         contents,
         second,
         sent_before_as,
+        caution,
     }
 }
 
@@ -74,14 +75,19 @@ struct Slot {
     second: u32,
     epoch: u16,
     sent_before_as: Option<(u16, u32)>,
+    time: u64,
+    caution: Caution,
 }
 
 impl Slot {
     fn send(&mut self, first: u32, letters: &str) -> Result<Decision, AckStatus> {
         let (second, epoch, sent_before_as) = (self.second, self.epoch, self.sent_before_as.take());
         let mut claim = claim(epoch, first, letters.len() as u32);
-        letters.bytes().for_each(|it| claim.contents.add(&Record::new(KeyHash(0), b"van", &[it])));
-        let decision = Claim { second, sent_before_as, ..claim }.judge(self.row.as_ref(), 7)?;
+        let (created_at, caution) = (Some(Timestamp(self.time)), self.caution);
+        letters.bytes().for_each(|it| {
+            claim.contents.add(&Record { created_at, ..Record::new(KeyHash(0), b"van", &[it]) })
+        });
+        let decision = Claim { second, sent_before_as, caution, ..claim }.judge(self.row.as_ref(), 7)?;
         let (slot_offset, is_renumbered) = match decision {
             Decision::Append => (self.log.len() as u64, false),
             Decision::Renumber(slot_offset) => (slot_offset, true),
@@ -152,4 +158,46 @@ fn batches_that_had_no_answer_are_not_stored_again_under_a_new_epoch() {
     assert_eq!(slot.send(3, "a"), APPEND);
     slot.epoch = 3;
     assert_eq!((slot.send(0, "a"), slot.log.as_str()), (APPEND, "aabcaa"));
+}
+
+#[test]
+fn a_batch_that_differs_only_in_its_times_is_judged_once_it_is_known_whose_they_are() {
+    let mut slot = Slot::default();
+    let mut send = |first, time, times| {
+        (slot.time, slot.caution.times) = (time, times);
+        slot.send(first, "a")
+    };
+    assert_eq!([send(0, 1, Times::Unknown), send(0, 1, Times::Unknown)], [APPEND, Ok(Decision::Repeat(0))]);
+    assert_eq!(
+        [send(0, 2, Times::Unknown), send(0, 2, Times::Afresh)],
+        [Err(AckStatus::Contested), Ok(Decision::Repeat(0))]
+    );
+    assert_eq!(send(0, 2, Times::Own), APPEND);
+    // The first is displaced now.
+    assert_eq!([send(1, 3, Times::Unknown), send(1, 3, Times::Own)], [Err(AckStatus::Contested), APPEND]);
+    assert_eq!(send(2, 1, Times::Unknown), Ok(Decision::Renumber(0)));
+}
+
+#[test]
+fn a_request_that_may_have_been_given_up_takes_no_numbers_back() {
+    let mut slot =
+        Slot { caution: Caution { may_be_given_up: true, ..Caution::default() }, ..Slot::default() };
+    assert_eq!(
+        [slot.send(0, "b"), slot.send(0, "a"), slot.send(1, "a")],
+        [APPEND, Err(AckStatus::Contested), APPEND]
+    );
+    assert_eq!(slot.log, "ba");
+}
+
+#[test]
+fn a_batch_that_may_be_stored_under_an_earlier_epoch_is_neither_stored_nor_called_saved() {
+    let mut slot =
+        Slot { caution: Caution { doubts_new_epochs: true, ..Caution::default() }, ..Slot::default() };
+    assert_eq!([slot.send(0, "a"), slot.send(1, "bc"), slot.send(3, "a")], [APPEND; 3]);
+    slot.epoch = 1;
+    assert_eq!(slot.send(0, "bc"), Err(AckStatus::MayBeStored));
+    slot.time = 1;
+    assert_eq!(slot.send(0, "bc"), APPEND);
+    slot.epoch += EPOCHS_IN_DOUBT + 1;
+    assert_eq!(slot.send(0, "bc"), APPEND);
 }

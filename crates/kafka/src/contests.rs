@@ -1,0 +1,138 @@
+//! Having KafkaJS show what a batch is, by how it sends it again.
+//!
+//! When a request fails, it gives the numbers to its next one. So a batch with a stored one's numbers may be that next
+//! one, or else the failed one, arriving late. And it gives a record the time of each try unless its caller gave one. So
+//! a batch that differs from a stored one only in its times may be a retry, or new readings. The slot refuses both kinds.
+//! Only a producer that is still listening then goes on, and only its caller's times come back unchanged.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use tidelog_protocol::wire::{Caution, Times};
+use tidelog_protocol::{Record, StreamId, Timestamp};
+use twox_hash::XxHash3_64;
+
+/// KafkaJS waits at most half a minute between tries.
+const MEMORY: Duration = Duration::from_secs(60);
+const MAX_REMEMBERED: usize = 1 << 14;
+/// What comes sooner than this after a refused batch was queued behind it, and is no retry. KafkaJS waits 300 ms by default.
+const LEAST_BACKOFF: Duration = Duration::from_millis(100);
+/// How much longer one try may take to arrive than another, beside half the time between them.
+const JITTER: Duration = Duration::from_millis(100);
+const LATEST_API_VERSIONS_OF_KAFKAJS: i16 = 2;
+const LATEST_PRODUCE_OF_KAFKAJS: i16 = 7;
+
+/// One connection's.
+#[derive(Default)]
+pub(crate) struct Contests {
+    /// Its client has asked for ApiVersions in a version that KafkaJS does not know.
+    is_of_another_client: bool,
+    /// The last answer was a contest, so whoever sends the next request has heard it.
+    is_listening: bool,
+    /// The batches of contested requests, and whether each has come back unchanged.
+    refused: VecDeque<(Print, bool)>,
+}
+
+/// One try of a batch.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Print {
+    /// Checksums.
+    records: u64,
+    times: u64,
+    latest_time: Timestamp,
+    arrived_at: Instant,
+}
+
+impl Print {
+    pub fn new(stream: StreamId, slot: u32, producer: u64) -> Self {
+        let place = [stream.0, slot.into(), producer].map(u64::to_le_bytes);
+        let records = XxHash3_64::oneshot(place.as_flattened());
+        Self { records, times: 0, latest_time: Timestamp(0), arrived_at: Instant::now() }
+    }
+
+    pub fn add(&mut self, record: &Record<'_>) {
+        let parts = [record.key, record.value, record.headers.encoded()];
+        self.records = parts.into_iter().fold(self.records, XxHash3_64::oneshot_with_seed);
+        let time = record.created_at.unwrap_or_default();
+        self.times = XxHash3_64::oneshot_with_seed(self.times, &time.0.to_le_bytes());
+        self.latest_time = self.latest_time.max(time);
+    }
+
+    /// Whether its times have moved on from an earlier try's as a clock would. Its caller may have given one that is later.
+    fn is_restamped(&self, earlier: &Self) -> bool {
+        let waited = self.arrived_at - earlier.arrived_at;
+        let moved = self.latest_time.0.checked_sub(earlier.latest_time.0).map(Duration::from_millis);
+        let is_like_a_clock =
+            |it: Duration| it >= LEAST_BACKOFF && it.abs_diff(waited) <= JITTER + waited / 2;
+        waited >= LEAST_BACKOFF && moved.is_some_and(|it| it.is_zero() || is_like_a_clock(it))
+    }
+}
+
+impl Contests {
+    pub fn on_api_versions(&mut self, version: i16) {
+        self.is_of_another_client |= version > LATEST_API_VERSIONS_OF_KAFKAJS;
+    }
+
+    /// Sarama must not be taken for it: that sets new times when a connection fails, but not after a refusal. It either
+    /// asks for ApiVersions as other clients do, or leaves out a batch's latest time.
+    pub fn may_be_kafkajs(&self, produce_version: i16, has_latest_time: bool) -> bool {
+        produce_version <= LATEST_PRODUCE_OF_KAFKAJS && has_latest_time && !self.is_of_another_client
+    }
+
+    /// Whether its producer is known to have sent it after the last answer.
+    pub fn on_request(&mut self) -> bool {
+        std::mem::take(&mut self.is_listening)
+    }
+
+    pub fn caution(&mut self, batch: &Print, is_listening: bool) -> Caution {
+        while self.refused.pop_front_if(|(it, _)| batch.arrived_at - it.arrived_at >= MEMORY).is_some() {}
+        let mut alike: Vec<_> =
+            self.refused.iter_mut().filter(|(it, _)| it.records == batch.records).collect();
+        let is_same =
+            |it: &Print| it.times == batch.times && batch.arrived_at - it.arrived_at >= LEAST_BACKOFF;
+        let times = if let Some((_, is_back)) = alike.iter_mut().find(|(it, _)| is_same(it)) {
+            *is_back = true;
+            Times::Own
+        } else if alike.iter().all(|(_, is_back)| !is_back)
+            && alike.iter().any(|(it, _)| batch.is_restamped(it))
+        {
+            Times::Afresh
+        } else {
+            Times::Unknown
+        };
+        Caution { may_be_given_up: !is_listening, times, ..Caution::default() }
+    }
+
+    /// A request with these batches has failed only because some were contested. All of them will come again.
+    pub fn on_contested(&mut self, batches: Vec<Print>) {
+        self.is_listening = true;
+        self.refused.extend(batches.into_iter().map(|it| (it, false)));
+        self.refused.drain(..self.refused.len().saturating_sub(MAX_REMEMBERED));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_are_set_afresh_only_if_they_move_as_a_clock_does_and_none_has_come_back() {
+        let (mut contests, start) = (Contests::default(), Instant::now());
+        let print = |time, after_ms| Print {
+            records: 7,
+            times: time,
+            latest_time: Timestamp(time),
+            arrived_at: start + Duration::from_millis(after_ms),
+        };
+        contests.on_contested(vec![print(1000, 0)]);
+        let mut times = |(time, after_ms)| contests.caution(&print(time, after_ms), true).times;
+        assert_eq!(
+            [(1000, 1), (1010, 10), (1001, 300), (9000, 300), (700, 300)].map(&mut times),
+            [Times::Unknown; 5]
+        );
+        assert_eq!(
+            [(1300, 310), (1000, 320), (1330, 330)].map(times),
+            [Times::Afresh, Times::Own, Times::Unknown]
+        );
+    }
+}

@@ -1,0 +1,70 @@
+"""Stands between a real client and the nodes, so that a test can lose the answers that it likes."""
+
+import contextlib
+import socket
+import struct
+import threading
+
+PRODUCE, METADATA = 0, 3
+
+
+class Proxy:
+    """It gives itself out for every broker. Each Produce request takes the next of its `fates`, if any.
+
+    After one that is `unanswered`, the client is hung up on. After one that is `unheard`, it is only sent
+    no more answers. Both reach the node.
+    """
+
+    def __init__(self, nodes, *fates):
+        self.fates = list(fates)
+        ports = [int(node["kafka"].split(":")[1]) for node in nodes.nodes]
+        self.listeners = {port: socket.create_server(("127.0.0.1", 0)) for port in ports}
+        self.ports = {port: listener.getsockname()[1] for port, listener in self.listeners.items()}
+        self.address = f"127.0.0.1:{self.ports[ports[0]]}"
+
+    def __enter__(self):
+        for port in self.ports:
+            self._start(self._accept, port)
+        return self
+
+    def __exit__(self, *_):
+        for listener in self.listeners.values():
+            listener.shutdown(socket.SHUT_RDWR)
+            listener.close()
+
+    def _start(self, work, *args):
+        def run():
+            with contextlib.suppress(OSError):
+                work(*args)
+
+        threading.Thread(target=run, daemon=True).start()
+
+    def _accept(self, port):
+        while True:
+            self._start(self._pass_requests, self.listeners[port].accept()[0], port)
+
+    def _pass_requests(self, client, port):
+        with client, socket.create_connection(("127.0.0.1", port)) as node:
+            asked = {}
+            self._start(self._pass_answers, node, client, asked)
+            for frame in frames(client):
+                key = struct.unpack_from(">h", frame, 4)[0]
+                fate = self.fates.pop(0) if key == PRODUCE and self.fates else None
+                asked[frame[8:12]] = key, fate
+                node.sendall(frame)
+
+    def _pass_answers(self, node, client, asked):
+        for frame in frames(node):
+            key, fate = asked.pop(frame[4:8])
+            if fate == "unanswered":
+                return client.shutdown(socket.SHUT_RDWR)
+            if fate == "unheard":
+                return None
+            for port, own in self.ports.items() if key == METADATA else ():
+                frame = frame.replace(b"127.0.0.1" + port.to_bytes(4), b"127.0.0.1" + own.to_bytes(4))
+            client.sendall(frame)
+
+
+def frames(connection):
+    while len(length := connection.recv(4, socket.MSG_WAITALL)) == 4:
+        yield length + connection.recv(int.from_bytes(length), socket.MSG_WAITALL)

@@ -1,0 +1,97 @@
+"""Batches whose numbers and records do not say whether they are new."""
+
+import pytest
+from by_hand import Connection, batch
+from confluent_kafka import Producer
+from programs import wait_for
+from proxy import Proxy
+from test_answers import values
+
+UNKNOWN_SERVER_ERROR = -1
+KAFKAJS = """
+    const [broker, topic] = process.argv.slice(1);
+    const kafka = new (require("kafkajs").Kafka)({ brokers: [broker], logLevel: 0 });
+    const producer = kafka.producer({ idempotent: true });
+    const send = (...all) => producer.send({ topic, messages: all.map((it) => ({ partition: 0, ...it })) });
+    producer.connect().then(async () => { %s }).then(() => process.exit());"""
+
+
+def kafkajs(site, broker, topic, script):
+    return site.start("kafkajs", "node", "-e", KAFKAJS % script, broker, topic)
+
+
+def test_a_kafkajs_record_that_differs_from_a_failed_one_only_in_its_time_is_stored(site):
+    """The first send fails for good in its other slot, so KafkaJS takes the number back."""
+    topic = site.create("alike", 2)
+    script = """
+        const refused = { partition: 1, key: "k".repeat(1025), value: "" };
+        await send({ value: "parked", timestamp: 1000 }, refused).catch(() => {});
+        await send({ value: "parked", timestamp: 2000 });"""
+    assert kafkajs(site, site.nodes.nodes[0]["kafka"], topic, script).finish().lines() == []
+    assert values(site, topic) == ["parked", "parked"]
+
+
+@pytest.mark.parametrize("times", ["undefined", "1000 + n"], ids=["set at each try", "given"])
+def test_kafkajs_stores_each_of_many_sends_once_when_answers_are_lost(site, times):
+    topic = site.create(f"lossy-{len(times)}", 3)
+    script = """
+        const reading = (n, partition) => ({ partition, value: "parked", timestamp: %s });
+        const one = (n) => send(reading(n, n %% 3), reading(n, (n + 1) %% 3));
+        await Promise.all([...Array(12).keys()].map(one));"""
+    with Proxy(site.nodes, "unanswered", None, None, None, "unanswered") as proxy:
+        assert kafkajs(site, proxy.address, topic, script % times).finish().lines() == []
+    stored = site.start("kcat", "kcat", "-b", site.bootstrap, "-t", topic, "-Ceqf", "%T\\n").finish().lines()
+    assert len(stored) == 24
+    assert times == "undefined" or sorted(map(int, stored)) == sorted([*range(1000, 1012)] * 2)
+
+
+def test_an_ordinary_retry_of_kafkajs_is_stored_once_though_it_has_a_new_time(site):
+    topic = site.create("retried", 1)
+    with Proxy(site.nodes, "unanswered") as proxy:
+        assert kafkajs(site, proxy.address, topic, 'await send({ value: "once" });').finish().lines() == []
+    assert values(site, topic) == ["once"]
+
+
+def test_a_request_that_kafkajs_gave_up_is_stored_once_if_it_arrives_after_the_next(site):
+    topic, slow, quick = site.create("late", 1), Connection(site.nodes, 0), Connection(site.nodes, 1)
+    producer = quick.producer_id()
+    assert quick.produce(topic, batch("second", producer, 0)) == (0, 0)
+    slow.produce(topic, batch("first", producer, 0))
+    assert quick.produce(topic, batch("first", producer, 1))[0] == 0
+    assert values(site, topic) == ["second", "first"]
+
+
+@pytest.mark.parametrize("node", [0, 1], ids=["through the same node", "through another"])
+def test_a_batch_whose_answer_is_lost_is_not_stored_again_under_a_new_epoch(site, node):
+    topic, lost = site.create(f"raised-{node}", 1), Connection(site.nodes, 0)
+    producer = lost.producer_id()
+    lost.begin_produce(topic, batch("reading", producer, 0, timestamp=1000))
+    wait_for(lambda: values(site, topic), lambda: "it is not stored")
+    connection = Connection(site.nodes, node)
+    assert connection.produce(topic, batch("reading", producer, 0, 1, 1000))[0] == UNKNOWN_SERVER_ERROR
+    assert connection.produce(topic, batch("reading", producer, 0, 2, 2000)) == (0, 1)
+
+
+def test_librdkafka_doubles_nothing_when_it_raises_its_epoch_with_answers_lost(site):
+    """A key that is too long fails for good, while three batches of the other slot have no answer."""
+    topic, outcomes = site.create("raised", 2), {}
+    with Proxy(site.nodes) as proxy:
+        settings = {"enable.idempotence": True, "socket.timeout.ms": 3000, "linger.ms": 0, "log_level": 0}
+        producer = Producer(settings | {"bootstrap.servers": proxy.address})
+
+        def send(value, slot=0, key=None):
+            note = lambda error, _: outcomes.update({value: error and error.name()})  # noqa: E731
+            producer.produce(topic, value, key, partition=slot, on_delivery=note)
+
+        send("before")
+        assert producer.flush(60) == 0
+        proxy.fates = ["unheard"]
+        for value in "abc":
+            send(value)
+            wait_for(lambda it=value: it in values(site, topic), lambda: "it is not stored")
+        send("long", 1, "k" * 1025)
+        assert producer.flush(120) == 0
+        send("after")
+        assert producer.flush(120) == 0
+    assert values(site, topic) == ["before", "a", "b", "c", "after"]
+    assert outcomes["after"] is None and {outcomes[it] for it in "abc"} <= {None, "UNKNOWN"}
