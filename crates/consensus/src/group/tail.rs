@@ -1,13 +1,14 @@
-//! A replica in doubt that may not lead passes the end of its log on, to a member that may.
+//! A replica that may not lead passes the end of its log on, to a member that may.
 //!
-//! It cannot lead until it has heard every member, so a cut link would have the others go on without its last entries.
-//! Those may be saved ones, if a snapshot has taken a member back together with its memory.
+//! One in doubt cannot lead until it has heard every member, so a cut link would have the others go on without its last
+//! entries. Those may be saved ones, if a snapshot has taken a member back together with its memory. And one that reaches
+//! no majority votes for no shorter log, though the only member that does reach one may need its vote.
 //!
 //! Its log is a prefix of that of the leader which made its last entry. So what it sends in that term is an append that
 //! the leader could have sent, and Raft is safe with one of those however late it comes.
 
 use raft::eraftpb::{self, MessageType};
-use raft::{GetEntriesContext, Storage};
+use raft::{GetEntriesContext, StateRole, Storage};
 use tidelog_protocol::{LogPosition, NodeId, codec, marks};
 
 use super::{Group, MAX_APPEND_BYTES};
@@ -37,12 +38,30 @@ impl Group {
         true
     }
 
+    /// Sends a `candidate` that it is about to refuse what that lacks, if its log ends at `theirs` and this one only goes on.
+    pub(super) fn help_candidate(&self, candidate: NodeId, theirs: LogPosition, peers: &mut dyn Peers) {
+        let (last, is_stored) =
+            (self.last(), |at: LogPosition| self.raw.store().term(at.index) == Ok(at.term));
+        if theirs < last
+            && self.leader().is_none()
+            && !self.reaches_a_majority(peers)
+            && is_stored(last)
+            && is_stored(theirs)
+            && let Some(append) = self.tail_after(theirs)
+        {
+            marks::reached("a replica that reaches no majority passed its last entries on");
+            self.send(candidate, Body::Raft(last.term, append), peers);
+            self.send(candidate, Body::Resigned, peers);
+        }
+    }
+
     /// Whether `message` is such an append, from a term that is over, and would only lengthen this log.
     pub(super) fn is_late_tail(&self, from: NodeId, term: u64, message: &Raft) -> bool {
         matches!(message, Raft::Append { after, commit: 0, .. } if *after == self.last())
             && term < self.raw.raft.term
             && self.leader().is_none()
-            && self.inquiry.as_ref().is_some_and(|inquiry| inquiry.answer_of(from).is_some())
+            && (self.raw.raft.state == StateRole::PreCandidate
+                || self.inquiry.as_ref().is_some_and(|inquiry| inquiry.answer_of(from).is_some()))
     }
 
     /// It overwrites nothing and is not acknowledged, so it breaks no promise that was made in a later term.

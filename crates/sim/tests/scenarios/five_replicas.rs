@@ -123,3 +123,42 @@ fn the_longest_log_is_on_a_disk_with_no_room_at_all() {
         s.save(Van(2));
     });
 }
+
+#[test]
+fn the_only_member_that_reaches_a_majority_restarts_just_after_a_split() {
+    for wait_ms in [0, 5, 50, 300, 600, 1000] {
+        five().on_seeds(10).play(|s| {
+            let [_, hub, a, b, _] = s.members(P1);
+            keep_only(s, &[(hub, a), (hub, b)]);
+            s.write_through(hub);
+            s.save(Van(1));
+            s.connect_operator(Some(hub));
+            s.wait(secs(3));
+            s.start_traffic();
+            let split = s.split(P1);
+            s.reach(&split, Step::Opened);
+            s.wait(ms(wait_ms));
+            restart(s, &[hub]);
+            s.save_everywhere();
+        });
+    }
+}
+
+#[test]
+fn the_only_member_that_reaches_a_majority_needs_the_vote_of_a_longer_log() {
+    for restarts in [false, true] {
+        five().reaches("a replica that reaches no majority passed its last entries on").play(|s| {
+            let [longest, hub, other, ..] = s.members::<5>(P1);
+            lengthen(s, longest, &[]);
+            s.isolate(longest);
+            keep_only(s, &[(hub, other)]);
+            s.wait(secs(2));
+            if restarts {
+                restart(s, &[longest, hub, other]);
+            }
+            s.reconnect(&[Host::Node(longest)], &[Host::Node(hub)]);
+            s.write_through(hub);
+            s.save(Van(2));
+        });
+    }
+}
