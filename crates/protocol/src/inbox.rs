@@ -54,7 +54,7 @@ impl Inbox {
     }
 
     /// What the frame lacks, or until its length is known, what its header lacks.
-    fn missing_bytes(&self) -> usize {
+    pub fn missing_bytes(&self) -> usize {
         let body_bytes = self.0.first_chunk().map_or(0, |length| u32::from_le_bytes(*length) as usize);
         HEADER_BYTES + body_bytes - self.0.len()
     }

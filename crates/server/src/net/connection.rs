@@ -42,6 +42,8 @@ pub(super) struct Connection {
     pub outbox: Outbox,
     /// When it was last read from.
     pub heard_at: Instant,
+    /// When the frame in its inbox began to arrive, if that is a large one of a client's.
+    pub large_frame_since: Option<Instant>,
     /// When to tell it that the frame in its inbox is still being read.
     reassure_at: Instant,
     /// Bytes may be waiting in the socket. No event will say so again.
@@ -66,6 +68,7 @@ impl Connection {
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             heard_at: now,
+            large_frame_since: None,
             reassure_at: Instant::NEVER,
             readable: false,
             writable: party != Party::Node,

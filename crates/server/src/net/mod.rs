@@ -12,6 +12,7 @@ mod crowd;
 mod delivery;
 mod door;
 pub(crate) mod drill;
+mod large_frames;
 mod listener;
 mod nonblocking;
 mod outbox;

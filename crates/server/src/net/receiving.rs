@@ -2,6 +2,7 @@
 //!
 //! Every node is heard in every turn. Clients share a budget in rotation, so a firehose delays a trickle by one
 //! slice, and under overload the queue forms in the clients' own sockets while replication and heartbeats go on.
+//! [Large frames](super::large_frames) are finished one after another.
 
 use std::io::ErrorKind;
 
@@ -23,6 +24,9 @@ const READ_COST_BYTES: usize = 1 << 10;
 const HANDSHAKE_STEPS_PER_TURN: usize = 8;
 const MIN_CLIENT_SLICE_BYTES: usize = 16 << 10;
 const MAX_CLIENT_SLICE_BYTES: usize = 256 << 10;
+/// While so many large frames wait, a client's slice is only a glance, since it may well begin another.
+const MANY_LARGE_FRAMES: usize = 16;
+const GLANCE_BYTES: usize = 4 << 10;
 
 impl Sockets {
     /// Hands the service this turn's share of what has arrived.
@@ -51,17 +55,35 @@ impl Sockets {
     }
 
     fn hear_clients(&mut self, now: Now, budget: ReadBudget, service: &mut impl Service) {
-        let waiting = self.table.readable_clients.len();
-        let slice_bytes =
-            (CLIENT_BYTES_PER_TURN / waiting.max(1)).clamp(MIN_CLIENT_SLICE_BYTES, MAX_CLIENT_SLICE_BYTES);
-        let mut spent_bytes = 0;
+        let (waiting, large_frames) = (self.table.readable_clients.len(), self.table.large_frames.len());
+        let slice_bytes = match large_frames {
+            MANY_LARGE_FRAMES.. => GLANCE_BYTES,
+            _ => {
+                (CLIENT_BYTES_PER_TURN / waiting.max(1)).clamp(MIN_CLIENT_SLICE_BYTES, MAX_CLIENT_SLICE_BYTES)
+            }
+        };
+        let (turn_bytes, mut spent_bytes) = (budget.of(CLIENT_BYTES_PER_TURN), 0);
         for _ in 0..waiting {
-            let Some(conn) = self.table.readable_clients.pop_front() else { return };
+            let Some(conn) = self.table.readable_clients.pop_front() else { break };
             spent_bytes += self.hear(now, conn, budget.of(slice_bytes), service).max(READ_COST_BYTES);
-            if spent_bytes >= budget.of(CLIENT_BYTES_PER_TURN) {
-                return;
+            if spent_bytes >= if large_frames > 0 { turn_bytes / 2 } else { turn_bytes } {
+                break;
             }
         }
+        for _ in 0..large_frames {
+            let Some(conn) = self.table.large_frames.pop() else { break };
+            let missing_bytes = self.table.open.get(&conn).map_or(0, |it| it.inbox.missing_bytes());
+            let slice_bytes = (missing_bytes + slice_bytes).min(budget.of(MAX_CLIENT_SLICE_BYTES));
+            spent_bytes += self.hear(now, conn, slice_bytes, service).max(READ_COST_BYTES);
+            if spent_bytes >= turn_bytes {
+                break;
+            }
+        }
+        self.table
+            .large_frames
+            .take_due_a_word(now.instant)
+            .into_iter()
+            .for_each(|conn| reassure(conn, &mut self.table));
     }
 
     fn shake_hands(&mut self, now: Now, service: &mut impl Service) {
@@ -107,12 +129,15 @@ impl Sockets {
                 connection.transport.iter().for_each(Transport::on_greeted_by_node);
             }
             (connection.inbox, connection.party, connection.in_read_queue) = (inbox, party, false);
+            let frame_bytes = connection.inbox.held_bytes() + connection.inbox.missing_bytes();
+            let began_at = connection.large_frame_since.filter(|_| !has_delivered).unwrap_or(now.instant);
+            connection.large_frame_since = (frame_bytes > MIN_CLIENT_SLICE_BYTES).then_some(began_at);
             let needs_reassuring = connection.needs_reassuring(now.instant, has_delivered);
             if connection.readable {
                 self.table.queue_read(conn);
             }
             if needs_reassuring {
-                self.table.outbox(conn).into_iter().for_each(|it| frame::write(&NodeFrame::Reading, it));
+                reassure(conn, &mut self.table);
             }
             if is_new_client {
                 self.table.move_to_crowd(conn);
@@ -123,4 +148,8 @@ impl Sockets {
         }
         bytes.len()
     }
+}
+
+fn reassure(conn: ConnId, table: &mut Table) {
+    table.outbox(conn).into_iter().for_each(|it| frame::write(&NodeFrame::Reading, it));
 }

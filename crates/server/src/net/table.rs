@@ -17,6 +17,7 @@ use super::Traffic;
 use super::backlogs::Backlogs;
 use super::congestion::{avoid_bbr, keep_queue_short};
 use super::connection::{Connection, Party, Trust};
+use super::large_frames::LargeFrames;
 use super::outbox::Outbox;
 use super::resolver::Resolver;
 use super::tls::Keys;
@@ -32,6 +33,7 @@ pub(super) struct Table {
     /// Nodes have a queue of their own, so that no crowd of clients can delay a heartbeat.
     pub readable_nodes: VecDeque<ConnId>,
     pub readable_clients: VecDeque<ConnId>,
+    pub large_frames: LargeFrames,
     /// Strangers' handshakes are dear, so they wait apart, and the newest goes first: in a storm, whoever
     /// has waited longest is about to give up.
     pub handshakes: VecDeque<ConnId>,
@@ -63,6 +65,7 @@ impl Table {
             open: FastMap::default(),
             readable_nodes: VecDeque::new(),
             readable_clients: VecDeque::new(),
+            large_frames: LargeFrames::default(),
             handshakes: VecDeque::new(),
             to_write: Vec::new(),
             failed: BTreeSet::new(),
@@ -134,7 +137,7 @@ impl Table {
     /// Whether anything is left over for the next turn.
     pub fn has_work(&self) -> bool {
         let queues = [&self.readable_nodes, &self.readable_clients, &self.handshakes];
-        !self.failed.is_empty() || queues.iter().any(|queue| !queue.is_empty())
+        !self.failed.is_empty() || self.large_frames.len() > 0 || queues.iter().any(|queue| !queue.is_empty())
     }
 
     pub fn queue_read(&mut self, conn: ConnId) {
@@ -142,6 +145,9 @@ impl Table {
         if connection.wants_reading() && !std::mem::replace(&mut connection.in_read_queue, true) {
             match connection.party {
                 Party::Node => self.readable_nodes.push_back(conn),
+                Party::Client if let Some(since) = connection.large_frame_since => {
+                    self.large_frames.push(since, conn)
+                }
                 Party::Stranger(_) if connection.is_handshaking() => self.handshakes.push_front(conn),
                 Party::Client | Party::Stranger(_) => self.readable_clients.push_back(conn),
             }

@@ -23,7 +23,8 @@ const ROOMY: Limits = Limits {
     greeting_time: Duration::from_secs(60),
 };
 
-/// Sends every frame back, the greeting included. A frame `dial ADDRESS` makes it dial and say hello.
+/// Sends every frame back, the greeting included. A frame `dial ADDRESS` makes it dial and say hello, and
+/// one that begins with `drop` is only answered.
 struct Echo {
     hung_up: Option<ConnId>,
     /// For each connection that ends, whether the other side hung up.
@@ -34,6 +35,7 @@ impl Endpoint for Echo {
     fn on_frame(&mut self, _: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         let (conn, body) = match body.strip_prefix(b"dial ") {
             Some(address) => (net.dial(&str::from_utf8(address).unwrap().into()), &b"hello"[..]),
+            None if body.starts_with(b"drop ") => (conn, &b"dropped"[..]),
             None => (conn, body),
         };
         net.outbox(conn).into_iter().for_each(|outbox| outbox.extend(framed(body)));
@@ -309,6 +311,29 @@ fn clients_that_hoard_unfinished_frames_are_shed() {
         hoarders.push(stream);
     }
     assert!(goodbye(&read_frame(&mut hoarders[0])).contains("short of memory"));
+}
+
+#[test]
+fn a_crowd_that_sends_more_at_once_than_may_be_held_has_every_frame_read() {
+    const CLIENTS: usize = 400;
+    let limits = Limits { connections: 1000, connections_for_clients: 1000, client_bytes: 8 << 20, ..ROOMY };
+    let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_addr().unwrap();
+    let frames =
+        [framed(&codec::encode(&Greeting::from(Role::Client))), framed(&b"drop ".repeat(50_000))].concat();
+    // All of it is in the sockets before the first is read.
+    let send = |_| {
+        let mut stream = TcpStream::connect(address).unwrap();
+        socket2::SockRef::from(&stream).set_send_buffer_size(frames.len()).unwrap();
+        stream.write_all(&frames).unwrap();
+        stream
+    };
+    let crowd: Vec<_> = (0..CLIENTS).map(send).collect();
+    serve_on(listener, limits);
+    for mut stream in crowd {
+        read_frame(&mut stream);
+        assert_eq!(read_frame(&mut stream), b"dropped");
+    }
 }
 
 #[test]

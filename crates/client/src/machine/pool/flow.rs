@@ -26,6 +26,8 @@ pub(super) struct Flow {
     window_bytes: usize,
     max_window_bytes: usize,
     frame_bytes: usize,
+    /// What has been acknowledged on the present connection.
+    acked_bytes: usize,
     round_trip: Duration,
     acked_at: Instant,
 }
@@ -38,6 +40,7 @@ impl Flow {
             window_bytes,
             max_window_bytes: window_bytes,
             frame_bytes: MAX_FRAME_BYTES,
+            acked_bytes: 0,
             round_trip: Duration::ZERO,
             acked_at: Instant(0),
         }
@@ -53,8 +56,10 @@ impl Flow {
     }
 
     /// A frame that is cut short is lost whole. On a link that never lasts for a whole one, nothing would get through.
+    /// So a connection like the last must carry several.
     pub fn on_connection_lost(&mut self) {
-        self.frame_bytes = MIN_WINDOW_BYTES.max(self.frame_bytes / 2);
+        let carried_bytes = std::mem::take(&mut self.acked_bytes) / ACKED_FOR_A_FRAME_BYTE;
+        self.frame_bytes = MIN_WINDOW_BYTES.max(carried_bytes.min(self.frame_bytes / 2));
     }
 
     /// The time between two sends while anything is in flight. A packet costs as much as dozens of small records,
@@ -73,7 +78,7 @@ impl Flow {
         in_flight: usize,
     ) {
         self.round_trip = (self.round_trip * (AVERAGED_OVER - 1) + waited) / AVERAGED_OVER;
-        self.acked_at = now;
+        (self.acked_at, self.acked_bytes) = (now, self.acked_bytes.saturating_add(bytes));
         self.frame_bytes = MAX_FRAME_BYTES.min(self.frame_bytes + bytes / ACKED_FOR_A_FRAME_BYTE);
         if !is_overloaded {
             // A longer wait was for an outage, and says nothing of the next.
@@ -111,6 +116,17 @@ mod tests {
         assert_eq!(flow.window_bytes(), 49_000);
         flow.on_ack(Instant(0), LATE, false, 1000, 49_000);
         assert_eq!(flow.window_bytes(), 50_000);
+    }
+
+    #[test]
+    fn frames_are_cut_to_a_part_of_what_the_last_connection_carried() {
+        let mut flow = Flow::new(6 << 20);
+        let frames = [10 << 20, 80_000, 0].map(|acked_bytes| {
+            flow.on_ack(Instant(0), LATE, false, acked_bytes, acked_bytes);
+            flow.on_connection_lost();
+            flow.frame_bytes()
+        });
+        assert_eq!(frames, [MAX_FRAME_BYTES / 2, 10_000, MIN_WINDOW_BYTES]);
     }
 
     #[test]
