@@ -308,6 +308,20 @@ fn a_reader_leaves_a_holder_that_answers_pings_and_has_nothing_of_the_tail() {
     world.run_until(5000, |world| world.has_read_all(reader, ALL));
 }
 
+#[test]
+fn a_reader_leaves_a_stranded_holder_of_a_tail_that_retention_has_deleted() {
+    let mut world = World::new(1, Lineage::new(1, 1, 16));
+    world.cluster.lineage.write(10);
+    let reader = world.read(ReaderOptions::default());
+    world.run_ms(1000);
+    let holder = world.cluster.serving().next().unwrap();
+    world.cluster.ailing.insert(holder, Ailment::Stranded);
+    world.cluster.lineage.write(10);
+    world.cluster.lineage.reshard(0, 1, 2);
+    world.cluster.lineage.expire_oldest();
+    assert_eq!(world.ending(reader), Err(Error::Expired { range: ALL, missing: 10..20 }));
+}
+
 /// Both streams were made before cluster version 3, so they have one id. The token is just what ours could have given.
 #[test]
 #[should_panic(expected = "it passed over records")]

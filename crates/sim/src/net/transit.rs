@@ -18,7 +18,7 @@ const FIRST_BACKOFF: Duration = ms(200);
 const LAST_BACKOFF: Duration = secs(30);
 /// A frame that will take longer than this counts as held up.
 const LONG_QUEUE: Duration = ms(100);
-/// A frame that takes longer than this between two nodes is seen to arrive, so often.
+/// A node's frame that takes longer than this is seen to arrive, so often.
 const BYTES_EVERY: Duration = ms(25);
 
 pub(super) enum Transit {
@@ -100,7 +100,7 @@ impl Net {
     }
 
     pub(super) fn send(&mut self, id: PipeId, segment: Segment) {
-        let (distance, between_nodes) = (self.distance(id), self.is_between_nodes(id));
+        let distance = self.distance(id);
         let narrowed = self.narrowed.get(&(self.pipes[id.0].from, self.pipes[id.reverse().0].from));
         let link =
             narrowed.map_or(self.conditions, |&bytes_per_ms| Conditions { bytes_per_ms, ..self.conditions });
@@ -113,7 +113,8 @@ impl Net {
         let unhindered = self.now + handicap + distance + self.conditions.delay(&mut self.random);
         let behind = pipe.in_flight.back().map_or(unhindered, |(due, _)| *due);
         let (begins_at, takes) = (unhindered.max(behind), link.time_to_send(bytes));
-        let parts = (1..).map(|n| BYTES_EVERY * n).take_while(|after| between_nodes && *after < takes);
+        let is_from_node = pipe.from.is_node();
+        let parts = (1..).map(|n| BYTES_EVERY * n).take_while(|after| is_from_node && *after < takes);
         pipe.in_flight.extend(parts.map(|after| (begins_at + after, Segment::Bytes)));
         pipe.in_flight.push_back((begins_at + takes, segment));
         pipe.unread_bytes += bytes;

@@ -289,3 +289,26 @@ fn a_reader_does_not_wait_behind_its_own_look_ahead() {
         s.expect(Promise::Recovery, has_finished, "the reader waits for each partition that it looks into");
     });
 }
+
+/// One partition's pages fill the link, in frames too small to be seen arriving. What is asked for later seems not to come.
+#[test]
+fn a_reader_on_a_narrow_link_does_not_ask_again_for_pages_that_are_on_their_way() {
+    use tidelog_sim::Conditions;
+    let scenario = archiving(1, 2).bootstrapped_by(1).with_stream(|stream| stream.replicas = 1);
+    scenario.with_nodes(|config| config.tiering.page_bytes = 1000).play(|s| {
+        let fill = |s: &mut Stage, partition, records| {
+            let reading = Reading { padding_bytes: 2000, ..s.van_in(partition).into() };
+            (0..records).for_each(|_| _ = s.save(reading));
+            let child = s.rolled(partition);
+            until_released(s, partition);
+            child
+        };
+        fill(s, P2, 700);
+        (0..15).fold(P1, |partition, _| fill(s, partition, 20));
+        s.set_conditions(Conditions { bytes_per_ms: 100, window_bytes: 4 << 10, ..Conditions::FAIR });
+        let reader = s.read(ReaderOptions { until_end: true, ..ReaderOptions::default() });
+        let has_finished = s.comes_true(secs(24), |world| *world.progress(reader) == Progress::Finished);
+        s.expect(Promise::Recovery, has_finished, "20 s of pages have not come in 24");
+        s.set_conditions(Conditions::FAIR);
+    });
+}

@@ -42,6 +42,7 @@ pub(super) struct Link {
     pub ping_timeout: Duration,
     /// The last time that it was too narrow for what the node was sending.
     pub congested_at: Instant,
+    pub page_at: Instant,
     watch: Watch,
     round_trip: Duration,
     /// When the frame that is still arriving began to.
@@ -123,6 +124,7 @@ impl Links {
             close_at: Instant::NEVER,
             ping_timeout,
             congested_at: Instant(0),
+            page_at: Instant(0),
             watch: Watch::Idle,
             round_trip: Duration::ZERO,
             frame_began_at: None,

@@ -478,6 +478,18 @@ impl Endpoints {
         self.links.get(conn).map_or(Instant(0), |link| link.congested_at)
     }
 
+    /// A page has come on `conn`. Those of a subscription that has ended are ahead of all that was asked for since.
+    pub(crate) fn on_page(&mut self, now: Instant, conn: ConnId, is_wanted: bool) {
+        if let Some(link) = self.links.get_mut(conn) {
+            (link.page_at, link.congested_at) = (now, if is_wanted { link.congested_at } else { now });
+        }
+    }
+
+    /// When the last page came on `conn`, of any subscription.
+    pub(crate) fn page_at(&self, conn: ConnId) -> Instant {
+        self.links.get(conn).map_or(Instant(0), |link| link.page_at)
+    }
+
     fn has_spoken(&self, conn: ConnId) -> bool {
         self.links.get(conn).is_some_and(|link| link.has_spoken)
     }

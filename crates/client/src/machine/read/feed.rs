@@ -201,7 +201,7 @@ impl Feed {
         }
     }
 
-    /// Its partition is open and ends at `end`, or else is sealed. This says whether its holder owes it something.
+    /// Its partition is open and ends at `end`, or else is sealed or gone. This says whether its holder owes it something.
     pub fn on_end(&mut self, now: Instant, end: Option<Offset>) -> bool {
         let Source::Subscribed(subscribed @ Subscribed { credit: 1.., .. }) = &mut self.source else {
             return false;
@@ -336,8 +336,13 @@ impl Feed {
         // When all of them are slow the cluster is busy, and hopping about would only add to its work.
         let patience =
             if has_better { SLOW_AFTER * 2 } else { RECENT * (1 + u32::from(self.rounds.failures())) };
-        let give_up_at =
-            if self.ready { subscribed.late_at(*now, patience, endpoints) } else { Instant::NEVER };
+        // Its pages may be behind other subscriptions' on a narrow link, and to ask again would only add to those.
+        let busy_until = if has_better { Instant(0) } else { endpoints.page_at(subscribed.conn) + RECENT };
+        let give_up_at = if self.ready {
+            subscribed.late_at(*now, patience, endpoints).max(busy_until)
+        } else {
+            Instant::NEVER
+        };
         if give_up_at > *now {
             return give_up_at;
         }

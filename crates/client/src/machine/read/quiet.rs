@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidelog_protocol::Instant;
 use tidelog_protocol::timing::{BACKOFF, REQUEST_TIMEOUT};
-use tidelog_protocol::wire::{CallId, End, Request, Response};
+use tidelog_protocol::wire::{CallId, End, Refusal, Request, Response};
 
 use super::feed::Feed;
 use super::position::Leg;
@@ -45,7 +45,9 @@ impl QuietTails {
         {
             is_behind = match (feeds.get_mut(&leg), answer) {
                 (Some(feed), Ok(Response::End(End::Open(end)))) => feed.on_end(now, Some(end)),
-                (Some(feed), Ok(Response::End(End::Sealed(_)))) => feed.on_end(now, None),
+                (Some(feed), Ok(Response::End(End::Sealed(_))) | Err(Refusal::NotFound(_))) => {
+                    feed.on_end(now, None)
+                }
                 _ => false,
             };
             // Its holder may have others.

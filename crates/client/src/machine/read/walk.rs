@@ -175,6 +175,9 @@ impl Walk {
         if !endpoints.is_at_home(conn) || self.early.iter().any(|(waiting, _)| *waiting == conn) {
             return self.early.push((conn, frame));
         }
+        if let NodeFrame::Push(id, Push::Page(_)) = &frame {
+            endpoints.on_page(now, conn, self.subscriptions.leg_of(*id).is_some());
+        }
         let is_sound = match frame {
             NodeFrame::Push(id, push) => self.on_push(now, id, push, endpoints).is_ok(),
             _ => false,
