@@ -66,6 +66,12 @@ impl Conditions {
         Self { loss: 0.0, duplication: 0.0, reordering: 0.0, ..self }
     }
 
+    /// What a connection carries at best, given that no more than its window can be on the way.
+    pub(crate) fn carried_per_ms(&self) -> u64 {
+        let on_the_way = self.latency + self.jitter / 2;
+        self.bytes_per_ms.min(self.window_bytes as u64 * 1000 / on_the_way.as_micros().max(1) as u64)
+    }
+
     pub(super) fn delay(&self, random: &mut Random) -> Duration {
         self.latency + random.up_to(self.jitter)
     }

@@ -16,18 +16,18 @@ use crate::check::Fate;
 use crate::dice::{Dice, secs};
 use crate::{Checked, Host, Van, World, WriteId, require};
 
-const RESUME_WITHIN: Duration = secs(5);
+pub(super) const RESUME_WITHIN: Duration = secs(5);
 /// A write waits behind its producer's earlier ones, and the slowest link takes seconds to carry more than this.
 const MAX_BACKLOG_BYTES: usize = 256 << 10;
 
 /// The `spoilt` nodes have disks that lied, and count towards no majority. The topic, if there is one, has a `steady`
-/// producer.
+/// producer. Gives the nodes that were healed.
 pub(super) fn demand_writes(
     world: &mut World,
     (workload, steady): (&Workload, Option<Host>),
     spoilt: &[usize],
     random: &mut Random,
-) -> Checked {
+) -> Checked<Option<BTreeSet<usize>>> {
     // This reboots the machines whose disks have failed.
     world.calm();
     let unproven = world.nodes().filter(|node| world.has_unproven_disk(*node));
@@ -35,7 +35,7 @@ pub(super) fn demand_writes(
     // A disk that has been through a boot may have gone back, so a majority that needs one needs the others too.
     let everyone = || Some(world.nodes().collect()).filter(|_| spoilt.is_empty());
     let Some(core) = choose_core(world, &doubted, workload.seeds, random).or_else(everyone) else {
-        return Ok(());
+        return Ok(None);
     };
     tracing::info!("only {core:?} are healed");
     let known_before = world.checker.lineage.iter().count();
@@ -70,7 +70,7 @@ pub(super) fn demand_writes(
             "slot {slot} takes nothing 5 s after {core:?} were healed"
         );
     }
-    Ok(())
+    Ok(Some(core))
 }
 
 /// The same demand, of the cluster as it is.
@@ -86,7 +86,7 @@ pub(super) fn demand_writes_now(
 }
 
 /// Writes for every van, and names the writes that are not answered in time.
-fn late_writes(
+pub(super) fn late_writes(
     world: &mut World,
     workload: &Workload,
     within: Duration,
@@ -122,13 +122,13 @@ fn choose_core(
     seeds: usize,
     random: &mut Random,
 ) -> Option<BTreeSet<usize>> {
-    let groups = groups(world);
+    let needs = Needs::of(world);
     let is_enough = |core: &BTreeSet<usize>| {
         // A node that stopped while a member was away has named another, which it must meet again.
         let is_inside = |witness| world.node_of(witness).is_some_and(|node| core.contains(&node));
         core.first().is_some_and(|first| *first < seeds)
             && core.iter().all(|node| world.unmet_witnesses(*node).all(is_inside))
-            && groups.iter().all(|group| holds_majority(core, group, world))
+            && needs.are_met_by(core, world)
     };
     let mut candidates: Vec<_> = world.nodes().filter(|node| !spoilt.contains(node)).collect();
     candidates.shuffle(random);
@@ -140,6 +140,26 @@ fn choose_core(
         }
     }
     Some(core)
+}
+
+/// What a write or a reader might need, as things stand.
+pub(super) struct Needs {
+    groups: Vec<Vec<NodeId>>,
+    /// For each sealed file that is being moved, the holders that have it so far. A record in doubt must ask one.
+    copies: Vec<Vec<usize>>,
+}
+
+impl Needs {
+    pub fn of(world: &World) -> Self {
+        let moved = world.checker.lineage.iter().filter(|known| known.partition.replicas != known.group);
+        let copies = moved.map(|known| world.holders_with_file(known.partition.id));
+        Self { groups: groups(world), copies: copies.filter(|nodes| !nodes.is_empty()).collect() }
+    }
+
+    pub fn are_met_by(&self, core: &BTreeSet<usize>, world: &World) -> bool {
+        self.groups.iter().all(|group| holds_majority(core, group, world))
+            && self.copies.iter().all(|nodes| nodes.iter().any(|node| core.contains(node)))
+    }
 }
 
 fn holds_majority(core: &BTreeSet<usize>, group: &[NodeId], world: &World) -> bool {

@@ -2,7 +2,8 @@
 //!
 //! 1. A cluster is bootstrapped.
 //! 2. The [`workload`] and the [`nemesis`] act in turn, for some seconds.
-//! 3. Only [majorities] are healed, and writes must resume within five seconds.
+//! 3. Only [majorities] are healed, and writes must resume within five seconds. At times the other nodes' faults then
+//!    [last](lasting), and readers and groups must get on too.
 //! 4. Everything is healed, and everything must be answered, delivered and repaired.
 //! 5. At times one machine then dies for good, and the same two demands are made again. Or one disk is lost while
 //!    another machine loses power, and the operator must [give the first up](lost_disks).
@@ -19,6 +20,7 @@ mod assurances;
 mod bad_disks;
 mod disaster;
 mod kafka_group;
+mod lasting;
 mod lost_disks;
 mod majorities;
 mod nemesis;
@@ -110,13 +112,15 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
         ));
     }
     // The strict setting gives up P4 on purpose.
-    if !setup.config.strict_recovery {
-        majorities::demand_writes(
+    if !setup.config.strict_recovery
+        && let Some(core) = majorities::demand_writes(
             &mut world,
             (&workload, topic.steady),
             &nemesis.bad_disks.spoilt,
             &mut random,
-        )?;
+        )?
+    {
+        lasting::test(&mut world, &workload, &core, &mut Random::seed_from_u64(seed ^ 1 << 58))?;
     }
     world.heal()?;
     if !lost_disks::give_up(&mut world)? {

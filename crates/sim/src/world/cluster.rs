@@ -19,7 +19,7 @@ use crate::dice::{ms, secs};
 use crate::{Checked, Host, ReplicaState, broken, require};
 
 /// How long a cluster without faults has to answer, deliver and repair everything.
-pub(super) const RECOVERY_TIME: Duration = secs(30);
+pub(crate) const RECOVERY_TIME: Duration = secs(30);
 
 impl World {
     /// Starts `nodes` nodes, bootstraps a cluster of the first `bootstrap_nodes`, and waits for the rest to join.
@@ -175,6 +175,7 @@ impl World {
     /// repaired, and a new reader finds everything that was saved.
     pub fn settle(&mut self) -> Checked {
         self.heal()?;
+        let healed_at = self.now;
         self.settle_topic()?;
         let deadline = self.now + RECOVERY_TIME;
         self.wait_out(deadline, |world| {
@@ -184,6 +185,19 @@ impl World {
         // Files are copied a few at a time, on purpose.
         let rounds = self.checker.lineage.iter().count() / self.setup.config.control.max_copies;
         let deadline = deadline + secs(rounds as u64);
+        self.wait_out(deadline, |world| {
+            world.restart_originals()?;
+            let problems = world.problems()?;
+            Ok(problems.into_iter().find(|problem| !world.is_about_an_awaited_voter(problem)))
+        })?;
+        // A vote is not crowded into fewer zones until the dead voter has been waited for.
+        let votes_move_at = healed_at + self.setup.config.control.forget_after.min(secs(60));
+        let deadline = match self.problem()? {
+            Some(problem) if self.is_about_an_awaited_voter(&problem) => {
+                deadline.max(votes_move_at + secs(10))
+            }
+            _ => deadline,
+        };
         self.wait_out(deadline, Self::problem)?;
         self.wait_out(deadline, |world| Ok(world.recovering_replica()))?;
         self.audit(deadline + RECOVERY_TIME)?;
@@ -209,6 +223,30 @@ impl World {
         Ok(())
     }
 
+    /// A node stops when it hears of a copy of itself, however late that is. The operator starts it again if the copy has gone.
+    fn restart_originals(&mut self) -> Checked {
+        for node in self.nodes() {
+            let is_running = |id| self.servers.iter().flat_map(|it| &it.process).any(|it| it.id == id);
+            if self.servers[node].yielded_as.is_some_and(|id| !is_running(id)) {
+                self.start(node)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether `problem` says that a machine is down which is gone for good, and has nothing left but votes.
+    fn is_about_an_awaited_voter(&self, problem: &str) -> bool {
+        let mut nodes = self.map().nodes().filter(|it| self.map().placed_on(it.member.id).next().is_none());
+        let is_scrapped = |address| {
+            self.nodes().any(|it| self.servers[it].is_scrapped && Host::Node(it).address() == address)
+        };
+        self.setup.zones > 1
+            && nodes.any(|it| {
+                is_scrapped(it.member.address.clone())
+                    && problem.starts_with(&format!("{} is down", it.member.address))
+            })
+    }
+
     /// The cluster's own account of itself may be a report behind.
     fn recovering_replica(&self) -> Option<String> {
         let mut replicas =
@@ -218,6 +256,10 @@ impl World {
 
     /// What keeps the cluster from being healthy, by its own account.
     pub fn problem(&mut self) -> Checked<Option<String>> {
+        Ok(self.problems()?.into_iter().next())
+    }
+
+    fn problems(&mut self) -> Checked<Vec<String>> {
         let Ok(Response::Admin(AdminResponse::Status(status))) =
             self.ask(Request::Admin(AdminRequest::Status))?
         else {
@@ -225,7 +267,7 @@ impl World {
         };
         // Only an operator can deal with records that are set aside.
         let warnings = status.warnings.into_iter().filter(|warning| !warning.contains("set-aside-"));
-        Ok(status.problems.into_iter().chain(warnings).next())
+        Ok(status.problems.into_iter().chain(warnings).collect())
     }
 
     /// Every stream but the topic, which has checks of its own.

@@ -16,6 +16,15 @@ impl World {
         placed
     }
 
+    /// Those of a sealed partition's holders whose disks have its file.
+    pub(crate) fn holders_with_file(&self, id: PartitionId) -> Vec<usize> {
+        let Standing::Sealed(partition) = self.map().standing(id) else { return Vec::new() };
+        let holders = partition.replicas.iter().filter_map(|holder| self.node_of(*holder));
+        holders
+            .filter(|node| self.servers[*node].disk.sealed_file(id).is_ok_and(|it| !it.is_empty()))
+            .collect()
+    }
+
     /// Some way in which the holders of a sealed file do not all have the same bytes.
     pub fn any_file_trouble(&self) -> Option<String> {
         self.sealed_partitions().into_iter().find_map(|id| self.file_trouble(id))

@@ -26,6 +26,7 @@ use tidelog_protocol::net::{Endpoint, Network};
 use tidelog_protocol::{Instant, NodeId, Now, Random, frame};
 
 pub use self::clients::Producer;
+pub(crate) use self::cluster::RECOVERY_TIME;
 use self::cpu::Cpu;
 pub use self::faults::{Damage, Restoration};
 use self::server::Server;

@@ -34,6 +34,8 @@ pub(super) struct Server {
     pub is_disk_full: bool,
     /// Nothing ever starts on it again.
     pub is_scrapped: bool,
+    /// Its node, if that has stopped because it heard of a copy of itself.
+    pub yielded_as: Option<NodeId>,
     /// What it finds at the store's URL, if that is not the cluster's store.
     pub own_store: Option<ObjectStore>,
     /// It has booted, and its node has not caught up since.
@@ -73,6 +75,7 @@ impl Server {
             is_disk_failing,
             is_disk_full,
             is_scrapped,
+            yielded_as: None,
             own_store: None,
             is_unproven: false,
             unmet_witnesses: Default::default(),
@@ -255,6 +258,8 @@ impl World {
                 "n{index} stopped: {duplicate}"
             );
             tracing::info!("stops: {duplicate}");
+            let id = process.id;
+            self.servers[index].yielded_as = (!is_misaddressed).then_some(id);
             self.kill(index);
         } else if let Some(given_up) = process.node.given_up() {
             require!(Sanity, self.given_up.contains(&process.id), "n{index} stopped: {given_up}");

@@ -172,7 +172,8 @@ impl World {
     /// Whether links are narrow, or a node takes a turn for every record or two that it sends from the object store.
     fn has_bottleneck(&self) -> bool {
         let setup = &self.setup;
-        setup.conditions.bytes_per_ms < 1000 || setup.store.is_some() && setup.config.tiering.page_bytes < 128
+        setup.conditions.carried_per_ms() < 1000
+            || setup.store.is_some() && setup.config.tiering.page_bytes < 128
     }
 
     /// In a restored cluster, a producer that the old one may have known carries on, and every offset keeps its meaning.

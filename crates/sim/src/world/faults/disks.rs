@@ -53,6 +53,11 @@ impl World {
         self.wake(Host::Node(node));
     }
 
+    /// Whether its disk is in a stall.
+    pub(crate) fn has_stalled_disk(&self, node: usize) -> bool {
+        self.servers[node].stalled_until > self.now
+    }
+
     /// From now on every disk takes about this long for each job.
     pub fn slow_all_disks(&mut self, each: Duration) {
         tracing::info!("every disk takes {each:?}");

@@ -19,6 +19,7 @@ impl World {
         self.withdraw_salvage(node)?;
         let (host, now) = (Host::Node(node), self.now);
         tracing::info!("{host} starts");
+        self.servers[node].yielded_as = None;
         self.begin_process(host);
         let local = self.cpu(host).moment(now).local;
         let server = &mut self.servers[node];
