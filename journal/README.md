@@ -49,11 +49,13 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [A cut in mid-seal: clients forward the signals](a-cut-in-mid-seal.md)
 - [Forcing a seal: in the map, not in the group](force-seal.md)
 - Bugs:
+  - [A lost zone was found one node at a time](bugs/a-lost-zone-was-found-node-by-node.md)
   - [One cut link could leave a range dead](bugs/one-cut-link-stopped-a-reshard.md)
   - [A freeze was taken for the void one before it](bugs/new-freeze-taken-for-a-void-one.md)
   - [On slow disks no election ever finished](bugs/elections-outran-slow-disks.md)
   - [A follower stayed loyal to a leader that had resigned](bugs/follower-loyal-to-a-leader-that-resigned.md)
   - [A full follower refused the only entries that could empty it](bugs/follower-full-of-uncommitted-entries.md)
+  - [The late writes and slow readers that long searches had left](bugs/the-searchs-last-late-writes.md)
   - [The metadata group waited for ever for a learner](bugs/learner-had-the-longest-log.md)
   - [A leader applied its own removal, and panicked](bugs/leader-applied-its-own-removal.md)
   - [A removed voter deleted its log while its vote was still needed](bugs/removed-voter-left-too-soon.md)

@@ -24,7 +24,7 @@ So are [the panic and three stalls](bugs/what-the-sixth-search-found.md) of the 
 
 ## What still fails
 
-None of these is fixed, and no check was changed for them. Seeds from 400,000,000 are of `6a6eedd`, and those from 300,000,000 of `0aa344e`.
+This is how things stood at release 0.2. [They have since been traced, and mended](bugs/the-searchs-last-late-writes.md). Seeds from 400,000,000 are of `6a6eedd`, and those from 300,000,000 of `0aa344e`.
 A *narrow* link here has under 1 MB/s, or a window of 1 KiB with a round trip of 10 to 30 ms, which is 35 to 100 kB/s.
 
 | what happens | seeds | what we know |

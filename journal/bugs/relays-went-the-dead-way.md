@@ -24,5 +24,6 @@ A probe now has that link checked, and so does a detour.
 
 **Left.** Until the controller calls a lost zone silent, which takes over 4 s among 120 nodes, the others still name its untried nodes as brokers. With 120 real nodes on three very busy cores, every port
 of the zone closed, and yet 2% of Kafka's writes waited between 5 and 8.6 s. We tried naming no broker of a zone in which several peers are lost. A node has tried too few of them, 2 s after the cut, for that to be sure.
+[It now tries more](a-lost-zone-was-found-node-by-node.md).
 
 **A second reader** mended [the reports that stopped at such a cut](reports-stopped-at-a-cut.md).

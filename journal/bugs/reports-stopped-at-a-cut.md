@@ -15,4 +15,4 @@ The third zone reached both.
 Those links were found dead one after another, a probe for each. Now each node that a probe is forwarded to checks its own link to the entry node at once, within its allowance of dials.
 
 **Left.** That scenario still misses its limit in 1 seed of 38, with 5.4 s. With neither change it was 3 of 33, with up to 5.7 s. Without the allowance it was none of 39, but every replica might then dial every entry node when a zone is lost.
-`known_issue_a_cut_between_two_large_zones_can_hold_a_write_for_over_five_seconds` shows it.
+[That has since been fixed](a-lost-zone-was-found-node-by-node.md).

@@ -10,7 +10,8 @@ pub(crate) fn list(map: &Map, cx: &Context) -> Option<Brokers> {
     let (cluster, health) = (map.bootstrap()?.cluster, cx.peers.health());
     let broker = |NodeInfo { member, zone, kafka, draining, .. }: &NodeInfo| {
         let is_up = health.is_reachable(member.id);
-        let is_usable = is_up && !draining && !health.is_slow(member.id);
+        let is_usable =
+            is_up && !draining && !health.is_slow(member.id) && !health.is_in_a_lost_zone(member.id);
         Some(Broker { address: kafka.clone()?, zone: zone.clone(), is_usable, is_up })
     };
     let all: Vec<_> = map.nodes().filter(|node| !node.superseded).filter_map(broker).collect();
@@ -29,7 +30,10 @@ pub(crate) fn is_isolated(map: &Map, cx: &Context) -> bool {
         let count = |is_so: &dyn Fn(&NodeId) -> bool| cx.router.witnesses().filter(is_so).count();
         count(&|node| !health.is_reachable(*node)) > count(&|node| health.is_connected(*node))
     };
-    clients::is_cut_off(cx) && (has_lost_most_peers() || has_lost_most_witnesses())
+    let has_lost_most_zones = || {
+        map.nodes().filter(|node| health.is_in_a_lost_zone(node.member.id)).count() > map.nodes().len() / 2
+    };
+    clients::is_cut_off(cx) && (has_lost_most_peers() || has_lost_most_witnesses() || has_lost_most_zones())
 }
 
 /// While most voters are out of reach, it keeps trying them and its witnesses. Otherwise it would forget that they are lost.

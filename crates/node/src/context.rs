@@ -153,7 +153,7 @@ impl Context {
 
     /// Sends `message` to `to`, or if that is down, by way of another. It has made so many `detours` already.
     pub fn post_or_detour(&mut self, to: NodeId, detours: u8, mut message: PeerMessage) {
-        if self.peers.health().is_reachable(to) {
+        if self.peers.health().is_within_reach(to) {
             self.refuse_if_bulky(to, &mut message);
             self.peers.post(to, message);
         } else if detours < MAX_DETOURS
@@ -161,6 +161,8 @@ impl Context {
         {
             self.refuse_if_bulky(via, &mut message);
             self.peers.post(via, PeerMessage::Detour(to, detours + 1, codec::encode(&message).into()));
+        } else if self.peers.health().is_reachable(to) {
+            self.peers.post(to, message);
         }
     }
 

@@ -323,6 +323,8 @@ impl Peers {
     pub fn follow(&mut self, map: &Map) {
         self.transport.map_index = map.index();
         self.detector.follow(map.slow(), map.silent(), map.voters());
+        self.detector
+            .follow_zones(map.nodes().filter(|it| !it.superseded).map(|it| (it.member.id, &*it.zone)));
     }
 
     /// What this node's own disk is surely taking now, to make a write durable.
@@ -378,6 +380,11 @@ impl Peers {
         self.transfers.maintain(self.now);
         self.show_old_watermarks(map);
         self.transport.peer_watermarks.retain(|node, _| !is_map_current || map.node(*node).is_some());
+    }
+
+    /// A node that `has_clients` tells them of other nodes, so it must notice the loss of a zone that it has no business with.
+    pub fn sample_zones(&mut self, has_clients: bool) {
+        self.detector.sample_zones(has_clients);
     }
 
     /// Returns whether some peer's boot has changed since the last call.

@@ -13,6 +13,7 @@ use super::arrival::Arrival;
 use super::lag::{self, Lag};
 use super::latency::{self, Latency};
 use super::liveness::{Interest, Liveness};
+use super::zones::Zones;
 use crate::message::{DiskTimes, Heartbeat};
 
 /// How many peers a quarantined node keeps talking to.
@@ -25,7 +26,7 @@ pub(crate) enum Status {
     Up,
     /// It answers, but the controller has quarantined it, its disk has stalled, or it has just been lagging.
     Slow,
-    /// It has owed an answer for a while, or has stopped reporting to the controller. It is tried as a last resort.
+    /// It has owed an answer for a while, has stopped reporting to the controller, or is in a zone that is lost. It is tried as a last resort.
     Suspect,
     /// It has not answered. Nothing but pings is sent to it.
     Down,
@@ -63,6 +64,7 @@ pub(crate) struct Detector {
     silent: BTreeSet<NodeId>,
     /// The metadata group's, by the map.
     voters: Vec<NodeId>,
+    zones: Zones,
     /// Those that this node found slow at its last report.
     accused: Vec<NodeId>,
     is_watching: bool,
@@ -80,7 +82,8 @@ impl Detector {
         let is_overdue = |it: &Peer| it.liveness.owed_for(self.now) >= SUSPECT_AFTER + it.latency.allowance();
         if peer.is_some_and(|peer| peer.liveness.is_down) {
             Status::Down
-        } else if peer.is_some_and(is_overdue) || self.is_presumed_dead(node) {
+        } else if peer.is_some_and(is_overdue) || self.is_presumed_dead(node) || self.is_in_a_lost_zone(node)
+        {
             Status::Suspect
         } else if self.is_slow(node) {
             Status::Slow
@@ -91,6 +94,11 @@ impl Detector {
 
     pub fn is_reachable(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_none_or(|peer| !peer.liveness.is_down)
+    }
+
+    /// The same, where there is another way to take if not.
+    pub fn is_within_reach(&self, node: NodeId) -> bool {
+        self.is_reachable(node) && !self.is_in_a_lost_zone(node)
     }
 
     /// Whether `node`, which may be this one, should lead nothing. One late answer does not make it so.
@@ -107,6 +115,15 @@ impl Detector {
 
     fn is_presumed_dead(&self, node: NodeId) -> bool {
         self.silent.contains(&node) && node != self.me && !self.is_connected(node)
+    }
+
+    /// Whether `node` is likely to be out of reach, though it may not have been tried.
+    pub fn is_in_a_lost_zone(&self, node: NodeId) -> bool {
+        self.zones.is_lost(node)
+    }
+
+    pub fn zones(&self) -> &Zones {
+        &self.zones
     }
 
     pub fn has_stalled_disk(&self, node: NodeId) -> bool {
@@ -175,6 +192,7 @@ impl Detector {
             silent,
             voters,
             accused,
+            zones: Zones::default(),
             is_watching,
             is_lagging: false,
             woke_at: now,
@@ -201,6 +219,11 @@ impl Detector {
                 held.clone_from(latest);
             }
         }
+    }
+
+    /// Takes the map's word for where each node is. They come in the order of their ids.
+    pub fn follow_zones<'a>(&mut self, nodes: impl Iterator<Item = (NodeId, &'a str)>) {
+        self.zones.follow(self.me, nodes);
     }
 
     /// `node` matters for the next few seconds. Returns whether it can be sent to.
@@ -248,6 +271,9 @@ impl Detector {
         peer.owes_pong |= heartbeat.ping;
         peer.lag.accuses_me = heartbeat.finds_you_lagging;
         heartbeat.timing.iter().for_each(|timing| peer.latency.on_timing(self.now, timing));
+        if heartbeat.hears_you {
+            self.zones.on_heard(node);
+        }
         if heartbeat.hears_you && peer.liveness.is_down {
             self.set_down(node, false);
         }
@@ -362,6 +388,40 @@ impl Detector {
         peer.liveness.is_down = is_down;
         self.is_watching = true;
         self.changed.push(node);
+        if is_down {
+            self.doubt_zone_of(node);
+        }
+    }
+
+    /// Finds out whether `lost` has gone alone, unless another node of its zone has just answered.
+    fn doubt_zone_of(&mut self, lost: NodeId) {
+        self.zones.on_lost(lost);
+        let is_confirmed =
+            |node| self.is_connected(node) && self.peers[&node].liveness.is_confirmed(self.now);
+        match self.zones.losses_lacking(lost) {
+            0 => {
+                let peers: Vec<_> = self.zones.beside(lost).filter(|node| self.is_connected(*node)).collect();
+                peers.into_iter().for_each(|node| _ = self.want(node, Interest::Message));
+            }
+            _ if self.zones.beside(lost).any(is_confirmed) => {}
+            lacking => self.sample_zone_of(lost, lacking),
+        }
+    }
+
+    /// Checks so many nodes that may be up. Peers come first, since they need no dial.
+    fn sample_zone_of(&mut self, node: NodeId, count: usize) {
+        let may_be_up = |node: &NodeId| self.is_reachable(*node) && !self.silent.contains(node);
+        let mut samples: Vec<_> = self.zones.beside(node).filter(may_be_up).collect();
+        samples.sort_by_key(|node| !self.knows(*node));
+        samples.into_iter().take(count).for_each(|node| _ = self.want(node, Interest::Message));
+    }
+
+    /// Checks one more node of each zone that seems lost, or of `every` large one.
+    pub fn sample_zones(&mut self, every: bool) {
+        self.zones.retain(|node| self.peers.contains_key(&node));
+        let due: Vec<_> =
+            self.zones.one_of_each().filter(|node| every || self.zones.is_lost(*node)).collect();
+        due.into_iter().for_each(|node| self.sample_zone_of(node, 1));
     }
 }
 

@@ -10,6 +10,7 @@ mod lag;
 mod latency;
 mod liveness;
 mod load;
+mod zones;
 
 pub(crate) use self::detector::{Action, Detector, Status};
 pub(crate) use self::disk::DiskTimer;

@@ -86,9 +86,12 @@ impl MapCopy {
         self.note_catching_up(now);
         let Some(behind) = &mut self.spreading.behind else { return Instant::NEVER };
         if now >= behind.ask_at {
-            if !peers.transfers().is_receiving(now, LogId::Map) {
-                peers.post(behind.peer, PeerMessage::WantMap(self.map.index()));
-            }
+            // A peer that is still sending ignores the question, which then only shows whether that peer is lost.
+            let (health, senders) = (peers.health(), peers.transfers().senders(now, LogId::Map));
+            let answering = health.connected().filter(|_| !health.is_reachable(behind.peer));
+            let source =
+                senders.chain([behind.peer]).chain(answering).find(|peer| health.is_reachable(*peer));
+            peers.post(source.unwrap_or(behind.peer), PeerMessage::WantMap(self.map.index()));
             (behind.ask_at, behind.has_asked) = (now + BACKOFF, true);
         }
         behind.ask_at

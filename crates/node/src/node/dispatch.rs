@@ -504,9 +504,9 @@ impl Node {
                 Answer::Acks(acks) => self.batcher.hold_acks(acks),
             };
         }
-        let relay = caller.relay.filter(|relay| *relay != cx.me && cx.peers.health().is_reachable(*relay));
+        let relay = caller.relay.filter(|relay| *relay != cx.me && cx.peers.health().is_within_reach(*relay));
         let (to, message) = (relay.unwrap_or(caller.node), PeerMessage::Answer(caller, answer));
-        if !is_saved || !cx.peers.health().is_reachable(to) {
+        if !is_saved || !cx.peers.health().is_within_reach(to) {
             cx.post_or_detour(to, 0, message);
         } else if caller.relay.is_some() || !cx.router.is_neighbour(to) {
             self.send(to, Traffic::Ack(self.leg_to(to)), message);
@@ -520,6 +520,7 @@ impl Node {
         let (cx, log) = (&mut self.cx, LogId::Partition(acks.partition));
         let replicas = match self.map.map().standing(acks.partition) {
             Standing::Open(partition) => &partition.replicas[..],
+            Standing::Reserved(_, child) => &child.replicas,
             _ => &[],
         };
         if status == AckStatus::Unavailable {

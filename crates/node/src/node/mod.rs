@@ -234,6 +234,7 @@ impl Node {
         cx.suspicion.save_watermarks(&mut cx.peers, &mut cx.store);
         cx.router.maintain(cx.now.instant);
         brokers::check_isolation(map, cx);
+        cx.peers.sample_zones(self.clients.count() > 0);
         cx.store.save_commits();
         cx.store.tick();
         for conn in self.clients.maintain(map, cx) {

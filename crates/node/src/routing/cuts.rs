@@ -21,9 +21,12 @@ const WITNESSES: usize = 12;
 impl Router {
     /// A node to take a message to one that is down. One drawn at random is often on this side of the cut.
     pub fn detour(&mut self, to: NodeId, health: &Detector) -> Option<NodeId> {
-        let way_back =
-            self.ways_back.get(&to).map(|(peer, _)| *peer).filter(|peer| health.is_connected(*peer));
-        way_back.or_else(|| health.connected().choose(&mut self.random))
+        let peers = || health.connected().filter(|peer| health.is_within_reach(*peer));
+        let way_back = self.ways_back.get(&to).map(|(peer, _)| *peer);
+        let way_back = way_back.filter(|peer| health.is_connected(*peer) && health.is_within_reach(*peer));
+        // What parts this node from a whole zone is likely to part its neighbours from it too.
+        let elsewhere = peers().filter(|peer| health.is_in_a_lost_zone(to) && !health.zones().is_near(*peer));
+        way_back.or_else(|| elsewhere.choose(&mut self.random)).or_else(|| peers().choose(&mut self.random))
     }
 
     /// `peer` has brought a request from a client of `entry`.

@@ -75,10 +75,12 @@ impl Transfers {
             || others.map(|(_, outgoing)| outgoing.encoded.len()).sum::<usize>() >= MAX_HELD_BYTES
     }
 
-    /// Whether a large message is arriving, from anyone.
-    pub fn is_receiving(&self, now: Instant, subject: LogId) -> bool {
-        let is_moving = |it: &Incoming| !it.encoded.is_empty() && now - it.received_at < RECENT;
-        self.incoming.iter().any(|((_, it), incoming)| *it == subject && is_moving(incoming))
+    /// The peers from which part of a large message has lately come.
+    pub fn senders(&self, now: Instant, subject: LogId) -> impl Iterator<Item = NodeId> {
+        let is_moving = move |it: &Incoming| !it.encoded.is_empty() && now - it.received_at < RECENT;
+        let moving =
+            self.incoming.iter().filter(move |((_, it), incoming)| *it == subject && is_moving(incoming));
+        moving.map(|((peer, _), _)| *peer)
     }
 
     /// Gives the encoded message that this fragment completes.

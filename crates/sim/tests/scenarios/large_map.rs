@@ -46,10 +46,9 @@ fn a_new_voter_is_sent_a_large_snapshot_while_writes_go_on() {
     });
 }
 
-/// A write that needs this node's map has an election to wait for as well, and so misses five seconds.
+/// A write that needs this node's map may have an election to wait for as well.
 #[test]
-#[should_panic(expected = "nobody else is asked")]
-fn known_issue_a_node_whose_map_stops_arriving_asks_nobody_else_for_three_seconds() {
+fn a_node_whose_map_stops_arriving_asks_another() {
     Scenario::of(3, 1).play(|s| {
         inflate_the_map(s);
         let index = s.map().index();

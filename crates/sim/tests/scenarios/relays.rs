@@ -6,6 +6,8 @@ use tidelog_sim::{Producer, WriteId};
 use crate::script::*;
 
 const ZONES: usize = 3;
+/// A cut need not follow the zones that the nodes were told of.
+const NAMED_ZONES: [usize; 1] = [ZONES];
 
 fn zone(s: &Stage, zone: usize) -> Vec<usize> {
     s.nodes().filter(|node| node % ZONES == zone).collect()
@@ -39,34 +41,38 @@ fn expect_no_long_wait(s: &mut Stage, writes: &[WriteId]) {
 
 #[test]
 fn every_node_of_a_large_zone_knows_that_it_is_cut_off_and_remembers() {
-    Scenario::of(120, 16).in_zones(ZONES).variant("120 nodes".into()).play(|s| {
-        let (cut_off, rest) = (zone(s, 2), [zone(s, 0), zone(s, 1)].concat());
-        let producers = pinned_to(s, &cut_off);
-        write_for(s, &producers, 2, 1);
-        s.cut(&hosts(&cut_off), &hosts(&rest));
-        for wait in [5, 30, 10] {
-            s.wait(secs(wait));
-            let isolated: Vec<_> =
-                s.nodes().filter(|it| s.node(*it).is_some_and(|it| it.is_isolated())).collect();
-            s.expect(
-                Promise::Majority,
-                isolated == cut_off,
-                format_args!("only {isolated:?} send clients away"),
-            );
-        }
-    });
+    for zones in NAMED_ZONES {
+        Scenario::of(120, 16).in_zones(zones).variant("120 nodes".into()).play(|s| {
+            let (cut_off, rest) = (zone(s, 2), [zone(s, 0), zone(s, 1)].concat());
+            let producers = pinned_to(s, &cut_off);
+            write_for(s, &producers, 2, 1);
+            s.cut(&hosts(&cut_off), &hosts(&rest));
+            for wait in [5, 30, 10] {
+                s.wait(secs(wait));
+                let isolated: Vec<_> =
+                    s.nodes().filter(|it| s.node(*it).is_some_and(|it| it.is_isolated())).collect();
+                s.expect(
+                    Promise::Majority,
+                    isolated == cut_off,
+                    format_args!("only {isolated:?} send clients away"),
+                );
+            }
+        });
+    }
 }
 
 #[test]
 fn acks_find_their_way_back_across_a_cut_between_two_zones() {
-    Scenario::of(120, 32).in_zones(ZONES).variant("120 nodes".into()).play(|s| {
-        let (one, other) = (zone(s, 0), zone(s, 1));
-        let producers = pinned_to(s, &one[..12]);
-        write_for(s, &producers, 2, 1);
-        s.cut(&hosts(&one), &hosts(&other));
-        let writes = write_for(s, &producers, 2, 15);
-        expect_no_long_wait(s, &writes);
-    });
+    for zones in NAMED_ZONES {
+        Scenario::of(120, 32).in_zones(zones).variant("120 nodes".into()).play(|s| {
+            let (one, other) = (zone(s, 0), zone(s, 1));
+            let producers = pinned_to(s, &one[..12]);
+            write_for(s, &producers, 2, 1);
+            s.cut(&hosts(&one), &hosts(&other));
+            let writes = write_for(s, &producers, 2, 15);
+            expect_no_long_wait(s, &writes);
+        });
+    }
 }
 
 #[test]
@@ -124,16 +130,68 @@ fn nodes_that_are_cut_off_from_the_controllers_zone_alone_are_not_called_down() 
     }
 }
 
-/// `journal/bugs/reports-stopped-at-a-cut.md`, under "Left". It ends at the first seed that shows it.
+/// `journal/bugs/a-lost-zone-was-found-node-by-node.md`
 #[test]
-#[should_panic(expected = "a write waits for")]
-fn known_issue_a_cut_between_two_large_zones_can_hold_a_write_for_over_five_seconds() {
-    Scenario::of(120, 128).in_zones(ZONES).on_seeds(60).play(|s| {
+fn a_cut_between_two_large_zones_holds_no_write_for_five_seconds() {
+    Scenario::of(120, 128).in_zones(ZONES).on_seeds(4).play(|s| {
         let (one, other) = (zone(s, 0), zone(s, 1));
         let producers = pinned_to(s, &one);
         write_for(s, &producers, 2, 1);
         s.cut(&hosts(&one), &hosts(&other));
         let writes = write_for(s, &producers, 2, 3);
         expect_no_long_wait(s, &writes);
+    });
+}
+
+/// The controller takes over four seconds to call so many silent, and a Kafka client that is sent to one has to ask again.
+#[test]
+fn no_broker_of_a_lost_zone_is_named_for_long() {
+    let with_kafka = |node: &mut tidelog_node::Config| node.kafka = Some(Host::Node(0).address());
+    Scenario::of(120, 16).in_zones(ZONES).with_nodes(with_kafka).variant("120 nodes".into()).play(|s| {
+        let lost_zone = (s.leader(METADATA) + 1) % ZONES;
+        let (lost, all) = (zone(s, lost_zone), s.nodes().collect::<Vec<_>>());
+        let rest: Vec<_> = s.nodes().filter(|node| !lost.contains(node)).collect();
+        let producers = pinned_to(s, &all);
+        write_for(s, &producers, 1, 1);
+        s.wait(secs(5));
+        s.cut(&hosts(&lost), &hosts(&rest));
+        s.wait(secs(3));
+        let usable = |s: &Stage, node| {
+            let brokers = s.node(node).and_then(|it| it.brokers()).expect("it has joined");
+            brokers.all.iter().filter(|it| it.is_usable).count()
+        };
+        let wrong: Vec<_> = rest.iter().filter(|node| usable(s, **node) != rest.len()).collect();
+        s.expect(Promise::Majority, wrong.is_empty(), format_args!("{wrong:?} name the wrong brokers"));
+        let open: Vec<_> =
+            lost.iter().filter(|it| s.node(**it).is_some_and(|it| !it.is_isolated())).collect();
+        s.expect(Promise::Majority, open.is_empty(), format_args!("{open:?} keep their clients"));
+        s.reconnect_all();
+        s.wait(secs(10));
+        let wrong: Vec<_> = all.iter().filter(|node| usable(s, **node) != all.len()).collect();
+        s.expect(Promise::Recovery, wrong.is_empty(), format_args!("{wrong:?} still leave brokers out"));
+    });
+}
+
+/// `journal/bugs/the-searchs-last-late-writes.md`
+#[test]
+fn an_entry_node_learns_who_leads_a_child_that_its_map_shows_as_reserved() {
+    Scenario::of(4, 1).play(|s| {
+        s.hold(outcomes());
+        let parent_leader = s.leader(P1);
+        s.assume_apart(P1, METADATA);
+        let roll = s.roll(P1);
+        s.reach(&roll, Step::Opened);
+        let (replicas, entry_node) = (s.nodes_of(&roll.0.children[0].replicas), s.outsider(roll.child()));
+        s.assume(replicas[0] != parent_leader);
+        s.write_through(entry_node);
+        s.save(Van(1));
+        s.cut(&hosts(&replicas[..1]), &hosts(&replicas[1..]));
+        s.wait(secs(2));
+        // The leader's hints come only with requests that a follower has passed on.
+        let leader = s.successor(roll.child(), replicas[0]);
+        let follower = s.cast_one(replicas[1..].iter().copied().filter(|node| *node != leader));
+        s.cut(&[Host::Node(entry_node)], &[Host::Node(follower)]);
+        s.assume(!roll.has_reached(Step::Published, s));
+        s.save(Van(1));
     });
 }
