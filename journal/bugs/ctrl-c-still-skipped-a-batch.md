@@ -9,5 +9,17 @@ after `next`. The exception then took the batch's place.
 
 **Test.** `test_a_signal_while_a_batchs_rows_are_freed_takes_no_records`. **Cost.** None.
 
-**What is left.** With 3.10, or with `next()`, under a microsecond remains. The interpreter then looks for signals after our code has returned and before the
-caller has stored the result, which no library can tell from a signal that came just after. `read()` and `for` on 3.11 and later have no such moment.
+## The last microsecond
+
+With 3.10, or with `next()`, the interpreter still looked for signals after our code had returned, and before the caller had the result. We had supposed that no library could tell.
+But the batch is then freed while an exception is being raised, with the caller's frame still at the instruction that called us. So a batch now carries a *slip* that notices
+this, and the reader offers it again. The slip is in Rust, since a `__del__` in Python would itself swallow Ctrl-C.
+
+**Test.** `test_a_signal_between_a_reads_return_and_its_caller_takes_no_records`. **Cost.** A batch is a subclass of `list`, which pickles as a plain one.
+
+## `leave()` in a signal handler
+
+It raised `RuntimeError`, since the read that was waiting held the member. A read loses nothing by being cancelled. So a handler that needs the reader or member now takes it from
+the call beneath, which begins again when the handler returns.
+
+**Test.** `test_a_signal_handler_can_use_a_member_whose_read_is_waiting`. **Cost.** None.

@@ -82,26 +82,53 @@ impl Wake for Unpark {
 thread_local! {
     static THREAD_WAKER: Waker = Arc::new(Unpark(std::thread::current())).into();
     /// The calls that this thread was waiting for when signal handlers began to run, outermost first.
-    static INTERRUPTED: RefCell<Vec<Work>> = const { RefCell::new(Vec::new()) };
+    static INTERRUPTED: RefCell<Vec<Interrupted>> = const { RefCell::new(Vec::new()) };
 }
 
 /// A result, waiting for the interpreter so that it can become a Python object.
 type Finished = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
 type Work = Pin<Box<dyn Future<Output = Finished> + Send>>;
 
+/// A call's work, unless that has been suspended, and whether it may be.
+type Interrupted = (Option<Work>, bool);
+type Begin = Box<dyn Fn() -> PyResult<Work> + Send + Sync>;
+
 /// An operation that does nothing until it is waited for, once.
 #[pyclass(frozen, generic)]
-pub struct Call(Mutex<Option<Work>>);
+pub struct Call(Mutex<Option<Work>>, Option<Begin>);
+
+fn boxed<T>(work: impl Future<Output = PyResult<T>> + Send + 'static) -> Work
+where
+    T: for<'py> IntoPyObject<'py> + Send + 'static,
+{
+    Box::pin(async move {
+        let result = work.await;
+        Box::new(move |py: Python<'_>| result?.into_py_any(py)) as Finished
+    })
+}
+
+/// Has the calls beneath this signal handler let go of what they hold, if they can. They begin again when it returns.
+pub fn suspend_interrupted() {
+    INTERRUPTED
+        .with_borrow_mut(|calls| calls.iter_mut().filter(|(_, may)| *may).for_each(|(work, _)| *work = None));
+}
 
 impl Call {
     pub fn new<T>(work: impl Future<Output = PyResult<T>> + Send + 'static) -> Self
     where
         T: for<'py> IntoPyObject<'py> + Send + 'static,
     {
-        Self(Mutex::new(Some(Box::pin(async move {
-            let result = work.await;
-            Box::new(move |py: Python<'_>| result?.into_py_any(py)) as Finished
-        }))))
+        Self(Mutex::new(Some(boxed(work))), None)
+    }
+
+    /// One that a signal handler may [suspend](suspend_interrupted).
+    pub fn suspendable<T, F>(begin: impl Fn() -> PyResult<F> + Send + Sync + 'static) -> PyResult<Self>
+    where
+        T: for<'py> IntoPyObject<'py> + Send + 'static,
+        F: Future<Output = PyResult<T>> + Send + 'static,
+    {
+        let begin = move || begin().map(boxed);
+        Ok(Self(Mutex::new(Some(begin()?)), Some(Box::new(begin))))
     }
 
     fn swap(&self, work: Option<Work>) -> Option<Work> {
@@ -121,7 +148,7 @@ fn poll_once(work: &mut Work, waker: &Waker) -> PyResult<Poll<Finished>> {
 /// A signal handler that waits keeps the calls beneath it going, or its `close` would wait for ever behind their `send`.
 fn advance_interrupted(waker: &Waker) -> PyResult<()> {
     INTERRUPTED.with_borrow_mut(|calls| {
-        for work in calls {
+        for work in calls.iter_mut().filter_map(|(work, _)| work.as_mut()) {
             if let Poll::Ready(finished) = poll_once(work, waker)? {
                 *work = Box::pin(std::future::ready(finished));
             }
@@ -148,10 +175,11 @@ impl Call {
             }
             py.detach(|| std::thread::park_timeout(left.min(SIGNAL_CHECK)));
             // Before the next poll, so that a call does not go through after the signal that ends it.
-            INTERRUPTED.with_borrow_mut(|calls| calls.push(work));
+            INTERRUPTED.with_borrow_mut(|calls| calls.push((Some(work), self.1.is_some())));
             let handled = py.check_signals();
-            work = INTERRUPTED.with_borrow_mut(Vec::pop).expect("it was pushed above");
+            let (kept, _) = INTERRUPTED.with_borrow_mut(Vec::pop).expect("it was pushed above");
             handled?;
+            work = kept.map_or_else(|| self.1.as_ref().expect("no other is suspended")(), Ok)?;
         }
     }
 

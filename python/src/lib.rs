@@ -12,6 +12,7 @@ mod errors;
 mod place;
 mod producer;
 mod reader;
+mod slip;
 
 #[pyo3::pymodule]
 mod _native {

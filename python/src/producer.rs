@@ -65,11 +65,12 @@ impl Producer {
         key: &[u8],
         value: &[u8],
         headers: Vec<(String, Option<PyBackedBytes>)>,
-        key_seq: Option<u64>,
+        numbering: (Option<u64>, bool),
         hash: Option<u64>,
         deadline: Option<f64>,
     ) -> PyResult<Call> {
         let (this, key, value) = (self.clone(), key.to_vec(), value.to_vec());
+        let (key_seq, may_be_first) = numbering;
         let deadline = deadline.map(errors::duration).transpose()?;
         let mut encoded = HeaderBuf::default();
         headers.iter().for_each(|(name, value)| encoded.push(name.as_bytes(), value.as_deref()));
@@ -78,7 +79,13 @@ impl Producer {
             let State::Open(producer) = this.state().clone() else {
                 return Err(errors::Closed::new_err("the producer is closed"));
             };
-            let write = Write { key_seq, hash: hash.map(KeyHash), deadline, ..Write::new(&*key, &*value) };
+            let write = Write {
+                key_seq,
+                may_be_first,
+                hash: hash.map(KeyHash),
+                deadline,
+                ..Write::new(&*key, &*value)
+            };
             let coming = Mutex::new(producer.send(write.headers(encoded.as_headers())).await);
             Ok(Delivery(Arc::new(Awaited { coming: Unforked::new(coming), outcome: OnceCell::new() })))
         }))

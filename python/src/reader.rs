@@ -4,11 +4,11 @@
 //! function held is then lost. So `next` only *offers* a batch, with a number. The batch is handed out when
 //! that number is assigned to `taken`, which the Python method does just before it returns.
 //!
-//! From Python 3.11 the interpreter does not look for signals between that and the caller of `read`, or the body of a `for`.
-//! Python 3.10 does, and so does `next`. So the assignment first lets any signal strike, and then only sets a flag: all that
-//! takes time is done before it, or left for the next call.
+//! The interpreter may still look for signals between that and the caller. So the assignment only sets a flag, which the next call
+//! acts on unless the batch's [`Slip`] has said that it was lost.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
@@ -17,11 +17,14 @@ use tidelog_client::protocol::{Checkpoint, DamagedCheckpoint, HashRange};
 use tidelog_client::{Error, GroupEvent, GroupMember, Records};
 use tokio::sync::{Mutex, OwnedMappedMutexGuard, OwnedMutexGuard};
 
-use crate::call::{Call, Unforked, runtime};
+use crate::call::{Call, Unforked, runtime, suspend_interrupted};
 use crate::errors::{self, raise};
+use crate::slip::Slip;
 
 /// Something that one thread or task uses at a time, until it is closed.
 struct Exclusive<T>(Arc<Mutex<Option<Open<T>>>>);
+
+type Held<T> = OwnedMappedMutexGuard<Option<Open<T>>, Open<T>>;
 
 struct Open<T> {
     inner: Unforked<T>,
@@ -29,6 +32,14 @@ struct Open<T> {
     offer: u64,
     /// That has been taken, and `inner` has yet to be told.
     is_taken: bool,
+    /// It never reached the caller after all.
+    is_lost: Arc<AtomicBool>,
+}
+
+impl<T> Clone for Exclusive<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
 }
 
 trait Offers {
@@ -50,21 +61,51 @@ impl Offers for GroupMember {
 
 impl<T: Offers> Exclusive<T> {
     fn new(inner: T) -> Self {
-        Self(Arc::new(Mutex::new(Some(Open { inner: Unforked::new(inner), offer: 0, is_taken: false }))))
+        Self(Arc::new(Mutex::new(Some(Open {
+            inner: Unforked::new(inner),
+            offer: 0,
+            is_taken: false,
+            is_lost: Arc::default(),
+        }))))
+    }
+
+    /// A signal handler gets it from the call that it has interrupted.
+    fn lock(&self) -> PyResult<OwnedMutexGuard<Option<Open<T>>>> {
+        let lock = || self.0.clone().try_lock_owned().map_err(|_| in_use());
+        lock().or_else(|_| {
+            suspend_interrupted();
+            lock()
+        })
+    }
+
+    /// A call that has it to itself, and loses nothing by being begun again.
+    fn call<U, F>(&self, work: fn(Held<T>) -> F) -> PyResult<Call>
+    where
+        T: Send + 'static,
+        U: for<'py> IntoPyObject<'py> + Send + 'static,
+        F: Future<Output = PyResult<U>> + Send + 'static,
+    {
+        let this = self.clone();
+        Call::suspendable(move || this.get().map(work))
+    }
+
+    fn slip(&self, py: Python<'_>) -> PyResult<Slip> {
+        Ok(Slip::new(py, self.get()?.is_lost.clone()))
     }
 
     fn slot(&self) -> PyResult<OwnedMutexGuard<Option<Open<T>>>> {
         runtime()?;
-        let mut slot = self.0.clone().try_lock_owned().map_err(|_| in_use())?;
+        let mut slot = self.lock()?;
         if let Some(open) = &mut *slot
             && std::mem::take(&mut open.is_taken)
+            && !open.is_lost.load(Ordering::Relaxed)
         {
             open.inner.hand_out();
         }
         Ok(slot)
     }
 
-    fn get(&self) -> PyResult<OwnedMappedMutexGuard<Option<Open<T>>, Open<T>>> {
+    fn get(&self) -> PyResult<Held<T>> {
         OwnedMutexGuard::try_map(self.slot()?, Option::as_mut)
             .map_err(|_| errors::Closed::new_err("the reader is closed"))
     }
@@ -80,13 +121,14 @@ impl<T: Offers> Exclusive<T> {
     }
 
     fn close(&self) -> PyResult<()> {
-        self.0.try_lock().map(|mut slot| *slot = None).map_err(|_| in_use())
+        self.lock().map(|mut slot| *slot = None)
     }
 }
 
 impl<T> Open<T> {
     fn offer<U>(&mut self, offered: U) -> (u64, U) {
         self.offer += 1;
+        self.is_lost = Arc::default();
         (self.offer, offered)
     }
 }
@@ -113,8 +155,7 @@ impl Reader {
 #[pymethods]
 impl Reader {
     fn next(&self) -> PyResult<Call> {
-        let mut open = self.0.get()?;
-        Ok(Call::new(async move {
+        self.0.call(|mut open| async move {
             let Offering { reader, offered } = &mut *open.inner;
             if offered.is_none() {
                 let before = reader.checkpoint();
@@ -122,7 +163,11 @@ impl Reader {
             }
             let rows = offered.as_ref().map(|(_, records)| rows(records));
             Ok(open.offer(rows))
-        }))
+        })
+    }
+
+    fn slip(&self, py: Python<'_>) -> PyResult<Slip> {
+        self.0.slip(py)
     }
 
     #[setter]
@@ -152,11 +197,14 @@ impl Member {
 #[pymethods]
 impl Member {
     fn next(&self) -> PyResult<Call> {
-        let mut open = self.0.get()?;
-        Ok(Call::new(async move {
+        self.0.call(|mut open| async move {
             let event = open.inner.peek().await.map_err(raise)?.map(Event::from);
             Ok(open.offer(event))
-        }))
+        })
+    }
+
+    fn slip(&self, py: Python<'_>) -> PyResult<Slip> {
+        self.0.slip(py)
     }
 
     #[setter]
@@ -173,19 +221,21 @@ impl Member {
     }
 
     fn commit(&self) -> PyResult<Call> {
-        let mut open = self.0.get()?;
-        Ok(Call::new(async move { open.inner.commit().await.map_err(raise) }))
+        self.0.call(|mut open| async move { open.inner.commit().await.map_err(raise) })
     }
 
     /// The member stays open until the group has answered, so that a second call waits for that too.
     fn leave(&self) -> PyResult<Call> {
-        let mut slot = self.0.slot()?;
-        Ok(Call::new(async move {
-            let Some(open) = &mut *slot else { return Ok(()) };
-            let left = open.inner.leave().await;
-            slot.take_if(|_| !matches!(left, Err(Error::TimedOut { .. })));
-            left.map_err(raise)
-        }))
+        let this = self.0.clone();
+        Call::suspendable(move || {
+            let mut slot = this.slot()?;
+            Ok(async move {
+                let Some(open) = &mut *slot else { return Ok(()) };
+                let left = open.inner.leave().await;
+                slot.take_if(|_| !matches!(left, Err(Error::TimedOut { .. })));
+                left.map_err(raise)
+            })
+        })
     }
 
     fn abandon(&self) -> PyResult<()> {

@@ -245,3 +245,11 @@ def test_a_start_within_a_records_millisecond_does_not_skip_it(client, stream):
     start = datetime.fromtimestamp((record.saved_at_ms + 0.9) / 1000)
     with client.reader(stream, start=start, until_end=True) as reader:
         assert reader.read() == [record]
+
+
+def test_a_record_that_may_not_be_first_is_refused_until_its_key_has_one(client, stream):
+    with client.producer(stream) as one, client.producer(stream) as other:
+        with pytest.raises(tidelog.RecordRefused):
+            other.send("van", "1", key_seq=1, may_be_first=False).result()
+        one.send("van", "0", key_seq=0).result()
+        other.send("van", "1", key_seq=1, may_be_first=False).result()

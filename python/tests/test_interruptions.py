@@ -5,6 +5,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import pickle
 import random
 import signal
 import subprocess
@@ -235,23 +236,59 @@ def test_a_signal_handler_can_close_a_producer_whose_send_is_waiting(client, str
     run_apart(script, stream)
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="the read that is waiting holds the member")
-def test_known_issue_a_signal_handler_cannot_leave_a_group_while_a_read_waits(client, stream):
-    def aim():
-        while not done.wait(0.2):
-            signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+@pytest.mark.parametrize("leaves", [True, False], ids=["leave", "commit"])
+def test_a_signal_handler_can_use_a_member_whose_read_is_waiting(client, stream, leaves):
+    def handle(*_):
+        member.leave() if leaves else member.commit()
+        with client.producer(stream) as producer:
+            producer.send("van", "second")
 
-    def leave(*_):
-        done.set()
-        member.leave()
-
-    done, aimer = threading.Event(), threading.Thread(target=aim)
+    with client.producer(stream) as producer:
+        producer.send("van", "first")
+    signal.signal(signal.SIGUSR1, handle)
+    aimer = threading.Timer(0.5, signal.pthread_kill, (threading.main_thread().ident, signal.SIGUSR1))
     with client.join(stream, "group") as member:
-        member.next_event(timeout=1)
-        signal.signal(signal.SIGUSR1, leave)
+        assert [record.value for record in next(iter(member))] == [b"first"]
         aimer.start()
-        member.next_event(timeout=30)
+        if leaves:
+            with pytest.raises(tidelog.Closed):
+                next(iter(member))
+        else:
+            assert [record.value for record in next(iter(member))] == [b"second"]
     aimer.join()
+    with client.join(stream, "group", until_end=True) as member:
+        assert [record.value for records in member for record in records] == [b"second"] * leaves
+
+
+@pytest.mark.parametrize("in_group", [False, True], ids=["alone", "in a group"])
+def test_a_signal_between_a_reads_return_and_its_caller_takes_no_records(client, stream, in_group):
+    """The interpreter frees the arguments of `next` just before it looks for signals."""
+
+    class Tripwire:
+        __del__ = staticmethod(functools.partial(_thread.interrupt_main, signal.SIGUSR1))
+
+    def strike(*_):
+        raise Interrupt
+
+    with client.producer(stream) as producer:
+        producer.send("van", "x")
+    signal.signal(signal.SIGUSR1, strike)
+    reader = client.join(stream, "g", until_end=True) if in_group else client.reader(stream, until_end=True)
+    with reader:
+        with pytest.raises(Interrupt):
+            next(iter(reader), Tripwire())
+        # One that has reached the caller stays taken, though an exception then drops it.
+        with pytest.raises(ZeroDivisionError):
+            print(next(iter(reader)), 1 / 0)
+        assert list(reader) == []
+
+
+def test_a_batch_can_be_pickled(client, stream):
+    with client.producer(stream) as producer:
+        producer.send("van", "x")
+    with client.reader(stream) as reader:
+        records = reader.read()
+    assert pickle.loads(pickle.dumps(records)) == records
 
 
 def test_a_forked_child_leaves_its_parents_producer_alone(client, stream, capfd):

@@ -145,8 +145,18 @@ def as_group(native: tuple[Any, ...]) -> Group:
     )
 
 
-def as_records(rows: Iterable[Iterable[Any]]) -> list[Record]:
-    return list(map(Record._make, rows))
+class Batch(list[Record]):
+    """A list that tells its reader if an exception takes its place on the way to the caller."""
+
+    __slots__ = ("slip",)
+    slip: object
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return list, (list(self),)
+
+
+def as_records(rows: Iterable[Iterable[Any]]) -> Batch:
+    return Batch(map(Record._make, rows))
 
 
 def as_event(native: Any) -> Event | None:

@@ -161,12 +161,15 @@ class Producer(ProducerBase):
         *,
         headers: Headers | None = None,
         key_seq: int | None = None,
+        may_be_first: bool = True,
         hash: int | None = None,
         deadline: float | None = None,
         on_delivery: OnDelivery | None = None,
     ) -> Delivery:
         """Hand over a record, waiting only while the buffer is full. `on_delivery` runs on the loop."""
-        send = self._native.send(as_bytes(key), as_bytes(value), as_headers(headers), key_seq, hash, deadline)
+        send = self._native.send(
+            as_bytes(key), as_bytes(value), as_headers(headers), (key_seq, may_be_first), hash, deadline
+        )
         await self._take_turn()
         delivery = Delivery(await finish(send))
         if on_delivery is not None:

@@ -10,6 +10,7 @@ from typing import Any
 from . import _native
 from ._callbacks import Callbacks
 from ._common import (
+    Batch,
     ClientBase,
     Headers,
     MemberBase,
@@ -160,6 +161,7 @@ class Producer(ProducerBase):
         *,
         headers: Headers | None = None,
         key_seq: int | None = None,
+        may_be_first: bool = True,
         hash: int | None = None,
         deadline: float | None = None,
         on_delivery: OnDelivery | None = None,
@@ -168,12 +170,15 @@ class Producer(ProducerBase):
 
         `headers` is a dict, or a list of names and values.
         With `key_seq`, the key's own sequence number, the record is stored once whoever sends it again.
+        Clear `may_be_first` while an earlier number of the key is not known to be saved.
         `hash` places one whose key is empty. After `deadline` seconds the producer gives up on it.
         `on_delivery` is called with `Saved` or the exception, on another thread, in the order sent.
         """
         if on_delivery is not None:
             self._callbacks.wait_for_room()
-        send = self._native.send(as_bytes(key), as_bytes(value), as_headers(headers), key_seq, hash, deadline)
+        send = self._native.send(
+            as_bytes(key), as_bytes(value), as_headers(headers), (key_seq, may_be_first), hash, deadline
+        )
         delivery = Delivery(send.wait())
         if on_delivery is not None:
             self._callbacks.add(lambda: on_delivery(delivery._outcome()))
@@ -211,6 +216,8 @@ class Reader(ReaderBase):
         offer, rows = self._native.next().wait(timeout)
         records = None if rows is None else as_records(rows)
         del rows  # This takes long, and nothing may once the batch is taken.
+        if records is not None:
+            records.slip = self._native.slip()
         self._native.taken = offer
         return records
 
@@ -236,6 +243,8 @@ class GroupMember(MemberBase):
         offer, native = self._native.next().wait(timeout)
         event = as_event(native)
         del native
+        if isinstance(event, Batch):
+            event.slip = self._native.slip()
         self._native.taken = offer
         return event
 
@@ -252,10 +261,17 @@ class GroupMember(MemberBase):
 
     def _next_records(self) -> list[Record] | None:
         while True:
-            # Unlike `isinstance`, a pattern is no call, so Ctrl-C cannot strike with the batch taken.
-            match event := self.next_event():
-                case list() | None:
-                    return event
+            # A slip watches only the way to this function's caller, so this cannot call `next_event`.
+            offer, native = self._native.next().wait()
+            event = as_event(native)
+            del native
+            if isinstance(event, Batch):
+                event.slip = self._native.slip()
+            elif event is not None:
+                self._native.taken = offer
+                continue
+            self._native.taken = offer
+            return event
 
     def __enter__(self) -> GroupMember:
         return self

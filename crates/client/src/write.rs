@@ -28,6 +28,9 @@ pub struct Write<'a> {
     pub headers: Headers<'a>,
     /// The key's own sequence number. With it, the record is stored once whoever sends it again.
     pub key_seq: Option<u64>,
+    /// Whether that may be the first number that the key has. Clear it while an earlier record of the key, sent through any
+    /// producer, is not known to be saved: were this stored first, that one never could be.
+    pub may_be_first: bool,
     /// Places a record that has an empty key. One with a key is refused, since that key would be in two partitions.
     pub hash: Option<KeyHash>,
     /// Lets a record have both a key and a `hash`, which gives up that key's order. It is for a gateway from a
@@ -61,6 +64,7 @@ impl<'a> Write<'a> {
             value,
             headers: Headers::NONE,
             key_seq: None,
+            may_be_first: true,
             hash: None,
             may_split_key: false,
             deadline: None,
@@ -139,7 +143,7 @@ pub enum Reason {
     /// Its deadline passed.
     #[error("the deadline passed")]
     Deadline,
-    /// It could not be next in its key's sequence without the one that was given up.
+    /// It could not be next in its key's sequence without one that was given up, or it [may not be first](Write::may_be_first).
     #[error("an earlier record with this key and a key_seq has failed: send that one again first")]
     EarlierGivenUp,
     /// Its `key_seq` is neither the key's next nor one that is saved.

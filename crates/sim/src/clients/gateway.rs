@@ -18,6 +18,8 @@ pub(crate) struct Gateway {
     producers: Vec<Producer>,
     /// The writes that this life of the process owes an answer.
     pub unanswered: Vec<WriteId>,
+    /// The only number that it lets a key begin with.
+    pub first_key_seq: Option<u64>,
     /// Whether its records carry receipts.
     pub gives_receipts: bool,
     /// Other gateways' writes that it has tried again, and what became of each.
@@ -46,6 +48,7 @@ impl Gateway {
             producers: streams.into_iter().map(open).collect(),
             pool,
             options,
+            first_key_seq: None,
             unanswered: Vec::new(),
             gives_receipts: false,
             second_attempts: Vec::new(),
@@ -73,7 +76,9 @@ impl Gateway {
         let (id, producer) = (history.next_id(), &self.producers[producer]);
         let (key, value) = (reading.van.key(), id.value(reading.padding_bytes));
         let receipt = self.gives_receipts.then_some(Receipt::Keep(receipt_of(id)));
-        let write = Write { key_seq: reading.key_seq, deadline, receipt, ..Write::new(&key, &value) };
+        let may_be_first = self.first_key_seq.is_none() || self.first_key_seq == reading.key_seq;
+        let write =
+            Write { key_seq: reading.key_seq, may_be_first, deadline, receipt, ..Write::new(&key, &value) };
         self.pool.submit(moment.local.instant, producer.handle, id, write).ok()?;
         history.start(moment.real, producer.name, reading, deadline);
         self.unanswered.push(id);

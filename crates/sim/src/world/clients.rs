@@ -76,6 +76,11 @@ impl World {
         self.gateways[by.gateway].second_attempts.iter().map(|(_, outcome)| outcome.clone()).collect()
     }
 
+    /// Has a producer's gateway say of every reading with another number that it may not be its van's first.
+    pub fn begin_vans_at(&mut self, by: Producer, key_seq: u64) {
+        self.gateways[by.gateway].first_key_seq = Some(key_seq);
+    }
+
     /// Hands a reading to a producer. `None` if its buffer is full.
     pub fn write(
         &mut self,

@@ -80,21 +80,31 @@ fn a_first_reading_that_the_last_leader_refused_is_not_locked_out() {
     });
 }
 
-/// A key's first record may have any number, and only the producer that gave one up knows of it.
+fn fail_at_one_producer_and_go_on_at_another(s: &mut Stage, says_so: bool) {
+    let entry_node = s.outsider(P1);
+    s.write_through(entry_node);
+    s.save(Van(1));
+    let lost = s.hold(requests(P1));
+    let first = s.send_with(numbered(2, 0), Some(ms(100)));
+    s.answer_to(first);
+    s.lift(lost);
+    let other = s.write_through(entry_node);
+    if says_so {
+        s.begin_vans_at(other, 0);
+    }
+    let second = s.send(numbered(2, 1));
+    s.answer_to(second);
+    (0..3).for_each(|key_seq| _ = s.save(numbered(2, key_seq)));
+}
+
+#[test]
+fn a_reading_that_may_not_be_first_does_not_lock_out_one_that_failed_at_another_producer() {
+    Scenario::of(5, 1).play(|s| fail_at_one_producer_and_go_on_at_another(s, true));
+}
+
+/// A key's first record may have any number. Unless its sender says so, nobody can know that there was one before.
 #[test]
 #[should_panic(expected = "OutOfSequence")]
 fn known_issue_a_first_reading_that_failed_at_another_producer_is_locked_out() {
-    Scenario::of(5, 1).play(|s| {
-        let entry_node = s.outsider(P1);
-        s.write_through(entry_node);
-        s.save(Van(1));
-        let lost = s.hold(requests(P1));
-        let first = s.send_with(numbered(2, 0), Some(ms(100)));
-        s.answer_to(first);
-        s.lift(lost);
-        s.write_through(entry_node);
-        let second = s.send(numbered(2, 1));
-        s.answer_to(second);
-        s.save(numbered(2, 0));
-    });
+    Scenario::of(5, 1).play(|s| fail_at_one_producer_and_go_on_at_another(s, false));
 }

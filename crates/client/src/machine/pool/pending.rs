@@ -34,6 +34,7 @@ pub(super) struct Pending<T> {
     /// What it counts for against the buffer and the window.
     pub weight: usize,
     pub has_key_seq: bool,
+    pub may_be_first: bool,
     /// It has been sent as one that [must not be its key's first](super::gaps).
     pub followed_gap: bool,
     /// It has a `key_seq`, and an earlier attempt got a status that we never heard.
@@ -122,7 +123,9 @@ impl<T> Buffer<T> {
     }
 
     pub fn admit(&mut self, now: Instant, owner: ProducerHandle, token: T, write: Write<'_>) -> Pending<T> {
-        let Write { key, value, headers, key_seq, hash, deadline, grace_seconds, receipt, .. } = write;
+        let Write {
+            key, value, headers, key_seq, may_be_first, hash, deadline, grace_seconds, receipt, ..
+        } = write;
         let (explicit_hash, hash) = (hash.is_some(), hash.unwrap_or(KeyHash(0)));
         let mut encoded = self.spares.pop().unwrap_or_default();
         if let Some(soon) = self.spares.iter().nth_back(SPARES_AHEAD) {
@@ -150,6 +153,7 @@ impl<T> Buffer<T> {
             grace_seconds,
             weight,
             has_key_seq: key_seq.is_some(),
+            may_be_first,
             followed_gap: false,
             may_be_stored: false,
             was_forgotten: false,

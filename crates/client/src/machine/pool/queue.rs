@@ -258,7 +258,7 @@ impl<T> Queue<T> {
             && batch.len() < max_bytes
         {
             if record.has_key_seq {
-                let follows_gap = gaps.has_one_before(record);
+                let follows_gap = !record.may_be_first || gaps.has_one_before(record);
                 if *follows_gaps.get_or_insert(follows_gap) != follows_gap {
                     break;
                 }

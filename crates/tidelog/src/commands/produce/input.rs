@@ -21,6 +21,7 @@ pub struct Record {
     pub value: Vec<u8>,
     pub headers: HeaderBuf,
     pub key_seq: Option<u64>,
+    pub may_be_first: Option<bool>,
 }
 
 /// Whether a line that is not JSON is a key and a value.
@@ -92,6 +93,7 @@ fn parse_json(line: &[u8]) -> Line {
         #[serde(default)]
         headers: Vec<HeaderFields>,
         key_seq: Option<u64>,
+        may_be_first: Option<bool>,
         // `consume` prints the rest, and its output can be piped here to copy a stream.
         partition: Option<u64>,
         offset: Option<u64>,
@@ -127,6 +129,7 @@ fn parse_json(line: &[u8]) -> Line {
         value: required("value", fields.value, fields.value_base64)?,
         headers,
         key_seq: fields.key_seq.filter(|_| !fields.key_seq_may_repeat),
+        may_be_first: fields.may_be_first,
     })
 }
 
