@@ -16,7 +16,7 @@ It takes its map only from nodes of its own cluster. While that map may have gon
 | A deleted stream | `DeleteStream`, by id, with a credential that is judged as it is applied | Nothing takes its place. |
 | History past retention | `ExpireUnder`, which names the retention that it was judged by | An age must have passed by the nodes' clocks and by [elapsed time](bugs/wrong-clocks-together-deleted-records.md). A size limit [leaves at least that much](bugs/a-size-limit-emptied-a-stream.md). |
 | A holder's file, after a move or fewer replicas | `MoveFiles`, which never goes below the count | Each holder that stays has reported the file since it was given it, with nothing unchecked. |
-| All holders' files | `Release`, of an archived partition only | The leader has [just found the object](bugs/files-were-released-for-an-object-that-the-store-lacked.md), in the store that has its own catalogue, and has reread it unless it is too busy. Most holders can use that store. |
+| All holders' files | `Release`, of an archived partition only | The leader has [just found the object](bugs/files-were-released-for-an-object-that-the-store-lacked.md), in the store that has its own catalogue, and has reread all of it. Most holders can use that store. |
 | Partitions' entries in the map | `EndPage` | The page has been read back, from a store that has the catalogues. |
 | A child that never opened | Its parent's committed `Abort` | It has no records. One that a forced seal drops is set aside, unless its stream has retention. |
 | A log's tail, at a forced seal | `ForcedSeal`, after `--accept-loss` | It is [set aside in a file](bugs/a-forced-seal-moved-hid-and-dropped-records.md) first. |
@@ -52,9 +52,7 @@ It takes its map only from nodes of its own cluster. While that map may have gon
 
 Each of these had been left, and a test showed each to delete the last good copy.
 
-- **A release did not read an object's bytes.** The leader now rereads them. One node cannot reread all that a large cluster writes, so it spends at most one minute in two on that,
-  and otherwise checks the size and the footer as before. That is still open: `known_issue_a_leader_that_cannot_keep_up_releases_without_rereading`. The whole fix is for holders to share the work.
-  It costs one more read of each object, and a release may wait a minute or so. The test is `an_object_that_rots_before_its_release_is_uploaded_again`.
+- **A release did not read an object's bytes.** The leader now rereads them, and [a release waits for that](bugs/a-release-did-not-wait-for-its-reread.md).
 - **A restored cluster swept objects that were later than its map.** A restore now writes where that map ended, as the name of an empty object in `restored-from/`, and the sweep leaves what
   the old cluster began afterwards. Nothing reads those objects, and retention does not reach those of unknown partitions. The simulator's check for orphans allows just these.
   The test is `a_restored_cluster_keeps_the_objects_that_are_later_than_its_map`.

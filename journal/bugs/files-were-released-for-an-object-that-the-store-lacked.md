@@ -17,7 +17,7 @@ their files, and `status` said healthy. The same came of a folder that each mach
 **Cost.** A listing for each upload, a few for each catalogue and each release, and two small requests for each large partition. While the store is down nothing is released, so a leaving node's files are copied
 instead. A repeated `init --object-store` now needs the store. Uploading again needs cluster version 3: below it the files stay, and `status` names the object.
 
-**A second reader** flipped a bit in the middle of an archived object, and the files still went. The leader now [rereads it, as far as it can keep up](../deleting.md#a-second-reader).
+**A second reader** flipped a bit in the middle of an archived object, and the files still went. The leader now [rereads it](a-release-did-not-wait-for-its-reread.md).
 
 **On the way.** Looking for 32 objects at once hung in the simulator, whose futures have no wakers: seeds 96 and 136.
 At first every footer was read twice. With 30,000 small partitions on a busy machine, the audit's `paged-history` then

@@ -7,7 +7,7 @@ skipped the record. The node now reads back from the end until it has found it. 
 a failover. Records that are found so, and are alike in every byte, may be given each other's numbers.
 
 **The trim horizon.** Retention by size deleted one parent of a merge, and `AT_TRIM_HORIZON` then listed only the other. Both now go together. Test:
-`a_merges_parents_are_deleted_together`. It keeps one more partition for a while. A page in the object store that ends between two parents can still part them.
+`a_merges_parents_are_deleted_together`. It keeps one more partition for a while. Nor does a page in the object store end between them: `a_page_does_not_end_between_a_merges_parents`.
 
 **A second reader** found two more, which are now fixed. Each test was expected to fail until then.
 

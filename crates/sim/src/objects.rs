@@ -60,6 +60,8 @@ pub(crate) struct State {
     pub service: Service,
     /// Requests for names that begin with the text are carried out this much later, and still answered.
     pub held: Option<(&'static str, Duration)>,
+    /// Every read of the object of this name fails.
+    pub unreadable: Option<String>,
     /// Rises with every write and deletion.
     pub version: u64,
     /// How often each name has been written.
@@ -76,8 +78,9 @@ pub(crate) struct Snapshot<'a>(pub &'a Objects);
 
 impl ObjectStore {
     pub fn new(service: Service, random: Random) -> Self {
-        let (objects, held, version, writes, now, requests, awaited) = Default::default();
-        let state = State { objects, service, held, version, writes, now, random, requests, awaited };
+        let (objects, held, unreadable, version, writes, now, requests, awaited) = Default::default();
+        let state =
+            State { objects, service, held, unreadable, version, writes, now, random, requests, awaited };
         Self(Arc::new(Mutex::new(state)))
     }
 
@@ -162,7 +165,11 @@ impl State {
 impl Bucket for ObjectStore {
     async fn get(&self, name: &str, span: Option<Range<u64>>) -> Result<Bytes, Error> {
         let owned = name.to_owned();
-        self.request(name, move |state| get(&state.objects, &owned, span)).await
+        self.request(name, move |state| match state.unreadable.as_ref() == Some(&owned) {
+            true => Err(Error::Failed("the store cannot read it".into())),
+            false => get(&state.objects, &owned, span),
+        })
+        .await
     }
 
     async fn upload(&self, name: &str, parts: Parts<'_>) -> Result<(), Error> {

@@ -10,7 +10,7 @@ use crate::reads::{Key, Source};
 use crate::{Bucket, Error, Name, Stored, read_page};
 
 /// Enough to raise the alarm.
-const MAX_BAD_OBJECTS: usize = 8;
+pub(crate) const MAX_BAD_OBJECTS: usize = 8;
 
 /// A read that has failed.
 #[derive(Clone, Copy)]

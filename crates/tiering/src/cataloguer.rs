@@ -16,15 +16,13 @@ use tidelog_protocol::{BootId, ClusterId, Digest, Instant, Now, PartitionId, cod
 use crate::catalogue::{self, Shards, merge};
 use crate::job::Jobs;
 use crate::presence::{self, Presence};
-use crate::{Bucket, Catalogue, Error, Stored, sweep, write_page};
+use crate::releases::Releases;
+use crate::{Bucket, Catalogue, Error, Name, Stored, sweep, write_page};
 
 /// A map is written one period less often for each this much of it, since encoding it holds the node up.
 const BYTES_A_PERIOD: usize = 1 << 20;
 /// And one that has not changed is written this seldom, so that any older backup is behind the store.
 const MAX_PERIODS: usize = 12;
-/// Of each so many periods, half may go on rereading objects before their release. One node cannot reread all that a
-/// large cluster writes, and the disks must not fill for that.
-const PERIODS_OF_A_RATION: u32 = 24;
 
 pub(crate) struct Cataloguer {
     pub term: u64,
@@ -40,14 +38,11 @@ pub(crate) struct Cataloguer {
     /// Where the next sweep goes on. It is away while one runs.
     cursor: Option<String>,
     page_in_hand: Option<Attempt>,
-    /// The controller's latest wishes, until they can be seen to.
+    /// The controller's latest wish, until it can be seen to.
     uploads: Option<Archival>,
-    releases: Vec<PartitionId>,
-    /// Whether objects are being looked for, for each [`Purpose`].
-    is_checking: [bool; 2],
-    /// When the ration for rereading is next renewed, and what is left of it.
-    ration: (Instant, Duration),
-    release_checked_from: Instant,
+    releases: Releases,
+    /// Objects are being looked for, to be called archived.
+    is_checking: bool,
     /// For the metadata group.
     pub proposals: Vec<Change>,
     round_error: Option<Error>,
@@ -64,16 +59,10 @@ pub(crate) struct Written {
     begins_a_chain: bool,
 }
 
-/// Why objects are looked for.
-#[derive(Clone, Copy)]
-pub(crate) enum Purpose {
-    Archiving,
-    Release,
-}
-
 pub(crate) enum Outcome {
     Round(Result<Round, Error>),
-    Checked(Purpose, Arc<Written>, Result<Presence, Error>),
+    Checked(Arc<Written>, Result<Presence, Error>),
+    Reread(Arc<Written>, Vec<Stored>, Result<Presence, Error>),
     Swept(Result<String, Error>),
     PageWritten(Attempt, Result<(), Error>),
 }
@@ -103,10 +92,8 @@ impl Cataloguer {
             cursor: Some(String::new()),
             page_in_hand: None,
             uploads: None,
-            releases: Vec::new(),
-            is_checking: [false; 2],
-            ration: (now, Duration::ZERO),
-            release_checked_from: now,
+            releases: Releases::default(),
+            is_checking: false,
             proposals: Vec::new(),
             round_error: None,
             sweep_error: None,
@@ -117,6 +104,10 @@ impl Cataloguer {
         self.round_error.as_ref().or(self.sweep_error.as_ref())
     }
 
+    pub fn bad_objects(&self) -> impl Iterator<Item = Name> {
+        self.releases.bad_objects()
+    }
+
     pub fn on_commits(&mut self, shards: Shards) {
         merge(&mut self.shards, shards);
     }
@@ -124,7 +115,7 @@ impl Cataloguer {
     pub fn vet(&mut self, archival: Archival) {
         match archival {
             Archival::Uploads { .. } => self.uploads = Some(archival),
-            Archival::Release(ids) => self.releases = ids,
+            Archival::Release(ids) => self.releases.wanted = ids,
             _ => self.proposals.push(Change::Archive(archival)),
         }
     }
@@ -160,21 +151,14 @@ impl Cataloguer {
                 jobs.spawn_blocking(async move |it| Outcome::Round(round(&*it, written, draft).await));
             }
         }
-        if !self.is_checking[Purpose::Release as usize] {
-            if self.ration.0 <= now.instant {
-                let span = self.period * PERIODS_OF_A_RATION;
-                self.ration = (now.instant + span, span / 2);
-            }
-            self.release_checked_from = now.instant;
-        }
         if let Some(written) = self.written.clone() {
-            self.see_to_wishes(map, written, jobs);
+            self.see_to_wishes(now.instant, map, written, jobs);
         }
         self.due_at
     }
 
     /// Only for a leader whose own catalogue has been the newest. A copy would use the real cluster's names again.
-    fn see_to_wishes(&mut self, map: &Map, written: Arc<Written>, jobs: &mut Jobs<Outcome>) {
+    fn see_to_wishes(&mut self, now: Instant, map: &Map, written: Arc<Written>, jobs: &mut Jobs<Outcome>) {
         self.proposals.extend(self.uploads.take().map(Change::Archive));
         if let Some(attempt) = map.pending_page().filter(|it| self.page_in_hand != Some(*it))
             && let Some(page) = map.draft_page()
@@ -189,27 +173,11 @@ impl Cataloguer {
                 Outcome::PageWritten(attempt, write.await)
             });
         }
-        let mut ids = std::mem::take(&mut self.releases);
-        ids.retain(|id| map.object(*id) == written.map.object(*id));
-        self.check(Purpose::Release, written, ids, jobs);
-    }
-
-    fn check(
-        &mut self,
-        purpose: Purpose,
-        written: Arc<Written>,
-        ids: Vec<PartitionId>,
-        jobs: &mut Jobs<Outcome>,
-    ) {
-        if !ids.is_empty() && !std::mem::replace(&mut self.is_checking[purpose as usize], true) {
-            let rereads = matches!(purpose, Purpose::Release) && !self.ration.1.is_zero();
+        for batch in self.releases.batches(now, map, &written.map) {
+            let written = written.clone();
             jobs.spawn_blocking(async move |bucket| {
-                let catalogue = (&written.map, written.number);
-                let presence = match rereads {
-                    true => presence::reread(&*bucket, catalogue, &ids).await,
-                    false => presence::check(&*bucket, catalogue, &ids).await,
-                };
-                Outcome::Checked(purpose, written, presence)
+                let presence = presence::reread(&*bucket, (&written.map, written.number), &batch).await;
+                Outcome::Reread(written, batch, presence)
             });
         }
     }
@@ -223,16 +191,17 @@ impl Cataloguer {
                 self.round_error = round.as_ref().err().cloned();
                 round.into_iter().for_each(|round| self.on_round(round, jobs));
             }
-            Outcome::Checked(purpose, written, presence) => {
-                self.is_checking[purpose as usize] = false;
-                // An outage does not use it up.
-                if let (Purpose::Release, Ok(_)) = (purpose, &presence) {
-                    self.ration.1 = self.ration.1.saturating_sub(now - self.release_checked_from);
-                }
-                match presence {
-                    Ok(presence) => return self.on_checked(purpose, &written.map, presence),
-                    Err(error) => self.round_error = Some(error),
-                }
+            Outcome::Checked(written, presence) => {
+                self.is_checking = false;
+                return self.on_checked(&written.map, presence, |found| {
+                    let ids = written.map.restorable(|id| found.binary_search(&id).is_ok());
+                    (!ids.is_empty()).then_some(Archival::Catalogued(ids))
+                });
+            }
+            Outcome::Reread(written, batch, presence) => {
+                self.releases.finish(&batch, presence.as_ref().ok(), now + self.period);
+                let release = |found: Vec<_>| (!found.is_empty()).then_some(Archival::Release(found));
+                return self.on_checked(&written.map, presence, release);
             }
             Outcome::Swept(cursor) => {
                 self.sweep_error = cursor.as_ref().err().cloned();
@@ -246,19 +215,20 @@ impl Cataloguer {
         Vec::new()
     }
 
-    fn on_checked(&mut self, purpose: Purpose, map: &Map, mut presence: Presence) -> Vec<Stored> {
+    /// `step` is given the partitions whose objects were found, in order.
+    fn on_checked(
+        &mut self,
+        map: &Map,
+        presence: Result<Presence, Error>,
+        step: impl FnOnce(Vec<PartitionId>) -> Option<Archival>,
+    ) -> Vec<Stored> {
+        let mut presence = presence.map_err(|error| self.round_error = Some(error)).unwrap_or_default();
         if !presence.missing.is_empty() && map.has_safeguards() {
             marks::reached("the leader found an object missing");
             self.proposals.push(Change::Archive(Archival::Missing(presence.missing_attempts())));
         }
         presence.found.sort_unstable();
-        let (ids, step): (_, fn(_) -> _) = match purpose {
-            Purpose::Archiving => {
-                (map.restorable(|id| presence.found.binary_search(&id).is_ok()), Archival::Catalogued)
-            }
-            Purpose::Release => (presence.found, Archival::Release),
-        };
-        self.proposals.extend((!ids.is_empty()).then(|| Change::Archive(step(ids))));
+        self.proposals.extend(step(presence.found).map(Change::Archive));
         presence.missing
     }
 
@@ -287,7 +257,13 @@ impl Cataloguer {
         self.on_commits(written.shards.clone());
         let mut ids = written.map.restorable(|_| true);
         ids.extend(written.map.all_held().filter(|_| written.begins_a_chain));
-        self.check(Purpose::Archiving, written.clone(), ids, jobs);
+        if !ids.is_empty() && !std::mem::replace(&mut self.is_checking, true) {
+            let written = written.clone();
+            jobs.spawn_blocking(async move |bucket| {
+                let presence = presence::check(&*bucket, (&written.map, written.number), &ids).await;
+                Outcome::Checked(written, presence)
+            });
+        }
         self.written = Some(written);
     }
 

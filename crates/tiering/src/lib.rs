@@ -8,7 +8,8 @@
 //! | `reads` | serves readers and producers from objects, through a bounded cache |
 //! | `pages` | fetches the pages of the map that questions need |
 //! | `cataloguer` | on the metadata leader, writes the map to the store, and has `sweep` delete what it does not name |
-//! | `presence` | on that leader, looks for each object before it counts as archived, and again before its files go |
+//! | `presence` | on that leader, looks for each object before it counts as archived, and rereads it before its files go |
+//! | `releases` | chooses which to reread next |
 //! | `claim` | checks a store for a new cluster, and makes a restored cluster's first map |
 //! | [`salvage`] | uploads what a stopped node holds |
 //!
@@ -30,6 +31,7 @@ mod pages;
 mod presence;
 mod reads;
 mod record;
+mod releases;
 pub mod salvage;
 mod sweep;
 mod tiering;

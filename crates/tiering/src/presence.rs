@@ -14,22 +14,22 @@ use crate::name::DATA;
 use crate::reads::Source;
 use crate::{Bucket, Error, Name, Stored, catalogue, verify};
 
-/// The most footers that one job reads.
-const MAX_FOOTERS: usize = 1024;
-const SMALL_BYTES: u64 = 256 << 10;
+/// The most objects that one job reads from.
+pub(crate) const MAX_OBJECTS: usize = 1024;
+pub(crate) const SMALL_BYTES: u64 = 256 << 10;
 /// Above 30, `join_all` needs wakers, which the simulator has not.
 const AT_ONCE: usize = 24;
 /// One failure would otherwise hold up all of a partition's descendants until the next catalogue.
 const TRIES: usize = 3;
-/// One job stops rereading once it has read this much. The rest are asked for again.
-const MAX_REREAD_BYTES: u64 = 256 << 20;
 
-/// What was seen in the store that has the cluster's catalogues. Any object that is in neither list is in doubt.
+/// What was seen in the store that has the cluster's catalogues. Any object that is in no list has not been tried.
 #[derive(Default)]
 pub(crate) struct Presence {
     pub found: Vec<PartitionId>,
     /// These are missing, or are not what the map names.
     pub missing: Vec<Stored>,
+    /// The store gave no answer for these.
+    pub unreadable: Vec<Stored>,
 }
 
 impl Presence {
@@ -39,7 +39,7 @@ impl Presence {
             match result {
                 Ok(()) => self.found.push(stored.id),
                 Err(error) if error.bad_object().is_some() => self.missing.push(*stored),
-                Err(_) => {}
+                Err(_) => self.unreadable.push(*stored),
             }
         }
         !results.iter().all(|result| matches!(result, Err(Error::Failed(_))))
@@ -67,7 +67,7 @@ pub(crate) async fn check(
             false => wanted.push(stored),
         }
     }
-    wanted.truncate(MAX_FOOTERS);
+    wanted.truncate(MAX_OBJECTS);
     for batch in wanted.chunks(AT_ONCE) {
         let results = join_all(batch.iter().map(|stored| look_for(bucket, *stored))).await;
         if !presence.note(batch, results) {
@@ -81,18 +81,15 @@ pub(crate) async fn check(
 pub(crate) async fn reread(
     bucket: &dyn Bucket,
     (map, number): (&Map, u64),
-    ids: &[PartitionId],
+    objects: &[Stored],
 ) -> Result<Presence, Error> {
     catalogue::confirm(bucket, number).await?;
-    let wanted = BTreeSet::from_iter(ids).into_iter().filter_map(|id| Stored::in_map(map, *id));
-    let (small, large): (Vec<_>, Vec<_>) =
-        wanted.take(MAX_FOOTERS).partition(|it| it.object.bytes <= SMALL_BYTES);
-    let (mut presence, mut bytes) = (Presence::default(), 0);
+    let (small, large): (Vec<_>, Vec<_>) = objects.iter().partition(|it| it.object.bytes <= SMALL_BYTES);
+    let mut presence = Presence::default();
     // A large one has a chunk in memory.
     for batch in small.chunks(AT_ONCE).chain(large.chunks(1)) {
         let results = join_all(batch.iter().map(|stored| read_whole(bucket, map, *stored))).await;
-        bytes += batch.iter().map(|it| it.object.bytes).sum::<u64>();
-        if !presence.note(batch, results) || bytes >= MAX_REREAD_BYTES {
+        if !presence.note(batch, results) {
             break;
         }
     }

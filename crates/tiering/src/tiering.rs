@@ -10,7 +10,7 @@ use tidelog_protocol::wire::{Bootstrap, Call, Commits, Refusal, Response, Restor
 use tidelog_protocol::{HashRange, Instant, NodeId, Now, Page, PartitionId};
 use tidelog_storage::Store;
 
-use crate::bad_objects::{BadObjects, Failed};
+use crate::bad_objects::{BadObjects, Failed, MAX_BAD_OBJECTS};
 use crate::cataloguer::{self, Cataloguer};
 use crate::job::{Jobs, Work};
 use crate::pages::{Loaded, PageCache};
@@ -314,9 +314,11 @@ impl Tiering {
         own.or(self.cataloguer.as_ref().and_then(Cataloguer::error))
     }
 
-    /// Some objects that it has found missing or damaged.
+    /// Some objects that it has found missing, damaged or unreadable.
     pub fn bad_objects(&self) -> impl Iterator<Item = Name> {
-        self.bad_objects.names()
+        let unreadable = self.cataloguer.iter().flat_map(Cataloguer::bad_objects);
+        let others = unreadable.filter(|name| !self.bad_objects.has(*name));
+        self.bad_objects.names().chain(others.take(MAX_BAD_OBJECTS))
     }
 
     fn on_read_failed(&mut self, now: Instant, failed: Failed, error: &Error) {

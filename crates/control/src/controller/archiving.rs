@@ -78,6 +78,18 @@ pub(super) fn warnings(survey: &Survey) -> Vec<String> {
             "{count} sealed partitions are not in the object store, the oldest after {seconds} s"
         ));
     }
+    let overdue = map.streams().filter_map(|stream| {
+        let kept_for = stream.settings.local_retention.max(survey.policy.linger);
+        (survey.time.earliest - map.held(stream.id).next()?.sealed_at).checked_sub(kept_for)
+    });
+    if let Some(late) =
+        overdue.max().filter(|it| *it >= survey.policy.catalogue_every * LATE_AFTER_CATALOGUES)
+    {
+        let seconds = late.as_secs();
+        warnings.push(format!(
+            "nodes have kept files {seconds} s too long, since their objects are yet to be reread"
+        ));
+    }
     warnings
 }
 
@@ -170,6 +182,8 @@ fn releases(survey: &Survey) -> Option<Archival> {
         let old = map.held(stream.id).take_while(|entry| is_older(entry, stream.settings.local_retention));
         ids.extend(old.take(PARTITIONS_PER_TICK).map(|entry| entry.partition.id));
     }
+    // Objects that cannot be read free nothing, and may be the first.
+    let unreadable = report_of(survey, survey.liveness.me).map_or(0, |it| it.bad_objects.len());
     for node in map.nodes() {
         let mut wanted_bytes = match report_of(survey, node.member.id) {
             _ if survey.is_leaving(node) => u64::MAX,
@@ -179,9 +193,10 @@ fn releases(survey: &Survey) -> Option<Archival> {
         let held = node.placed.iter().filter_map(|id| map.entry(*id));
         // One that a fast clock has dated would otherwise keep its holder from leaving.
         let may_go = |it: &&Entry| is_older(it, policy.linger) || it.sealed_at > survey.time.earliest;
-        for entry in held.filter(|entry| entry.is_archived).filter(may_go).take(PARTITIONS_PER_TICK) {
+        let candidates = held.filter(|entry| entry.is_archived).filter(may_go);
+        for (place, entry) in candidates.take(PARTITIONS_PER_TICK).enumerate() {
             ids.push(entry.partition.id);
-            wanted_bytes = wanted_bytes.saturating_sub(entry.bytes());
+            wanted_bytes = wanted_bytes.saturating_sub(if place < unreadable { 0 } else { entry.bytes() });
             if wanted_bytes == 0 {
                 break;
             }
@@ -212,7 +227,12 @@ fn page_length(survey: &Survey, lineage: &Lineage) -> Option<usize> {
         age.is_none_or(|age| entry.sealed_at - oldest[0].sealed_at <= age / RETENTION_STEPS)
             && max_bytes.is_none_or(|max| bytes <= max / u64::from(RETENTION_STEPS))
     };
-    oldest.iter().all(|entry| entry.is_released()).then(|| oldest.iter().take_while(fits).count().max(1))
+    let count = oldest.iter().take_while(fits).count().max(1);
+    // Nor may it part a merge's parents, which expire together.
+    let next = map.entry(lineage.sealed().nth(count)?)?;
+    let is_parted = next.partition.children == oldest[count - 1].partition.children;
+    let are_released = oldest.iter().all(|entry| entry.is_released()) && (!is_parted || next.is_released());
+    are_released.then_some(count + usize::from(is_parted))
 }
 
 fn can_use_store(survey: &Survey, node: NodeId) -> bool {

@@ -117,6 +117,12 @@ impl Map {
         self.entry(id)?.object
     }
 
+    /// Whether this attempt's object is the partition's, and nodes hold its files too.
+    pub fn holds_object(&self, id: PartitionId, attempt: Attempt) -> bool {
+        self.entry(id)
+            .is_some_and(|it| !it.is_released() && it.object.is_some_and(|it| it.attempt == attempt))
+    }
+
     /// Whether a restore would include the partition.
     pub fn is_archived(&self, id: PartitionId) -> bool {
         self.entry(id).map_or_else(|| self.page_of(id).is_some(), |entry| entry.is_archived)

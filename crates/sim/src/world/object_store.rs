@@ -65,6 +65,11 @@ impl World {
         self.objects.state().held = Some((start, extra));
     }
 
+    /// Has every read of one object fail, or of none.
+    pub fn fail_reads_of(&mut self, name: Option<String>) {
+        self.objects.state().unreadable = name;
+    }
+
     /// From now on a node finds another store at the URL: an empty one, or one with all that the cluster's has now.
     pub fn give_own_store(&mut self, node: usize, is_empty: bool) {
         tracing::info!("n{node} has a store of its own");

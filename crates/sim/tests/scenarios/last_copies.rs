@@ -2,7 +2,7 @@
 
 use tidelog_sim::{Host, Service};
 
-use crate::object_store::{archiving, until_released};
+use crate::object_store::{archiving, expect_problem, until_released};
 use crate::script::*;
 
 fn without_pages() -> Scenario {
@@ -67,11 +67,9 @@ fn known_issue_a_backup_of_a_stopped_cluster_that_starts_first_has_the_store() {
     });
 }
 
-/// The leader spends at most half its time on that.
 #[test]
-#[should_panic(expected = "the only copy is damaged")]
-fn known_issue_a_leader_that_cannot_keep_up_releases_without_rereading() {
-    without_pages().with_stream(|it| it.local_retention = secs(40)).play(|s| {
+fn releases_wait_for_a_leader_that_cannot_keep_up_with_rereading() {
+    without_pages().with_stream(|it| it.local_retention = secs(60)).play(|s| {
         let (mut open, mut names) = (P1, Vec::new());
         for _ in 0..20 {
             s.save_everywhere();
@@ -80,13 +78,36 @@ fn known_issue_a_leader_that_cannot_keep_up_releases_without_rereading() {
             s.until("it is archived", |world| world.map().is_archived(id));
             names.push((id, s.object_of(id).unwrap()));
         }
+        s.assume(!s.is_released(P1));
         names.iter().for_each(|(_, name)| spoil(s, name));
         s.set_store(Service { delay: ms(400), ..Service::GOOD });
-        s.wait(secs(60));
+        s.wait(secs(80));
         for (id, name) in names {
             let is_lost = s.is_released(id) && s.object_of(id) == Some(name);
             s.expect(Promise::Saved, !is_lost, "the only copy is damaged");
         }
+    });
+}
+
+/// It is too large to be read along with others.
+#[test]
+fn an_object_whose_reads_always_fail_holds_up_no_other_release() {
+    without_pages().with_stream(|it| it.local_retention = secs(10)).play(|s| {
+        let mut ids = vec![P1];
+        for round in 0..3 {
+            (0..20).for_each(|_| _ = s.save(Reading { padding_bytes: 16 << 10, ..Van(1).into() }));
+            ids.push(s.rolled(ids[round]));
+        }
+        s.until("they are archived", |world| world.map().is_archived(ids[2]));
+        s.assume(!s.is_released(P1) && s.map().object(P1).is_some_and(|it| it.bytes > 256 << 10));
+        let name = s.object_of(P1).unwrap();
+        s.fail_reads_of(Some(name.clone()));
+        s.wait(secs(10));
+        until_released(s, ids[2]);
+        expect_problem(s, &name);
+        s.expect(Promise::Saved, !s.is_released(P1), "it is released unread");
+        s.fail_reads_of(None);
+        until_released(s, P1);
     });
 }
 
@@ -119,4 +140,17 @@ fn archiving_outlasts_failovers_and_restarts_with_a_slow_store() {
             until_released(s, open);
         });
     }
+}
+
+/// Retention drops a page whole, and the oldest partitions that are left must tile the hashes.
+#[test]
+fn a_page_does_not_end_between_a_merges_parents() {
+    archiving(3, 2).play(|s| {
+        s.save_everywhere();
+        let merge = s.merge(P1, P2);
+        s.succeeds(&merge);
+        s.rolled(merge.child());
+        s.until("both are in pages", |world| [P1, P2].iter().all(|id| world.map().page_of(*id).is_some()));
+        s.expect(Promise::Saved, s.map().page_of(P1) == s.map().page_of(P2), "they would expire apart");
+    });
 }

@@ -22,6 +22,10 @@ pub struct Stored {
 }
 
 impl Stored {
+    pub(crate) fn name(&self) -> Name {
+        Name::Data(self.id, self.object.attempt)
+    }
+
     /// That of a partition which is not paged.
     pub(crate) fn in_map(map: &Map, id: PartitionId) -> Option<Self> {
         let Standing::Sealed(partition) = map.standing(id) else { return None };
