@@ -19,7 +19,7 @@ rest, and the real cluster's readers got the drill's records with no error.
 **Cost.** One entry in the metadata log for each catalogue, a write a minute when idle, and uploads wait for a new leader's first catalogue. Stamps need cluster version 3.
 Below it only the index is compared, which misses a copy that was busy before it first reached the store.
 
-**What has no fix.** A copy of a stopped cluster that is started first *is* the cluster, as far as any byte shows. The original then finds itself replaced, and keeps its files.
+A copy of a stopped cluster has every catalogue in its past. [That took another fix.](a-backup-that-started-first-took-the-store.md)
 
 **Rejected.** Comparing nodes' boots needs no new format, but the map keeps only five. Recording a catalogue after it is written leaves a moment in which a new leader cannot tell it from a stranger's.
 
@@ -27,4 +27,4 @@ Below it only the index is compared, which misses a copy that was busy before it
 old enough to pass, and a backup of it was not told from it. Test: `a_copy_of_a_restored_cluster_does_not_follow_from_its_later_catalogue`.
 
 Failovers, pauses and restarts were never taken for a copy (`archiving_outlasts_failovers_and_restarts_with_a_slow_store`), nor was
-a rolling upgrade from the last release. What has no fix is shown by `known_issue_a_backup_of_a_stopped_cluster_that_starts_first_has_the_store`. Such a copy can delete archived history.
+a rolling upgrade from the last release.

@@ -2,10 +2,10 @@
 //!
 //! Each of these may be done again. That changes nothing, but finishes the job if it was cut short.
 
-use tidelog_protocol::ClusterId;
 use tidelog_protocol::wire::{
     AdminChange, Bootstrap, Identity, Refusal, Request, Response, Restored, StorePlan,
 };
+use tidelog_protocol::{ClusterId, Version};
 
 use crate::machine::bootstrap_for;
 use crate::{Admin, Error};
@@ -33,6 +33,15 @@ impl Admin {
         let bootstrap = nodes.bootstrap(bootstrap).await?;
         self.change(AdminChange::UseStore(url.into())).await?;
         Ok(bootstrap)
+    }
+
+    /// Says that this is the real cluster, though its folders are copies or its object store has catalogues that it did not
+    /// write. It then archives again, and any other copy stops. Objects that the other wrote are kept, and are not served.
+    pub async fn take_over_store(&self) -> Result<(), Error> {
+        if !self.has_reached(Version::SAFEGUARDS).await? {
+            return Err(Refusal::Invalid("that needs a newer cluster version".into()).into());
+        }
+        self.change(AdminChange::TakeOverStore).await.map(drop)
     }
 
     /// Makes a new cluster of empty nodes, with the streams, history, credentials and groups that the object store

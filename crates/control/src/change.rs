@@ -117,6 +117,8 @@ pub enum Archival {
     },
     /// The store lacks these objects. Those whose partitions still have a holder are uploaded again.
     Missing(Vec<(PartitionId, Attempt)>),
+    /// Lets the next catalogue follow this one, which is not in the map's past, if an operator has asked for that.
+    TakeOver(crate::Superseded),
 }
 
 /// One run of one node, as it described itself.
@@ -171,6 +173,8 @@ pub enum Edit {
     AmendStream(Box<tidelog_protocol::wire::Amendment>),
     /// Replaces a stream's settings, unless that may undo another change. From [`Version::SAFEGUARDS`] on.
     ReplaceSettings(StreamId, StreamSettings, Option<tidelog_protocol::Digest>),
+    /// Has the leader take the object store over. From [`Version::SAFEGUARDS`] on.
+    TakeOverStore,
 }
 
 /// A stream that is about to be made.

@@ -20,7 +20,7 @@ pub use controller::{Controller, Order, answer_from_map};
 pub use map::{
     Attempt, Folder, Inheritance, JUMP, MapPage, Object, Paged, Pages, Salvaged, Unloaded, Upload,
 };
-pub use map::{COORDINATOR_SHARDS, Map, NodeInfo, Safeguards, Standing};
+pub use map::{COORDINATOR_SHARDS, Map, NodeInfo, Safeguards, Standing, Superseded};
 pub use policy::Policy;
 pub use report::{
     Capacity, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY, PartitionReport, Remains, Report, Survivor,

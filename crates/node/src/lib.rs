@@ -18,6 +18,7 @@
 //! `map_copy`. The hosts are lent a `Context`, and ask things of each other through its effects.
 
 mod admission;
+mod backups;
 mod batching;
 mod bootstrap;
 mod brokers;

@@ -47,7 +47,9 @@ pub use log::{Absent, Log};
 pub use object::{Buckets, Export, Layout};
 pub use options::Options;
 pub use segment::{Part, Progress, Repair};
-pub use store::{Counters, Depth, Done, Event, Glance, Job, Proof, Scrubbed, Step, Store, Upkeep};
+pub use store::{
+    COPIED_NOTE, Counters, Depth, Done, Event, Glance, Job, Proof, Scrubbed, Step, Store, Upkeep,
+};
 
 /// The version of everything that this crate writes. No build reads another, so formats now change by cluster version.
 const FORMAT_VERSION: u32 = 3;

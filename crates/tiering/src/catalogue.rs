@@ -75,6 +75,12 @@ impl Catalogue {
         Self::new(self.cluster, self.written_at, map, self.shards)
     }
 
+    /// Copies it to where no sweep looks. Only it says what the objects of its own history are.
+    pub(crate) async fn keep_as_superseded(&self, bucket: &dyn Bucket, number: u64) -> Result<(), Error> {
+        let bytes = record::encode(Name::Catalogue(number), self);
+        bucket.upload(&format!("superseded/{number:020}"), &mut std::iter::once(Ok(bytes))).await
+    }
+
     /// Adds it to the chain after the catalogue `newest`, or fails with [`Error::Taken`].
     pub async fn append(&self, bucket: &dyn Bucket, newest: u64) -> Result<u64, Error> {
         let (number, name) = (newest + 1, Name::Catalogue(newest + 1));

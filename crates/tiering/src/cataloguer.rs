@@ -9,7 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_control::{Archival, Attempt, Change, Map};
+use tidelog_control::{Archival, Attempt, Change, Map, Superseded};
 use tidelog_protocol::wire::{Bootstrap, Restored};
 use tidelog_protocol::{BootId, ClusterId, Digest, Instant, Now, PartitionId, codec, marks};
 
@@ -70,11 +70,13 @@ pub(crate) enum Outcome {
 pub(crate) enum Round {
     /// This is the newest catalogue.
     Written(Arc<Written>),
-    /// Another has been written meanwhile.
+    /// The newest is not one that this leader wrote.
     Overtaken,
     /// The newest is another cluster's, or is not in this leader's past. A leader that has merely been deposed finds
     /// that too, but can commit nothing.
     Replaced(ClusterId),
+    /// The newest is not in this leader's past, and an operator wants it superseded.
+    ToSupersede(Superseded),
     /// The cluster has no map yet, and is to begin with this.
     FirstMap(Box<Map>),
 }
@@ -120,8 +122,14 @@ impl Cataloguer {
         }
     }
 
-    /// Starts what is due, and says when to be called again.
-    pub fn turn(&mut self, now: Now, map: &Map, bootstrap: &Bootstrap, jobs: &mut Jobs<Outcome>) -> Instant {
+    /// Starts what is due, and says when to be called again. Unless it `may_write`, it only looks.
+    pub fn turn(
+        &mut self,
+        now: Now,
+        map: &Map,
+        (bootstrap, may_write): (&Bootstrap, bool),
+        jobs: &mut Jobs<Outcome>,
+    ) -> Instant {
         let restore_from = bootstrap.restore_from.as_ref().filter(|_| map.bootstrap().is_none());
         if restore_from.is_none() && !map.is_archiving() {
             return Instant::NEVER;
@@ -136,7 +144,13 @@ impl Cataloguer {
                 return Instant::NEVER;
             }
             let written = self.written.clone();
+            if !may_write && written.is_none() {
+                let (cluster, map) = (bootstrap.cluster, map.clone());
+                jobs.spawn_blocking(async move |it| Outcome::Round(look(&*it, cluster, &map).await));
+                return Instant::NEVER;
+            }
             let is_new = self.idle_rounds >= MAX_PERIODS
+                || map.is_taking_over()
                 || written
                     .as_ref()
                     .is_none_or(|it| it.map.index() != map.index() || self.has_new_commits(it));
@@ -245,6 +259,10 @@ impl Cataloguer {
                 self.written = None;
                 return self.proposals.push(Change::Archive(Archival::Replaced(cluster)));
             }
+            Round::ToSupersede(theirs) => {
+                self.written = None;
+                return self.proposals.push(Change::Archive(Archival::TakeOver(theirs)));
+            }
             Round::FirstMap(map) => return self.proposals.push(Change::Restore(map)),
         };
         if let Some(cursor) = self.cursor.take() {
@@ -291,13 +309,22 @@ async fn round(
         if theirs.cluster != draft.cluster {
             return Ok(Round::Replaced(theirs.cluster));
         }
-        // Its writer may have deleted objects that this map names, and archived others that it does not.
-        if theirs.map_index > draft.map_index || !map.follows(&theirs.map()?) {
+        let their_map = theirs.map()?;
+        if map.supersedes(&their_map) {
+            marks::reached("a cluster took its store over");
+            theirs.keep_as_superseded(bucket, newest).await?;
+            begins_a_chain = true;
+        } else if map.follows(&their_map) {
+            merge(&mut draft.shards, theirs.shards);
+            begins_a_chain = theirs.map_index == 0;
+        } else if map.is_taking_over() {
+            return Ok(Round::ToSupersede((&their_map).into()));
+        } else {
+            // Its writer may have deleted objects that this map names, and archived others that it does not.
             marks::reached("a leader's map did not follow from the catalogue");
             return Ok(Round::Replaced(theirs.cluster));
         }
-        merge(&mut draft.shards, theirs.shards);
-        (draft.restored, begins_a_chain) = (theirs.restored, theirs.map_index == 0);
+        draft.restored = theirs.restored;
     }
     let number = match draft.append(bucket, newest).await {
         Err(Error::Taken(_)) => return Ok(Round::Overtaken),
@@ -305,6 +332,14 @@ async fn round(
     };
     let (map_bytes, Catalogue { shards, restored, .. }) = (draft.map.len(), draft);
     Ok(Round::Written(Arc::new(Written { number, map, map_bytes, shards, restored, begins_a_chain })))
+}
+
+/// Sees whether the store has gone on without `map`, and changes nothing there.
+async fn look(bucket: &dyn Bucket, cluster: ClusterId, map: &Map) -> Result<Round, Error> {
+    let (_, theirs) = Catalogue::newest(bucket).await?.ok_or_else(catalogue::none_found)?;
+    let their_map = theirs.map()?;
+    let is_ours = theirs.cluster == cluster && (map.follows(&their_map) || map.supersedes(&their_map));
+    Ok(if is_ours { Round::Overtaken } else { Round::Replaced(theirs.cluster) })
 }
 
 async fn first_map(bucket: &dyn Bucket, ours: &Bootstrap) -> Result<Round, Error> {

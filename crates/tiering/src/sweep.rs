@@ -83,6 +83,7 @@ impl Sweep<'_> {
                 map.bootstrap().is_some_and(|ours| ours.cluster != cluster) && self.is_older(name).await?
             }
             Name::Data(_, attempt) | Name::Page(attempt) if attempt > map.last_attempt() => false,
+            Name::Data(_, attempt) | Name::Page(attempt) if map.has_skipped(attempt) => false,
             Name::Page(attempt) => map.pending_page() != Some(attempt) && map.pages().all(|it| it != attempt),
             Name::Data(id, attempt) => {
                 // The object that it is known to be safe in, if the partition is still kept.

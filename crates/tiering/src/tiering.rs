@@ -18,6 +18,9 @@ use crate::reads::{Fetched, Key, Reads, Source};
 use crate::uploads::{Failure, Uploaded, Uploads};
 use crate::{Ask, Bucket, Error, Lookup, Name, Pinned, Stored, claim};
 
+const MAY_BE_A_BACKUP: &str = "its folder is a copy or is new, so the cluster may be a backup, and leaves the store alone. \
+    If it is the real one, run `tidelog init --take-over-store`";
+
 /// Sizes. The simulator shrinks them.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -93,6 +96,8 @@ pub struct Tiering {
     cataloguer: Option<Cataloguer>,
     health: Health,
     bad_objects: BadObjects,
+    /// It has led while it might be part of a backup. Until that is settled, it is not fit to lead again.
+    refusal: Option<Error>,
     is_preparing: bool,
     jobs: Jobs<Outcome>,
     events: VecDeque<Event>,
@@ -116,6 +121,7 @@ impl Tiering {
             cataloguer: None,
             health: Health::Doubtful(Instant(0), None),
             bad_objects: BadObjects::default(),
+            refusal: None,
             is_preparing: false,
             jobs: Jobs::new(Arc::default()),
             events: VecDeque::new(),
@@ -237,17 +243,23 @@ impl Tiering {
     }
 
     /// Does what is due, and says when something next is. `leading` is the term in which this node leads the
-    /// metadata group, if it does.
+    /// metadata group, if it does. Unless it `is_real`, it may be part of a backup of the cluster.
     pub fn turn(
         &mut self,
         now: Now,
         map: &Map,
         bootstrap: &Bootstrap,
-        leading: Option<u64>,
+        (leading, is_real): (Option<u64>, bool),
         store: &Store,
     ) -> Instant {
         if let Some(url) = map.store_url().filter(|_| self.jobs.url.is_empty()) {
             self.jobs.url = url.into();
+        }
+        let may_write = is_real || map.is_taking_over();
+        if may_write {
+            self.refusal = None;
+        } else if leading.is_some() && map.last_stamp().is_some() {
+            self.refusal.get_or_insert_with(|| Error::Failed(MAY_BE_A_BACKUP.into()));
         }
         if self.cataloguer.as_ref().map(|it| it.term) != leading {
             // It must not seem fit to lead again until it has reached the store.
@@ -258,7 +270,7 @@ impl Tiering {
         }
         let due = self.cataloguer.as_mut().map_or(Instant::NEVER, |cataloguer| {
             let term = cataloguer.term;
-            let turn = |jobs: &mut _| cataloguer.turn(now, map, bootstrap, jobs);
+            let turn = |jobs: &mut _| cataloguer.turn(now, map, (bootstrap, may_write), jobs);
             let due = self.jobs.lend(move |it| Outcome::Led(term, it), turn);
             self.events.extend(cataloguer.proposals.drain(..).map(Event::Propose));
             due
@@ -311,7 +323,7 @@ impl Tiering {
     /// Why it cannot use the store, if it cannot.
     pub fn error(&self) -> Option<&Error> {
         let own = if let Health::Doubtful(_, error) = &self.health { error.as_ref() } else { None };
-        own.or(self.cataloguer.as_ref().and_then(Cataloguer::error))
+        self.refusal.as_ref().or(own).or(self.cataloguer.as_ref().and_then(Cataloguer::error))
     }
 
     /// Some objects that it has found missing, damaged or unreadable.

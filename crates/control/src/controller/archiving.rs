@@ -45,7 +45,8 @@ pub(super) fn problems(survey: &Survey) -> Vec<String> {
     if map.replaced_by().is_some() && map.replaced_by() == map.bootstrap().map(|it| it.cluster) {
         return vec![format!(
             "a copy of this cluster has written to {url}, or this one is the copy, as a backup is: it archives nothing. \
-             Stop it, and to go on from that store, use `tidelog init --restore`"
+             Stop it, and to go on from that store, use `tidelog init --restore`. To go on from this cluster instead, stop the \
+             other and run `tidelog init --take-over-store`"
         )];
     }
     if let Some(cluster) = map.replaced_by() {

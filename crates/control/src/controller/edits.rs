@@ -79,6 +79,10 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
         }
         AdminChange::IssueProducerIds(count) => Ok(Edit::IssueProducerIds(count)),
         AdminChange::UseStore(url) => Ok(Edit::UseStore(url)),
+        AdminChange::TakeOverStore => {
+            require(map.has_safeguards(), || "that needs a newer cluster version".into())?;
+            Ok(Edit::TakeOverStore)
+        }
         AdminChange::Upgrade(version) => upgrade(survey, version),
     }
 }

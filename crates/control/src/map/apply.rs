@@ -120,6 +120,7 @@ impl Map {
             Ok(Edit::Issue(credential)) => self.keyring.issue(credential),
             Ok(Edit::Revoke(id)) => self.keyring.revoke(*id),
             Ok(Edit::UseStore(url)) => self.use_store(url),
+            Ok(Edit::TakeOverStore) => self.ask_for_takeover(),
             Ok(Edit::Upgrade(version)) => self.upgrade(*version),
             Ok(Edit::Kinesis(id, change, at)) => self.change_kinesis(*id, change, *at),
             Ok(Edit::Condemn(id)) => self.condemn(*id, nonce, applied),

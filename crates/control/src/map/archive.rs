@@ -87,7 +87,8 @@ impl Map {
         self.archive.url.as_deref()
     }
 
-    /// The cluster that has been restored from this one's store. This one then changes nothing there, for good.
+    /// The cluster that has been restored from this one's store. This one then changes nothing there. If the id is its
+    /// own, a copy of it has the store, until an operator asks for a takeover.
     pub fn replaced_by(&self) -> Option<ClusterId> {
         self.archive.replaced_by
     }
@@ -188,12 +189,14 @@ impl Map {
             Archival::EndPage { attempt, is_written } => self.end_page(*attempt, *is_written),
             Archival::Replaced(cluster) => {
                 self.archive.replaced_by = Some(*cluster);
+                self.safeguards.takeover.asked_at = None;
                 self.archive.uploads.clear();
                 self.archive.paging = None;
             }
             _ if !self.has_safeguards() => {}
             Archival::Stamp { stamp, stored } => self.stamp(*stamp, *stored),
             Archival::Missing(objects) => objects.iter().for_each(|it| self.forget_object(*it)),
+            Archival::TakeOver(theirs) => self.take_over(*theirs),
         }
     }
 

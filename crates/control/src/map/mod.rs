@@ -30,6 +30,7 @@ mod safeguards;
 mod salvage;
 mod stamps;
 mod stream_ids;
+mod takeover;
 mod version;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,6 +58,7 @@ pub use roster::NodeInfo;
 use roster::Roster;
 pub use safeguards::Safeguards;
 pub use salvage::{Folder, Salvaged};
+pub use takeover::Superseded;
 
 /// Nodes, streams, lineage and intents, as of one index of the metadata group's log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -153,6 +153,7 @@ impl Map {
         (self.version, self.safeguards) = (old.version, old.safeguards);
         // They go by the map's index, which begins again.
         self.safeguards.stamps = Default::default();
+        (self.safeguards.takeover.asked_at, self.safeguards.takeover.superseded) = (None, None);
         self.last_producer = old.last_producer + JUMP;
         self.last_producer_at_deletion = self.last_producer;
         // A producer that knows the old routes takes only those of a later epoch.

@@ -15,6 +15,7 @@ use super::stamps::Stamps;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Safeguards {
     pub(super) stamps: Stamps,
+    pub(super) takeover: super::takeover::Takeover,
     pub(super) ages: super::ages::Ages,
     pub(super) deletions: std::collections::BTreeMap<tidelog_protocol::StreamId, super::Deletion>,
     pub(super) heirs: Heirs,

@@ -31,10 +31,12 @@ impl Map {
         let founders = self.bootstrap().zip(catalogued.bootstrap());
         founders.is_none_or(|(ours, theirs)| ours.is_of_same_cluster(theirs))
             && catalogued.index <= self.index
+            && catalogued.last_attempt() <= self.last_attempt()
             && catalogued.last_stamp().is_none_or(is_ours)
     }
 
     pub(super) fn stamp(&mut self, stamp: u64, stored: u64) {
+        self.safeguards.takeover.asked_at.take_if(|asked_at| *asked_at < stored);
         let stamps = &mut self.safeguards.stamps;
         if stamps.recent.iter().all(|(_, other)| *other != stamp) {
             stamps.stored = stamps.stored.max(stored);

@@ -85,6 +85,7 @@ impl Node {
         let me = Member { id: store.node(), address: config.advertise.clone() };
         let suspicion = Suspicion::at_start(&config, &mut store);
         let snapshot_after_bytes = config.tuning.snapshot_after_bytes / SMALL_SNAPSHOT_SHARE;
+        crate::backups::at_start(&config, &mut store);
         let map = MapCopy::load(&mut store, snapshot_after_bytes);
         let bootstrap = bootstrap::load(&store).or_else(|| map.map().bootstrap().cloned());
         let archive = Archive::new(&mut store, config.archive, Random::from_rng(&mut random));
@@ -175,7 +176,8 @@ impl Node {
     fn turn_tiering(&mut self) -> Instant {
         let (cx, leading) = (&mut self.cx, self.metadata.term_in_office());
         let Some(bootstrap) = &cx.peers.transport().bootstrap else { return Instant::NEVER };
-        cx.tiering.turn(cx.now, self.map.map(), bootstrap, leading, &cx.store)
+        let is_real = crate::backups::review(self.map.map(), &mut cx.store);
+        cx.tiering.turn(cx.now, self.map.map(), bootstrap, (leading, is_real), &cx.store)
     }
 
     /// The last turn `took` this long, with its reading and writing. Says what to wait for before the next.

@@ -99,7 +99,7 @@ impl World {
 
     /// Starts backups of all this cluster's folders on a network of their own, with the same store. This one goes on,
     /// and so do its checks of the store.
-    pub fn start_backup_beside(mut self, backups: &[MemoryDisk]) -> Checked<Self> {
+    pub fn start_backup_beside(mut self, backups: &[MemoryDisk], how: Restoration) -> Checked<Self> {
         let mut copy = Self::new(self.setup.clone(), self.random.random());
         copy.objects = self.objects.clone();
         copy.set_time(self.now);
@@ -107,7 +107,7 @@ impl World {
         copy.allow_forks();
         for (node, backup) in backups.iter().enumerate() {
             copy.servers.push(Server::new(self.servers[node].config.clone()));
-            copy.restore(node, backup, Restoration::Blocks);
+            copy.restore(node, backup, how);
             copy.start(node)?;
         }
         copy.connect_operator(None);

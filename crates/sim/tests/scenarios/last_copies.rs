@@ -50,23 +50,6 @@ fn a_restored_cluster_keeps_the_objects_that_are_later_than_its_map() {
     });
 }
 
-/// No byte tells such a copy from the cluster itself, moved to other machines. Whatever it deletes in the store is gone.
-#[test]
-#[should_panic(expected = "the copy has taken the store")]
-fn known_issue_a_backup_of_a_stopped_cluster_that_starts_first_has_the_store() {
-    without_pages().losing_records().play(|s| {
-        s.wait(secs(1));
-        s.nodes().for_each(|node| s.kill(node));
-        let backups: Vec<_> = s.nodes().map(|node| s.back_up(node)).collect();
-        s.start_backup_beside(&backups);
-        s.wait(secs(5));
-        s.nodes().for_each(|node| s.old().start(node).unwrap());
-        s.wait(secs(8));
-        let is_archiving = s.old().map().is_archiving();
-        s.expect(Promise::Saved, is_archiving, "the copy has taken the store");
-    });
-}
-
 #[test]
 fn releases_wait_for_a_leader_that_cannot_keep_up_with_rereading() {
     without_pages().with_stream(|it| it.local_retention = secs(60)).play(|s| {

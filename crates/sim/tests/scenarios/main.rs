@@ -7,6 +7,7 @@
 //! To play each on more seeds, set `TAKES=100`.
 
 mod addresses;
+mod backups;
 mod bad_disks;
 mod balance;
 mod batching;

@@ -36,6 +36,7 @@ use self::endings::Endings;
 pub use self::flush::Step;
 pub use self::job::{Done, Job};
 use self::missing::Watch;
+pub use self::open::COPIED_NOTE;
 pub use self::proof::Proof;
 use self::reads::Shelf;
 pub(crate) use self::reads::count_in;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidelog_protocol::{BootId, LogId, NodeId, Random};
+use tidelog_protocol::{BootId, LogId, NodeId, Random, codec};
 
 use super::Store;
 use super::missing::Watch;
@@ -20,6 +20,9 @@ use crate::error::WriteError;
 use crate::log::Shared;
 use crate::wal::{Op, Queue, Writer};
 use crate::{Disk, Fatal, FileName, Log, OpenError, Options, Proof, Recalled, Tally, Watermark};
+
+/// A note that a start sets to `true` if the folder's files are copies. Only that start can tell.
+pub const COPIED_NOTE: &str = "copied";
 
 impl Store {
     /// Reads the folder and durably records a new boot. It blocks. An empty folder becomes a new node, and
@@ -145,6 +148,9 @@ fn begin_boot(salvage: &mut Salvage, id: BootId) -> (Basics, Boot) {
     let unheeded = basics.has_unheeded_damage(found);
     let boot = Boot { id, found, first_write, saw_damage: !*is_new && (*is_broken || unheeded) };
     basics.add_boot(boot);
+    if scan.is_copy() && !*is_new {
+        basics.notes.insert(COPIED_NOTE.into(), codec::encode(&true).into());
+    }
     salvage.review_references(&mut basics);
     (basics, boot)
 }

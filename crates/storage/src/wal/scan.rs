@@ -119,7 +119,12 @@ impl Scan {
         self.is_copy || self.is_cut
     }
 
-    /// Whether that is because of damage, and not only because the files are copies.
+    /// Whether a file is not the one that was made.
+    pub fn is_copy(&self) -> bool {
+        self.is_copy
+    }
+
+    /// Whether it is suspect because of damage, and not only because the files are copies.
     pub fn is_cut(&self) -> bool {
         self.is_cut
     }

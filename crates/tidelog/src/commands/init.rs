@@ -15,6 +15,10 @@ use crate::{output, units};
 pub struct Args {
     #[command(flatten)]
     store: Store,
+    /// Say that this cluster is the real one and no backup, so that it archives to its object store again. Stop any
+    /// other copy of it first
+    #[arg(long, conflicts_with_all = ["object_store", "restore"])]
+    take_over_store: bool,
     #[command(flatten)]
     session: Session,
 }
@@ -38,8 +42,13 @@ impl Store {
     }
 }
 
-pub async fn run(Args { store, session }: Args) -> Result<()> {
+pub async fn run(Args { store, take_over_store, session }: Args) -> Result<()> {
     let admin = session.admin()?;
+    if take_over_store {
+        admin.take_over_store().await?;
+        let words = "The cluster is taking its object store over. `tidelog status` says so if that fails.";
+        return session.answer(json!({"taking_over": true}), format_args!("{words}"));
+    }
     let (bootstrap, restored) = match (&store.object_store, &store.restore) {
         (Some(url), _) => (admin.init_with_store(url).await?, None),
         (_, Some(url)) => admin.restore(url).await?,

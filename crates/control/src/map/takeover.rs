@@ -1,0 +1,78 @@
+//! Taking the store over, on an operator's word that this is the real cluster.
+//!
+//! Its folders may be copies. Or the store may have catalogues that are not in its past, because a copy has written them or
+//! because the metadata group has gone back. What those name may be the last copies of saved records. So the attempts jump
+//! past them, and no object in between is ever deleted.
+
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::wire::Refusal;
+
+use super::{Attempt, JUMP, Map};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Takeover {
+    /// The index at which it was asked for, until it has been done or has proved needless.
+    pub asked_at: Option<u64>,
+    /// The one catalogue that may be followed though it is not in this map's past.
+    pub superseded: Option<Superseded>,
+    /// The first and last of each run of attempts that has been jumped over.
+    skipped: Vec<(Attempt, Attempt)>,
+}
+
+/// What tells one catalogue's map from any other's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Superseded {
+    index: u64,
+    last_stamp: Option<(u64, u64)>,
+    last_attempt: Attempt,
+}
+
+impl From<&Map> for Superseded {
+    fn from(map: &Map) -> Self {
+        Self { index: map.index, last_stamp: map.last_stamp(), last_attempt: map.last_attempt() }
+    }
+}
+
+impl Map {
+    /// Whether an operator has asked for a takeover that has yet to be done.
+    pub fn is_taking_over(&self) -> bool {
+        self.safeguards.takeover.asked_at.is_some()
+    }
+
+    /// Whether it has taken the store over from the catalogue that has `catalogued`.
+    pub fn supersedes(&self, catalogued: &Self) -> bool {
+        self.safeguards.takeover.superseded == Some(catalogued.into())
+    }
+
+    /// Whether a takeover has jumped over this attempt, so that any object of it is of the history that was superseded.
+    pub fn has_skipped(&self, attempt: Attempt) -> bool {
+        self.safeguards.takeover.skipped.iter().any(|(first, last)| (*first..=*last).contains(&attempt))
+    }
+
+    pub(super) fn ask_for_takeover(&mut self) -> Result<(), Refusal> {
+        let ours = self.bootstrap().map(|it| it.cluster);
+        let why = match self.replaced_by().filter(|other| Some(*other) != ours) {
+            _ if !self.has_safeguards() => "that needs a newer cluster version".into(),
+            _ if self.store_url().is_none() => "the cluster has no object store".into(),
+            Some(other) => format!("cluster {other} has been restored from the store, and keeps it"),
+            None => {
+                (self.archive.replaced_by, self.safeguards.takeover.asked_at) = (None, Some(self.index));
+                return Ok(());
+            }
+        };
+        Err(Refusal::Invalid(why))
+    }
+
+    pub(super) fn take_over(&mut self, theirs: Superseded) {
+        let (takeover, archive) = (&mut self.safeguards.takeover, &mut self.archive);
+        if takeover.asked_at.take().is_some() {
+            let first = Attempt(archive.last_attempt.0 + 1);
+            archive.last_attempt.0 = archive.last_attempt.max(theirs.last_attempt).0 + JUMP;
+            takeover.skipped.push((first, archive.last_attempt));
+            takeover.superseded = Some(theirs);
+            // The other may have made these already.
+            archive.uploads.clear();
+            archive.paging = None;
+        }
+    }
+}

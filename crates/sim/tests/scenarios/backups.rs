@@ -1,0 +1,132 @@
+//! The store has two claimants of one id: a cluster and its backup, or a cluster and its own lost future.
+
+use tidelog_protocol::wire::AdminChange;
+use tidelog_sim::Restoration;
+use tidelog_storage::MemoryDisk;
+
+use crate::object_store::{archiving, expect_problem, until_released};
+use crate::script::*;
+
+fn scenario() -> Scenario {
+    archiving(3, 1).with_nodes(|config| config.control.page_partitions = 1000).losing_records()
+}
+
+fn stop_and_back_up(s: &mut Stage) -> Vec<MemoryDisk> {
+    s.wait(secs(1));
+    s.nodes().for_each(|node| s.kill(node));
+    s.nodes().map(|node| s.back_up(node)).collect()
+}
+
+fn expect_the_original_to_keep_the_store(s: &mut Stage) {
+    (0..3).for_each(|node| s.old().start(node).unwrap());
+    s.wait(secs(8));
+    let is_archiving = s.old().map().is_archiving();
+    s.expect(Promise::Saved, is_archiving, "the copy has taken the store");
+}
+
+/// A drill may leave one folder out, and that node's is then no copy.
+#[test]
+fn a_backup_of_a_stopped_cluster_that_starts_first_leaves_the_store_alone() {
+    for (how, has_new_node) in
+        [(Restoration::Files, false), (Restoration::DeclaredBlocks, false), (Restoration::Files, true)]
+    {
+        scenario().variant(format!("{how:?}, a new node: {has_new_node}")).play(|s| {
+            s.save_everywhere();
+            let backups = stop_and_back_up(s);
+            s.wait(secs(1));
+            let before = s.store_version();
+            s.start_backup_beside_as(&backups, how);
+            s.wait(secs(3));
+            if has_new_node {
+                s.join();
+                s.wait(secs(2));
+                s.administer(AdminChange::Drain(tidelog_sim::Host::Node(0).address()));
+            }
+            s.administer(AdminChange::DeleteStream(STREAM.into()));
+            s.wait(secs(40));
+            s.expect(Promise::Saved, s.store_version() == before, "the copy has changed the store");
+            expect_problem(s, "--take-over-store");
+            expect_the_original_to_keep_the_store(s);
+        });
+    }
+}
+
+/// Its blocks, addresses and flags are the original's, so no byte tells it from a cluster that has lost power.
+#[test]
+#[should_panic(expected = "the copy has taken the store")]
+fn known_issue_an_undeclared_clone_of_a_stopped_cluster_that_starts_first_has_the_store() {
+    scenario().play(|s| {
+        let backups = stop_and_back_up(s);
+        s.start_backup_beside(&backups);
+        s.wait(secs(5));
+        expect_the_original_to_keep_the_store(s);
+    });
+}
+
+#[test]
+fn folders_that_are_moved_one_at_a_time_need_no_operator() {
+    scenario().play(|s| {
+        for node in s.nodes() {
+            s.kill(node);
+            let backup = s.back_up(node);
+            s.restore(node, &backup, Restoration::Files);
+            s.start(node);
+            s.until_healthy();
+            s.wait(secs(1));
+        }
+        s.rolled(P1);
+        until_released(s, P1);
+    });
+}
+
+#[test]
+fn a_cluster_whose_folders_have_all_been_moved_archives_once_it_is_told_to() {
+    scenario().play(|s| {
+        for (node, backup) in stop_and_back_up(s).iter().enumerate() {
+            s.restore(node, backup, Restoration::Files);
+            s.start(node);
+        }
+        s.save_everywhere();
+        s.rolled(P1);
+        expect_problem(s, "--take-over-store");
+        s.administer(AdminChange::TakeOverStore);
+        until_released(s, P1);
+        s.until("that is over", |world| !world.map().is_taking_over());
+        s.until_healthy();
+    });
+}
+
+/// The copy stands for a cluster whose every disk has gone back. The original has the longer map, and must yet yield.
+#[test]
+fn a_cluster_that_is_behind_its_catalogue_takes_the_store_over_and_keeps_what_is_there() {
+    scenario().reaches("a cluster took its store over").play(|s| {
+        let backups: Vec<_> = s.nodes().map(|node| s.back_up(node)).collect();
+        let mut open = P1;
+        for _ in 0..8 {
+            s.save_everywhere();
+            let id = open;
+            open = s.rolled(id);
+            until_released(s, id);
+            s.wait(secs(1));
+        }
+        stop_and_back_up(s);
+        let theirs = s.objects_in("data/");
+        // The original's checks would take the copy's catalogue for one of its own that has gone back.
+        s.replace_object("none", None);
+        s.start_backup_beside(&backups);
+        s.rolled(P1);
+        expect_problem(s, "--take-over-store");
+        s.administer(AdminChange::TakeOverStore);
+        until_released(s, P1);
+        s.wait(secs(3));
+        let is_kept =
+            |name: &String| s.objects_in("data/").contains(name) && s.object_of(P1).as_ref() != Some(name);
+        s.expect(Promise::Saved, theirs.iter().all(is_kept), "the last copy of some records is gone");
+        s.expect(Promise::Saved, s.objects_in("superseded/").len() == 1, "their catalogue is gone");
+
+        s.nodes().for_each(|node| s.old().start(node).unwrap());
+        s.wait(secs(8));
+        let has_yielded = !s.old().map().is_archiving();
+        s.expect(Promise::Saved, has_yielded && s.map().is_archiving(), "the store has changed hands again");
+    });
+}
