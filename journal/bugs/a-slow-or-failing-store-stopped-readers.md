@@ -11,3 +11,12 @@
 
 **Still open.** A start by time lists the whole lineage, and so needs every page of the map. A Kafka search whose probe falls in a page that is not cached waits for it too.
 And a reader fails as soon as a listing touches a missing page, which may be before it has read all that comes first.
+
+## Two more, from the audit
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| One node of five could not reach the store. A reader waited 8 s at every partition that fell to that node, and had a third of them after a minute. | The node kept each reader waiting for a fetch, though all before it had failed. | Once a fetch has failed, the next are still begun, but their readers are sent elsewhere at once. One that works ends that. The same goes for pages of the map. | `a_reader_does_not_wait_again_and_again_for_a_node_whose_store_hangs` |
+| In `paged-history` a reader got through a third of 17,000 small partitions in a minute. Release 0.2 read them all in under 10 s. | [A fix](files-were-released-for-an-object-that-the-store-lacked.md) had every upload list the catalogues. A listing costs the audit's store as much as all that it holds. Uploads fell from 150 a second to 45, and their backlog kept the store busy while the reader ran. | An upload reads one byte of the node's last object instead, and the leader one of its catalogue. They list only if that is gone. | `uploads_do_not_each_list_the_store` |
+
+**Cost.** After a failed fetch, a reader may be sent to another node needlessly.

@@ -14,7 +14,7 @@ their files, and `status` said healthy. The same came of a folder that each mach
 | `init --object-store` begins a new chain in an emptied store, and all held partitions are then looked for. | `nothing_is_released_to_an_emptied_store_until_it_is_claimed_and_filled_again` |
 | A node that cannot use the store fails the attempts that it has not begun, so other holders get them. | the first |
 
-**Cost.** A listing for each upload, a few for each catalogue and each release, and two small requests for each large partition. While the store is down nothing is released, so a leaving node's files are copied
+**Cost.** A small read for each upload, a few requests for each catalogue and each release, and two small requests for each large partition. While the store is down nothing is released, so a leaving node's files are copied
 instead. A repeated `init --object-store` now needs the store. Uploading again needs cluster version 3: below it the files stay, and `status` names the object.
 
 **A second reader** flipped a bit in the middle of an archived object, and the files still went. The leader now [rereads it](a-release-did-not-wait-for-its-reread.md).

@@ -62,6 +62,10 @@ pub(crate) struct State {
     pub held: Option<(&'static str, Duration)>,
     /// Every read of the object of this name fails.
     pub unreadable: Option<String>,
+    /// No request is answered before its deadline.
+    pub hangs: bool,
+    /// How many listings it has been asked for.
+    pub listings: usize,
     /// Rises with every write and deletion.
     pub version: u64,
     /// How often each name has been written.
@@ -78,9 +82,22 @@ pub(crate) struct Snapshot<'a>(pub &'a Objects);
 
 impl ObjectStore {
     pub fn new(service: Service, random: Random) -> Self {
-        let (objects, held, unreadable, version, writes, now, requests, awaited) = Default::default();
-        let state =
-            State { objects, service, held, unreadable, version, writes, now, random, requests, awaited };
+        let (objects, held, unreadable, hangs, listings, version, writes, now, requests, awaited) =
+            Default::default();
+        let state = State {
+            objects,
+            service,
+            held,
+            unreadable,
+            hangs,
+            listings,
+            version,
+            writes,
+            now,
+            random,
+            requests,
+            awaited,
+        };
         Self(Arc::new(Mutex::new(state)))
     }
 
@@ -131,6 +148,9 @@ impl ObjectStore {
 impl State {
     /// Decides what becomes of a request: when its caller hears, and whether that is its answer.
     fn send(&mut self, name: &str, request: Request) -> (Instant, bool) {
+        if self.hangs {
+            return (self.now + DEADLINE, false);
+        }
         let Service { delay, failure_share, lateness, .. } = self.service;
         let held =
             self.held.filter(|(start, _)| name.starts_with(start)).map_or(Duration::ZERO, |(_, held)| held);
@@ -201,6 +221,7 @@ impl Bucket for ObjectStore {
 
     async fn list(&self, folder: &str, after: &str, limit: usize) -> Result<Vec<String>, Error> {
         let (owned, after) = (folder.to_owned(), after.to_owned());
+        self.state().listings += 1;
         self.request(folder, move |state| Ok(list(&state.objects, &owned, &after, limit))).await
     }
 

@@ -111,7 +111,18 @@ pub(crate) async fn numbers(bucket: &dyn Bucket) -> Result<Vec<u64>, Error> {
 
 /// Fails unless this is still the store that was seen to have the catalogue `number`.
 pub(crate) async fn confirm(bucket: &dyn Bucket, number: u64) -> Result<(), Error> {
+    if has(bucket, Name::Catalogue(number)).await? {
+        return Ok(());
+    }
     numbers(bucket).await?.pop().filter(|newest| *newest >= number).map(drop).ok_or_else(none_found)
+}
+
+/// A store takes far longer over a listing than over this, and charges more.
+pub(crate) async fn has(bucket: &dyn Bucket, name: Name) -> Result<bool, Error> {
+    match bucket.get(&name.to_string(), Some(0..1)).await {
+        Err(Error::Missing(_)) => Ok(false),
+        read => read.map(|_| true),
+    }
 }
 
 /// A cluster claims its store before it uses it, so this store is another one under the same URL.

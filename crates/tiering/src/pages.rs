@@ -22,6 +22,8 @@ pub(crate) struct PageCache {
     wanted: BTreeSet<Attempt>,
     /// What has come in since the last turn. Whoever waited for it sees it in this one, even if it failed.
     arrived: BTreeMap<Attempt, Result<Arc<MapPage>, Error>>,
+    /// Why the last one failed to come. Until one does, nobody is kept waiting for the next.
+    failure: Option<Error>,
 }
 
 /// The pages that one question has needed so far. It may need more of them than the cache holds.
@@ -38,12 +40,13 @@ pub struct Lookup<'a> {
 
 impl PageCache {
     pub fn new() -> Self {
-        let (loading, wanted, arrived) = Default::default();
-        Self { cache: Cache::new(CACHED_PARTITIONS), loading, wanted, arrived }
+        let (loading, wanted, arrived, failure) = Default::default();
+        Self { cache: Cache::new(CACHED_PARTITIONS), loading, wanted, arrived, failure }
     }
 
     pub fn finish(&mut self, attempt: Attempt, result: Result<Arc<MapPage>, Error>) {
         self.loading.remove(&attempt);
+        self.failure = result.as_ref().err().filter(|error| error.bad_object().is_none()).cloned();
         result.iter().for_each(|page| self.cache.insert(attempt, page.clone(), page.count()));
         self.arrived.insert(attempt, result);
     }
@@ -61,13 +64,15 @@ impl PageCache {
 
 impl Pages for Lookup<'_> {
     fn get(&mut self, attempt: Attempt) -> Result<Arc<MapPage>, Unloaded> {
-        let PageCache { cache, loading, wanted, arrived } = &mut *self.cache;
+        let PageCache { cache, loading, wanted, arrived, failure } = &mut *self.cache;
         let at_hand = Pinned::get(&self.pinned, &attempt).cloned().or_else(|| cache.get(attempt));
         match at_hand.map(Ok).or_else(|| arrived.get(&attempt).cloned()) {
             Some(Ok(page)) => return Ok(self.pinned.entry(attempt).or_insert(page).clone()),
             Some(Err(error)) => self.error = Some(error),
-            None if loading.contains(&attempt) => {}
-            None => _ = wanted.insert(attempt),
+            None => {
+                wanted.extend((!loading.contains(&attempt)).then_some(attempt));
+                self.error.clone_from(failure);
+            }
         }
         Err(Unloaded(attempt))
     }

@@ -23,6 +23,8 @@ pub(crate) struct Uploads {
     idle_at: Option<u64>,
     /// The index of the map whose attempts it last gave up.
     given_up_at: Option<u64>,
+    /// Its last object that was seen to be in the store with the catalogues.
+    landmark: Option<Name>,
 }
 
 pub(crate) type Uploaded = (PartitionId, Attempt, Result<Object, Failure>);
@@ -54,11 +56,11 @@ impl Uploads {
                 continue;
             };
             self.running.insert(attempt, ending.bytes.min(chunk_bytes as u64) as usize);
+            let landmark = self.landmark;
             jobs.spawn_blocking(async move |bucket| {
                 let result = async {
                     let object = write(&*bucket, (id, attempt), ending, export()?).await?;
-                    // A folder that is no longer mounted takes writes, and gives them back.
-                    catalogue::confirm(&*bucket, 1).await.map(|()| object).map_err(Failure::Store)
+                    confirm(&*bucket, landmark).await.map(|()| object).map_err(Failure::Store)
                 };
                 (id, attempt, result.await)
             });
@@ -83,12 +85,21 @@ impl Uploads {
 
     pub fn finish(&mut self, id: PartitionId, attempt: Attempt, object: Option<Object>) {
         self.running.remove(&attempt);
+        self.landmark = object.map(|_| Name::Data(id, attempt)).or(self.landmark);
         self.idle_at = None;
         self.ended.insert(attempt, (id, object));
     }
 
     pub fn outcomes(&self) -> Vec<(Attempt, Option<Object>)> {
         self.ended.iter().map(|(attempt, (_, object))| (*attempt, *object)).collect()
+    }
+}
+
+/// Fails unless this is the cluster's store. A folder that is no longer mounted takes writes, and gives them back.
+async fn confirm(bucket: &dyn Bucket, landmark: Option<Name>) -> Result<(), Error> {
+    match landmark {
+        Some(name) if catalogue::has(bucket, name).await? => Ok(()),
+        _ => catalogue::confirm(bucket, 1).await,
     }
 }
 

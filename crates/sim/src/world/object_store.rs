@@ -80,6 +80,17 @@ impl World {
         self.servers[node].own_store = Some(own);
     }
 
+    /// Has every request of one node's time out, until it [shares the store](Self::share_store) again.
+    pub fn hang_store_for(&mut self, node: usize) {
+        self.give_own_store(node, true);
+        self.servers[node].own_store.iter().for_each(|own| own.state().hangs = true);
+    }
+
+    /// How many listings of names the store has been asked for.
+    pub fn store_listings(&self) -> usize {
+        self.objects.state().listings
+    }
+
     /// Has a node see the cluster's store again.
     pub fn share_store(&mut self, node: usize) {
         self.servers[node].own_store = None;

@@ -111,3 +111,44 @@ fn a_sweep_goes_by_a_catalogue_from_before_the_seal() {
         s.wait(secs(8));
     });
 }
+
+#[test]
+fn a_reader_does_not_wait_again_and_again_for_a_node_whose_store_hangs() {
+    for page_partitions in [1000, 1] {
+        let scenario = archiving(3, 1).with_nodes(|config| config.control.page_partitions = page_partitions);
+        scenario.variant(format!("pages of {page_partitions}")).play(|s| {
+            let mut open = P1;
+            for _ in 0..90 {
+                s.save(Van(1));
+                open = s.rolled(open);
+            }
+            s.rolled(open);
+            until_released(s, open);
+            s.hang_store_for(0);
+            let (reader, began) = (s.read_to_end_through(1, tidelog_protocol::HashRange::ALL), s.now());
+            let stopped = s.stopped(reader);
+            let took = s.now() - began;
+            s.expect(Promise::Recovery, took < secs(6), format_args!("it is {stopped:?} after {took:?}"));
+            s.share_store(0);
+        });
+    }
+}
+
+/// A listing may cost a store as much as all that it holds, and readers then wait behind the uploads.
+#[test]
+fn uploads_do_not_each_list_the_store() {
+    let scenario = archiving(3, 60).with_stream(|it| it.local_retention = secs(600));
+    scenario.with_nodes(|config| config.control.catalogue_every = secs(5)).play(|s| {
+        let roll_all = |s: &mut Stage| {
+            let stream = s.map().stream_named(STREAM).unwrap().id;
+            let open = Vec::from_iter(s.map().open_partitions(stream).map(|it| it.id));
+            open.iter().for_each(|id| _ = s.rolled(*id));
+            s.until("they are uploaded", |world| open.iter().all(|id| world.object_of(*id).is_some()));
+        };
+        roll_all(s);
+        let before = s.store_listings();
+        roll_all(s);
+        let listings = s.store_listings() - before;
+        s.expect(Promise::Recovery, listings < 50, format_args!("60 uploads took {listings} listings"));
+    });
+}

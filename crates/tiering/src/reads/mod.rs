@@ -79,6 +79,8 @@ pub(crate) struct Reads {
     ready: VecDeque<Question>,
     /// Those that found no room to fetch what they need, oldest first.
     blocked: VecDeque<Question>,
+    /// Why the last fetch failed. Until one works, nobody is kept waiting for the next, since another node may do better.
+    failure: Option<Error>,
 }
 
 /// Why a question has no answer yet.
@@ -100,6 +102,7 @@ impl Reads {
             max_fetches: MAX_FETCHES,
             ready: VecDeque::new(),
             blocked: VecDeque::new(),
+            failure: None,
         }
     }
 
@@ -133,6 +136,7 @@ impl Reads {
         events: &mut VecDeque<Event>,
     ) {
         let mut waiting = self.fetches.remove(&key).unwrap_or_default();
+        self.failure = result.as_ref().err().filter(|error| error.bad_object().is_none()).cloned();
         match result {
             Ok(Part::Footer(source)) => {
                 self.sources.insert(key.partition(), source.clone(), source.memory_bytes());
@@ -177,6 +181,7 @@ impl Reads {
                     sent_bytes += if let Event::Read(_, Ok(page)) = &event { page.bytes.len() } else { 0 };
                     events.push_back(event);
                 }
+                Err(_) if let Some(error) = &self.failure => events.push_back(question.fail(error.clone())),
                 Err(Wait::For(key)) => {
                     self.fetches.get_mut(&key).expect("it is being fetched").push(question)
                 }
