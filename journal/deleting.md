@@ -38,7 +38,7 @@ It takes its map only from nodes of its own cluster. While that map may have gon
 | A follower's entries, at a conflict | A leader of a later term | A node [stops rather than replace](bugs/a-forked-node-overwrote-the-only-copy.md) an entry that it knows to be committed. |
 | A log, as it becomes a sealed file | The published seal | Its digest is the map's, and the file is synced before the rename. A log that falls short stays until the copy is whole. |
 | Bytes of a file, in a repair | None is needed | Nothing is written until it has the checksum of the footer or the log. |
-| A write-ahead or shared file | None is needed | What needed it is synced elsewhere, or no reference covers it. |
+| A write-ahead or shared file | None is needed | What needed it is synced elsewhere, or no reference covers it and no orphan needs it. |
 | Files that nothing refers to, at a start | None | Sealed and shared files are never among them. Those of unknown origin are renamed, and kept. So are segments, if the write-ahead log is damaged. |
 
 ## What making the list found
@@ -54,7 +54,7 @@ Each of these had been left, and a test showed each to delete the last good copy
 
 - **A release did not read an object's bytes.** The leader now rereads them, and [a release waits for that](bugs/a-release-did-not-wait-for-its-reread.md).
 - **A restored cluster swept objects that were later than its map.** A restore now writes where that map ended, as the name of an empty object in `restored-from/`, and the sweep leaves what
-  the old cluster began afterwards. Nothing reads those objects, and retention does not reach those of unknown partitions. The simulator's check for orphans allows just these.
+  the old cluster began afterwards. [`tidelog dump`](bugs/nothing-read-what-was-kept.md) reads those objects. Retention does not reach those of unknown partitions.
   The test is `a_restored_cluster_keeps_the_objects_that_are_later_than_its_map`.
-- **A start deleted open partitions' files if the write-ahead log that named them was lost.** They are now orphans, which take room until an operator deletes them. Nothing reads them, and
-  the shared files that their stubs refer to are not kept for them. The test is `a_segment_whose_write_ahead_log_is_lost_is_kept`.
+- **A start deleted open partitions' files if the write-ahead log that named them was lost.** They are now orphans, which take room until an operator deletes them. The shared files that their stubs
+  refer to are kept for them. The test is `a_segment_whose_write_ahead_log_is_lost_is_kept`.

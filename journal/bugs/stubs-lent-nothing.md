@@ -10,8 +10,12 @@ Test: `a_chunk_is_made_whole_from_stubs_that_have_each_lost_another_entry`.
 
 **Cost.** A new question between nodes, from cluster version 3 on, and one round trip for each chunk.
 
-**Left.** If only two copies are left, one a stub and one written out, and both are damaged in the same chunk, it is not repaired.
-A second reader confirmed that: `known_issue_a_damaged_stub_and_a_damaged_chunk_that_is_written_out_do_not_repair_each_other`.
+**A stub and a written-out copy** that were damaged in the same chunk still did not repair each other, since the second lent all its entries or none. It now lends its bytes. The stub takes from them
+whatever parses, for the entries that it lacks, and the chunk's checksum judges the result. Without the chunk's index, buckets are found by their checksums.
+Test: `a_damaged_stub_and_a_damaged_chunk_that_is_written_out_repair_each_other`.
+
+**Left.** An entry is lost once the stub has lost some of it, and the other copy has too: a record of it, or the table up to its line. Damage that takes the index together with
+a bucket hides the buckets after it. Some of those bytes may still be on one disk or the other, and nothing pieces them together.
 
 ## Two races with a seal
 

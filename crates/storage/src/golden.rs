@@ -83,7 +83,7 @@ fn golden_formats() {
         .layout::<Row<'_>>("a line of a chunk's entry table")
         .layout::<ProducerCounts>("a piece of a producer table")
         .layout::<Footer>("a footer")
-        .layout::<segment::Remaining>("the entries that a replica lends")
+        .layout::<segment::Lent>("the entries that a replica lends")
         .bytes("a manifest's file", &read(FileName::Manifest(0)))
         .bytes("a write's sectors", &write)
         .bytes("a sealed file", &read(file.name))

@@ -20,6 +20,7 @@ mod content;
 #[cfg(test)]
 mod decoder_tests;
 mod disk;
+mod dump;
 mod ends;
 mod entry;
 mod error;
@@ -39,6 +40,7 @@ pub use basics::Watermark;
 pub use cache::Cache;
 pub use content::Lost;
 pub use disk::{Disk, FileName, MemoryDisk, Orphaned, RealDisk, Recalled, Space, Tally};
+pub use dump::{Dumped, dump};
 pub use ends::LogEnds;
 pub use entry::{Entry, HardState, Snapshot};
 pub use error::{Fatal, OpenError, Unavailable, WriteError};

@@ -2,13 +2,15 @@
 
 mod common;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use common::{ended, entries, events, open, read_all, records_of, seeded, settle};
-use tidelog_protocol::{HashRange, LogId, PartitionId, Version};
+use tidelog_protocol::{Block, HashRange, LogId, PartitionId, Version};
 use tidelog_storage::{
-    Disk, Entry, Event, FileName, MemoryDisk, Options, Part, Progress, RealDisk, Repair, Store, Upkeep,
+    Disk, Entry, Event, FileName, Layout, MemoryDisk, Options, Part, Progress, RealDisk, Repair, Store,
+    Upkeep,
 };
 
 const ID: PartitionId = PartitionId(1);
@@ -111,10 +113,24 @@ fn a_chunk_is_made_whole_from_stubs_that_have_each_lost_another_entry() {
     assert!(is_whole(&mut stores[0]));
 }
 
-/// The one has lost an entry, and the other a few bytes that are not of that entry.
+/// The one has lost an entry, and the other some bytes that are not of that entry.
 #[test]
-#[should_panic(expected = "neither copy is whole")]
-fn known_issue_a_damaged_stub_and_a_damaged_chunk_that_is_written_out_do_not_repair_each_other() {
+fn a_damaged_stub_and_a_damaged_chunk_that_is_written_out_repair_each_other() {
+    let in_a_record = |entry: usize| {
+        move |file: &[u8], _| {
+            let find = |bytes: &[u8]| file.windows(32).position(|it| it == bytes);
+            log_entries()[entry].block[1500..].chunks_exact(32).find_map(find).unwrap()
+        }
+    };
+    [304, 306, 307].into_iter().for_each(|entry| repair_stub_and_chunk(in_a_record(entry)));
+    // The chunk's index, and the end of its entry table.
+    repair_stub_and_chunk(|_, chunk| chunk.start);
+    repair_stub_and_chunk(|_, chunk| chunk.end - 32);
+}
+
+/// `place` says where the written-out file is damaged, given that file and the chunk in it.
+#[track_caller]
+fn repair_stub_and_chunk(place: impl Fn(&[u8], Range<usize>) -> usize) {
     let [stubs, written_out] = [(); 2].map(|()| Arc::new(MemoryDisk::new()));
     let mut stores = [sealed(&stubs), open(&written_out, OPTIONS.without_shared_files(), &mut seeded(1))];
     stores[1].raise_version(Version::SAFEGUARDS);
@@ -123,12 +139,13 @@ fn known_issue_a_damaged_stub_and_a_damaged_chunk_that_is_written_out_do_not_rep
     events(&mut stores[1]);
     lose_entry(&stubs, &log_entries()[305]);
     written_out.tamper(FileName::Sealed(ID), |file| {
-        let block = &log_entries()[306].block;
-        let find = |bytes: &[u8]| file.windows(32).position(|it| it == bytes);
-        let at = block[1500..].chunks_exact(32).find_map(find).unwrap();
+        let layout = Layout::parse(ID, file).unwrap();
+        let offset = Block::parse(&log_entries()[305].block).unwrap().first_offset;
+        let chunk = layout.chunk_span(layout.chunks_from(offset).start);
+        let at = place(file, chunk.start as usize..chunk.end as usize);
         file[at..][..32].fill(0);
     });
-    assert!(!stores.iter_mut().any(is_whole), "both are damaged");
+    assert!(!is_whole(&mut stores[0]));
     for node in [0, 1, 0] {
         let (mut repair, mut answer) = (stores[node].plan_repair(ID, None).unwrap(), None);
         for _ in 0..100 {
@@ -142,7 +159,7 @@ fn known_issue_a_damaged_stub_and_a_damaged_chunk_that_is_written_out_do_not_rep
             }
         }
     }
-    assert!(stores.iter_mut().any(is_whole), "neither copy is whole");
+    assert!(stores.iter_mut().all(is_whole), "a copy is not whole");
 }
 
 #[test]
@@ -299,16 +316,32 @@ fn plant_each_write_ahead_file(our_version: Version, their_version: Version) {
     }
 }
 
-/// All that the file holds is still in memory, and could be written again.
+/// All that the file holds is still in memory, and can be written again.
 #[test]
-#[should_panic(expected = "the rot was left for the start")]
-fn known_issue_rot_in_a_write_ahead_file_is_found_only_at_a_start() {
+fn rot_in_a_write_ahead_file_is_not_left_for_a_start() {
     let disk = Arc::new(MemoryDisk::new());
     let mut store = open(&disk, OPTIONS, &mut seeded(1));
     fill(&mut store, ID, &log_entries()[..3]);
     disk.tamper(FileName::Wal(0), |file| file[4096..8192].fill(1));
     (0..100).for_each(|_| _ = ticks(&mut store));
     drop(store);
+    assert!(!open(&disk, OPTIONS, &mut seeded(2)).was_damaged(), "the rot was left for the start");
+}
+
+#[test]
+fn rot_in_a_snapshot_is_not_left_for_a_start() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut store = open(&disk, OPTIONS, &mut seeded(1));
+    let (log, entries) = (store.log(LogId::Metadata), &log_entries()[..3]);
+    log.append(entries.to_vec());
+    log.commit_to(3);
+    let position = tidelog_protocol::LogPosition { term: entries[2].term, index: 3 };
+    log.save_snapshot(tidelog_storage::Snapshot { position, state: vec![7; 1 << 20].into() });
+    settle(&mut store);
+    let file = disk.list().unwrap().into_iter().find(|it| matches!(it, FileName::Snapshot(_))).unwrap();
+    disk.tamper(file, |bytes| bytes.chunks_mut(4096).for_each(|page| page[0] ^= 1));
+    (0..50).for_each(|_| _ = ticks(&mut store));
+    drop((log, store));
     assert!(!open(&disk, OPTIONS, &mut seeded(2)).was_damaged(), "the rot was left for the start");
 }
 

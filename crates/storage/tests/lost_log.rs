@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use common::{entries, open, seeded, settle};
 use tidelog_protocol::{LogId, PartitionId};
-use tidelog_storage::{Disk, FileName, MemoryDisk, Options, Orphaned};
+use tidelog_storage::{Disk, Dumped, FileName, MemoryDisk, Options, Orphaned, Store};
 
 const ID: PartitionId = PartitionId(1);
 
@@ -31,4 +31,75 @@ fn a_segment_whose_write_ahead_log_is_lost_is_kept() {
         assert!(disk.list().unwrap().contains(&orphan), "the last copy is deleted");
         assert_eq!(disk.read(orphan, 0, usize::MAX).unwrap(), before);
     }
+}
+
+const SHARING: Options = Options {
+    chunk_bytes: 64 << 10,
+    chunk_entries: 4096,
+    large_entry_bytes: 16 << 10,
+    shared_entry_bytes: 1 << 10,
+    least_shared_percent: 40,
+    wal_bytes: 4 << 20,
+    ..Options::TINY
+};
+
+fn fill(store: &mut Store, id: PartitionId) {
+    let log = store.log(LogId::Partition(id));
+    for entry in entries(500, 20, 200, &mut seeded(0)) {
+        let index = entry.index;
+        log.append(vec![entry]);
+        log.commit_to(index);
+        settle(store);
+    }
+}
+
+/// The offsets that the orphan's lines have.
+fn dump(disk: &MemoryDisk) -> (Vec<u64>, Dumped) {
+    let (orphan, mut text) = (FileName::Orphan(Orphaned::Segment, ID.0, 0), String::new());
+    let read = |beside: Option<FileName>, at, bytes| disk.read(beside.unwrap_or(orphan), at, bytes);
+    let print = |lines: &[u8]| {
+        text += str::from_utf8(lines).unwrap();
+        Ok(())
+    };
+    let dumped = tidelog_storage::dump(ID, read, print).unwrap();
+    let offset = |line: &str| line.split([':', ',']).nth(3).unwrap().parse().unwrap();
+    (text.lines().map(offset).collect(), dumped)
+}
+
+/// A folder that has lost its id too makes orphans of its shared files, and then uses their names again.
+#[test]
+fn an_orphan_can_be_read_after_the_node_has_gone_on_with_other_partitions() {
+    for (options, loses_id) in [(SHARING, false), (SHARING, true), (SHARING.without_shared_files(), false)] {
+        let disk = Arc::new(MemoryDisk::new());
+        fill(&mut open(&disk, options, &mut seeded(1)), ID);
+        // What a start does with a folder whose write-ahead log is lost.
+        let segment = disk.read(FileName::Segment(ID), 0, usize::MAX).unwrap();
+        for file in disk.list().unwrap().into_iter().filter(|_| loses_id) {
+            match file {
+                FileName::Shared(number) => disk.rename(file, FileName::Orphan(Orphaned::Shared, number, 0)),
+                _ => disk.remove(file),
+            }
+            .unwrap();
+        }
+        disk.write(FileName::Orphan(Orphaned::Segment, ID.0, 0), 0, &segment).unwrap();
+        let mut store = open(&disk, options, &mut seeded(2));
+        store.remove(LogId::Partition(ID));
+        (2..4).for_each(|id| fill(&mut store, PartitionId(id)));
+        let (offsets, dumped) = dump(&disk);
+        assert_eq!((dumped.missing_records, dumped.missing_entries), (0, 0));
+        assert!(offsets.len() > 8000 && offsets.windows(2).all(|it| it[0] + 1 == it[1]), "{dumped:?}");
+    }
+}
+
+#[test]
+fn damage_in_an_orphan_hides_only_the_records_that_it_touches() {
+    let (disk, options) = (Arc::new(MemoryDisk::new()), SHARING.without_shared_files());
+    fill(&mut open(&disk, options, &mut seeded(1)), ID);
+    let orphan = FileName::Orphan(Orphaned::Segment, ID.0, 0);
+    disk.rename(FileName::Segment(ID), orphan).unwrap();
+    let (_, whole) = dump(&disk);
+    disk.tamper(orphan, |file| file[100_000..300_000].fill(1));
+    let (_, damaged) = dump(&disk);
+    assert_eq!(damaged.records + damaged.missing_records, whole.records);
+    assert!((1..1500).contains(&damaged.missing_records), "{damaged:?}");
 }

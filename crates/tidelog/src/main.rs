@@ -24,8 +24,8 @@ use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
 use commands::{
-    bench, certs, cluster, completions, consume, credential, demo, group, init, node, partition, produce,
-    salvage, status, stream, upgrade,
+    bench, certs, cluster, completions, consume, credential, demo, dump, group, init, node, partition,
+    produce, salvage, status, stream, upgrade,
 };
 use usage::Usage;
 
@@ -58,6 +58,8 @@ enum Command {
     Upgrade(upgrade::Args),
     /// Put what a stopped node holds into the object store, before a restore
     Salvage(salvage::Args),
+    /// Print the records of an orphaned file, or of an object that no cluster serves
+    Dump(dump::Args),
     /// Make the certificates and keys of a secured cluster
     Certs(certs::Args),
     /// Create, list and revoke clients' credentials
@@ -83,6 +85,7 @@ impl Command {
             Self::Init(args) => session::block_on(init::run(args)),
             Self::Upgrade(args) => session::block_on(upgrade::run(args)),
             Self::Certs(args) => certs::run(args),
+            Self::Dump(args) => dump::run(args),
             Self::Salvage(args) => salvage::run(args),
             Self::Credential(args) => session::block_on(credential::run(args)),
             Self::Bench(args) => bench::run(*args),

@@ -184,6 +184,11 @@ impl Lineage {
         self.get(id).is_some_and(|known| known.fate == Fate::Expired)
     }
 
+    /// Whether a partition that this cluster had has expired, or gone with its stream.
+    pub fn has_dropped(&self, id: PartitionId) -> bool {
+        self.stream_of(id).is_some_and(|stream| self.has_expired(id) || self.is_deleted(stream))
+    }
+
     pub fn has_expired_any(&self) -> bool {
         self.iter().any(|known| known.fate == Fate::Expired)
     }

@@ -5,11 +5,12 @@
 //! - A cluster's catalogues never go back, and no object of records is written twice.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidelog_control::{Attempt, Map, MapPage, Pages, Unloaded};
-use tidelog_protocol::{ClusterId, PartitionId};
-use tidelog_tiering::{Catalogue, Horizon, Name};
+use tidelog_control::{Attempt, Map, MapPage, Pages, Standing, Unloaded};
+use tidelog_protocol::{ClusterId, Digest, PartitionId};
+use tidelog_tiering::{Catalogue, Name};
 
 use crate::objects::{Objects, Snapshot, State, at_once};
 use crate::{Checked, broken, require};
@@ -23,6 +24,10 @@ pub(crate) struct Stored {
     newest: Option<Newest>,
     verified: BTreeSet<Name>,
     pages: BTreeMap<Attempt, Arc<MapPage>>,
+    /// For each object with records that has been named, their digest.
+    digests: BTreeMap<Name, Digest>,
+    /// For each restore that has led to this cluster, the uploads that the old one began too late for it.
+    pub later_attempts: Vec<RangeInclusive<u64>>,
 }
 
 struct Newest {
@@ -38,7 +43,11 @@ impl Stored {
     /// Looks at the store and at the most advanced map, if either has changed.
     pub fn observe(&mut self, store: &State, map: &Map) -> Checked {
         let (objects, seen) = (&store.objects, (store.version, map.index()));
-        if std::mem::replace(&mut self.seen, seen) == seen || self.is_excused {
+        if std::mem::replace(&mut self.seen, seen) == seen {
+            return Ok(());
+        }
+        self.note_objects(map);
+        if self.is_excused {
             return Ok(());
         }
         self.follow_catalogues(objects)?;
@@ -65,22 +74,52 @@ impl Stored {
 
     /// An object that nothing names. One is kept if a restore has emptied its partition, since no other has its records.
     /// So is one that the old cluster wrote after the map that was restored.
-    pub fn orphan(&mut self, objects: &Objects, map: &Map) -> Checked<Option<String>> {
-        let (named, mut pages) = (self.check_names(map, objects, "the map")?, self.pages(objects));
-        let horizons = at_once(Horizon::behind(&Snapshot(objects), map)).expect("a snapshot can be listed");
+    /// But that must go if this cluster `has_deleted` its partition.
+    pub fn orphan(
+        &mut self,
+        objects: &Objects,
+        map: &Map,
+        has_deleted: impl Fn(PartitionId) -> bool,
+    ) -> Checked<Option<String>> {
+        let (named, later) = (self.check_names(map, objects, "the map")?, self.later_attempts.clone());
+        let mut pages = self.pages(objects);
         let is_orphan = |text: &&String| match Name::parse(text) {
             Some(Name::Catalogue(_) | Name::CatalogueCopy(_)) | None => false,
             Some(Name::Data(id, _)) if matches!(map.recall(id, &mut pages), Ok(Some((_, None)))) => false,
-            Some(Name::Data(id, attempt))
-                if horizons.iter().any(|it| {
-                    it.is_before((id, attempt), matches!(map.recall(id, &mut pages), Ok(Some(_))))
-                }) =>
-            {
-                false
+            Some(Name::Data(id, attempt)) if later.iter().any(|it| it.contains(&attempt.0)) => {
+                has_deleted(id)
             }
             Some(name) => !named.contains(&name),
         };
         Ok(objects.keys().find(is_orphan).cloned())
+    }
+
+    /// The partitions whose records a map has named an object for, and that no object has now.
+    pub fn without_objects(&self, objects: &Objects, heir: &Self) -> BTreeSet<PartitionId> {
+        let of_partition = |(name, digest): (&Name, &Digest)| match name {
+            Name::Data(id, _) => Some((*id, digest.0)),
+            _ => None,
+        };
+        let present =
+            self.digests.iter().chain(&heir.digests).filter(|it| objects.contains_key(&it.0.to_string()));
+        let present: BTreeSet<_> = present.filter_map(of_partition).collect();
+        self.digests
+            .iter()
+            .filter_map(of_partition)
+            .filter(|it| !present.contains(it))
+            .map(|it| it.0)
+            .collect()
+    }
+
+    /// Notes what a map names, even if another cluster has the store by now.
+    fn note_objects(&mut self, map: &Map) {
+        for (_, id) in map.unarchived() {
+            if let (Standing::Sealed(partition), Some(object)) = (map.standing(id), map.object(id))
+                && let Some(ending) = partition.ending.filter(|it| it.bytes > 0)
+            {
+                self.digests.insert(Name::Data(id, object.attempt), ending.digest);
+            }
+        }
     }
 
     fn follow_catalogues(&mut self, objects: &Objects) -> Checked {
@@ -123,6 +162,7 @@ impl Stored {
             let Some((ending, object)) = ending.zip(object) else { continue };
             let name = Name::Data(id, object.attempt);
             if self.verified.insert(name) {
+                self.digests.extend((ending.bytes > 0).then_some((name, ending.digest)));
                 let verdict = at_once(tidelog_tiering::verify(&Snapshot(objects), id, object, ending));
                 require!(Saved, verdict.is_ok(), "{whose} names {name}, and {verdict:?}");
             }

@@ -152,8 +152,12 @@ impl World {
             return Ok(None);
         }
         let unarchived = map.unarchived().next().map(|(_, id)| format!("p{id} is not archived"));
-        let orphan =
-            self.checker.stored.orphan(&state.objects, map)?.map(|name| format!("nothing names {name}"));
+        let has_deleted = |id| self.checker.lineage.has_dropped(id);
+        let orphan = self
+            .checker
+            .stored
+            .orphan(&state.objects, map, has_deleted)?
+            .map(|name| format!("nothing names {name}"));
         Ok(unarchived.or(orphan))
     }
 }

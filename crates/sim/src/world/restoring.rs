@@ -99,7 +99,7 @@ impl World {
 
     /// Starts backups of all this cluster's folders on a network of their own, with the same store. This one goes on,
     /// and so do its checks of the store.
-    pub fn start_backup_beside(mut self, backups: &[MemoryDisk], how: Restoration) -> Checked<Self> {
+    pub fn start_backup_beside(mut self, backups: &[MemoryDisk], how: &[Restoration]) -> Checked<Self> {
         let mut copy = Self::new(self.setup.clone(), self.random.random());
         copy.objects = self.objects.clone();
         copy.set_time(self.now);
@@ -107,7 +107,7 @@ impl World {
         copy.allow_forks();
         for (node, backup) in backups.iter().enumerate() {
             copy.servers.push(Server::new(self.servers[node].config.clone()));
-            copy.restore(node, backup, how);
+            copy.restore(node, backup, how[node]);
             copy.start(node)?;
         }
         copy.connect_operator(None);
@@ -142,6 +142,10 @@ impl World {
             broken!(Saved, "a restore has left no catalogue");
         };
         let map = claim.map().expect("it is intact");
+        checker.stored.later_attempts =
+            self.predecessor.iter().flat_map(|old| old.checker.stored.later_attempts.clone()).collect();
+        let restored_through = map.last_attempt().0 - tidelog_control::JUMP;
+        checker.stored.later_attempts.push(restored_through + 1..=map.last_attempt().0);
         checker.lineage = Lineage::restored(&map, &mut checker.stored.pages(&state.objects))?;
         let old_lineage = self.predecessor.as_ref().map(|old| &old.checker.lineage);
         checker.lineage.note_losses(&map, &restored.losses, old_lineage);
@@ -178,7 +182,25 @@ impl World {
         let old = self.old();
         old.nodes().for_each(|node| old.kill(node));
         self.run_for(Duration::from_secs(1))?;
-        self.wait_out(self.now + 2 * RECOVERY_TIME, Self::store_trouble)
+        if let Some((old, last)) =
+            self.predecessor.as_ref().zip(self.checker.stored.later_attempts.last_mut())
+        {
+            *last = *last.start()..=old.map().last_attempt().0;
+        }
+        self.wait_out(self.now + 2 * RECOVERY_TIME, Self::store_trouble)?;
+        self.check_last_copies()
+    }
+
+    /// Whatever records the old cluster put in the store are there still, unless one of the two has deleted their partition.
+    fn check_last_copies(&self) -> Checked {
+        let Some(old) = self.predecessor.as_ref().filter(|_| !self.checker.stored.is_excused) else {
+            return Ok(());
+        };
+        for id in old.checker.stored.without_objects(&self.objects.state().objects, &self.checker.stored) {
+            let was_dropped = old.checker.lineage.has_dropped(id) || self.checker.lineage.has_dropped(id);
+            require!(Saved, was_dropped, "the old cluster uploaded p{id}, and no object has its records now");
+        }
+        Ok(())
     }
 
     fn check_prefixes(&self, stream: &Stream, due: &impl Fn(PartitionId) -> bool) -> Checked {

@@ -35,7 +35,7 @@ fn a_backup_of_a_stopped_cluster_that_starts_first_leaves_the_store_alone() {
             let backups = stop_and_back_up(s);
             s.wait(secs(1));
             let before = s.store_version();
-            s.start_backup_beside_as(&backups, how);
+            s.start_backup_beside_as(&backups, &[Restoration::Files, how, Restoration::Files]);
             s.wait(secs(3));
             if has_new_node {
                 s.join();

@@ -69,6 +69,23 @@ impl StoredSnapshot {
         Ok(None)
     }
 
+    /// Writes each copy again that has been damaged, if `snapshot` is what it held.
+    pub fn mend(&self, disk: &dyn Disk, snapshot: &Snapshot) -> Result<(), WriteError> {
+        let Place::File { number, copies } = &self.place else { return Ok(()) };
+        let name = FileName::Snapshot(*number);
+        for copy in copies.iter().filter(|copy| copy.holds(&snapshot.state)) {
+            if disk.read(name, copy.at, copy.bytes as usize)? != snapshot.state {
+                tracing::warn!(file = %name, "a snapshot is damaged, and is written again");
+                disk.write(name, copy.at, &snapshot.state)?;
+                disk.sync(name)?;
+                disk.sync_folder()?;
+            }
+            // The next look should see the disk, not the page cache.
+            disk.evict(name, copy.at..copy.end());
+        }
+        Ok(())
+    }
+
     pub fn file(&self) -> Option<FileName> {
         match self.place {
             Place::Inline(_) => None,

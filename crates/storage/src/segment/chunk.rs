@@ -39,23 +39,23 @@ pub struct Chunk {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Index {
     /// Records give their offsets and times relative to these.
-    base: (Offset, Timestamp),
+    pub(super) base: (Offset, Timestamp),
     /// Each bucket's first hash and size.
-    buckets: Vec<(KeyHash, u32)>,
+    pub(super) buckets: Vec<(KeyHash, u32)>,
 }
 
 /// A line of the entry table.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Row<'a> {
-    term: u64,
+    pub(super) term: u64,
     #[serde(serialize_with = "as_bytes")]
-    command: &'a [u8],
+    pub(super) command: &'a [u8],
     #[serde(borrow)]
-    block: Shape<'a>,
+    pub(super) block: Shape<'a>,
 }
 
 #[derive(Serialize, Deserialize)]
-enum Shape<'a> {
+pub(super) enum Shape<'a> {
     /// The block's records are in the buckets.
     Sorted { place: (u64, i64), count: u32 },
     /// There is no block, or it is not one that a leader would make.
@@ -212,12 +212,17 @@ impl Index {
             let mut body = piece::open(read.split_off(..*bytes as usize).ok_or(Malformed)?, file.seed(at))?;
             at += u64::from(*bytes);
             while !body.is_empty() {
-                let (offset, saved_at) = self.absolute(codec::take_steps(&mut body)?);
-                let (record, encoded) = Record::take(&mut body)?;
-                records.push(Stored { hash: record.hash, offset, saved_at, encoded });
+                records.push(self.take_record(&mut body)?);
             }
         }
         Ok(records)
+    }
+
+    #[inline]
+    pub(super) fn take_record<'a>(&self, bucket: &mut &'a [u8]) -> Result<Stored<'a>, Malformed> {
+        let (offset, saved_at) = self.absolute(codec::take_steps(bucket)?);
+        let (record, encoded) = Record::take(bucket)?;
+        Ok(Stored { hash: record.hash, offset, saved_at, encoded })
     }
 
     /// An entry's line in the table. Its records are added to `records`.
@@ -242,7 +247,7 @@ impl Index {
     }
 
     /// The inverse of [`row`](Self::row). It takes the block's records from the front of `records`.
-    fn block(&self, shape: Shape, records: &mut &[Stored]) -> Result<Bytes, Malformed> {
+    pub(super) fn block(&self, shape: Shape, records: &mut &[Stored]) -> Result<Bytes, Malformed> {
         match shape {
             Shape::Verbatim(bytes) => Ok(Bytes::copy_from_slice(bytes)),
             Shape::Sorted { place, count } => {
@@ -279,7 +284,7 @@ impl Index {
         (offset.wrapping_sub(self.base.0), saved_at.0.wrapping_sub(self.base.1.0) as i64)
     }
 
-    fn absolute(&self, (offset, time): (u64, i64)) -> (Offset, Timestamp) {
+    pub(super) fn absolute(&self, (offset, time): (u64, i64)) -> (Offset, Timestamp) {
         (self.base.0.wrapping_add(offset), Timestamp(self.base.1.0.wrapping_add_signed(time)))
     }
 }

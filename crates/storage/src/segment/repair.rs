@@ -266,9 +266,9 @@ impl Repair {
     ) -> Result<Progress, WriteError> {
         if let Some(patchwork) = &mut self.patchwork {
             let Some(whole) = answer.and_then(|theirs| patchwork.add(&self.file, theirs)) else {
-                return Ok(Progress::Needs(Part::Entries { at: patchwork.region.at }));
+                return Ok(Progress::Needs(Part::Entries { at: patchwork.chunk.region.at }));
             };
-            stub::replace(&self.file, &[(patchwork.region, whole)])?;
+            stub::replace(&self.file, &[(patchwork.chunk.region, whole)])?;
             self.patchwork = None;
             return Ok(Progress::Paused);
         }
@@ -292,8 +292,8 @@ impl Repair {
                 self.file.disk.unstamp(self.file.name);
                 if let Some(stub) = Stub::read(&self.file, region, Effort::Read)? {
                     stub.files().into_iter().for_each(|it| self.file.disk.unstamp(FileName::Shared(it)));
-                    if self.version >= Version::SAFEGUARDS {
-                        self.patchwork = Some(Patchwork::new(&self.file, region, stub)?);
+                    if let Some(chunk) = chunk.filter(|_| self.version >= Version::SAFEGUARDS) {
+                        self.patchwork = Some(Patchwork::new(&self.file, chunk, stub)?);
                         return Ok(Progress::Needs(Part::Entries { at: region.at }));
                     }
                 }

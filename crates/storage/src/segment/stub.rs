@@ -69,20 +69,27 @@ impl Stub {
     /// The stub at the start of `region`, if there is one.
     pub fn read(file: &SegmentFile, region: Region, effort: Effort) -> Result<Option<Self>, Fatal> {
         let page = file.read(region.at, region.bytes.min(STUB_BYTES) as usize)?;
-        let parse = |slot: Range<usize>| {
-            let slot = page.get(slot.start..)?;
-            let length = usize::from(u16::from_le_bytes(*slot.first_chunk()?));
-            let stub = piece::open(slot.get(..2 + length + piece::CHECKSUM_BYTES)?, !file.seed(region.at));
-            let (end_offset_before, gaps): (_, Vec<(u64, u32)>) = codec::decode(&stub.ok()?[2..]).ok()?;
-            let mut end = 0u64;
-            let locate = |(gap, bytes): (u64, u32)| {
-                let address = end.wrapping_add(gap);
-                end = address.wrapping_add(u64::from(bytes));
-                Location { address, bytes: bytes.min(region.bytes.saturating_add(STUB_BYTES)) }
-            };
-            Some(Self { region, end_offset_before, entries: gaps.into_iter().map(locate).collect() })
-        };
+        let parse = |slot: Range<usize>| Self::parse(file, region, page.get(slot.start..)?);
         Ok(slots(region).take(if effort == Effort::Read { 1 } else { usize::MAX }).find_map(parse))
+    }
+
+    /// The stub of `region`, if `bytes` begin with that.
+    pub(super) fn parse(file: &impl Pieces, region: Region, bytes: &[u8]) -> Option<Self> {
+        let length =
+            Some(usize::from(u16::from_le_bytes(*bytes.first_chunk()?))).filter(|it| *it < SECTOR_BYTES)?;
+        let stub = piece::open(bytes.get(..2 + length + piece::CHECKSUM_BYTES)?, !file.seed(region.at));
+        let (end_offset_before, gaps): (_, Vec<(u64, u32)>) = codec::decode(&stub.ok()?[2..]).ok()?;
+        let mut end = 0u64;
+        let locate = |(gap, bytes): (u64, u32)| {
+            let address = end.wrapping_add(gap);
+            end = address.wrapping_add(u64::from(bytes));
+            Location { address, bytes: bytes.min(region.bytes.saturating_add(STUB_BYTES)) }
+        };
+        Some(Self { region, end_offset_before, entries: gaps.into_iter().map(locate).collect() })
+    }
+
+    pub fn locations(&self) -> &[Location] {
+        &self.entries
     }
 
     /// The oldest shared file that it refers to.

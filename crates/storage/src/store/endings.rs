@@ -58,6 +58,7 @@ impl Store {
                 store.shelf.forget(partition);
                 store.endings.found.remove(&partition);
                 store.shared.damage.borrow_mut().forget(partition);
+                store.keep_files_of_orphans();
                 store.release_references(partition);
                 store.events.push_back(Event::Disowned(partition));
             }

@@ -126,12 +126,12 @@ impl Store {
     }
 
     /// Checkpoints whatever holds on to old writes. It only ever adds to a write that is about to start, so
-    /// an idle store stays idle.
+    /// an idle store stays idle between [renewals](super::missing).
     pub(super) fn free_old_writes(&mut self) {
         if self.writer.is_none() || self.room.wal_refused || self.written() == self.durable() {
             return;
         }
-        let span_bytes = (self.span_bytes() * 5 / 4).min(self.bytes_since_a_file_was_lost());
+        let span_bytes = (self.span_bytes() * 5 / 4).min(self.bytes_since_a_doubtful_write());
         let overdue: Vec<_> = self.shared.wal.borrow().overdue(span_bytes).take(1024).collect();
         let (before, mut syncs) = (self.unsynced_bytes(), 0);
         // A busy node's writes are large, and checkpointing must keep up with them.

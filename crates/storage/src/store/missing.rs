@@ -3,16 +3,21 @@
 //!
 //! A partition that has lost a file is damaged, and is repaired like any other. All that a write-ahead file holds is still
 //! in memory or in segments, so it is checkpointed into other files.
+//!
+//! So is whatever has lain there for some minutes. Only a start reads those files, and it would find any rot too late. For the
+//! same reason the snapshots that stand in for entries are checked against memory.
 
 use tidelog_protocol::{LogId, PartitionId, marks};
 
 use super::Store;
 use super::setting_aside::{Counts, count_records};
 use crate::wal::{Growth, Op};
-use crate::{Fatal, FileName, WriteError};
+use crate::{Fatal, FileName, Lane, WriteError};
 
 /// A folder may have a great many files. Those of the write-ahead log are looked at in every tick.
 const TICKS_BETWEEN_LISTINGS: u32 = 5;
+/// Nothing stays in the write-ahead log for much over two of these.
+const TICKS_A_RENEWAL: u32 = 240;
 
 pub(super) struct Watch {
     wal_files: Growth,
@@ -20,6 +25,10 @@ pub(super) struct Watch {
     pub set_aside: Counts,
     /// How far the write-ahead log had got when one of its files was last seen to be lost.
     lost_at_bytes: Option<u64>,
+    /// Since the last renewal.
+    ticks: u32,
+    /// How far it had got at the last renewal, and at the one before.
+    renewed_at_bytes: [Option<u64>; 2],
 }
 
 pub(super) struct Missing {
@@ -31,7 +40,14 @@ pub(super) struct Missing {
 
 impl Watch {
     pub fn new(wal_files: Growth) -> Self {
-        Self { wal_files, ticks_to_listing: 0, set_aside: Counts::new(), lost_at_bytes: None }
+        Self {
+            wal_files,
+            ticks_to_listing: 0,
+            set_aside: Counts::new(),
+            lost_at_bytes: None,
+            ticks: 0,
+            renewed_at_bytes: [None; 2],
+        }
     }
 
     pub fn list_soon(&mut self) {
@@ -42,6 +58,12 @@ impl Watch {
 impl Store {
     /// A job's way to find what is missing.
     pub(super) fn plan_search(&mut self) -> impl FnOnce() -> Result<Missing, Fatal> + use<> {
+        self.watch.ticks = (self.watch.ticks + 1) % TICKS_A_RENEWAL;
+        if self.watch.ticks == 0 {
+            let travelled_bytes = self.shared.wal.borrow().travelled_bytes();
+            self.watch.renewed_at_bytes = [Some(travelled_bytes), self.watch.renewed_at_bytes[0]];
+            self.mend_snapshots();
+        }
         let lists = self.watch.ticks_to_listing == 0;
         self.watch.ticks_to_listing =
             if lists { TICKS_BETWEEN_LISTINGS } else { self.watch.ticks_to_listing } - 1;
@@ -73,8 +95,13 @@ impl Store {
         }
         let travelled_bytes = self.shared.wal.borrow().travelled_bytes();
         self.watch.lost_at_bytes = (!of_wal.is_empty()).then_some(travelled_bytes);
-        if !of_wal.is_empty() && self.written() == self.durable() {
-            marks::reached("storage: write-ahead file lost under a running node");
+        let has_overdue =
+            self.shared.wal.borrow().overdue(self.bytes_since_a_doubtful_write()).next().is_some();
+        if (!of_wal.is_empty() || has_overdue) && self.written() == self.durable() {
+            marks::reached(match of_wal.is_empty() {
+                true => "storage: an idle write-ahead log was renewed",
+                false => "storage: write-ahead file lost under a running node",
+            });
             self.shared.wal.borrow_mut().push(Op::Basics(self.basics.clone()));
         }
         for file in of_wal {
@@ -96,10 +123,22 @@ impl Store {
         }
     }
 
-    /// Whatever holds on to more of the write-ahead log than this may depend on a file that is lost.
-    pub(super) fn bytes_since_a_file_was_lost(&self) -> u64 {
+    /// Whatever holds on to more of the write-ahead log than this may depend on a file that is lost, or on an old write.
+    pub(super) fn bytes_since_a_doubtful_write(&self) -> u64 {
         let since = |at: u64| self.shared.wal.borrow().travelled_bytes().saturating_sub(at + 1);
-        self.watch.lost_at_bytes.map_or(u64::MAX, since)
+        let old = self.watch.renewed_at_bytes[1].filter(|_| !self.is_full());
+        self.watch.lost_at_bytes.max(old).map_or(u64::MAX, since)
+    }
+
+    /// A snapshot's deletion comes later in the same lane.
+    fn mend_snapshots(&mut self) {
+        let held = self.logs.values().map(|log| log.state());
+        let held = held.filter_map(|it| it.content.outline.snapshot.clone().zip(it.held_snapshot.clone()));
+        for (stored, snapshot) in Vec::from_iter(held.filter(|(stored, _)| stored.file().is_some())) {
+            let disk = self.shared.disk.clone();
+            let work = move || stored.mend(&*disk, &snapshot);
+            self.spawn(Lane::Write, work, |store, result| store.unless_full(result).map(drop));
+        }
     }
 
     fn on_shared_file_missing(&mut self, number: u64) {

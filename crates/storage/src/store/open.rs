@@ -83,6 +83,9 @@ impl Store {
                 .remember(Tally { last: store.watermark(), last_with_entries: store.last_with_entries })?;
         }
         store.sweep_folder()?;
+        if store.shared.disk.list()?.iter().any(|file| matches!(file, FileName::Orphan(..))) {
+            store.keep_files_of_orphans();
+        }
         store.note_short_segments()?;
         // A quota holds only from here on, so that it cannot keep the node from starting.
         store.on_space(store.shared.disk.space()?);

@@ -1,12 +1,14 @@
-//! Files of records that may be another cluster's, and may be the last copies. They are neither served nor deleted.
+//! Files of records that may be another cluster's, and may be the last copies. They are neither served nor deleted,
+//! and only [`dump`](crate::dump()) reads their records.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidelog_protocol::PartitionId;
 
 use crate::content::Content;
 use crate::error::{WriteError, if_intact};
-use crate::segment::{Chunk, Footer, SegmentFile};
+use crate::segment::{Chunk, Footer, Found, SegmentFile, scan};
 use crate::{Disk, Entry, Fatal, FileName, Orphaned};
 
 /// Renames those of `files` that hold records, durably and over no earlier orphan.
@@ -38,6 +40,24 @@ pub fn keep_unnamed_segments(
         make_orphans(disk, &[*file])?;
     }
     Ok(())
+}
+
+/// The numbers of the shared files that orphans' stubs refer to.
+pub fn shared_files(disk: &dyn Disk) -> Result<BTreeSet<u64>, Fatal> {
+    let (files, mut numbers) = (disk.list()?, BTreeSet::new());
+    let has_shared = files.iter().any(|file| matches!(file, FileName::Shared(_)));
+    for file in files.into_iter().filter(|_| has_shared) {
+        let FileName::Orphan(Orphaned::Sealed | Orphaned::Segment, partition, _) = file else { continue };
+        let note = |found: Found<'_>| {
+            if let Found::Stub(stub) = found {
+                numbers.extend(stub.files());
+            }
+            Ok(())
+        };
+        scan(PartitionId(partition), |at, bytes| disk.read(file, at, bytes), note)?;
+        disk.evict(file, 0..disk.size(file)?);
+    }
+    Ok(numbers)
 }
 
 /// Whether the partition's sealed file begins with other records than its log has committed. It must then not replace that.

@@ -2,9 +2,9 @@
 //!
 //! Each partition's [`References`] are part of the basics. They cover a stub before it is written, and reach the
 //! write-ahead log before anything that vouches for it. A shared file is deleted when it has been retired from the
-//! log and no references cover it. [Compaction](super::compaction) sees to those that few do.
+//! log and no references cover it, nor does an orphan need it. [Compaction](super::compaction) sees to those that few do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::{LogId, LogPosition, PartitionId, marks};
 
@@ -37,6 +37,10 @@ pub(super) struct Sharing {
     /// The last write went to a shared file.
     pub is_on: bool,
     may_have_garbage: bool,
+    /// Those that orphans refer to, which are kept for as long as this run lasts.
+    for_orphans: BTreeSet<u64>,
+    /// How many jobs are finding that out.
+    orphan_scans: usize,
 }
 
 impl Sharing {
@@ -176,8 +180,23 @@ impl Store {
         );
     }
 
+    /// Deletes no shared file until it knows which the orphans need.
+    pub(super) fn keep_files_of_orphans(&mut self) {
+        let disk = self.shared.disk.clone();
+        self.sharing.orphan_scans += 1;
+        self.spawn(
+            Lane::Read,
+            move || super::orphans::shared_files(&*disk),
+            |store, numbers| {
+                store.sharing.for_orphans.extend(numbers?);
+                store.sharing.orphan_scans -= 1;
+                Ok(())
+            },
+        );
+    }
+
     pub(super) fn delete_unshared_files(&mut self) {
-        if !std::mem::take(&mut self.sharing.may_have_garbage) {
+        if self.sharing.orphan_scans > 0 || !std::mem::take(&mut self.sharing.may_have_garbage) {
             return;
         }
         let mut covered: Vec<_> = self.basics.references.values().map(|it| (it.first, it.last)).collect();
@@ -188,9 +207,11 @@ impl Store {
             next = next.max(last + 1);
         }
         for (number, bytes) in garbage {
-            marks::reached("storage: shared file deleted");
             self.sharing.retired_bytes -= bytes;
-            self.shared.delete_once_durable([FileName::Shared(number)]);
+            if !self.sharing.for_orphans.contains(&number) {
+                marks::reached("storage: shared file deleted");
+                self.shared.delete_once_durable([FileName::Shared(number)]);
+            }
         }
     }
 }

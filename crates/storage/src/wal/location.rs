@@ -7,7 +7,7 @@ use tidelog_protocol::codec;
 use super::sectors::{self, BODY_BYTES, PREFIX_BYTES, Sector};
 use crate::disk::SECTOR_BYTES;
 use crate::error::ReadError;
-use crate::{Disk, Entry, Fatal, FileName};
+use crate::{Disk, Entry, FileName};
 
 /// Where an entry's encoding lies in a shared file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,26 +40,40 @@ impl Location {
 
     /// The entry, if its sectors are intact. The caller must check that it is the one that was meant.
     pub fn read(self, disk: &dyn Disk) -> Result<Entry, ReadError> {
-        let (name, span) = self.span();
-        let read = disk.read(name, span.start, (span.end - span.start) as usize)?;
-        let bodies = sectors::bodies(&read).ok_or(ReadError::Damaged)?;
-        Ok(codec::take(&mut bodies.get(self.bodies().start % BODY_BYTES..).unwrap_or_default())?)
+        self.read_from(|at, bytes| disk.read(self.span().0, at, bytes))?.ok_or(ReadError::Damaged)
     }
 
     /// The same, with all that the parity of its write can put right.
     pub fn recover(self, disk: &dyn Disk) -> Result<Entry, ReadError> {
-        let corrected = self.read_write(disk)?.and_then(|(first_sector, payload)| {
+        self.recover_from(|at, bytes| disk.read(self.span().0, at, bytes))?.ok_or(ReadError::Damaged)
+    }
+
+    /// The same, from a file of any name.
+    pub fn recover_from<E>(
+        self,
+        read: impl Fn(u64, usize) -> Result<Vec<u8>, E>,
+    ) -> Result<Option<Entry>, E> {
+        let corrected = self.read_write(&read)?.and_then(|(first_sector, payload)| {
             let start = self.bodies().start.checked_sub(first_sector * BODY_BYTES + PREFIX_BYTES)?;
             codec::take(&mut payload.get(start..)?).ok()
         });
-        corrected.map_or_else(|| self.read(disk), Ok)
+        if corrected.is_some() { Ok(corrected) } else { self.read_from(read) }
+    }
+
+    fn read_from<E>(self, read: impl Fn(u64, usize) -> Result<Vec<u8>, E>) -> Result<Option<Entry>, E> {
+        let (_, span) = self.span();
+        let bodies = sectors::bodies(&read(span.start, (span.end - span.start) as usize)?);
+        Ok(bodies.and_then(|it| codec::take(&mut it.get(self.bodies().start % BODY_BYTES..)?).ok()))
     }
 
     /// The first sector and the payload of its write, if any of its own sectors is bad.
-    fn read_write(self, disk: &dyn Disk) -> Result<Option<(usize, Vec<u8>)>, Fatal> {
-        let (name, span) = self.span();
+    fn read_write<E>(
+        self,
+        read_at: impl Fn(u64, usize) -> Result<Vec<u8>, E>,
+    ) -> Result<Option<(usize, Vec<u8>)>, E> {
+        let (_, span) = self.span();
         // The sector after its last is of the same write, since a write ends with its parity.
-        let read = disk.read(name, span.start, (span.end - span.start) as usize + SECTOR_BYTES)?;
+        let read = read_at(span.start, (span.end - span.start) as usize + SECTOR_BYTES)?;
         let found: Vec<_> = read.as_chunks().0.iter().map(sectors::classify).collect();
         let mut labels = (span.start as usize / SECTOR_BYTES..).zip(&found).filter_map(|(at, sector)| {
             let Sector::Written(label) = sector else { return None };
@@ -67,8 +81,7 @@ impl Location {
         });
         let is_damaged = labels.clone().count() < found.len();
         let Some((first, label)) = labels.next().filter(|_| is_damaged) else { return Ok(None) };
-        let mut read =
-            disk.read(name, (first * SECTOR_BYTES) as u64, label.sectors as usize * SECTOR_BYTES)?;
+        let mut read = read_at((first * SECTOR_BYTES) as u64, label.sectors as usize * SECTOR_BYTES)?;
         Ok(sectors::recover(label.write, label.sectors, &mut read).map(|payload| (first, payload)))
     }
 

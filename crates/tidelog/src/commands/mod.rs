@@ -7,6 +7,7 @@ pub mod completions;
 pub mod consume;
 pub mod credential;
 pub mod demo;
+pub mod dump;
 pub mod group;
 pub mod init;
 pub mod node;

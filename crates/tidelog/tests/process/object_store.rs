@@ -230,3 +230,16 @@ fn init_refuses_a_folder_that_each_machine_has_for_itself() {
     let _nodes = [start(0), start(1)];
     cluster.tidelog("init --object-store file:///proc/self/cwd/store").fails(1, "must see the same store");
 }
+
+#[test]
+fn dump_reads_an_object_that_no_cluster_serves() {
+    let (cluster, store) = archiving(3, "");
+    cluster.save_numbers(0..100);
+    cluster.roll_all();
+    cluster.until_archived();
+    let files = Vec::from_iter(objects(&store).iter().map(|path| path.display().to_string()));
+    let lines = tidelog(&format!("dump {}", files.join(" "))).lines();
+    let mut numbers: Vec<u32> = lines.iter().filter_map(|it| it["value"].as_str()?.parse().ok()).collect();
+    numbers.sort_unstable();
+    assert_eq!(numbers, Vec::from_iter(0..100));
+}

@@ -139,14 +139,14 @@ impl Stage {
     /// From now on the script plays on a copy of the cluster, from these backups. The real one goes on running.
     #[track_caller]
     pub fn start_backup_beside(&mut self, backups: &[tidelog_storage::MemoryDisk]) {
-        self.start_backup_beside_as(backups, tidelog_sim::Restoration::Blocks);
+        self.start_backup_beside_as(backups, &vec![tidelog_sim::Restoration::Blocks; backups.len()]);
     }
 
     #[track_caller]
     pub fn start_backup_beside_as(
         &mut self,
         backups: &[tidelog_storage::MemoryDisk],
-        how: tidelog_sim::Restoration,
+        how: &[tidelog_sim::Restoration],
     ) {
         let real = std::mem::replace(&mut self.world, World::new(Default::default(), 0));
         (self.world, self.traffic) = (check(real.start_backup_beside(backups, how)), None);

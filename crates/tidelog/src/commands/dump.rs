@@ -1,0 +1,63 @@
+//! `tidelog dump`
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tidelog_protocol::PartitionId;
+use tidelog_server::dump;
+
+use crate::output;
+
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = "It prints lines that `tidelog produce --json` reads. They may be another cluster's, may be in the \
+    stream already, or at the end of a segment may never have been saved. So replaying them can double and reorder records."
+)]
+pub struct Args {
+    /// An orphan-* file in a node's folder, or an object from the store's data/ under its own name
+    #[arg(value_name = "FILE", required = true)]
+    files: Vec<PathBuf>,
+}
+
+pub fn run(Args { files }: Args) -> Result<()> {
+    let mut is_whole = true;
+    for file in files {
+        let name = file.display();
+        File::open(&file).with_context(|| format!("cannot open {name}"))?;
+        let partition = partition_of(&file)
+            .with_context(|| format!("the name {name} is not that of a partition's file"))?;
+        let read = |beside: Option<_>, at, bytes| {
+            let path = beside.map_or(file.clone(), |it| file.with_file_name(format!("{it}")));
+            read(&path, at, bytes).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let dumped = dump(partition, read, |lines| Ok(io::stdout().write_all(lines)?))?;
+        output::note(format_args!("{name} has {}.", output::count(dumped.records, "record")));
+        if dumped.missing_records + dumped.missing_entries > 0 {
+            is_whole = false;
+            output::note(format_args!(
+                "It lacks {} between those, and {} that it had left in shared files.",
+                output::count(dumped.missing_records, "record"),
+                output::count(dumped.missing_entries, "block"),
+            ));
+        }
+    }
+    ensure!(is_whole, "some records are damaged or gone");
+    Ok(())
+}
+
+/// The first number in the name, as in `orphan-segment-7.1` or `00000000000000000007-12`.
+fn partition_of(file: &Path) -> Option<PartitionId> {
+    let name = file.file_name()?.to_str().filter(|name| !name.contains("shared"))?;
+    name.split(['-', '.']).find_map(|part| part.parse().ok()).map(PartitionId)
+}
+
+fn read(path: &Path, at: u64, bytes: usize) -> io::Result<Vec<u8>> {
+    let (mut file, mut read) = match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        file => (file?, Vec::new()),
+    };
+    file.seek(SeekFrom::Start(at))?;
+    file.take(bytes as u64).read_to_end(&mut read).map(|_| read)
+}

@@ -1,0 +1,22 @@
+# A backup that started first took the store, and nothing gave it back
+
+**How it showed.** A cluster was stopped and backed up, and the backup was started as a drill. It wrote the next catalogue, and could then delete history. The original found
+itself replaced, and never archived again. Nor did a cluster whose metadata group had gone back behind its catalogue.
+
+**Cause.** Only catalogues were compared, and such a backup has them all in its past. And being replaced was for good.
+
+**Fix.**
+- A node notes it when its files are copies, its address is another, or it is started with `--restored`. As leader it then only looks at the store, and reports why. So does a node that has joined, since a drill
+  may have empty nodes too. The note is cleared by a stamp that is later than the node's start, which only a leader without such a note commits.
+- `tidelog init --take-over-store` says that a cluster is the real one. If the newest catalogue is not in its past, its attempts jump past that catalogue's, and no object in between is ever swept.
+  The catalogue is copied to `superseded/`. A map never follows from one with later attempts, so the other yields though its own map is longer.
+
+**Tests** are in `backups.rs`: `a_backup_of_a_stopped_cluster_that_starts_first_leaves_the_store_alone`, `a_cluster_that_is_behind_its_catalogue_takes_the_store_over_and_keeps_what_is_there`, and two of folders that are moved.
+
+**Cost.** A cluster whose metadata voters are all moved, or replaced, with no catalogue begun in between archives nothing until that command is run. If one of them is fit, archiving stops for
+30 s for each that leads before it. It needs cluster version 3. Retention does not reach superseded objects.
+
+**Rejected.** Letting a repeated `init --object-store` say it: scripts run that at every start, and a drill would too.
+
+**What has no fix.** A clone of the blocks, at the same addresses and with the same flags, has the same inputs as the cluster after a loss of power. Whatever holds it back would hold back every such cluster until an operator came.
+`known_issue_an_undeclared_clone_of_a_stopped_cluster_that_starts_first_has_the_store` shows it. The original can now take the store back, but not what the clone has deleted.

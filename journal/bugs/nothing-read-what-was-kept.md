@@ -1,0 +1,13 @@
+# Nothing read what was kept, and orphans lost their shared files
+
+**How it showed.** A start keeps the files that a damaged write-ahead log no longer names, and a restore keeps the objects that are later than its map. They may be the last copies, but no
+command could read them. And most of a busy node's segment is stubs, whose shared files were deleted once no live partition needed them.
+
+**Fix.** `tidelog dump` prints the records of any such file. A segment has no footer, and its list of chunks went with the log. But a chunk's index and a stub each have a checksum that holds only at their own place, so they are
+found by trying every place. That also steps over damage. After each start a job does the same to the orphans, and no shared file is deleted until it has said which they need.
+
+**Tests.** `an_orphan_can_be_read_after_the_node_has_gone_on_with_other_partitions`, `damage_in_an_orphan_hides_only_the_records_that_it_touches`, and `dump_reads_an_object_that_no_cluster_serves`.
+
+**Cost.** A node with shared files reads its orphans after each start. They keep those files, of which they may need only a little, until they are deleted and the node is started again.
+
+**The simulator's check** of a restored cluster's objects used to ask the sweep's own rule which might stay. It now goes by what the old cluster did, and also demands that the last copies are still there.
