@@ -2,7 +2,7 @@
 
 use tidelog_protocol::wire::{End, Request, Response};
 use tidelog_protocol::{
-    Checkpoint, HashRange, Offset, Partition, PartitionId, RangeMap, Stream, Timestamp, timing,
+    Checkpoint, HashRange, Offset, Partition, PartitionId, RangeMap, Stream, Timestamp, Version, timing,
 };
 
 use crate::machine::{Search, Seeker};
@@ -20,7 +20,7 @@ impl Admin {
         time: Timestamp,
     ) -> Result<Checkpoint, Error> {
         let stream = self.current_stream(stream).await?;
-        let mut legs = self.partitions_at(Checkpoint::origin(stream.id, range), time).await?;
+        let mut legs = self.partitions_at(self.past_pages(&stream, range, time).await?, time).await?;
         let mut next = RangeMap::default();
         legs.iter().for_each(|(range, partition)| next.set(*range, partition.start));
         while !legs.is_empty() {
@@ -49,6 +49,25 @@ impl Admin {
             }
         }
         Ok(Checkpoint::in_stream(&stream, range, &next))
+    }
+
+    /// Recent records must be found while the object store is down, and the oldest partitions are listed only there.
+    async fn past_pages(
+        &self,
+        stream: &Stream,
+        range: HashRange,
+        time: Timestamp,
+    ) -> Result<Checkpoint, Error> {
+        // No partition is sealed after one that is not born, so only the count comes back.
+        let history = Request::History { stream: stream.name.clone(), after: Some(PartitionId(u64::MAX)) };
+        let has_pages = matches!(self.call(history).await?, Response::History(page) if page.paged > 0);
+        if !has_pages || !self.has_reached(Version::SAFEGUARDS).await.unwrap_or(false) {
+            return Ok(Checkpoint::origin(stream.id, range));
+        }
+        match self.call(Request::PastPages(stream.id, range, time)).await? {
+            Response::PastPages(place) => Ok(place),
+            _ => Err(Error::Protocol),
+        }
     }
 
     async fn search(

@@ -13,9 +13,9 @@ use crate::suspicion::registered_at;
 use crate::{Config, identity};
 
 /// The store itself notes files that are copies.
-pub(crate) fn at_start(config: &Config, store: &mut Store) {
-    let is_declared = config.suspect_disk && store.proof() != Proof::Complete;
-    if is_declared || identity::has_moved(&config.advertise, store) {
+pub(crate) fn at_start(Config { suspect_disk, advertise, .. }: &Config, store: &mut Store) {
+    let is_declared = *suspect_disk && store.proof() != Proof::Complete;
+    if is_declared || identity::has_moved(advertise, store) {
         store.set_note(COPIED_NOTE, codec::encode(&true).into());
     }
 }

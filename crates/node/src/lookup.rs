@@ -32,6 +32,9 @@ pub(crate) fn look_up(map: &Map, request: &Request, pages: &mut dyn Pages) -> Re
             let page = map.lineage(from, (*after, page_length(from.range)), pages)?.map(Response::Lineage);
             or_missing(page, Refusal::UnknownStream(format!("#{}", from.stream)))
         }
+        Request::PastPages(stream, range, time) => {
+            Lookup::Found(Response::PastPages(map.past_pages(*stream, *range, *time)))
+        }
         Request::Partition(stream, id) => look_up_partition(map, stream, *id, pages)?,
         Request::History { stream, after } => {
             let page = map.stream_named(stream).and_then(|it| map.history(it.id, *after, LONGEST_PAGE));

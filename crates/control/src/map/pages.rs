@@ -10,7 +10,9 @@ use std::sync::Arc;
 
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Offset, Partition, PartitionId, RangeMap, StreamId, Timestamp, marks};
+use tidelog_protocol::{
+    Checkpoint, HashRange, Offset, Partition, PartitionId, RangeMap, StreamId, Timestamp, marks,
+};
 
 use super::progress::Progress;
 use super::{Attempt, Entry, Map, Object};
@@ -172,6 +174,16 @@ impl Map {
     /// The stream of a partition that has been moved to a page.
     pub fn stream_of_paged(&self, id: PartitionId) -> Option<StreamId> {
         self.lineages().find(|lineage| lineage.pages.iter().any(|page| page.has(id))).map(|it| it.stream.id)
+    }
+
+    /// Where to begin a search for `time`, so as to need none of the pages that were sealed before it.
+    pub fn past_pages(&self, stream: StreamId, range: HashRange, time: Timestamp) -> Checkpoint {
+        let (pages, mut next) =
+            (self.lineage_of(stream).into_iter().flat_map(|it| &it.pages), RangeMap::default());
+        for page in pages.take_while(|page| page.last_sealed_at < time) {
+            page.ends.within(range).for_each(|(run, end)| next.raise(run, *end));
+        }
+        Checkpoint::of(stream, range, &next)
     }
 
     /// An open or sealed partition and its object, wherever they are written down.

@@ -86,9 +86,10 @@ impl Clients {
             Request::Resolve(_) | Request::Partition(..) => {
                 self.answer_from_own_map(Listing::new(call, request), map, cx)
             }
-            Request::Lineage { .. } | Request::History { .. } | Request::LeftOut { .. } => {
-                self.listings.enqueue(Listing::new(call, request))
-            }
+            Request::Lineage { .. }
+            | Request::PastPages(..)
+            | Request::History { .. }
+            | Request::LeftOut { .. } => self.listings.enqueue(Listing::new(call, request)),
         }
     }
 

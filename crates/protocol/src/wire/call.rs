@@ -104,6 +104,9 @@ pub enum Request {
     GiveUp(super::GiveUp),
     /// As [`SlotEnds`](Self::SlotEnds), with their jumps. A cluster that keeps none answers as it does that.
     SlotJumps(PartitionId),
+    /// A place in a stream that is past the pages of the map that were sealed before this time. From
+    /// [`Version::SAFEGUARDS`](crate::Version::SAFEGUARDS) on.
+    PastPages(crate::StreamId, crate::HashRange, crate::Timestamp),
 }
 
 /// One node's view of some of the cluster's nodes.
@@ -163,6 +166,8 @@ pub enum Response {
     Waits(super::Waits),
     /// The ends, and each jump after its slot, in order.
     SlotJumps(SlotEnds, Vec<(u32, super::Jump)>),
+    /// The place.
+    PastPages(Checkpoint),
 }
 
 /// Who a node is.

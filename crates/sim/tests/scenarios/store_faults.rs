@@ -1,6 +1,6 @@
 //! One node's trouble with the store, or one damaged catalogue, stops nothing for good.
 
-use tidelog_protocol::PartitionId;
+use tidelog_protocol::{HashRange, PartitionId};
 use tidelog_sim::{Progress, Sending, Service};
 
 use crate::object_store::{archiving, until_released};
@@ -125,7 +125,7 @@ fn a_reader_does_not_wait_again_and_again_for_a_node_whose_store_hangs() {
             s.rolled(open);
             until_released(s, open);
             s.hang_store_for(0);
-            let (reader, began) = (s.read_to_end_through(1, tidelog_protocol::HashRange::ALL), s.now());
+            let (reader, began) = (s.read_to_end_through(1, HashRange::ALL), s.now());
             let stopped = s.stopped(reader);
             let took = s.now() - began;
             s.expect(Promise::Recovery, took < secs(6), format_args!("it is {stopped:?} after {took:?}"));
@@ -150,5 +150,30 @@ fn uploads_do_not_each_list_the_store() {
         roll_all(s);
         let listings = s.store_listings() - before;
         s.expect(Promise::Recovery, listings < 50, format_args!("60 uploads took {listings} listings"));
+    });
+}
+
+#[test]
+fn a_search_for_a_recent_time_needs_no_page_of_the_map() {
+    archiving(3, 1).play(|s| {
+        let mut ids = vec![P1];
+        for round in 0..5 {
+            s.save_everywhere();
+            ids.push(s.rolled(ids[round]));
+        }
+        s.until("four are in pages", |world| world.map().page_of(ids[3]).is_some());
+        let (map, stream) = (s.map(), s.map().stream_named(STREAM).unwrap().id);
+        let listed = |time| {
+            let from = map.past_pages(stream, HashRange::ALL, time);
+            let page = map.lineage(&from, (PartitionId(0), 10), &mut tidelog_tiering::Pinned::new());
+            page.ok().flatten().map(|page| page.partitions[0].partition.id)
+        };
+        let (_, life) = map.history(stream, None, 1).unwrap().sealed.remove(0);
+        s.expect(Promise::Recovery, listed(life.end) == Some(ids[4]), "it needs a page");
+        s.expect(
+            Promise::Saved,
+            listed(life.start).is_none(),
+            "it skips a page that may have records of that time",
+        );
     });
 }
