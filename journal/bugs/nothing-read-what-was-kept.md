@@ -11,3 +11,6 @@ found by trying every place. That also steps over damage. After each start a job
 **Cost.** A node with shared files reads its orphans after each start. They keep those files, of which they may need only a little, until they are deleted and the node is started again.
 
 **The simulator's check** of a restored cluster's objects used to ask the sweep's own rule which might stay. It now goes by what the old cluster did, and also demands that the last copies are still there.
+
+**That showed a loss.** A restore rolls back a reshard that its map shows as unfinished. If the old cluster had finished it, filled the child and uploaded that, the sweep deleted the object: its id was not
+later than the map. The restore now names such children too. Test: `a_restored_cluster_keeps_the_object_of_a_child_that_was_only_planned_in_its_map`.

@@ -12,8 +12,9 @@ use tidelog_protocol::wire::{Bootstrap, Loss, Restored, StorePlan};
 use tidelog_protocol::{ClusterId, CredentialId, NodeId, Timestamp, marks};
 
 use crate::catalogue::{self, Shards};
+use crate::horizon::Horizon;
 use crate::name::DATA;
-use crate::{Bucket, Catalogue, Error, Horizon, salvage, unlisted};
+use crate::{Bucket, Catalogue, Error, salvage, unlisted};
 
 /// How many writes race for one name. Some stores honour the condition only when they are not busy.
 const RACERS: usize = 8;
@@ -30,7 +31,7 @@ pub(crate) async fn prepare(
 ) -> Result<Option<Restored>, Error> {
     let is_restore = bootstrap.restore_from.as_ref() == Some(url);
     for _ in 0..CLAIM_TRIES {
-        let mut horizon = None;
+        let mut horizons = Vec::new();
         let (number, draft) = match Catalogue::newest(bucket).await? {
             // A cluster's id is that of its nodes, whether or not it is a restored one.
             Some((_, ours))
@@ -43,7 +44,7 @@ pub(crate) async fn prepare(
             Some((_, ours)) if ours.cluster == bootstrap.cluster => return Ok(ours.restored),
             Some((number, old)) if is_restore => {
                 let (draft, ended_at) = restore(bucket, old, bootstrap, racer.1).await?;
-                horizon = Some(ended_at);
+                horizons = ended_at;
                 (number, draft)
             }
             Some((_, other)) => return Err(belongs_to(other.cluster)),
@@ -65,7 +66,7 @@ pub(crate) async fn prepare(
             let why = "its cluster has revoked admin.toml: to restore that cluster, start this node with --allow-restore";
             return Err(Error::Failed(why.into()));
         }
-        if let Some(horizon) = horizon {
+        for horizon in horizons {
             horizon.write(bucket).await?;
         }
         match draft.append(bucket, number).await {
@@ -87,7 +88,7 @@ async fn restore(
     old: Catalogue,
     bootstrap: &Bootstrap,
     now: Timestamp,
-) -> Result<(Catalogue, Horizon), Error> {
+) -> Result<(Catalogue, Vec<Horizon>), Error> {
     let (mut lists, catalogued) = (salvage::lists(bucket, old.cluster).await?, old.map()?);
     lists.retain(|list| !salvage::is_of_a_copy(&list.map, &catalogued));
     if catalogued.bootstrap().is_none() && lists.is_empty() {
@@ -106,7 +107,7 @@ async fn restore(
     // The new cluster's shards start their logs afresh, and their first word must replace these.
     let shards: Shards = old.shards.into_iter().map(|(shard, (_, commits))| (shard, (0, commits))).collect();
     let commits = shards.values().map(|(_, commits)| commits).collect();
-    let horizon = Horizon::of(&map);
+    let horizons = Horizon::of(&map);
     let (map, mut losses) = map.restored(bootstrap, (commits, &folders), now);
     losses.extend(missing_objects(bucket, &map).await?);
     // What earlier restores lost is lost still.
@@ -114,7 +115,7 @@ async fn restore(
     losses.extend(earlier.filter(|loss| map.stream_named(&loss.stream).is_some()));
     let restored = Restored { cluster: old.cluster, catalogued_at: old.written_at, salvaged_nodes, losses };
     let claim = Catalogue::new(bootstrap.cluster, now, &map, shards);
-    Ok((Catalogue { restored: Some(restored), ..claim }, horizon))
+    Ok((Catalogue { restored: Some(restored), ..claim }, horizons(&map)))
 }
 
 /// The partitions, other than those in pages, whose objects are gone. They stay in the map, so they can be put back.

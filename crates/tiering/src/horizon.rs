@@ -4,24 +4,46 @@
 //! last copies of saved records, so the sweep leaves them. An empty object says which they are, by its name.
 
 use bytes::Bytes;
-use tidelog_control::{Attempt, JUMP, Map};
+use tidelog_control::{Attempt, JUMP, Map, Standing};
 use tidelog_protocol::PartitionId;
 
 use crate::{Bucket, Error};
 
 const FOLDER: &str = "restored-from";
+const ONLY: &str = "only-";
 
-/// The last partition and the last attempt of a map that has been restored.
+/// Some partitions that a restored cluster does not know, and the last attempt of the map that it was restored from.
 #[derive(Clone, Copy, Debug)]
-pub struct Horizon(PartitionId, Attempt);
+pub(crate) struct Horizon {
+    unknown: Unknown,
+    last_attempt: Attempt,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Unknown {
+    Above(PartitionId),
+    /// The child of a reshard that the restore has rolled back, and that the old cluster may have finished.
+    Only(PartitionId),
+}
 
 impl Horizon {
-    pub(crate) fn of(map: &Map) -> Self {
-        Self(map.last_partition(), map.last_attempt())
+    /// Gives those of `old`, once it is told what that has been restored as.
+    pub fn of(old: &Map) -> impl FnOnce(&Map) -> Vec<Self> + use<> {
+        let (last, last_attempt) = (old.last_partition(), old.last_attempt());
+        let planned = Vec::from_iter(old.intents().flat_map(|it| &it.children).map(|child| child.id));
+        move |restored| {
+            let dropped = planned.into_iter().filter(|id| restored.standing(*id) == Standing::Gone);
+            let unknown = dropped.map(Unknown::Only).chain([Unknown::Above(last)]);
+            unknown.map(|unknown| Self { unknown, last_attempt }).collect()
+        }
     }
 
-    pub(crate) async fn write(self, bucket: &dyn Bucket) -> Result<(), Error> {
-        match bucket.create(&format!("{FOLDER}/{}-{}", self.0.0, self.1.0), Bytes::new()).await {
+    pub async fn write(self, bucket: &dyn Bucket) -> Result<(), Error> {
+        let name = match self.unknown {
+            Unknown::Above(id) => format!("{FOLDER}/{id}-{}", self.last_attempt.0),
+            Unknown::Only(id) => format!("{FOLDER}/{ONLY}{id}-{}", self.last_attempt.0),
+        };
+        match bucket.create(&name, Bytes::new()).await {
             Err(Error::Taken(_)) => Ok(()),
             created => created,
         }
@@ -33,16 +55,24 @@ impl Horizon {
             return Ok(Vec::new());
         }
         let parse = |name: &String| {
-            let (id, attempt) = name.split_once('/')?.1.split_once('-')?;
-            Some(Self(PartitionId(id.parse().ok()?), Attempt(attempt.parse().ok()?)))
+            let (id, attempt) = name.split_once('/')?.1.rsplit_once('-')?;
+            let only = id.strip_prefix(ONLY);
+            let id = PartitionId(only.unwrap_or(id).parse().ok()?);
+            let unknown = if only.is_some() { Unknown::Only(id) } else { Unknown::Above(id) };
+            let is_passed = id.0 / JUMP < map.last_partition().0 / JUMP;
+            is_passed.then_some(Self { unknown, last_attempt: Attempt(attempt.parse().ok()?) })
         };
-        let is_passed = |it: &Self| it.0.0 / JUMP < map.last_partition().0 / JUMP;
-        Ok(bucket.list_all(FOLDER).await?.iter().filter_map(parse).filter(is_passed).collect())
+        Ok(bucket.list_all(FOLDER).await?.iter().filter_map(parse).collect())
     }
 
     /// Whether the old cluster wrote this object later, for a partition that is unknown or `is_kept` still.
     pub fn is_before(self, (id, attempt): (PartitionId, Attempt), is_kept: bool) -> bool {
+        let is_unknown = match self.unknown {
+            Unknown::Above(last) => id > last,
+            Unknown::Only(dropped) => id == dropped,
+        };
         // A salvage's attempts are further on.
-        (self.1.0 + 1..self.1.0 + JUMP / 4).contains(&attempt.0) && (is_kept || id > self.0)
+        let last = self.last_attempt.0;
+        (last + 1..last + JUMP / 4).contains(&attempt.0) && (is_kept || is_unknown)
     }
 }

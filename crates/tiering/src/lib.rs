@@ -39,7 +39,6 @@ mod uploads;
 
 pub use bucket::{Bucket, Error, Parts};
 pub use catalogue::Catalogue;
-pub use horizon::Horizon;
 pub use job::Work;
 pub use name::Name;
 pub use pages::{Lookup, Pinned, read_page, write_page};

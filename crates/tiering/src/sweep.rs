@@ -13,8 +13,9 @@ use tidelog_control::{Attempt, Map, MapPage, Standing};
 use tidelog_protocol::marks;
 
 use crate::bucket::LISTING_LENGTH;
+use crate::horizon::Horizon;
 use crate::name::{CATALOGUE_COPIES, CATALOGUES, DATA, PAGES, SALVAGE};
-use crate::{Bucket, Error, Horizon, Name, record};
+use crate::{Bucket, Error, Name, record};
 
 /// A listing that is not atomic must not miss the newest catalogue because that was replaced as it went.
 const KEPT_CATALOGUES: u64 = 4;

@@ -50,6 +50,30 @@ fn a_restored_cluster_keeps_the_objects_that_are_later_than_its_map() {
     });
 }
 
+/// The restore finds the reshard unfinished, and drops its child. The old cluster had gone on to fill that and upload it.
+#[test]
+fn a_restored_cluster_keeps_the_object_of_a_child_that_was_only_planned_in_its_map() {
+    let scenario = without_pages().with_nodes(|config| config.control.catalogue_every = secs(5));
+    scenario.losing_records().play(|s| {
+        s.wait(secs(6));
+        s.save_everywhere();
+        let (roll, trap, last) = (s.roll(P1), s.hold(raft(P1)), s.objects_in("catalogue/").pop());
+        s.until("there is another catalogue", |world| world.objects_in("catalogue/").pop() != last);
+        s.release(trap);
+        s.assume(s.map().intent_of(P1).is_some());
+        let (has_rolled, last) = (s.ends(&roll), s.objects_in("catalogue/").pop());
+        s.assume(has_rolled);
+        s.save_everywhere();
+        s.rolled(roll.child());
+        s.until("it is uploaded", |world| world.object_of(roll.child()).is_some());
+        s.assume(s.objects_in("catalogue/").pop() == last);
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.restore_beside(3);
+        s.wait(secs(12));
+        s.review_restore(|_| false);
+    });
+}
+
 #[test]
 fn releases_wait_for_a_leader_that_cannot_keep_up_with_rereading() {
     without_pages().with_stream(|it| it.local_retention = secs(60)).play(|s| {
