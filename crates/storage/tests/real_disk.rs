@@ -130,3 +130,17 @@ fn a_stamp_lasts_until_the_file_is_written_to() {
     std::fs::write(folder.path().join(name.to_string()), b"sealeD").unwrap();
     assert!(!disk.is_stamped(name));
 }
+
+/// Nothing measures the disk in between, as nothing does while the write-ahead log adds a file.
+#[test]
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it times a real sync")]
+fn a_sync_delay_ends_with_its_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let (disk, order) = (RealDisk::open(folder.path()).unwrap(), folder.path().join("sync-delay-ms"));
+    fs::write(&order, "120000").unwrap();
+    disk.space().unwrap();
+    fs::remove_file(order).unwrap();
+    let began = std::time::Instant::now();
+    disk.sync(FileName::Spare).unwrap();
+    assert!(began.elapsed().as_secs() < 120);
+}

@@ -18,7 +18,11 @@ impl Drag {
     }
 
     #[allow(clippy::disallowed_methods, reason = "only the real disk has one")]
-    pub fn wait(&self) {
+    pub fn wait(&self, folder: &Path) {
+        // Whoever else reads the file may be waiting for this very sync, and for more after it.
+        if self.delay_ms.load(Ordering::Relaxed) > 0 {
+            self.refresh(folder);
+        }
         std::thread::sleep(Duration::from_millis(self.delay_ms.load(Ordering::Relaxed)));
     }
 }

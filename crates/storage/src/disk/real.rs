@@ -269,7 +269,7 @@ impl Disk for RealDisk {
                 }
                 file => file?,
             };
-            self.drag.wait();
+            self.drag.wait(&self.path);
             file.sync_data()
         })
     }
