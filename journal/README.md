@@ -89,6 +89,8 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [Clusters that were starved of processor time stalled for a minute](bugs/starved-clusters-stall.md)
   - [Clients moved faster than nodes could greet them](bugs/clients-moved-faster-than-nodes-could-greet-them.md)
   - [Thin links between nodes carried only repeats](bugs/thin-links-carried-only-repeats.md)
+  - [On busy disks, votes queued behind records, and partitions merged](bugs/votes-queued-behind-records.md)
+  - [An injected sync delay outlasted its order](bugs/an-injected-delay-outlasted-its-order.md)
   - [Under overload, equal disks looked unequal, and leaders were deposed](bugs/equal-disks-looked-unequal.md)
 
 ## Reading

@@ -6,10 +6,10 @@
 
 **Test.** `a_cluster_that_has_found_itself_full_still_empties_a_node_with_a_bad_disk`.
 
-**Left.** In that minute a node with a slow link, or too little processor time, still keeps its partitions. From outside it looks like the node with the most work, and trying each in turn is the churn that the minute is there to stop.
-Its peers do still take its leaderships once its answers take 0.7 s.
+**A slow link, or too little processor time,** still kept its partitions for that minute, as a second reader showed. The same rule now covers a node whose quickest commit, or whose
+wait for the processor, is 250 ms and eight times a typical node's. Reports had both already. Test: `a_cluster_that_has_just_found_itself_full_moves_work_from_behind_a_bad_link`.
+It costs a needless move if load alone makes one node that slow. A smaller delay is still put up with: from outside it looks like the node with the most work, and trying each in turn is the churn that the minute is there to stop.
 
-**A second reader** wrote `known_issue_a_cluster_that_has_just_found_itself_full_keeps_work_behind_a_bad_link` for what is left.
 The mutant "a node is not quarantined for a load that the others have no room for" survived 30 seeds, since its test has every gateway pick one node only about once in a hundred.
 Making them do so put the others at just half busy, which is the rule's very edge. So the rule is now tested on both sides of that, in the controller's closed loop:
 `the_busiest_node_is_emptied_only_if_the_others_have_room_for_its_work`.

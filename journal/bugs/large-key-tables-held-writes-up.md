@@ -21,7 +21,11 @@ under 128 bytes write more snapshots: about 20 bytes a record, where it was as l
 
 **On real processes,** four rolls of the busy partition succeeded, and the write after the crash took 0.4 s.
 
-**What remains.** A partition whose keys change by more than a whole piece (16,000 rows) in the time of one commit still cannot be resharded until that falls.
+**Keys that changed faster still.** A partition whose keys changed by more than a whole piece (16,000 rows) in the time of one commit could not be resharded at all. Once a piece has
+gained nothing, the leader now has one entry of records in flight, and none while a child lacks more than a limit. That falls by half of what each piece carries.
+A child that is silent for 1.6 s lifts this. Tests: `keys_change_faster_than_whole_pieces_can_carry_them` and `a_child_stops_answering_while_writes_wait_for_its_pieces`.
+It costs such a partition all but about 8,000 numbered records a commit, for as long as the reshard lasts. At first one large batch then held writes up for seconds, while
+small pieces worked it off. So a piece may now be four times as large while writes wait for it.
 
 **A second reader** killed the leader, or every node, at four steps of a split and of a merge, at cluster versions 2 and 3, with keys changing fast, and then sent every reading again. None was stored twice:
 `large_tables_that_change_fast_are_handed_on_whole_through_a_crash_at_any_step`.

@@ -13,6 +13,7 @@ use tidelog_storage::Store;
 use tidelog_tiering::Tiering;
 
 use crate::Counters;
+use crate::admission::Pace;
 use crate::forwarding::Forwarding;
 use crate::message::{ControllerRequest, MAX_DETOURS, PeerMessage};
 use crate::notices::NoticeBoard;
@@ -49,6 +50,7 @@ pub(crate) struct Context {
     pub is_overloaded: bool,
     pub is_stopping: bool,
     pub store: Store,
+    pub pace: Pace,
     pub tiering: Tiering,
     pub forwarding: Forwarding,
     pub suspicion: Suspicion,

@@ -27,7 +27,7 @@ mod surviving_log;
 
 pub use feeds::{Feeds, Source, Supply};
 pub use load::Load;
-pub use replica::{Backlog, Replica};
+pub use replica::{Backlog, FULL_ENTRY_BYTES, Replica};
 pub use request::{Answer, Effect, PartitionRequest, Question, Task};
 pub use signal::Signal;
 pub use spec::{Heir, Outlook, Spec, Tuning};

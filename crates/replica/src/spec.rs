@@ -94,6 +94,12 @@ pub struct Outlook<'a> {
     pub refuses_new_keys: bool,
     /// How many bytes its table of receipts may hold, once the node has shared them out.
     pub room_for_receipts: Option<usize>,
+    /// How much the node's disk has room for. An entry may be larger, if there is any.
+    pub room_bytes: usize,
+    /// It has lately had too little.
+    pub is_disk_behind: bool,
+    /// So much of what the lightest callers have waiting needs no room.
+    pub light_bytes: usize,
     /// The cluster is at [`SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS) or later.
     pub has_safeguards: bool,
 }

@@ -53,6 +53,11 @@ impl Group {
         if self.term_began.0 != self.raw.raft.term {
             self.term_began = (self.raw.raft.term, now);
         }
+        // Its request leaves only once the term is durable. However long that takes, it counts as one sync.
+        if around.store.durable() < self.term_write {
+            let a_sync_ago = Instant(now.0.saturating_sub(peers.sync_time(me).as_micros() as u64));
+            self.term_began.1 = self.term_began.1.max(a_sync_ago);
+        }
         let is_invited =
             self.invitation.is_some_and(|(term, until)| term == self.raw.raft.term && now < until);
         let is_content =

@@ -1,16 +1,17 @@
 //! What only a leader does: proposing, and keeping what its other duties need for the term.
 
 use bytes::Bytes;
+use raft::ProgressState;
 use raft::eraftpb::{self, MessageType};
 use tidelog_protocol::timing::BACKOFF;
-use tidelog_protocol::{Instant, codec};
+use tidelog_protocol::{Instant, NodeId, codec};
 
 use super::Group;
 use super::confirming::Rounds;
 use super::heartbeats::Heartbeats;
 use super::leader_transfer::LeaderTransfer;
-use crate::Surroundings;
 use crate::log::Command;
+use crate::{Peers, Surroundings};
 
 /// What a leader keeps for one term.
 #[derive(Default)]
@@ -60,6 +61,16 @@ impl Group {
     /// How many entries are in the log and not yet applied.
     pub fn entries_in_flight(&self) -> u64 {
         self.raw.raft.raft_log.last_index() - self.applied.index
+    }
+
+    /// Whether it leads, and has sent the entry at `index` to a follower that is well and has yet to store it.
+    pub fn awaits_a_follower(&self, index: u64, peers: &dyn Peers) -> bool {
+        let is_well = |node| node != self.me && peers.is_reachable(node) && !peers.is_slow(node);
+        self.is_leader()
+            && self.raw.raft.prs().iter().any(|(id, it)| {
+                let is_sent = it.state == ProgressState::Replicate && it.next_idx > index;
+                is_sent && it.matched < index && is_well(NodeId(*id))
+            })
     }
 
     /// Tells the followers what is committed now, and not with the next entry.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tidelog_protocol::timing::ACK_TIMEOUT;
 use tidelog_protocol::{Instant, NodeId};
 
 use crate::{Map, NOTICEABLE_DELAY, Policy, Report};
@@ -12,8 +13,8 @@ const OVERLOAD_MEMORY: u32 = 3;
 const LONGEST_OVERLOAD_MEMORY: Duration = Duration::from_secs(15);
 /// It must be this many times as late as a typical node.
 const STARVED_FACTOR: u32 = 4;
-/// A disk that takes this many times as long as a typical one is not just the busiest.
-const BAD_DISK_FACTOR: u32 = 8;
+/// A node that takes this many times as long as a typical one is not just the busiest.
+const FAULT_FACTOR: u32 = 8;
 /// Loops that are busier than this might not take the work of a third of the nodes, which is the most that is moved.
 const FULL_PERCENT: u8 = 60;
 /// So many nodes that were quick again once they had no work show that it was the work that made them slow.
@@ -27,7 +28,7 @@ pub(super) struct Quarantine {
     accused_since: BTreeMap<NodeId, Instant>,
     /// The slow nodes, and when each was last accused. It is `None` before the first tick.
     quarantined: Option<BTreeMap<NodeId, Instant>>,
-    /// Until then the cluster needs every node, and only a bad disk has another quarantined.
+    /// Until then the cluster needs every node, and only a plain fault has another quarantined.
     full_until: Instant,
     /// For how much longer the cluster counts as overloaded.
     overload: Duration,
@@ -54,10 +55,10 @@ impl Quarantine {
         let accused = if self.is_overloaded() { Vec::new() } else { accused(up, map.slow()) };
         let since = |id| self.accused_since.get(&id).copied().filter(|_| !catching_up.contains(&id));
         self.accused_since = accused.into_iter().map(|id| (id, since(id).unwrap_or(now))).collect();
-        self.quarantine(now, &with_bad_disks(up), map, policy);
+        self.quarantine(now, &faulty(up), map, policy);
     }
 
-    fn quarantine(&mut self, now: Instant, bad_disks: &BTreeSet<NodeId>, map: &Map, policy: &Policy) {
+    fn quarantine(&mut self, now: Instant, faulty: &BTreeSet<NodeId>, map: &Map, policy: &Policy) {
         // The last controller's verdicts stand. It may have been the slow node itself.
         let inherited = || map.slow().iter().map(|id| (*id, now)).collect();
         let quarantined = self.quarantined.get_or_insert_with(inherited);
@@ -69,15 +70,14 @@ impl Quarantine {
         let (patience, nodes) = (policy.slow_after.max(map.report_interval() * 2), map.nodes().len());
         let has_recovered = |accused_at: &Instant| now - *accused_at >= patience;
         for (&id, &since) in &self.accused_since {
-            let is_excused = now < self.full_until && !bad_disks.contains(&id);
+            let is_excused = now < self.full_until && !faulty.contains(&id);
             if now - since < patience || is_excused || quarantined.contains_key(&id) {
                 continue;
             }
             // Whatever a full cluster is short of, its slowness moves with the work: each node that is quarantined
             // recovers, and leaves the next one fuller.
             let false_alarms = quarantined.values().filter(|at| has_recovered(at)).count();
-            if false_alarms >= FEWEST_FALSE_ALARMS.max(nodes / NODES_PER_FALSE_ALARM)
-                && !bad_disks.contains(&id)
+            if false_alarms >= FEWEST_FALSE_ALARMS.max(nodes / NODES_PER_FALSE_ALARM) && !faulty.contains(&id)
             {
                 tracing::warn!("nodes are slow because the cluster is full, so they will keep their work");
                 quarantined.retain(|_, accused_at| !has_recovered(accused_at));
@@ -134,10 +134,18 @@ fn accused(up: &[&Report], quarantined: &BTreeSet<NodeId>) -> Vec<NodeId> {
         .collect()
 }
 
-/// The nodes whose disks are slower than any share of the work would make them.
-fn with_bad_disks(up: &[&Report]) -> BTreeSet<NodeId> {
-    let limit = (NOTICEABLE_DELAY * 5).max(median(up, |it| it.sync_time).saturating_mul(BAD_DISK_FACTOR));
-    up.iter().filter(|it| it.sync_time >= limit).map(|it| it.member.id).collect()
+/// The nodes whose disks, turns or commits are slower than any share of the work would make them. A bad link shows in the last.
+fn faulty(up: &[&Report]) -> BTreeSet<NodeId> {
+    let outliers = |least: Duration, figure: fn(&Report) -> Option<Duration>| {
+        let known: Vec<_> = up.iter().copied().filter(|it| figure(it).is_some()).collect();
+        let limit = least.max(median(&known, figure).unwrap_or_default().saturating_mul(FAULT_FACTOR));
+        known.into_iter().filter(move |it| figure(it) >= Some(limit)).map(|it| it.member.id)
+    };
+    let quickest_commit = |it: &Report| it.commit_waits.iter().map(|(wait, _)| *wait).min();
+    outliers(NOTICEABLE_DELAY * 5, |it| Some(it.sync_time))
+        .chain(outliers(ACK_TIMEOUT, |it| Some(it.lateness)))
+        .chain(outliers(ACK_TIMEOUT, quickest_commit))
+        .collect()
 }
 
 /// Whether a node is late because its loop is the busiest, with more work than the others have room for. It is then the

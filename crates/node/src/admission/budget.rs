@@ -16,6 +16,8 @@ const LEAST_TABLE_BYTES: usize = 64 << 10;
 const LEAST_TRICKLE_BYTES: usize = 8 << 20;
 /// Beyond [`Budget::to_trickle`] it may take only this. A producer that is told to slow down soon sends less.
 pub(super) const SMALL_BATCH_BYTES: usize = 16 << 10;
+/// Half a full entry from each of a partition's replicas.
+const LEAST_ALLOWANCE_BYTES: usize = 384 << 10;
 /// How much may be queued for a peer, beyond the limit for records, before nothing is.
 const OTHER_MESSAGES_BYTES: usize = 24 << 20;
 
@@ -81,6 +83,21 @@ impl Budget {
     /// What a start has replayed counts for no more than this, so leaders have room at once.
     pub(super) fn for_replayed(self) -> usize {
         self.to_lead() / 2
+    }
+
+    /// The [pace](super::Pace) allows the disk's queue this much, however slow the disk is.
+    pub(super) fn least_allowance(self) -> usize {
+        (self.whole / 32).min(LEAST_ALLOWANCE_BYTES)
+    }
+
+    /// It begins with this much.
+    pub(super) fn first_allowance(self) -> usize {
+        self.least_allowance() * 8
+    }
+
+    /// It allows no more than this however quick it is. Memory is the limit long before.
+    pub(super) fn most_allowance(self) -> usize {
+        self.whole
     }
 
     /// Whether a client's write may join what waits for one peer, and for all peers together.

@@ -1,6 +1,7 @@
-//! Whether the node has room for more records, by its memory [`Budget`].
+//! Whether the node has room for more records, by its memory [`Budget`] and the [`Pace`] of its disk.
 
 mod budget;
+mod pace;
 mod reserve;
 
 use tidelog_protocol::Headroom;
@@ -9,6 +10,7 @@ use tidelog_storage::Store;
 
 pub(crate) use self::budget::Budget;
 use self::budget::SMALL_BATCH_BYTES;
+pub(crate) use self::pace::Pace;
 pub(crate) use self::reserve::has_disk_room_for;
 
 /// What the store holds, and whether that is on its way out.

@@ -276,9 +276,11 @@ impl Node {
 /// The Raft groups taken together, be they partitions, coordinator shards or the metadata group.
 impl Node {
     fn on_raft_message(&mut self, from: NodeId, log: LogId, message: tidelog_consensus::Message) {
-        let has_room = || {
+        let mut has_room = || {
+            let bytes = message.blocks().map(|block| block.len()).sum();
             self.admission.may_follow((&self.cx.store).into())
                 && crate::admission::has_disk_room_for(&message, log, self.map.map(), &self.cx.store)
+                && self.cx.pace.may_follow(bytes, !message.carries_uncommitted(), (&self.cx.store).into())
         };
         if message.carries_records() && !has_room() {
             marks::reached("follower had no room for records");
@@ -465,16 +467,20 @@ impl Node {
         }
         let has_room = match &request.task {
             // Left in silence for as long as slow disks take, the producer would move to another node, and miss its acks.
-            Task::Write(writes) if request.is_probe() && entries_in_flight > Some(0) => {
+            Task::Write(writes)
+                if request.is_probe() && (entries_in_flight > Some(0) || replica.is_held_back()) =>
+            {
                 cx.answer(caller, WriteAcks::all(writes, &AckStatus::Pending));
                 true
             }
-            Task::Write(writes) if !request.is_probe() => self.admission.may_lead(
-                writes.encoded.len(),
-                replica.backlog(writes.encoded.len()),
-                self.partitions.waiting_bytes(),
-                (&cx.store).into(),
-            ),
+            Task::Write(writes) if !request.is_probe() => {
+                self.admission.may_lead(
+                    writes.encoded.len(),
+                    replica.backlog(writes.encoded.len()),
+                    self.partitions.waiting_bytes(),
+                    (&cx.store).into(),
+                ) && cx.pace.may_wait(cx.now.instant, writes.encoded.len(), replica.waiting_bytes())
+            }
             _ => true,
         };
         let refused = if has_room { self.partitions.submit(cx.now.instant, request) } else { Some(request) };

@@ -83,8 +83,10 @@ impl Node {
     /// How it is, and how it has been in the `interval` since its last report.
     pub(super) fn report(&mut self, interval: Duration) -> Report {
         let (led, commit_waits) = self.partitions.take_report(interval);
-        let (busy_percent, was_behind) =
-            (self.load.take_busy_percent(interval), self.admission.take_was_behind());
+        let (busy_percent, was_behind) = (
+            self.load.take_busy_percent(interval),
+            self.admission.take_was_behind() || self.cx.pace.is_behind(self.cx.now.instant),
+        );
         let (slow_peers, quick_peers) = self.cx.peers.take_outliers(self.map.map());
         let mut laggards = std::mem::take(&mut self.laggards);
         let lagging = laggards.find(&self.groups().collect::<Vec<_>>(), &self.cx);

@@ -16,7 +16,7 @@ use tidelog_protocol::timing::{ACK_TIMEOUT, HEARTBEAT};
 use tidelog_protocol::{Instant, Member, Now, Random, frame};
 use tidelog_storage::{Disk, Done, Fatal, Job, OpenError, SLOW_SYNC, Store};
 
-use crate::admission::{Admission, Budget};
+use crate::admission::{Admission, Budget, Pace};
 use crate::batching::{Aligned, Batcher};
 use crate::clients::Clients;
 use crate::context::Context;
@@ -123,6 +123,7 @@ impl Node {
                 peers: Peers::new(me, now.instant, bootstrap, budget, config.fragment_bytes, &store)
                     .shutting_out(&suspicion.misgivings.given_up),
                 store,
+                pace: Pace::new(budget),
                 tiering: config.tiering(),
                 suspicion,
                 notices: Default::default(),
@@ -349,6 +350,7 @@ impl Node {
         {
             self.cx.peers.flush(&self.cx.store, self.map.map(), net);
         }
+        self.cx.pace.on_turn_ended(self.cx.now.instant, (&self.cx.store).into());
         self.admission.on_turn_ended((&self.cx.store).into(), self.cx.peers.waiting_bytes());
     }
 }
@@ -398,6 +400,7 @@ impl Endpoint for Node {
             return wait_until;
         }
         self.batcher.count_clients(self.partitions.feeds().connections());
+        self.partitions.keep_pace(&mut self.cx);
         self.catch_up(net);
         let hosts_at = self.advance_hosts(net);
         self.mind_doubt();

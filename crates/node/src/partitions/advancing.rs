@@ -2,7 +2,7 @@
 
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::{Instant, Intent, PartitionId, TimeOfDay};
-use tidelog_replica::{Effect, Outlook, Replica, Signal};
+use tidelog_replica::{Effect, FULL_ENTRY_BYTES, Outlook, Replica, Signal};
 
 use super::Partitions;
 use super::replicas::Visible;
@@ -15,24 +15,46 @@ use crate::signals;
 const REPLAY_BYTES_PER_TURN: u64 = 2 << 20;
 
 impl Partitions {
+    /// Ends the disk's round, if it is over.
+    pub fn keep_pace(&self, cx: &mut Context) {
+        let is_awaited =
+            |id, index| self.replicas.get(id).is_some_and(|it| it.group.awaits_a_follower(index, &cx.peers));
+        cx.pace.on_turn_begun(cx.now.instant, (&cx.store).into(), is_awaited);
+    }
+
     /// Advances the replicas that have work.
     pub fn advance(&mut self, map: &Map, cx: &mut Context) {
         let (now, mut replayed_bytes) = (cx.now.instant, 0);
+        self.share_out_room(map, cx);
         for id in self.replicas.take_due(now) {
+            let room_bytes = if self.replicas.any_awaits_room() { 0 } else { cx.pace.room_bytes() };
             let replaying = self.replicas.get(id).filter(|replica| replica.group.is_replaying(now));
             match replaying.map(Replica::bytes) {
-                None => self.advance_replica(id, map, cx),
+                None => self.advance_replica(id, room_bytes, map, cx),
                 Some(_) if replayed_bytes >= REPLAY_BYTES_PER_TURN => self.replicas.ready.push(id),
                 Some(before) => {
-                    self.advance_replica(id, map, cx);
+                    self.advance_replica(id, room_bytes, map, cx);
                     replayed_bytes += self.replicas.get(id).map_or(0, |it| it.bytes().saturating_sub(before));
                 }
             }
         }
+        self.share_out_room(map, cx);
+        if self.replicas.any_awaits_room() {
+            cx.pace.on_held_back();
+        }
         self.gather_tables(map, cx);
     }
 
-    fn advance_replica(&mut self, id: PartitionId, map: &Map, cx: &mut Context) {
+    /// Those that have been held back propose one entry each, in turn, for as long as the disk has room.
+    fn share_out_room(&mut self, map: &Map, cx: &mut Context) {
+        while cx.pace.room_bytes() > 0
+            && let Some(id) = self.replicas.take_next_for_room()
+        {
+            self.advance_replica(id, cx.pace.room_bytes().min(FULL_ENTRY_BYTES), map, cx);
+        }
+    }
+
+    fn advance_replica(&mut self, id: PartitionId, room_bytes: usize, map: &Map, cx: &mut Context) {
         let (now, replicas) = (cx.now.instant, &mut self.replicas);
         let Some(hosted) = replicas.hosted.get_mut(&id).filter(|hosted| !hosted.is_finalizing) else {
             return;
@@ -47,7 +69,18 @@ impl Partitions {
         replicas.waiting_bytes -= replica.waiting_bytes();
         let table_bytes = replica.table_bytes();
         let outlook = outlook(map, &self.tables, cx.time_of_day(map), replica);
+        let outlook = Outlook {
+            room_bytes,
+            is_disk_behind: cx.pace.is_behind(now),
+            light_bytes: cx.pace.light_bytes(),
+            ..outlook
+        };
+        let unsynced_bytes = cx.store.unsynced_bytes();
         replica.advance(outlook, &mut cx.around(), &mut self.effects);
+        if replica.group.can_propose() {
+            let last = replica.group.applied().index + replica.group.entries_in_flight();
+            cx.pace.on_proposed(now, (id, last), cx.store.unsynced_bytes().saturating_sub(unsynced_bytes));
+        }
         self.tables.have_changed |= replica.table_bytes() != table_bytes;
         replicas.waiting_bytes += replica.waiting_bytes();
 
@@ -60,6 +93,9 @@ impl Partitions {
         self.carry_out_effects(id, map, cx);
         if seen != before {
             self.feeds.on_supply_changed(now, id);
+        }
+        if before.leader.is_some() && seen.leader.is_none() {
+            cx.pace.on_leader_lost(now);
         }
         if seen.is_leading && !before.is_leading {
             cx.counters.elections_won += 1;
@@ -145,5 +181,6 @@ fn outlook<'a>(map: &'a Map, tables: &Tables, time: Option<TimeOfDay>, replica: 
         has_safeguards: map.has_safeguards(),
         time,
         is_published: replica.is_final() && !is_open(),
+        ..Outlook::default()
     }
 }

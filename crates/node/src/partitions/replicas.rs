@@ -3,7 +3,7 @@
 //! A node may have thousands, so only those that something has happened to are advanced.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 
 use tidelog_protocol::{FastMap, Instant, NodeId, PartitionId};
 use tidelog_replica::{PartitionRequest, Phase, Replica};
@@ -15,6 +15,8 @@ pub(super) struct Replicas {
     pub ready: Vec<PartitionId>,
     /// Those to advance when the store next syncs.
     awaiting_disk: Vec<PartitionId>,
+    /// Those that wait for room on the disk, in the order of their turns.
+    awaiting_room: VecDeque<PartitionId>,
     timers: BinaryHeap<Reverse<(Instant, PartitionId)>>,
     /// The memory held by requests that wait at any of them.
     pub waiting_bytes: usize,
@@ -24,6 +26,7 @@ pub(super) struct Hosted {
     pub replica: Replica,
     pub is_ready: bool,
     awaits_disk: bool,
+    awaits_room: bool,
     /// Its earliest entry in `timers`.
     wake_at: Instant,
     /// When to turn it into a file, once the map shows it sealed.
@@ -37,7 +40,7 @@ pub(super) struct Hosted {
 /// What others can notice of a replica, its records aside.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Visible {
-    leader: Option<NodeId>,
+    pub leader: Option<NodeId>,
     pub is_leading: bool,
     pub is_reserved: bool,
     is_final: bool,
@@ -80,10 +83,12 @@ impl Replicas {
     }
 
     pub fn insert(&mut self, id: PartitionId, replica: Replica) {
-        let (is_ready, awaits_disk, is_finalizing, seen) = Default::default();
+        let (is_ready, awaits_disk, awaits_room, is_finalizing, seen) = Default::default();
         let (wake_at, finalize_at) = (Instant::NEVER, Instant::NEVER);
-        self.hosted
-            .insert(id, Hosted { replica, is_ready, awaits_disk, wake_at, finalize_at, is_finalizing, seen });
+        self.hosted.insert(
+            id,
+            Hosted { replica, is_ready, awaits_disk, awaits_room, wake_at, finalize_at, is_finalizing, seen },
+        );
     }
 
     pub fn remove(&mut self, id: PartitionId) -> Option<Replica> {
@@ -114,6 +119,17 @@ impl Replicas {
         }
     }
 
+    pub fn any_awaits_room(&self) -> bool {
+        !self.awaiting_room.is_empty()
+    }
+
+    /// The one that has waited longest for room.
+    pub fn take_next_for_room(&mut self) -> Option<PartitionId> {
+        let id = self.awaiting_room.pop_front()?;
+        self.hosted.entry(id).and_modify(|hosted| hosted.awaits_room = false);
+        Some(id)
+    }
+
     /// When a replica next has work.
     pub fn wake_at(&self, now: Instant) -> Instant {
         if self.ready.is_empty() {
@@ -140,6 +156,10 @@ impl Replicas {
         let Some(hosted) = self.hosted.get_mut(&id) else { return };
         if hosted.replica.group.awaits_disk() && !std::mem::replace(&mut hosted.awaits_disk, true) {
             self.awaiting_disk.push(id);
+        }
+        let is_held_back = hosted.replica.is_held_back() && !hosted.is_finalizing;
+        if is_held_back && !std::mem::replace(&mut hosted.awaits_room, true) {
+            self.awaiting_room.push_back(id);
         }
         let wake_at = hosted.replica.wake_at().min(hosted.finalize_at);
         if wake_at < hosted.wake_at {

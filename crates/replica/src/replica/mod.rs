@@ -2,6 +2,7 @@
 
 mod adopting;
 mod ending;
+mod overtaking;
 mod serving;
 mod strays;
 
@@ -13,7 +14,7 @@ use tidelog_consensus::{Committed, Group, Round, Surroundings, Trust};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::{Digest, Ending, HashRange, Instant, IntentId, LogId, Offset, PartitionId, codec};
 
-pub use self::serving::Backlog;
+pub use self::serving::{Backlog, FULL_ENTRY_BYTES};
 use crate::appender::Appender;
 use crate::legacy::Legacy;
 use crate::reshard::{Resharding, Turn};
@@ -36,6 +37,8 @@ struct Lead {
     askers: BTreeMap<PartitionId, HashRange>,
     /// Questions that wait for a majority to confirm this leader.
     confirming: VecDeque<(Round, PartitionRequest)>,
+    /// The last entry that it had when light callers last went ahead.
+    overtaken_at: u64,
 }
 
 /// One replica of a partition that has not yet become a sealed file.
@@ -53,6 +56,8 @@ pub struct Replica {
     hold_time: Duration,
     /// When they go into the log, if that does not wait for a commit.
     propose_at: Instant,
+    /// They would have gone already, if the node's disk had room.
+    is_held_back: bool,
     /// The ending that the map has published, once this log is known to reach it.
     published: Option<Ending>,
 }
@@ -76,6 +81,7 @@ impl Replica {
             waiting_bytes: 0,
             hold_time: REQUEST_TIMEOUT,
             propose_at: Instant::NEVER,
+            is_held_back: false,
             published: None,
         }
     }
@@ -173,8 +179,16 @@ impl Replica {
         if let (None, Some(term)) = (&self.lead, term) {
             tracing::debug!(partition = %self.spec.id, term, "leading");
             let (appender, resharding, askers, confirming) = Default::default();
-            self.lead =
-                Some(Lead { term, appender, resharding, legacy: None, gathering: None, askers, confirming });
+            self.lead = Some(Lead {
+                term,
+                appender,
+                resharding,
+                legacy: None,
+                gathering: None,
+                askers,
+                confirming,
+                overtaken_at: 0,
+            });
         }
     }
 
@@ -256,6 +270,11 @@ impl Replica {
     /// The memory that waiting requests hold.
     pub fn waiting_bytes(&self) -> usize {
         self.waiting_bytes
+    }
+
+    /// Whether it has more to propose, and should be advanced again when there is [room](Outlook::room_bytes).
+    pub fn is_held_back(&self) -> bool {
+        self.is_held_back
     }
 
     /// If it leads, its term and what it has taken since the last call.

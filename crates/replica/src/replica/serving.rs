@@ -6,6 +6,7 @@ use tidelog_protocol::wire::{End, NodeFrame, Response};
 use tidelog_protocol::{Instant, marks};
 use tidelog_storage::SLOW_SYNC;
 
+use super::overtaking::bring_light_forward;
 use super::{Lead, Replica};
 use crate::{Effect, Outlook, PartitionRequest, Phase, Question, Task};
 
@@ -15,7 +16,7 @@ const SYNCS_A_COMMIT: u32 = 4;
 /// How much may wait for one partition before producers are told to slow down.
 const MAX_WAITING_BYTES: usize = 8 << 20;
 /// An entry takes no more batches once it is this large.
-const FULL_ENTRY_BYTES: usize = 256 << 10;
+pub const FULL_ENTRY_BYTES: usize = 256 << 10;
 /// Batches gather while this many entries are in flight, so entries grow with the load.
 const SMALL_ENTRIES_IN_FLIGHT: u64 = 2;
 /// Full entries gain nothing by waiting, so more of them may be in flight.
@@ -124,16 +125,25 @@ impl Replica {
         effects: &mut Vec<Effect>,
     ) {
         let (me, now) = (around.store.node(), around.now.instant);
+        self.is_held_back = false;
         if self.is_final() {
             effects.extend(self.take_waiting().map(Effect::Redirect));
         } else if let Some(leader) = self.group.leader().filter(|leader| *leader != me) {
             effects.extend(self.take_waiting().map(|request| Effect::Forward(leader, request)));
         } else {
             self.begin_confirming();
-            while self.takes_writes() && self.has_room_for_an_entry(around) {
-                self.propose_entry(outlook, around, effects);
+            let mut room_bytes = outlook.room_bytes;
+            while room_bytes > 0 && self.takes_writes() && self.has_room_for_an_entry(around) {
+                let bytes =
+                    self.propose_entry(room_bytes.min(self.full_entry_bytes()), outlook, around, effects);
+                room_bytes = room_bytes.saturating_sub(bytes);
                 // A queue that moves is worth waiting in. Refusing one batch has all later ones sent again.
                 self.waiting.front_mut().into_iter().for_each(|(since, _)| *since = now);
+            }
+            if self.takes_writes() && !self.waiting.is_empty() && (room_bytes == 0 || outlook.is_disk_behind)
+            {
+                self.serve_light_callers(outlook, around, effects);
+                self.is_held_back = room_bytes == 0 && self.has_room_for_an_entry(around);
             }
         }
         self.mind_strays(now, effects);
@@ -147,13 +157,7 @@ impl Replica {
         if self.takes_writes() {
             self.hold_time = REQUEST_TIMEOUT.max(around.peers.sync_time(me).saturating_mul(SYNCS_A_COMMIT));
         }
-        while let Some((_, request)) = self.waiting.pop_front_if(|(since, _)| *since + self.hold_time <= now)
-        {
-            marks::reached("request waited too long");
-            self.waiting_bytes -= request.bytes();
-            let answer = if self.takes_writes() { request.busy() } else { request.unavailable() };
-            effects.push(Effect::Answer(request.caller, answer));
-        }
+        self.refuse_overdue(now, outlook, effects);
         assert_eq!(self.waiting.is_empty(), self.waiting_bytes == 0, "what waits is counted once");
         self.propose_at = self.gathering_ends(around).filter(|at| *at > now).unwrap_or(Instant::NEVER);
     }
@@ -176,6 +180,14 @@ impl Replica {
         (sync_time >= SLOW_SYNC).then(|| *since + sync_time / 2)
     }
 
+    /// One entry must not by itself outrun a state transfer.
+    fn full_entry_bytes(&self) -> usize {
+        match self.lead.as_ref().and_then(|lead| lead.resharding.most_entries) {
+            Some(_) => FULL_ENTRY_BYTES.min(self.tuning.piece_bytes / 2),
+            None => FULL_ENTRY_BYTES,
+        }
+    }
+
     fn has_room_for_an_entry(&self, around: &Surroundings<'_>) -> bool {
         let limit = match self.waiting_bytes {
             _ if around.store.backlog_bytes() >= CROWDED_BYTES => 1,
@@ -185,22 +197,69 @@ impl Replica {
             }
             _ => SMALL_ENTRIES_IN_FLIGHT,
         };
-        self.lead.as_ref().is_some_and(Lead::has_room_for_answers)
+        let Some(lead) = &self.lead else { return false };
+        lead.has_room_for_answers()
             && !self.waiting.is_empty()
-            && self.group.entries_in_flight() < limit
+            && self.group.entries_in_flight() < limit.min(lead.resharding.most_entries.unwrap_or(limit))
     }
 
-    /// Turns the requests at the front of the queue into one entry.
-    fn propose_entry(
+    /// They have one entry in flight at a time, so what they add to the disk's queue is bounded too.
+    fn serve_light_callers(
         &mut self,
         outlook: Outlook<'_>,
         around: &mut Surroundings<'_>,
         effects: &mut Vec<Effect>,
     ) {
-        let (Some(lead), Some(&(since, _))) = (&mut self.lead, self.waiting.front()) else { return };
+        let (applied, before) = (self.group.applied().index, self.group.entries_in_flight());
+        let may_go = |lead: &Lead| lead.overtaken_at <= applied && lead.has_room_for_answers();
+        if self.lead.as_ref().is_some_and(may_go)
+            && let count @ 1.. = self.bring_light_forward(outlook)
+        {
+            let bytes = self.waiting.iter().take(count).map(|(_, request)| request.bytes()).sum();
+            self.propose_entry(bytes, outlook, around, effects);
+            if let Some(lead) = self.lead.as_mut().filter(|_| self.group.entries_in_flight() > before) {
+                lead.overtaken_at = applied + self.group.entries_in_flight();
+            }
+        }
+    }
+
+    fn bring_light_forward(&mut self, outlook: Outlook<'_>) -> usize {
+        let (requests, count) =
+            (self.waiting.len(), bring_light_forward(&mut self.waiting, outlook.light_bytes));
+        self.waiting_bytes += (self.waiting.len() - requests) * size_of::<PartitionRequest>();
+        count
+    }
+
+    /// While the disk is behind, light callers are not refused for the heavy ones' queue.
+    fn refuse_overdue(&mut self, now: Instant, outlook: Outlook<'_>, effects: &mut Vec<Effect>) {
+        let hold_time = self.hold_time;
+        let is_overdue = |(since, _): &mut (Instant, PartitionRequest)| *since + hold_time <= now;
+        let mut spared = Vec::new();
+        if outlook.is_disk_behind && self.takes_writes() && self.waiting.front_mut().is_some_and(is_overdue) {
+            let count = self.bring_light_forward(outlook);
+            spared.extend(self.waiting.drain(..count).map(|(_, request)| request));
+        }
+        while let Some((_, request)) = self.waiting.pop_front_if(is_overdue) {
+            marks::reached("request waited too long");
+            self.waiting_bytes -= request.bytes();
+            let answer = if self.takes_writes() { request.busy() } else { request.unavailable() };
+            effects.push(Effect::Answer(request.caller, answer));
+        }
+        spared.into_iter().rev().for_each(|request| self.waiting.push_front((now, request)));
+    }
+
+    /// Turns requests at the front of the queue into one entry, until they make `enough_bytes`. Gives their size.
+    fn propose_entry(
+        &mut self,
+        enough_bytes: usize,
+        outlook: Outlook<'_>,
+        around: &mut Surroundings<'_>,
+        effects: &mut Vec<Effect>,
+    ) -> usize {
+        let (Some(lead), Some(&(since, _))) = (&mut self.lead, self.waiting.front()) else { return 0 };
         let (mut count, mut bytes) = (0, 0);
         for (_, request) in &self.waiting {
-            if bytes >= FULL_ENTRY_BYTES {
+            if bytes >= enough_bytes {
                 break;
             }
             (count, bytes) = (count + 1, bytes + request.bytes());
@@ -218,6 +277,7 @@ impl Replica {
             effects.extend(refusals.map(|acks| Effect::Answer(request.caller, acks.into())));
         }
         lead.appender.propose((draft, since), &self.state, &mut self.group, around);
+        bytes
     }
 
     /// Gives up every request that is waiting.

@@ -57,6 +57,8 @@ pub(crate) struct Resharding {
     proposed: u64,
     /// A seal waits for the entries in flight, whose keys its pieces must have.
     is_draining: bool,
+    /// How many entries of records may be in flight, while they would otherwise outrun the state transfer.
+    pub most_entries: Option<u64>,
 }
 
 impl Resharding {
@@ -73,7 +75,7 @@ impl Resharding {
                 if let Some(state_transfer) =
                     self.state_transfer.as_mut().filter(|state_transfer| state_transfer.is_from(source))
                 {
-                    state_transfer.on_inherited(turn.now, child, reached, leader);
+                    state_transfer.on_inherited(child, reached, leader, turn);
                     if state_transfer.has_progressed(turn) {
                         match state_transfer.intent() {
                             intent if intent.coordinator == turn.spec.id => {
@@ -104,6 +106,7 @@ impl Resharding {
     pub fn advance(&mut self, turn: &mut Turn<'_>) {
         self.mind_state_transfer(turn);
         let state_transfer = self.state_transfer.as_ref();
+        self.most_entries = state_transfer.and_then(|it| it.most_entries(turn));
         let wanted = [
             self.child.advance(turn),
             self.participant.advance(state_transfer, turn),

@@ -7,6 +7,8 @@
 //! A new leader starts a stream of its own. Rows hold only committed state and the later of two wins, so
 //! streams can overlap, and any one that is complete is enough. The seal of a large table carries the last pieces,
 //! since a new stream would then hold writes up.
+//!
+//! Writes may change rows faster than pieces carry them. They are then slowed to half that rate, so the stream always ends.
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
@@ -27,6 +29,8 @@ const PATIENCE: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration
 const LAST_PIECE_SHARE: usize = 8;
 /// A table of more pieces than this would take too long to send again after its seal.
 const MANY_PIECES: usize = 8;
+/// No piece is more than this many times the usual size.
+const LARGEST_PIECE: usize = 4;
 /// What a changed row is reckoned to weigh.
 const ROW_BYTES: usize = 32;
 
@@ -74,6 +78,18 @@ struct Recipient {
     was_sent_all: bool,
     /// It has committed such a piece. What it lacks was written while that travelled, and will never be less.
     has_caught_up: bool,
+    /// What it lacked when the latest piece was first sent.
+    left_before_bytes: usize,
+    /// Set once writes have outrun its pieces.
+    brake: Option<Brake>,
+}
+
+#[derive(Clone, Copy)]
+struct Brake {
+    /// Writes wait while the child lacks more than this. Each piece that gets below it lowers it.
+    most_left_bytes: usize,
+    /// A child that has stopped answering holds nothing up.
+    until: Instant,
 }
 
 impl Recipient {
@@ -101,6 +117,8 @@ impl StateTransfer {
             last_piece_took: Duration::ZERO,
             was_sent_all: false,
             has_caught_up: false,
+            left_before_bytes: 0,
+            brake: None,
         };
         let (keys, slots) = (&turn.state.keys, &turn.state.slots);
         Self {
@@ -123,15 +141,48 @@ impl StateTransfer {
         self.source == source
     }
 
-    pub fn on_inherited(&mut self, now: Instant, child: PartitionId, reached: Reach, leader: NodeId) {
-        if let Some(recipient) =
-            self.recipients.iter_mut().find(|recipient| recipient.id == child && reached > recipient.reached)
-        {
+    pub fn on_inherited(&mut self, child: PartitionId, reached: Reach, leader: NodeId, turn: &Turn<'_>) {
+        if let Some(place) = self.recipients.iter().position(|it| it.id == child && reached > it.reached) {
+            let left_bytes = self.left_bytes(&self.recipients[place], turn);
+            let (recipient, now) = (&mut self.recipients[place], turn.now);
             recipient.last_piece_took =
                 recipient.in_flight.take().map_or(Duration::ZERO, |(first_at, _)| now - first_at);
             (recipient.reached, recipient.leader) = (reached, Some(leader));
             recipient.has_caught_up |= recipient.was_sent_all;
+            self.mind_brake(place, left_bytes, turn);
         }
+    }
+
+    /// A child that lacked `lacked_bytes` has committed a piece.
+    fn mind_brake(&mut self, place: usize, lacked_bytes: usize, turn: &Turn<'_>) {
+        let (recipient, half_a_piece) = (&self.recipients[place], turn.tuning.piece_bytes / 2);
+        let left_bytes = self.left_bytes(recipient, turn);
+        let is_outrun = left_bytes + half_a_piece / 2 > recipient.left_before_bytes
+            && left_bytes > turn.tuning.piece_bytes;
+        let most_left_bytes = match recipient.brake {
+            Some(brake) if left_bytes > brake.most_left_bytes => brake.most_left_bytes,
+            Some(brake) => {
+                let carried_bytes = lacked_bytes.min(brake.most_left_bytes).saturating_sub(left_bytes);
+                brake.most_left_bytes.saturating_sub(carried_bytes / 2).max(half_a_piece)
+            }
+            None if is_outrun => {
+                marks::reached("writes outran a key table's pieces");
+                // Progress counts from here.
+                self.least_left_bytes = usize::MAX;
+                left_bytes
+            }
+            None => return,
+        };
+        self.recipients[place].brake = Some(Brake { most_left_bytes, until: turn.now + *PATIENCE.end() });
+    }
+
+    /// How many entries of records may be in flight, if they have outrun the pieces.
+    pub fn most_entries(&self, turn: &Turn<'_>) -> Option<u64> {
+        let allowed_by = |recipient: &Recipient| {
+            let brake = recipient.brake.filter(|brake| turn.now < brake.until)?;
+            Some(u64::from(self.left_bytes(recipient, turn) <= brake.most_left_bytes))
+        };
+        self.recipients.iter().filter_map(allowed_by).min()
     }
 
     /// The child has opened, so it has all that it needs, from this leader or an earlier one.
@@ -147,8 +198,16 @@ impl StateTransfer {
                 self.recipients[place].in_flight = None;
             } else if recipient.resend_at().is_none_or(|at| turn.now >= at) {
                 marks::reached("key table sent ahead of the seal");
-                let piece = self.piece(recipient, turn.tuning.piece_bytes, turn);
-                let was_sent_all = self.left_bytes(recipient, turn) <= turn.tuning.piece_bytes;
+                let left_bytes = self.left_bytes(recipient, turn);
+                // Writes wait for what is beyond the brake's limit, so that goes sooner.
+                let excess_bytes =
+                    recipient.brake.map_or(0, |it| left_bytes.saturating_sub(it.most_left_bytes));
+                let piece_bytes = turn.tuning.piece_bytes;
+                let piece = self.piece(
+                    recipient,
+                    (piece_bytes + excess_bytes).min(piece_bytes * LARGEST_PIECE),
+                    turn,
+                );
                 let (recipient, signal) =
                     (&mut self.recipients[place], Signal::TransferState(self.intent.clone(), piece));
                 match recipient.leader.take() {
@@ -157,8 +216,11 @@ impl StateTransfer {
                     }
                     None => turn.signal(&self.intent, recipient.id, signal),
                 }
+                if recipient.in_flight.is_none() {
+                    recipient.left_before_bytes = left_bytes;
+                }
                 recipient.on_sent(turn.now);
-                recipient.was_sent_all = was_sent_all;
+                recipient.was_sent_all = left_bytes <= turn.tuning.piece_bytes;
             }
         }
     }

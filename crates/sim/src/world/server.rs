@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidelog_node::{Config, DuplicateNode, LONG_TURN, Node, Wait};
 use tidelog_protocol::net::Endpoint;
 use tidelog_protocol::{Instant, NodeId, Random};
-use tidelog_storage::{Fatal, Job, Lane, MemoryDisk};
+use tidelog_storage::{Done, Fatal, Job, Lane, MemoryDisk};
 
 use super::object_store::StoreJobs;
 use super::{DiskSpeed, World, hand_over};
@@ -26,6 +26,8 @@ pub(super) struct Server {
     pub stalled_until: Instant,
     /// What is added to each job.
     pub disk_handicap: Duration,
+    /// How much it writes, if that is limited. Jobs then share it, first come first served.
+    pub disk_bytes_per_ms: Option<u64>,
     /// What it costs to take in a byte. Unless the node is starved, its turns take no time.
     pub time_per_byte: Duration,
     /// The disk fails until the machine is rebooted, so the node may stop, or may not start.
@@ -58,6 +60,8 @@ pub(super) struct Process {
     /// Each job, by when it ends. It runs then, all at once.
     jobs: Agenda<Job>,
     busy_until: BTreeMap<Lane, Instant>,
+    /// Jobs that have run, by when a disk of limited bandwidth will have taken their bytes.
+    draining: VecDeque<(Instant, Done)>,
     pub store_jobs: StoreJobs,
 }
 
@@ -71,6 +75,7 @@ impl Server {
             process,
             stalled_until,
             disk_handicap,
+            disk_bytes_per_ms: None,
             time_per_byte: Duration::ZERO,
             is_disk_failing,
             is_disk_full,
@@ -104,6 +109,7 @@ impl Process {
             unread,
             jobs,
             busy_until,
+            draining: VecDeque::new(),
             store_jobs: StoreJobs::default(),
         }
     }
@@ -136,10 +142,25 @@ impl Process {
         }
     }
 
-    fn end_jobs(&mut self, moment: Moment) -> Result<(), Fatal> {
+    fn end_jobs(
+        &mut self,
+        moment: Moment,
+        disk: &MemoryDisk,
+        bytes_per_ms: Option<u64>,
+    ) -> Result<(), Fatal> {
         while self.jobs.next_at() <= moment.real {
             let job = self.jobs.pop().expect("one is due");
-            self.node.on_job_done(moment.local, job.run())?;
+            let (lane, before, done) = (job.lane(), disk.written_bytes(), job.run());
+            let micros = bytes_per_ms.map_or(0, |rate| (disk.written_bytes() - before) * 1000 / rate);
+            if lane == Lane::Read || (micros == 0 && self.draining.is_empty()) {
+                self.node.on_job_done(moment.local, done)?;
+            } else {
+                let free_at = self.draining.back().map_or(moment.real, |(at, _)| moment.real.max(*at));
+                self.draining.push_back((free_at + Duration::from_micros(micros), done));
+            }
+        }
+        while let Some((_, done)) = self.draining.pop_front_if(|(at, _)| *at <= moment.real) {
+            self.node.on_job_done(moment.local, done)?;
         }
         Ok(())
     }
@@ -182,7 +203,7 @@ impl World {
             return Ok(Instant::NEVER);
         }
         if server.stalled_until <= moment.real
-            && let Err(fatal) = process.end_jobs(moment)
+            && let Err(fatal) = process.end_jobs(moment, &server.disk, server.disk_bytes_per_ms)
         {
             require!(Sanity, server.is_disk_failing, "{host} stopped: {fatal}");
             tracing::info!("stops: {fatal}");
@@ -214,7 +235,8 @@ impl World {
             self.setup.disk_speed.slower_by(server.disk_handicap),
             &mut self.random,
         );
-        let next_job = process.jobs.next_at().max(server.stalled_until);
+        let drained_at = process.draining.front().map_or(Instant::NEVER, |(at, _)| *at);
+        let next_job = process.jobs.next_at().min(drained_at).max(server.stalled_until);
         let store = server.own_store.as_ref().unwrap_or(&self.objects);
         let next_job = next_job.min(process.store_jobs.begin(moment.real, store, &mut process.node));
         let has_unread = process.wait.clients_at.is_none() && !process.unread.is_empty();

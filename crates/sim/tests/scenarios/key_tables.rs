@@ -1,6 +1,7 @@
 //! Key tables that are large, or change fast, beside the pieces that they are handed on in.
 
 use tidelog_protocol::Versions;
+use tidelog_sim::WriteId;
 
 use crate::script::*;
 
@@ -26,6 +27,57 @@ fn keys_change_faster_than_the_last_piece_may_be_small() {
         }
         s.expect(Promise::Recovery, split.has_reached(Step::Published, s), "it has not split");
         s.succeeds(&split);
+    });
+}
+
+/// Has several pieces' worth of rows change in the time of each commit, until `is_over`.
+fn outrun_the_pieces(s: &mut Stage, is_over: impl Fn(&World) -> bool) -> Vec<WriteId> {
+    let mut writes = Vec::new();
+    while writes.len() < 60_000 && !is_over(s) {
+        for n in (writes.len() as u32..).take(20) {
+            writes.push(s.send(numbered(n % 1000, u64::from(1 + n / 1000))));
+        }
+        s.wait(ms(5));
+    }
+    writes
+}
+
+#[test]
+fn keys_change_faster_than_whole_pieces_can_carry_them() {
+    for is_merge in [false, true] {
+        let scenario = Scenario::of(3, 2).with_nodes(|node| node.tuning.piece_bytes = 4096);
+        scenario.variant(format!("merge {is_merge}")).reaches("writes outran a key table's pieces").play(
+            |s| {
+                save_keys(s, 1000, 0);
+                s.slow_all_disks(ms(50));
+                let reshard = if is_merge { s.merge(P1, P2) } else { s.split(P1) };
+                let writes = outrun_the_pieces(s, |world| reshard.has_reached(Step::Published, world));
+                s.expect(Promise::Recovery, reshard.has_reached(Step::Published, s), "it has not resharded");
+                s.slow_all_disks(ms(1));
+                s.succeeds(&reshard);
+                writes.into_iter().for_each(|write| _ = s.saved(write));
+                // A row that the children lack would have its reading stored again.
+                save_keys(s, 1000, 1);
+            },
+        );
+    }
+}
+
+#[test]
+fn a_child_stops_answering_while_writes_wait_for_its_pieces() {
+    let scenario = Scenario::of(5, 1).with_nodes(|node| node.tuning.piece_bytes = 4096);
+    scenario.reaches("writes outran a key table's pieces").play(|s| {
+        save_keys(s, 1000, 0);
+        s.slow_all_disks(ms(50));
+        let (roll, cut_at) = (s.roll(P1), s.now() + secs(1));
+        s.assume_apart(P1, roll.child());
+        let writes = outrun_the_pieces(s, |world| world.now() >= cut_at);
+        let answers = s.hold(signals!(Inherited));
+        let are_saved = s.comes_true(secs(4), |world| writes.iter().all(|it| world.answer(*it).is_some()));
+        s.expect(Promise::Majority, are_saved, "writes wait for a child that is silent");
+        s.release(answers);
+        s.slow_all_disks(ms(1));
+        s.ends(&roll);
     });
 }
 

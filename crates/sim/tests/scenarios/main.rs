@@ -11,6 +11,7 @@ mod backups;
 mod bad_disks;
 mod balance;
 mod batching;
+mod busy_disks;
 mod clocks;
 mod clones;
 mod coverage;

@@ -323,10 +323,9 @@ fn known_issue_a_starved_cluster_keeps_writes_waiting_for_over_five_seconds() {
     });
 }
 
-/// `journal/bugs/a-full-cluster-kept-a-bad-disk.md`, under "Left".
+/// `journal/bugs/a-full-cluster-kept-a-bad-disk.md`
 #[test]
-#[should_panic(expected = "a node with a bad link keeps its work")]
-fn known_issue_a_cluster_that_has_just_found_itself_full_keeps_work_behind_a_bad_link() {
+fn a_cluster_that_has_just_found_itself_full_moves_work_from_behind_a_bad_link() {
     let scenario = Scenario::of(15, 30).with_nodes(|config| config.storage = Default::default());
     scenario.on_seeds(1).play(|s| {
         let mut fleet = Fleet::start(s, 30, 0);

@@ -46,6 +46,12 @@ impl World {
         self.servers[node].disk_handicap = extra;
     }
 
+    /// From now on a node's disk writes only so much.
+    pub fn throttle_disk(&mut self, node: usize, bytes_per_ms: u64) {
+        tracing::info!("n{node}'s disk writes {bytes_per_ms} bytes a millisecond");
+        self.servers[node].disk_bytes_per_ms = Some(bytes_per_ms);
+    }
+
     /// No disk job ends for this long. Zero ends a stall.
     pub fn stall_disk(&mut self, node: usize, duration: Duration) {
         tracing::info!("n{node}'s disk stalls for {duration:?}");
@@ -82,6 +88,7 @@ impl World {
     /// Ends a stall, slowness, a lack of room and a failure to sync. The last takes a reboot.
     pub fn repair_disk(&mut self, node: usize) {
         self.servers[node].disk_handicap = Duration::ZERO;
+        self.servers[node].disk_bytes_per_ms = None;
         if self.servers[node].stalled_until > self.now {
             self.stall_disk(node, Duration::ZERO);
         }

@@ -20,6 +20,7 @@ pub struct Folder {
     next_inode: Inode,
     /// How many times over the folder has been copied.
     pub copies: u64,
+    pub written_bytes: u64,
     pub capacity_bytes: Option<u64>,
     /// The node that the machine remembers, and how far it had got.
     pub remembered: Option<(NodeId, Option<Tally>)>,

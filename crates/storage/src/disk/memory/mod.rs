@@ -68,6 +68,11 @@ impl MemoryDisk {
         self.folder().used_bytes()
     }
 
+    /// How much has ever been written.
+    pub fn written_bytes(&self) -> u64 {
+        self.folder().written_bytes
+    }
+
     /// Makes every sync fail until the next crash.
     pub fn fail_syncs(&self) {
         self.folder().syncs_fail = true;
@@ -207,6 +212,7 @@ impl Disk for MemoryDisk {
         let file = folder.grow(name, range.end)?;
         file.unsync(range.clone());
         file.bytes[range].copy_from_slice(bytes);
+        folder.written_bytes += bytes.len() as u64;
         Ok(())
     }
 

@@ -1,0 +1,300 @@
+//! How much may wait for the disks, by how long they take over it.
+//!
+//! Votes, seals and the map share one write-ahead log with the records, and an election goes through it five times. Memory
+//! alone would let many seconds' worth gather there. So the disk is timed in *rounds*: each lasts until all that was
+//! queued at its start is durable. The *allowance* is what it gets through in a short round.
+//!
+//! - A slow sync is no queue, and to take less would not shorten it. So a round may always take a third longer than
+//!   one with next to nothing in it.
+//! - Most of a disk's queue comes from other leaders. So while a node's own disk is behind, its round also lasts until its
+//!   followers have stored the round before. Otherwise one slow follower holds nobody back.
+
+use std::time::Duration;
+
+use tidelog_protocol::timing::{RECENT, REQUEST_TIMEOUT};
+use tidelog_protocol::{Instant, PartitionId};
+use tidelog_storage::Store;
+
+use super::Budget;
+
+/// How long a round may take, however quick the syncs are.
+const SHORT_ROUND: Duration = Duration::from_millis(150);
+/// A disk that stores less than this while it is waited for is taken to have slow syncs.
+const LEAST_BYTES_PER_MS: u64 = 2000;
+/// A node leads about one in so many of its replicas. The rest of its allowance is for the other leaders.
+const REPLICAS_FOR_EACH_LED: usize = 3;
+const ROUNDS_AN_ELECTION: u32 = 5;
+/// With so many allowances queued, a follower drops records that a majority has already, and then all records.
+const ALLOWANCES_TO_CATCH_UP: usize = 4;
+const ALLOWANCES_TO_FOLLOW: usize = 16;
+
+/// How far the store has got.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct DiskProgress {
+    written: u64,
+    durable: u64,
+    unsynced_bytes: usize,
+    /// In any file, since the start.
+    stored_bytes: u64,
+}
+
+impl From<&Store> for DiskProgress {
+    fn from(store: &Store) -> Self {
+        Self {
+            written: store.written(),
+            durable: store.durable(),
+            unsynced_bytes: store.unsynced_bytes(),
+            stored_bytes: store.counters().wal_bytes + store.counters().file_bytes,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Round {
+    began: Instant,
+    at_start: DiskProgress,
+    /// How long this node's disk took, and how much it stored meanwhile.
+    own_part: Option<(Duration, u64)>,
+    /// The most that was queued.
+    most_bytes: usize,
+}
+
+pub(crate) struct Pace {
+    budget: Budget,
+    allowance_bytes: usize,
+    /// What the disk takes over a round with no queue.
+    empty_round: Duration,
+    round: Option<Round>,
+    /// What the leaders here have added in this round.
+    proposed_bytes: usize,
+    /// While the disk is behind, their entries of this round, and those of the one before that a follower still lacks.
+    latest: Vec<(PartitionId, u64)>,
+    earlier: Vec<(PartitionId, u64)>,
+    /// Records have had to wait in this round.
+    has_held_back: bool,
+    behind_until: Instant,
+    gives_way_until: Instant,
+}
+
+impl Pace {
+    pub fn new(budget: Budget) -> Self {
+        Self {
+            budget,
+            allowance_bytes: budget.first_allowance(),
+            empty_round: Duration::ZERO,
+            round: None,
+            proposed_bytes: 0,
+            latest: Vec::new(),
+            earlier: Vec::new(),
+            has_held_back: false,
+            behind_until: Instant::default(),
+            gives_way_until: Instant::default(),
+        }
+    }
+
+    /// Call it before anything is proposed in a turn. An entry `is_awaited` while it waits for a follower's disk.
+    pub fn on_turn_begun(
+        &mut self,
+        now: Instant,
+        disk: DiskProgress,
+        is_awaited: impl Fn(PartitionId, u64) -> bool,
+    ) {
+        if let Some(round) = &mut self.round {
+            if disk.durable < round.at_start.written {
+                return;
+            }
+            let (own_time, stored_bytes) = *round
+                .own_part
+                .get_or_insert((now - round.began, disk.stored_bytes - round.at_start.stored_bytes));
+            while self.earlier.pop_if(|(partition, index)| !is_awaited(*partition, *index)).is_some() {}
+            let (round, took) = (*round, now - round.began);
+            if !self.earlier.is_empty() && took < own_time + REQUEST_TIMEOUT {
+                return;
+            }
+            if self.is_behind_in(&round, now) {
+                self.behind_until = now + RECENT;
+            }
+            if self.time_syncs(own_time, stored_bytes, round.most_bytes) {
+                // A sync may have begun just before the entries came, here or at a follower.
+                let began_idle = round.at_start.written == round.at_start.durable + 1;
+                let less_a_sync = took.saturating_sub(self.empty_round);
+                self.fit_allowance(
+                    if began_idle { less_a_sync.max(own_time) } else { less_a_sync },
+                    round.most_bytes,
+                );
+            }
+        }
+        if now < self.gives_way_until {
+            self.allowance_bytes = self.budget.least_allowance();
+        }
+        self.earlier = std::mem::take(&mut self.latest);
+        (self.round, self.proposed_bytes, self.has_held_back) = (None, 0, false);
+    }
+
+    pub fn on_turn_ended(&mut self, now: Instant, disk: DiskProgress) {
+        if disk.written > disk.durable {
+            let round =
+                self.round.get_or_insert(Round { began: now, at_start: disk, own_part: None, most_bytes: 0 });
+            round.most_bytes = round.most_bytes.max(disk.unsynced_bytes);
+        }
+    }
+
+    fn longest_round(&self) -> Duration {
+        SHORT_ROUND.max(self.empty_round * 4 / 3)
+    }
+
+    /// A round that had much in it may have been slow for that, and a queue must not excuse itself. Returns false if syncs
+    /// have just become slow, since the round then says nothing of the allowance.
+    fn time_syncs(&mut self, took: Duration, stored_bytes: u64, queued_bytes: usize) -> bool {
+        let was_light = !self.is_swamped(queued_bytes, took)
+            && (stored_bytes < took.as_millis() as u64 * LEAST_BYTES_PER_MS
+                || (self.allowance_bytes == self.budget.least_allowance()
+                    && queued_bytes <= self.budget.first_allowance()));
+        let is_news = was_light && took > self.longest_round();
+        self.empty_round = if was_light { took } else { self.empty_round.min(took) };
+        !is_news
+    }
+
+    fn fit_allowance(&mut self, took: Duration, bytes: usize) {
+        let (allowance, limit) = (self.allowance_bytes, self.longest_round());
+        let in_time = |bytes: usize| (bytes as f64 * limit.div_duration_f64(took).min(1e6)) as usize;
+        // Records are written again when they are committed, so a larger round is felt only later.
+        let has_no_queue = took < self.empty_round + (limit - self.empty_round) / 4;
+        let most = if has_no_queue { allowance * 2 } else { allowance * 5 / 4 };
+        let fitting = match (took <= limit, self.has_held_back) {
+            (true, true) if has_no_queue => most,
+            (true, true) => in_time(allowance).min(most),
+            (true, false) => in_time(bytes).clamp(allowance, most),
+            (false, false) if bytes <= self.budget.least_allowance() => allowance,
+            (false, _) => in_time(allowance.min(bytes.max(self.proposed_bytes * REPLICAS_FOR_EACH_LED))),
+        };
+        self.allowance_bytes = fitting.min(self.budget.most_allowance()).max(self.budget.least_allowance());
+    }
+
+    /// How much more the leaders here may propose in this round.
+    pub fn room_bytes(&self) -> usize {
+        (self.allowance_bytes / REPLICAS_FOR_EACH_LED).saturating_sub(self.proposed_bytes)
+    }
+
+    /// So much may be proposed for a partition's light callers, room or no room.
+    pub fn light_bytes(&self) -> usize {
+        self.budget.least_allowance() / 24
+    }
+
+    /// Whether a batch may join so many bytes that wait at a leader. More would only wait to be refused.
+    pub fn may_wait(&self, now: Instant, batch_bytes: usize, waiting_bytes: usize) -> bool {
+        !self.is_behind(now) || batch_bytes <= self.light_bytes() || waiting_bytes < self.allowance_bytes
+    }
+
+    /// A leader has proposed so many `bytes`, up to the entry at `index`.
+    pub fn on_proposed(&mut self, now: Instant, (partition, index): (PartitionId, u64), bytes: usize) {
+        self.proposed_bytes += bytes;
+        if bytes > 0 && self.is_behind(now) {
+            self.latest.push((partition, index));
+        }
+    }
+
+    /// A replica here has lost its leader. If the disk is behind, the election gets rounds that are as short as can be.
+    pub fn on_leader_lost(&mut self, now: Instant) {
+        if self.is_behind(now) {
+            self.gives_way_until = now + self.longest_round() * ROUNDS_AN_ELECTION;
+        }
+    }
+
+    /// A leader has records that wait for room.
+    pub fn on_held_back(&mut self) {
+        self.has_held_back = true;
+    }
+
+    /// Whether a follower may take so many bytes of records. An entry of light callers always has room.
+    pub fn may_follow(&mut self, bytes: usize, is_committed: bool, disk: DiskProgress) -> bool {
+        let allowances = if is_committed { ALLOWANCES_TO_CATCH_UP } else { ALLOWANCES_TO_FOLLOW };
+        let has_room =
+            bytes <= self.light_bytes() * 2 || disk.unsynced_bytes < self.allowance_bytes * allowances;
+        self.has_held_back |= !has_room;
+        has_room
+    }
+
+    /// Whether the disk has lately held records back for more than a moment.
+    pub fn is_behind(&self, now: Instant) -> bool {
+        now < self.behind_until || self.round.is_some_and(|round| self.is_behind_in(&round, now))
+    }
+
+    /// A disk that has suddenly become narrow has its queue before any record waits for room.
+    fn is_behind_in(&self, round: &Round, now: Instant) -> bool {
+        let age = now - round.began;
+        (self.has_held_back && age >= SHORT_ROUND * 2 / 3) || self.is_swamped(round.most_bytes, age)
+    }
+
+    fn is_swamped(&self, queued_bytes: usize, age: Duration) -> bool {
+        queued_bytes > self.budget.first_allowance() && age >= REQUEST_TIMEOUT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{at, ms};
+
+    /// Three leaders that always have more share a disk. Gives the time and the bytes of each round.
+    fn flood(pace: &mut Pace, sync: Duration, bytes_per_ms: usize) -> Vec<(Duration, usize)> {
+        let mut now = at(0);
+        let round = |write: u64| {
+            let bytes = pace.room_bytes() * 3;
+            pace.on_proposed(now, (PartitionId(1), write), bytes / 3);
+            pace.on_held_back();
+            pace.on_turn_ended(
+                now,
+                DiskProgress { written: write, durable: write - 1, unsynced_bytes: bytes, stored_bytes: 0 },
+            );
+            let took = sync + ms(1) * (bytes / bytes_per_ms) as u32;
+            now = now + took;
+            pace.on_turn_begun(
+                now,
+                DiskProgress {
+                    written: write,
+                    durable: write,
+                    unsynced_bytes: 0,
+                    stored_bytes: bytes as u64,
+                },
+                |_, _| false,
+            );
+            (took, bytes)
+        };
+        (1..200).map(round).skip(40).collect()
+    }
+
+    fn pace() -> Pace {
+        Pace::new(Budget::new(512 << 20))
+    }
+
+    #[test]
+    fn rounds_stay_short_on_a_narrow_disk_however_long_the_flood_lasts() {
+        let mut pace = pace();
+        let rounds = flood(&mut pace, ms(1), 10_000);
+        assert!(rounds.iter().all(|(took, _)| (ms(100)..=ms(200)).contains(took)), "{rounds:?}");
+        assert!(pace.is_behind(at(20_000)));
+    }
+
+    #[test]
+    fn a_slow_sync_is_not_taken_for_a_queue() {
+        let mut pace = pace();
+        flood(&mut pace, ms(1), 200_000);
+        let rounds = flood(&mut pace, ms(300), 200_000);
+        assert!(rounds.iter().all(|(took, bytes)| *took < ms(500) && *bytes > 15 << 20), "{rounds:?}");
+    }
+
+    #[test]
+    fn a_quick_disk_is_not_behind() {
+        let mut pace = pace();
+        flood(&mut pace, ms(1), 10_000_000);
+        assert!(!pace.is_behind(at(0)));
+    }
+
+    #[test]
+    fn a_follower_with_a_long_queue_takes_only_light_entries() {
+        let (mut pace, long) =
+            (pace(), DiskProgress { written: 9, durable: 1, unsynced_bytes: 20 << 20, stored_bytes: 0 });
+        assert_eq!([1000, 100_000].map(|bytes| pace.may_follow(bytes, true, long)), [true, false]);
+    }
+}

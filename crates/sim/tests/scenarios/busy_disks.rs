@@ -1,0 +1,175 @@
+//! Disks that take less than is offered: `journal/bugs/votes-queued-behind-records.md`. The sizes are a real node's.
+
+use std::time::Duration;
+
+use tidelog_node::Purpose;
+use tidelog_protocol::Autoscale;
+use tidelog_sim::{Producer, WriteId};
+
+use crate::script::*;
+
+const RECORD_BYTES: usize = 16_000;
+const STEP: Duration = ms(20);
+
+fn at_full_size(nodes: usize, partitions: u32) -> Scenario {
+    Scenario::of(nodes, partitions).with_nodes(|config| config.storage = Default::default()).on_seeds(1)
+}
+
+/// Gateways that offer a steady rate of large records, and one with a small record now and then.
+struct Flood {
+    heavy: Vec<Producer>,
+    light: Producer,
+    records_a_step: u32,
+    steps: u32,
+    writes: Vec<WriteId>,
+}
+
+impl Flood {
+    fn start(s: &mut Stage, gateways: usize, megabytes_per_s: u32) -> Self {
+        let mut gateway = || s.add_gateway(&[STREAM], Default::default(), None)[0];
+        let (heavy, light) = ((0..gateways).map(|_| gateway()).collect(), gateway());
+        s.wait(secs(3));
+        Self { heavy, light, records_a_step: megabytes_per_s * 5 / 4, steps: 0, writes: Vec::new() }
+    }
+
+    /// Gives the light gateway's writes.
+    fn go_on(&mut self, s: &mut Stage, duration: Duration) -> Vec<WriteId> {
+        let (end, mut light_writes) = (s.now() + duration, Vec::new());
+        while s.now() < end {
+            self.steps += 1;
+            for n in (self.steps * self.records_a_step..).take(self.records_a_step as usize) {
+                let reading = Reading { padding_bytes: RECORD_BYTES, ..Van(n % 4000).into() };
+                self.writes.extend(s.write(self.heavy[n as usize % self.heavy.len()], reading, None));
+            }
+            light_writes.extend(s.write(self.light, Van(4000 + self.steps), None));
+            s.wait(STEP);
+        }
+        light_writes
+    }
+
+    fn saved_bytes(&self, s: &Stage) -> usize {
+        self.writes.iter().filter(|write| s.answer(**write).is_some()).count() * RECORD_BYTES
+    }
+}
+
+fn longest_wait(s: &Stage, writes: &[WriteId]) -> Duration {
+    writes.iter().map(|write| s.wait_of(*write).unwrap_or(Duration::MAX)).max().unwrap_or_default()
+}
+
+/// The flood goes on throughout. It must not be stopped either: `least_megabytes` are saved in the 8 s before the death.
+fn a_node_dies_in_a_flood(s: &mut Stage, mut flood: Flood, least_megabytes: usize) {
+    let (saved_before, before) = (flood.saved_bytes(s), flood.go_on(s, secs(8)));
+    let (megabytes, leader) = ((flood.saved_bytes(s) - saved_before) >> 20, s.leader(P1));
+    s.expect(Promise::Overload, megabytes >= least_megabytes, format_args!("it saves {megabytes} MiB"));
+    s.kill_silently(leader);
+    let after = flood.go_on(s, secs(4));
+    flood.go_on(s, secs(1));
+    let are_saved = before.iter().all(|write| s.answer(*write).is_some());
+    s.expect(Promise::Majority, are_saved, "a small write waits for over 5 s after the death");
+    flood.go_on(s, secs(4));
+    let wait = longest_wait(s, &after);
+    s.expect(Promise::Majority, wait <= secs(5), format_args!("a small write waits for {wait:?}"));
+    s.slow_all_disks(ms(1));
+    s.nodes().for_each(|node| s.repair_disk(node));
+}
+
+#[test]
+fn a_node_dies_while_narrow_disks_are_flooded() {
+    for (nodes, partitions) in [(3, 4), (4, 64)] {
+        at_full_size(nodes, partitions).variant(format!("{partitions} partitions")).play(|s| {
+            let flood = Flood::start(s, 4, 24);
+            s.nodes().for_each(|node| s.throttle_disk(node, 6000));
+            a_node_dies_in_a_flood(s, flood, 20);
+        });
+    }
+}
+
+#[test]
+fn a_node_dies_while_disks_with_slow_syncs_are_flooded() {
+    at_full_size(5, 16).play(|s| {
+        let flood = Flood::start(s, 4, 48);
+        s.slow_all_disks(ms(300));
+        a_node_dies_in_a_flood(s, flood, 50);
+    });
+}
+
+/// A majority could do without the narrowest, which would then have all that time to make up.
+#[test]
+fn a_node_dies_after_a_long_flood_of_unequal_disks() {
+    at_full_size(4, 16).play(|s| {
+        let mut flood = Flood::start(s, 4, 24);
+        s.nodes().for_each(|node| s.throttle_disk(node, 6000 - 600 * node as u64));
+        flood.go_on(s, secs(20));
+        a_node_dies_in_a_flood(s, flood, 15);
+    });
+}
+
+#[test]
+fn a_node_dies_in_a_flood_after_another_has_come_back() {
+    at_full_size(3, 16).play(|s| {
+        let mut flood = Flood::start(s, 4, 24);
+        s.nodes().for_each(|node| s.throttle_disk(node, 6000));
+        let [_, returning, _] = s.members(P1);
+        flood.go_on(s, secs(2));
+        s.kill(returning);
+        flood.go_on(s, secs(3));
+        s.start(returning);
+        a_node_dies_in_a_flood(s, flood, 10);
+    });
+}
+
+#[test]
+fn one_narrow_disk_holds_no_other_leader_back() {
+    at_full_size(3, 1).play(|s| {
+        let mut flood = Flood::start(s, 4, 12);
+        let [_, narrow, _] = s.members(P1);
+        s.throttle_disk(narrow, 3000);
+        let light_writes = flood.go_on(s, secs(6));
+        s.wait(ms(500));
+        let (megabytes, wait) = (flood.saved_bytes(s) >> 20, longest_wait(s, &light_writes));
+        let complaint = format_args!("it saves {megabytes} MiB, and a small write waits for {wait:?}");
+        s.expect(Promise::Overload, megabytes >= 65 && wait < secs(1), complaint);
+        s.repair_disk(narrow);
+    });
+}
+
+/// One gateway has too little to fill the nodes' memory, which used to be the only sign of it.
+#[test]
+fn partitions_are_not_merged_while_narrow_disks_hold_producers_back() {
+    let autoscale =
+        Autoscale { min: 1, max: 8, records_per_s: Some(100.0), bytes_per_s: None, merge_delay: secs(4) };
+    for bytes_per_ms in [1000, 3000] {
+        let scenario = at_full_size(3, 8).with_stream(|stream| stream.autoscale = Some(autoscale));
+        scenario.variant(format!("{bytes_per_ms} kB/s")).play(|s| {
+            let mut flood = Flood::start(s, 1, 12);
+            flood.go_on(s, secs(1));
+            s.nodes().for_each(|node| s.throttle_disk(node, bytes_per_ms));
+            flood.go_on(s, secs(25));
+            s.expect(Promise::Overload, s.map().intents_begun() == 0, "it has resharded under a steady load");
+            s.nodes().for_each(|node| s.repair_disk(node));
+        });
+    }
+}
+
+/// Its request leaves late, and its next sync is as quick as any.
+#[test]
+fn a_candidate_whose_disk_was_busy_waits_for_its_votes() {
+    Scenario::of(3, 3).play(|s| {
+        let mut fleet = Fleet::start(s, 3, 0);
+        let [leader, one, other] = s.members(P1);
+        let term = |s: &Stage| s.replicas_of(P1.into()).filter_map(|(_, it)| it.leading_term).max();
+        let old_term = term(s);
+        s.slow_all_disks(ms(300));
+        fleet.send_for(s, secs(2));
+        let asked = s.count(raft_to(Purpose::Campaign, P1));
+        s.kill(leader);
+        while asked.get() < 2 {
+            fleet.send_for(s, ms(10));
+        }
+        [one, other].into_iter().for_each(|node| s.stall_disk(node, ms(900)));
+        fleet.send_for(s, secs(6));
+        let terms = term(s).zip(old_term).map(|(new, old)| new - old);
+        s.expect(Promise::Majority, terms == Some(1), format_args!("the election takes {terms:?} terms"));
+        s.slow_all_disks(ms(1));
+    });
+}
