@@ -1,11 +1,19 @@
 //! A slot's offsets jump at a restore. Retention then deletes the records before the jump, and it is still no gap.
 
 use tidelog_client::{Client, Fetch, FetchError, ReaderMemory};
+use tidelog_protocol::{Partitioner, Slots};
 
 use crate::support::{PATIENCE, TestCluster, eventually};
 
+/// As many go to each of two slots, so that a slot's offsets are below its partition's.
 fn save(cluster: &TestCluster, count: usize) {
-    cluster.tidelog("produce s").input("van 1\n".repeat(count)).succeeds();
+    let slots = Slots::new(2, Partitioner::Murmur2).unwrap();
+    let van_of =
+        |slot| (0..).map(|n| format!("van-{n}")).find(|it| slots.of_key(it.as_bytes()) == slot).unwrap();
+    cluster
+        .tidelog("produce s")
+        .input(format!("{} 1\n{} 1\n", van_of(0), van_of(1)).repeat(count))
+        .succeeds();
 }
 
 fn roll(cluster: &TestCluster) {
@@ -36,7 +44,7 @@ async fn only_a_consumer_that_has_missed_records_is_out_of_range_after_a_restore
     let (mut old, mut new) = (TestCluster::planned(1), TestCluster::planned(1));
     let url = format!("file://{}", old.folder().join("store").display());
     old.up_with(&["--object-store".into(), url.clone()]).unwrap();
-    old.tidelog("stream create s --slots 1 --replicas 1").succeeds();
+    old.tidelog("stream create s --slots 2 --partitions 1 --replicas 1").succeeds();
     save(&old, 10);
     roll(&old);
     eventually("it is archived", || {
