@@ -26,8 +26,8 @@ def open_kafka_ports(s, nodes=None):
 class Topic:
     """A context: the load runs inside it, and every reader reaches the end as it is left."""
 
-    def __init__(self, s, *flags, assignor="range", settings=()):
-        self._settings = dict(settings)
+    def __init__(self, s, *flags, assignor="range", settings=(), without_id=()):
+        self._settings, self._without_id = dict(settings), dict(without_id)
         self._s, self._cli, self._record = s, s.cli, s.record
         self._hosts = [node.host for node in s.cluster.nodes]
         self._member_settings = {**SESSION, "partition.assignment.strategy": assignor, "socket.timeout.ms": 2500}
@@ -41,7 +41,7 @@ class Topic:
             self._begin(self._produce, "i", IDEMPOTENT),
             self._begin(self._produce, "w", IDEMPOTENT | {"client.id": "audit-wide", "compression.type": "lz4"}),
             self._begin(self._produce, "h", IDEMPOTENT | IMPATIENT | {"compression.type": "zstd"}),
-            self._begin(self._produce, "u", {"acks": 1}),
+            self._begin(self._produce, "u", {"acks": 1} | self._without_id),
             self._begin(self._produce, "n", None),
             self._begin(self._produce_in_stints),
         ]

@@ -47,14 +47,26 @@ def kafka_cuts(s):
             time.sleep(2)
 
 
-@scenario(**WITH_KAFKA)
-def kafka_reset_connections(s):
-    """Answers are lost all the time, so producers keep sending again what is stored, across reshards."""
-    # By default librdkafka waits up to 10 s before it dials a node that keeps dropping it, as docs/kafka.md warns.
-    with Topic(s, settings={"reconnect.backoff.max.ms": 1000}):
+def _reset_connections(s, **how):
+    with Topic(s, **how):
         for _ in range(40):
             s.cluster.reset_connections(s.random.choice(s.cluster.nodes))
             time.sleep(s.random.uniform(0.1, 1))
+
+
+@scenario(**WITH_KAFKA)
+def kafka_reset_connections(s):
+    """Answers are lost all the time, so producers keep sending again what is stored, across reshards.
+
+    librdkafka is on its defaults. The producer without an id may then wait up to 10 s, which is a known issue.
+    """
+    _reset_connections(s)
+
+
+@scenario(**WITH_KAFKA)
+def kafka_reset_connections_as_advised(s):
+    """The same, but the producer without an id has the setting that docs/kafka.md advises."""
+    _reset_connections(s, without_id={"reconnect.backoff.max.ms": 1000})
 
 
 @scenario(nodes=3, **WITH_KAFKA)

@@ -15,3 +15,15 @@ It also refused a single batch, and two runs of the audit had acks without an of
 **What is left.** Java waits out the request that it has in flight. A client that is using no other node cannot be reached, nor one that sends nothing because it is about to raise its epoch.
 One of the review's scripts is always in that state now, since its keys are [refused](one-key-in-two-slots.md), unless it is given `partitioner=murmur2_random`. And librdkafka's own pause before it redials a node
 that keeps resetting its connections still grows to 10 s.
+
+## librdkafka's pause after resets
+
+While it pauses, it asks another node who leads, about every second. So a node that is [asked the same for a second](../../crates/kafka/src/departures.rs), by a consumer or an idempotent producer, now says that it leads every slot itself.
+With one node's connections reset for 20 s, the longest write fell from 7.8 s to 0.2 s. The test is `test_a_node_leads_every_slot_for_an_idempotent_producer_that_keeps_asking`.
+
+**Cost.** Such a client uses one node until it next asks, which by default is five minutes. If that node freezes meanwhile, no other can prompt it. One that asks every second or two by habit keeps changing nodes.
+
+**What is left.** A producer without an id is not moved. The node cannot see which leader it lacks, so it would take slots from sound ones too, and give all of them back later with no fault in sight. Each move
+[can reorder records](a-planned-stop-doubled-kafka-records.md), which is worse than the wait. Listing the node under a new id moves slots just as much, and to drop that id later would double what was in flight.
+Besides, KafkaJS sends an empty request and reports success when one address has two ids, as a test's proxy showed. On librdkafka's defaults, the audit's `kafka-reset-connections` passed two seeds of three,
+and in the third only that producer was late, at 6.2 s. A client that writes to no other node is not known to be idempotent there, and waits too.

@@ -20,3 +20,8 @@ The client had kept a stand-in from an earlier stop. At this one it asked who le
 handover, and it went on at the second without waiting for the answer. Nothing in a batch without a producer id says what it follows, so no node can put that right. Idempotent producers are not affected.
 `test_a_producer_without_an_id_keeps_its_order_when_its_slot_moves_to_another_node` is expected to fail.
 The first test above failed if its client was held up for as long as the node lingers, since it gave up at a failed send with answers still unread. It now reads them.
+
+**Why that has no fix.** The first batch is unread at node A, and the second reaches node B. B sees the same as when a new producer sends its first batch, while A is slow, frozen, or behind a slow link from the client.
+If B stores it, nothing that A does later is right: to store the first reorders it, to refuse it has it sent again and reorders it too, and to drop it loses it. So B would have to hold every producer's first batch until it knew that
+no node had an earlier one on its way, and no node can know what is still in the network. Fencing older connections only chooses the refusal. A refusal by B, as [KafkaJS gets](kafkajs-reused-its-numbers.md), shows nothing either:
+librdkafka sends the second again without waiting for the first, and a batch behind it overtakes it. Never moving a slot would avoid it, but a node that stops must give its slots up, and no node knows whom a client has for leader now.

@@ -7,3 +7,4 @@ in its turn fetched a run, took one page of it, and left it to be kept for a sec
 one run, the queue moved at one read a second. Readers that restart often could do the same to a cache of any size.
 
 Reads are now cancelled when their subscription ends. The scenario is `readers_that_have_gone_do_not_hold_up_the_next`.
+That a run which is already fetched makes way too is shown by `a_run_that_is_left_half_read_does_not_hold_up_the_next_reader`: twelve readers take 0.15 s, and 11 s without it.

@@ -98,5 +98,10 @@ class Connection:
     def count_brokers(self, topic):
         return struct.unpack_from(">i", self.ask(3, 0, array([text(topic)])))[0]
 
+    def leaders(self, topic, slots):
+        """The brokers that lead any of its slots."""
+        answer = self.ask(3, 7, array([text(topic)]) + b"\0")
+        return {leader for _, _, leader, *_ in struct.iter_unpack(">h8i", answer[-34 * slots :])}
+
     def count_groups(self):
         return struct.unpack_from(">hi", self.ask(16, 0, b""))[1]

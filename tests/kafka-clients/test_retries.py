@@ -95,3 +95,15 @@ def test_librdkafka_doubles_nothing_when_it_raises_its_epoch_with_answers_lost(s
         assert producer.flush(120) == 0
     assert values(site, topic) == ["before", "a", "b", "c", "after"]
     assert outcomes["after"] is None and {outcomes[it] for it in "abc"} <= {None, "UNKNOWN"}
+
+
+def test_a_node_leads_every_slot_for_an_idempotent_producer_that_keeps_asking(site):
+    """librdkafka does so while it waits to dial a leader. One without an id could overtake itself."""
+    topic, numbered, plain = site.create("stuck", 12), Connection(site.nodes), Connection(site.nodes)
+    assert numbered.produce(topic, batch("numbered", numbered.producer_id(), 0))[0] == 0
+    assert plain.produce(topic, batch("plain"))[0] == 0
+
+    def counts():
+        return [len(it.leaders(topic, 12)) for it in (numbered, plain)]
+
+    wait_for(lambda: counts() == [1, 3], counts, 30)

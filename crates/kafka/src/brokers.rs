@@ -87,6 +87,11 @@ impl Cluster {
         }
     }
 
+    /// Has this node lead every slot, if it can be used. The client has shown that it can reach it.
+    pub fn lead_from_here(&mut self) {
+        self.own.into_iter().for_each(|own| self.entry_nodes = vec![own]);
+    }
+
     /// Whether the client may take this node for its entry node. One that finds itself unusable cannot tell.
     pub fn may_be_entry_node(&self) -> bool {
         self.own.is_none_or(|own| own == self.entry_nodes[0])

@@ -19,6 +19,9 @@ use crate::lock;
 
 /// A client may well put its question to the frozen node, so it is prompted more than once.
 const NEWS_FOR: Duration = Duration::from_secs(4);
+/// A client that keeps asking the same question this often, for this long, cannot use the answer.
+const ASKS_AGAIN_WITHIN: Duration = Duration::from_millis(2500);
+const STUCK_AFTER: Duration = Duration::from_millis(900);
 
 /// KafkaJS would join its group afresh, and repeat what it had not committed. It has a single entry node anyway.
 const FIRST_FETCH_TO_PROMPT: i16 = 12;
@@ -38,12 +41,27 @@ struct Seen {
 /// When one connection's client last asked who leads, and when it was last looked at for a prompt.
 #[derive(Default)]
 pub(crate) struct Prompts {
-    pub informed_at: Option<Instant>,
+    informed_at: Option<Instant>,
     /// Whether its client can send again what it has in flight, with no harm. That is unknown until it reads or writes.
     pub may_repeat: Option<bool>,
     checked_at: Option<Instant>,
+    /// A checksum of the topics that it last asked about, and since when it has kept asking about those.
+    question: Option<(u64, Instant)>,
     /// The batch that was refused for the last one, until it comes again, and when that was.
     batch: Option<((StreamId, u32), Sequence, Instant)>,
+}
+
+impl Prompts {
+    /// Its client has asked who leads these topics. Returns whether it is stuck, and would come to no harm here.
+    ///
+    /// librdkafka asks every second while it has no connection to a leader. That one may be sound, and the client only
+    /// pausing before it dials, for up to 10 s. A producer without an id could overtake itself if its slots moved.
+    pub fn on_question(&mut self, now: Instant, topics: u64) -> bool {
+        let is_soon = self.informed_at.replace(now).is_some_and(|at| now - at <= ASKS_AGAIN_WITHIN);
+        self.question.take_if(|(before, _)| !is_soon || *before != topics);
+        let (_, since) = self.question.get_or_insert((topics, now));
+        now - *since >= STUCK_AFTER && self.may_repeat == Some(true)
+    }
 }
 
 impl Seen {
@@ -118,4 +136,23 @@ fn should_prompt(cx: &Context, first_version: i16) -> bool {
     drop((prompts, seen));
     let cluster = Cluster::new(Brokers::clone(&brokers), cx.connection.peer, &cx.client_id);
     cluster.passed_over.iter().any(|address| news.contains(address))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_client_that_may_repeat_and_keeps_asking_the_same_is_stuck() {
+        let start = Instant::now();
+        let ask = |may_repeat, questions: &[(u64, u64)]| {
+            let mut prompts = Prompts { may_repeat, ..Prompts::default() };
+            questions.iter().fold(false, |_, (ms, topics)| {
+                prompts.on_question(start + Duration::from_millis(*ms), *topics)
+            })
+        };
+        let again = [(0, 7), (1000, 7)];
+        assert_eq!([Some(true), Some(false), None].map(|it| ask(it, &again)), [true, false, false]);
+        assert_eq!([(100, 7), (1000, 8), (60_000, 7)].map(|it| ask(Some(true), &[(0, 7), it])), [false; 3]);
+    }
 }

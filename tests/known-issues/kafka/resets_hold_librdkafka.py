@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """One node's Kafka connections are reset every half second for 20 s. librdkafka's pause before it dials grows to 10 s.
 
+An idempotent producer is led elsewhere meanwhile. This one has no id.
+
 Right (P4): no write waits over 5 s, on the client's defaults. The seconds before the fault are the control.
 Needs confluent-kafka, and the right to run `ss --kill`.
 """
@@ -39,7 +41,7 @@ def worst_wait(producer, trouble):
 def main():
     with Cluster() as cluster:
         cluster.create("readings", 12, "--partitions", 3)
-        producer = Producer({"bootstrap.servers": cluster.bootstrap, "enable.idempotence": True, "log_level": 0})
+        producer = Producer({"bootstrap.servers": cluster.bootstrap, "log_level": 0})
         need(worst_wait(producer, lambda: time.sleep(3)) < 5, "the control was slow")
         worst = worst_wait(producer, lambda: resets(cluster))
     return worst > 5, f"a write waited {worst:.1f} s; {load()}"

@@ -13,6 +13,7 @@ use kafka_protocol::messages::metadata_response::{
 use kafka_protocol::messages::{
     DescribeClusterRequest, DescribeClusterResponse, MetadataRequest, MetadataResponse, TopicName,
 };
+use twox_hash::XxHash3_64;
 use uuid::Uuid;
 
 use crate::brokers::{Broker, Cluster};
@@ -33,10 +34,14 @@ type Found = Result<Topic, MetadataResponseTopic>;
 
 /// No topic is made by being asked for, since its number of slots could never be changed.
 pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> MetadataResponse {
-    lock(&cx.connection.prompts).informed_at = Some(Instant::now());
+    let names = request.topics.iter().flatten().flat_map(|it| &it.name);
+    let question = names.fold(0, |sum, name| sum ^ XxHash3_64::oneshot(name.as_bytes()));
+    let is_stuck = lock(&cx.connection.prompts).on_question(Instant::now(), question);
     let mut cluster = cx.cluster().await;
     if cx.version <= LATEST_OF_KAFKAJS {
         cluster.keep_one_entry_node();
+    } else if is_stuck {
+        cluster.lead_from_here();
     }
     let names_topics = request.topics.as_ref().is_some_and(|named| !named.is_empty());
     let idle = still_listed(cx, std::mem::take(&mut cluster.unusable), names_topics);

@@ -1,9 +1,9 @@
 //! Nodes let history go only once the store has it for good, whatever the store and the nodes do meanwhile.
 
 use tidelog_client::Error;
-use tidelog_protocol::PartitionId;
 use tidelog_protocol::wire::AdminChange;
-use tidelog_sim::{Progress, Service};
+use tidelog_protocol::{HashRange, PartitionId};
+use tidelog_sim::{Closing, Progress, Service};
 
 use crate::script::*;
 
@@ -269,6 +269,40 @@ fn readers_that_have_gone_do_not_hold_up_the_next() {
         s.set_store(Service::GOOD);
         let has_finished = s.comes_true(secs(10), |world| *world.progress(reader) == Progress::Finished);
         s.expect(Promise::Recovery, has_finished, "the reader waits behind those that have gone");
+    });
+}
+
+/// The cache has room for one run. Each reader has other hashes, and goes when it has had a little of its own.
+#[test]
+fn a_run_that_is_left_half_read_does_not_hold_up_the_next_reader() {
+    let scenario = archiving(3, 1).with_nodes(|config| {
+        (config.tiering.cache_bytes, config.tiering.page_bytes, config.tiering.chunk_bytes) =
+            (64, 1, 16 << 20);
+    });
+    scenario.play(|s| {
+        let writes: Vec<_> =
+            (0..1200).map(|van| s.send(Reading { padding_bytes: 4000, ..Van(van).into() })).collect();
+        writes.into_iter().for_each(|write| _ = s.answer_to(write));
+        s.rolled(P1);
+        s.until("no node has it", |it| {
+            it.nodes().all(|node| it.id_of(node).is_some_and(|id| !it.map().should_hold(id, P1)))
+        });
+        s.wait(secs(1));
+        let (since, mut readers) = (s.now(), Vec::new());
+        for range in HashRange::ALL.slices(12) {
+            let options = ReaderOptions { range, buffer_bytes: 8 << 10, ..ReaderOptions::default() };
+            let reader = s.read(options);
+            s.until("it has a record", |world| !world.output(reader).is_empty());
+            s.pause(Host::Consumer(reader));
+            s.break_connections(Host::Consumer(reader), Closing::Hangup);
+            readers.push(reader);
+        }
+        s.expect(
+            Promise::Recovery,
+            s.now() - since < secs(4),
+            "each reader waits a second for the last one's run",
+        );
+        readers.into_iter().for_each(|reader| s.resume(Host::Consumer(reader)));
     });
 }
 
