@@ -16,3 +16,17 @@ A node that has clients checks one node of each other zone every second, since i
 
 **Cost.** Those pings, and a connection for them, where another zone has more than three nodes. When three nodes of one zone die together, the zone can seem lost for a second or so,
 and Kafka's clients may then change brokers for nothing.
+
+## Cuts that follow no zone
+
+We then made the same cuts in a cluster whose nodes name no zones, and found two waits that never ended.
+
+- **An entry node kept sending to the one replica on its own side,** which had no leader, though other nodes reached all three. It had a peer relay only if it reached no replica at all. Five nodes are enough to show it.
+  It now does so if most replicas are down and the rest have refused, and keeps that peer until it refuses too. Scenarios: `an_entry_node_goes_round_a_follower_that_is_on_its_own_side_of_a_cut` and `writes_get_round_a_cut_that_follows_no_zone`.
+- **One node in eight of the smaller side kept its Kafka port open,** since half of its twelve witnesses were on that side by chance. If three to six are lost, it now asks 48. It also asks them at once, and not at its next maintenance.
+
+The mutant that took out a probe's check of its acks' way is gone. Zones and the check at each forwarding node now cover for that rule, and no scenario that we could write failed without it.
+
+**Left.** With 40 nodes cut from 40 others in no zones, about one write in a thousand waits 5 to 9 s. Relays are tried in turn, and each on the wrong side takes 1.4 s to find that out.
+Probes through several at once would cure it, but a refusal from one would then pause a producer that another is serving. Going straight to a peer that has never refused would send
+all traffic the long way after any slow election. Neither was built. `known_issue_a_wide_cut_that_follows_no_zone_can_hold_a_write_for_over_five_seconds` shows it.

@@ -27,3 +27,4 @@ last for three more rounds, and some get worse: [`lasting.rs`](../../crates/sim/
 
 - **A reader waited for ever on a holder with a stalled disk,** if retention deleted the partition meanwhile. It asked where the partition ended, and took "no longer exists" for no answer.
   It now leaves that holder. Test: `a_reader_leaves_a_stranded_holder_of_a_tail_that_retention_has_deleted`.
+- **A slow disk stayed slow for a minute after it was repaired.** That was the simulator's fault: jobs that were queued had been given their times already. They now end with the one that is running.

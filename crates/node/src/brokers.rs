@@ -27,7 +27,7 @@ pub(crate) fn is_isolated(map: &Map, cx: &Context) -> bool {
         lost.count() > health.connected().filter(|peer| health.is_reachable(*peer)).count()
     };
     let has_lost_most_witnesses = || {
-        let count = |is_so: &dyn Fn(&NodeId) -> bool| cx.router.witnesses().filter(is_so).count();
+        let count = |is_so: &dyn Fn(&NodeId) -> bool| cx.router.witnesses(health).filter(is_so).count();
         count(&|node| !health.is_reachable(*node)) > count(&|node| health.is_connected(*node))
     };
     let has_lost_most_zones = || {
@@ -37,9 +37,12 @@ pub(crate) fn is_isolated(map: &Map, cx: &Context) -> bool {
 }
 
 /// While most voters are out of reach, it keeps trying them and its witnesses. Otherwise it would forget that they are lost.
-pub(crate) fn check_isolation(map: &Map, cx: &mut Context) {
-    if !cx.peers.health().reaches_most_voters() {
-        let doubted: Vec<_> = cx.router.witnesses().chain(map.voters().iter().copied()).collect();
+/// Those that it has yet to try do not wait until it `is_maintenance`.
+pub(crate) fn check_isolation(map: &Map, cx: &mut Context, is_maintenance: bool) {
+    let health = cx.peers.health();
+    if !health.reaches_most_voters() {
+        let all = cx.router.witnesses(health).chain(map.voters().iter().copied());
+        let doubted: Vec<_> = all.filter(|node| is_maintenance || !health.knows(*node)).collect();
         doubted.into_iter().for_each(|node| cx.peers.check(node));
     }
 }

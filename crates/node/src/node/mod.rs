@@ -219,6 +219,7 @@ impl Node {
         let now = self.cx.now.instant;
         let late_by = now - self.tick_at;
         self.load.on_tick(now, self.tick_at);
+        brokers::check_isolation(self.map.map(), &mut self.cx, now >= self.maintenance_at);
         if now >= self.maintenance_at {
             self.maintenance_at = now + MAINTENANCE_EVERY;
             self.maintain(net);
@@ -236,7 +237,6 @@ impl Node {
         cx.peers.maintain(map, self.reporter.is_heard(cx.now.instant, map));
         cx.suspicion.save_watermarks(&mut cx.peers, &mut cx.store);
         cx.router.maintain(cx.now.instant);
-        brokers::check_isolation(map, cx);
         cx.peers.sample_zones(self.clients.count() > 0);
         cx.store.save_commits();
         cx.store.tick();

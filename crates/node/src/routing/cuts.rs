@@ -17,6 +17,8 @@ const CHECKED_AT_ONCE: usize = 5;
 /// In a small cluster, every node may be checked at once.
 const FEWEST_STRANGERS: usize = 16;
 const WITNESSES: usize = 12;
+/// A cut that follows no zone can leave half of so few on the smaller side, by chance.
+const WITNESSES_IN_DOUBT: usize = 4 * WITNESSES;
 
 impl Router {
     /// A node to take a message to one that is down. One drawn at random is often on this side of the cut.
@@ -38,9 +40,16 @@ impl Router {
     }
 
     /// A few other nodes, drawn evenly from the zones. A node's own peers are mostly in its cell, and so on its side.
-    pub fn witnesses(&self) -> impl Iterator<Item = NodeId> {
+    /// If some of those are lost but not most, there are more.
+    pub fn witnesses(&self, health: &Detector) -> impl Iterator<Item = NodeId> {
+        let lost = self.drawn_evenly(WITNESSES).filter(|node| !health.is_reachable(*node)).count();
+        let is_in_doubt = (WITNESSES / 4..=WITNESSES / 2).contains(&lost);
+        self.drawn_evenly(if is_in_doubt { WITNESSES_IN_DOUBT } else { WITNESSES })
+    }
+
+    fn drawn_evenly(&self, count: usize) -> impl Iterator<Item = NodeId> + use<> {
         let others: Vec<_> = self.by_zone.iter().copied().filter(|node| *node != self.me).collect();
-        let (count, shift) = (WITNESSES.min(others.len()), self.me.0 as usize % others.len().max(1));
+        let (count, shift) = (count.min(others.len()), self.me.0 as usize % others.len().max(1));
         (0..count).map(move |n| others[(shift + n * others.len() / count) % others.len()])
     }
 
@@ -62,6 +71,14 @@ impl Router {
     pub fn referral(&mut self, group: &[NodeId], health: &Detector) -> Option<NodeId> {
         let lost: Vec<_> = group.iter().copied().filter(|member| seems_lost(*member, health)).collect();
         lost.choose(&mut self.random).copied().filter(|_| lost.len() > group.len() / 2)
+    }
+
+    /// Whether most of `replicas` are down, and the rest have lately found no leader. Some third node may reach them all.
+    pub(super) fn is_on_the_wrong_side(&self, replicas: &[NodeId], health: &Detector) -> bool {
+        let mut within_reach = replicas.iter().filter(|node| health.is_reachable(**node));
+        !self.refusals.is_empty()
+            && within_reach.clone().count() <= replicas.len() / 2
+            && within_reach.all(|node| self.refusals.contains_key(node))
     }
 
     /// The members of `group` to check at once. Trying them in turn would take longer than a client stays.

@@ -74,14 +74,29 @@ pub(crate) struct Router {
     refusals: FastMap<NodeId, Instant>,
     /// For each entry node, the peer that last brought a request of its, and when.
     ways_back: FastMap<NodeId, (NodeId, Instant)>,
+    /// The peer that relays what this node can deliver in no other way.
+    stand_in: Option<NodeId>,
     /// How many nodes that were no peers have been up for a check, and since when.
     strangers_checked: (Instant, usize),
 }
 
 impl Router {
     pub fn new(me: NodeId, topology: Box<dyn Topology>, random: Random) -> Self {
-        let (nodes, by_zone, leaders, probed, refusals, ways_back, strangers_checked) = Default::default();
-        Self { me, random, topology, nodes, by_zone, leaders, probed, refusals, ways_back, strangers_checked }
+        let (nodes, by_zone, leaders, probed, refusals, ways_back, stand_in, strangers_checked) =
+            Default::default();
+        Self {
+            me,
+            random,
+            topology,
+            nodes,
+            by_zone,
+            leaders,
+            probed,
+            refusals,
+            ways_back,
+            stand_in,
+            strangers_checked,
+        }
     }
 
     pub fn next_hop(
@@ -106,6 +121,9 @@ impl Router {
                 }
             }
             Some(_) => Hop::Here,
+            None if request.is_at_entry_node() && self.is_on_the_wrong_side(replicas, health) => {
+                self.forward(None, request, health)
+            }
             None if request.is_at_entry_node()
                 && let Some(hop) = self.by_relay(log, replicas, health) =>
             {
@@ -132,10 +150,14 @@ impl Router {
         }
     }
 
-    /// One that answers, or failing that one that has yet to be tried.
+    /// One that answers, or failing that one that has yet to be tried. It is kept until it finds no leader either.
     fn any_peer(&mut self, health: &Detector) -> Option<NodeId> {
-        self.any_other(&health.connected().collect::<Vec<_>>(), health)
-            .or_else(|| self.any_other(&self.nodes.iter().map(|(_, id)| *id).collect::<Vec<_>>(), health))
+        let kept =
+            self.stand_in.filter(|peer| health.is_connected(*peer) && health.status(*peer) == Status::Up);
+        self.stand_in = kept
+            .or_else(|| self.any_other(&health.connected().collect::<Vec<_>>(), health))
+            .or_else(|| self.any_other(&self.nodes.iter().map(|(_, id)| *id).collect::<Vec<_>>(), health));
+        self.stand_in
     }
 
     fn by_relay(&self, log: LogId, replicas: &[NodeId], health: &Detector) -> Option<Hop> {
@@ -243,6 +265,7 @@ impl Router {
     /// `peer` could find no leader for some partition.
     pub fn on_refusal(&mut self, now: Instant, peer: NodeId) {
         self.refusals.insert(peer, now);
+        self.stand_in.take_if(|stand_in| *stand_in == peer);
     }
 
     /// `tried`, a member or a relay, found no leader for `log`. It may be cut off, and the next member may do better.

@@ -165,6 +165,15 @@ impl Process {
         Ok(())
     }
 
+    /// The disk is quick again, so the jobs that were queued behind slow ones end by `latest`, in their order.
+    pub fn hasten_jobs(&mut self, latest: Instant) {
+        let mut queued = std::mem::take(&mut self.jobs);
+        while let (ends_at, Some(job)) = (queued.next_at(), queued.pop()) {
+            self.jobs.add(ends_at.min(latest), job);
+        }
+        self.busy_until.values_mut().for_each(|until| *until = latest.min(*until));
+    }
+
     /// Brings `replicas` up to date. Gives the place of each that has changed, and what it was before.
     fn look_again(&mut self) -> Vec<(usize, Option<ReplicaState>)> {
         let room = Vec::with_capacity(self.replicas.len());

@@ -7,7 +7,7 @@ use crate::script::*;
 
 const ZONES: usize = 3;
 /// A cut need not follow the zones that the nodes were told of.
-const NAMED_ZONES: [usize; 1] = [ZONES];
+const NAMED_ZONES: [usize; 2] = [ZONES, 1];
 
 fn zone(s: &Stage, zone: usize) -> Vec<usize> {
     s.nodes().filter(|node| node % ZONES == zone).collect()
@@ -61,18 +61,66 @@ fn every_node_of_a_large_zone_knows_that_it_is_cut_off_and_remembers() {
     }
 }
 
+/// Cuts a third of the nodes from another third, and gives the writes that are then made through the first.
+fn write_across_a_cut(s: &mut Stage) -> Vec<WriteId> {
+    let (one, other) = (zone(s, 0), zone(s, 1));
+    let producers = pinned_to(s, &one[..12]);
+    write_for(s, &producers, 2, 1);
+    s.cut(&hosts(&one), &hosts(&other));
+    write_for(s, &producers, 2, 15)
+}
+
 #[test]
 fn acks_find_their_way_back_across_a_cut_between_two_zones() {
-    for zones in NAMED_ZONES {
-        Scenario::of(120, 32).in_zones(zones).variant("120 nodes".into()).play(|s| {
-            let (one, other) = (zone(s, 0), zone(s, 1));
-            let producers = pinned_to(s, &one[..12]);
-            write_for(s, &producers, 2, 1);
-            s.cut(&hosts(&one), &hosts(&other));
-            let writes = write_for(s, &producers, 2, 15);
-            expect_no_long_wait(s, &writes);
-        });
-    }
+    Scenario::of(120, 32).in_zones(ZONES).variant("120 nodes".into()).play(|s| {
+        let writes = write_across_a_cut(s);
+        expect_no_long_wait(s, &writes);
+    });
+}
+
+#[test]
+fn acks_find_the_only_peer_that_reaches_their_entry_node() {
+    Scenario::of(15, 1).play(|s| {
+        let ([leader, follower, _], entry_node) = (s.members(P1), s.outsider(P1));
+        // The leader has many peers to choose from.
+        let producers = pinned_to(s, &s.nodes().collect::<Vec<_>>());
+        write_for(s, &producers, 1, 1);
+        let others: Vec<_> = s.nodes().filter(|node| ![entry_node, follower].contains(node)).collect();
+        s.assume(others.contains(&leader));
+        s.cut(&[Host::Node(entry_node)], &hosts(&others));
+        s.write_through(entry_node);
+        (0..20).for_each(|_| _ = s.save(Van(1)));
+    });
+}
+
+#[test]
+fn writes_get_round_a_cut_that_follows_no_zone() {
+    Scenario::of(120, 32).variant("120 nodes".into()).play(|s| {
+        let writes = write_across_a_cut(s);
+        let are_answered = s.comes_true(secs(5), |world| writes.iter().all(|it| world.answer(*it).is_some()));
+        s.expect(Promise::Majority, are_answered, "a write waits for as long as the cut lasts");
+    });
+}
+
+/// `journal/bugs/a-lost-zone-was-found-node-by-node.md`, under "Left". It ends at the first seed that shows it.
+#[test]
+#[should_panic(expected = "a write waits for")]
+fn known_issue_a_wide_cut_that_follows_no_zone_can_hold_a_write_for_over_five_seconds() {
+    Scenario::of(120, 32).on_seeds(30).play(|s| {
+        let writes = write_across_a_cut(s);
+        expect_no_long_wait(s, &writes);
+    });
+}
+
+#[test]
+fn an_entry_node_goes_round_a_follower_that_is_on_its_own_side_of_a_cut() {
+    Scenario::of(5, 1).play(|s| {
+        let ([leader, far, near], entry_node) = (s.members(P1), s.outsider(P1));
+        s.write_through(entry_node);
+        s.save(Van(1));
+        s.cut(&hosts(&[entry_node, near]), &hosts(&[leader, far]));
+        (0..3).for_each(|_| _ = s.save(Van(1)));
+    });
 }
 
 #[test]

@@ -87,7 +87,10 @@ impl World {
 
     /// Ends a stall, slowness, a lack of room and a failure to sync. The last takes a reboot.
     pub fn repair_disk(&mut self, node: usize) {
-        self.servers[node].disk_handicap = Duration::ZERO;
+        let handicap = std::mem::take(&mut self.servers[node].disk_handicap);
+        if let Some(process) = self.servers[node].process.as_mut().filter(|_| !handicap.is_zero()) {
+            process.hasten_jobs(self.now + handicap + self.setup.disk_speed.slowest);
+        }
         self.servers[node].disk_bytes_per_ms = None;
         if self.servers[node].stalled_until > self.now {
             self.stall_disk(node, Duration::ZERO);
