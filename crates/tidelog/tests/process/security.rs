@@ -94,7 +94,7 @@ fn a_client_cannot_reach_another_stream_by_naming_its_partition() {
         tag: Tag::default(),
         producer: ProducerId(1),
         partition,
-        stream: StreamId(2),
+        stream: cluster.place_at_end("other").stream,
         epoch: 0,
         first_seq: 0,
         unsettled: 0,

@@ -12,7 +12,7 @@ use crate::support::{TestCluster, eventually};
 fn an_undated_checkpoint_is_valid_only_in_its_own_cluster() {
     let [ours, theirs] = [(); 2].map(|()| TestCluster::with_stream(1, 1));
     [&ours, &theirs].iter().for_each(|cluster| cluster.save_numbers(0..10));
-    let place = Checkpoint { stream_created_at: None, ..theirs.place_at_end() };
+    let place = Checkpoint { stream_created_at: None, ..theirs.place_at_end("s") };
     let resume = |place: &Checkpoint| format!("consume s --json --until-end --checkpoint {place}");
     theirs.tidelog(&resume(&place)).succeeds();
     ours.tidelog(&resume(&place)).fails(1, "checkpoint");
@@ -25,9 +25,9 @@ fn a_batch_for_another_clusters_stream_is_not_stored() {
     let mut bytes = Vec::new();
     frame::write(&Greeting::from(Role::Client), &mut bytes);
     let senders = [
-        ("theirs", theirs.place_at_end().stream),
+        ("theirs", theirs.place_at_end("s").stream),
         ("old", StreamId(1)),
-        ("ours", ours.place_at_end().stream),
+        ("ours", ours.place_at_end("s").stream),
     ];
     for (producer, (value, stream)) in (1..).map(ProducerId).zip(senders) {
         let mut records = Vec::new();

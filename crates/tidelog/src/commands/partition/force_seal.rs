@@ -10,7 +10,7 @@ use crate::session::Session;
 
 const CONSEQUENCES: &str = "\
 Records that only the lost replicas hold will be gone for good, even if they were acknowledged or read.
-Producers will be told \"unknown\" for their records in doubt, and the range will forget its keys' key_seq.
+Producers will be told \"unknown\" for their records in doubt, and each key's key_seq may jump forward once.
 Make sure that the lost nodes are switched off. If they can be started again instead, nothing is lost.";
 
 const SET_ASIDE: &str = "\

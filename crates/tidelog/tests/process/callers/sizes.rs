@@ -5,7 +5,7 @@ use std::io::Write;
 use tidelog_protocol::wire::{
     AdminChange, AdminRequest, CallId, ClientFrame, NodeFrame, Nonce, Refusal, Request,
 };
-use tidelog_protocol::{HashRange, KeyHash, KinesisChange, PartitionId, RangeMap, StreamId, codec, frame};
+use tidelog_protocol::{HashRange, KeyHash, KinesisChange, PartitionId, RangeMap, codec, frame};
 
 use super::ask;
 use crate::support::secured::{Connection, issue, secured};
@@ -50,7 +50,8 @@ fn a_checkpoint_with_more_runs_than_any_reader_has_is_refused() {
     let mut next = RangeMap::default();
     let run = |n: u64| (HashRange::new(KeyHash(2 * n), KeyHash(2 * n)).unwrap(), ());
     next.update_all((0..200_000).map(run), |offset, ()| *offset = 1);
-    let from = codec::decode(&codec::encode(&(StreamId(1), HashRange::ALL, next))).unwrap();
+    let from =
+        codec::decode(&codec::encode(&(cluster.place_at_end("s").stream, HashRange::ALL, next))).unwrap();
     let request = Request::Lineage { from, after: PartitionId(0) };
     let answer = ask(&cluster.nodes()[0].listen, &issue(&cluster, "reader", "--consume s"), request);
     assert!(matches!(answer, Err(Refusal::Invalid(_))));

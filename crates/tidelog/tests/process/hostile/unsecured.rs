@@ -113,7 +113,7 @@ fn bombard(flags: &str, function: HashFunction) {
     cluster.tidelog("produce s").input("a 1\nb 2\nc 3\nd 4\n").succeeds();
     cluster.reshard("split s 1");
     let mut random = Random::seed_from_u64(1);
-    let stream = cluster.place_at_end().stream;
+    let stream = cluster.place_at_end("s").stream;
     let mut frames = any_frames(stream, &mut random);
     frames.extend((0..3000).map(|_| any_batch(stream, function, &mut random)));
     frames.shuffle(&mut random);

@@ -77,9 +77,9 @@ impl TestCluster {
     }
 
     #[track_caller]
-    /// The checkpoint at the end of the stream `s`.
-    pub fn place_at_end(&self) -> tidelog_protocol::Checkpoint {
-        let lines = self.tidelog("consume s --json --from end --until-end").lines();
+    /// The checkpoint at the end of a stream.
+    pub fn place_at_end(&self, stream: &str) -> tidelog_protocol::Checkpoint {
+        let lines = self.tidelog(&format!("consume {stream} --json --from end --until-end")).lines();
         lines.last().unwrap()["checkpoint"].as_str().unwrap().parse().unwrap()
     }
 
