@@ -9,14 +9,22 @@
 
 **Cost.** During an outage, each such search takes a second more.
 
-**Still open.** A start by time lists the whole lineage, and so needs every page of the map. A Kafka search whose probe falls in a page that is not cached waits for it too.
-And a reader fails as soon as a listing touches a missing page, which may be before it has read all that comes first.
+**A start by time** listed the whole lineage, and so needed every page of the map. From cluster version 3 on it first asks for a place past the pages that were sealed before that time, which costs up to three more calls.
+It is as exact as the nodes' clocks agree. Test: `a_search_for_a_recent_time_needs_no_page_of_the_map`.
+
+**A Kafka search** whose probe fell in a page that was not cached waited for it. The search now bisects what is above such a probe, at a second for each that fails. At first it only moved on halfway, and began
+again from below whenever it had overshot, which took over 15 s in one seed of 30.
+Test: `a_kafka_consumer_finds_its_recent_offsets_without_the_pages_of_the_map`.
+
+**Still open.** A reader fails as soon as a listing touches a missing page, which may be before it has read all that comes first.
+Listings go by id, and one partition that was open for long gives a late page a low id. Leaving that page out of a listing was rejected: whoever asks for the next ids would skip its partitions in silence.
+A fix needs a listing in the order of seals, a partition that can be read without its children, and a reader that puts its error off.
 
 ## Two more, from the audit
 
 | how it showed | cause | fix | test |
 |---|---|---|---|
-| One node of five could not reach the store. A reader waited 8 s at every partition that fell to that node, and had a third of them after a minute. | The node kept each reader waiting for a fetch, though all before it had failed. | Once a fetch has failed, the next are still begun, but their readers are sent elsewhere at once. One that works ends that. The same goes for pages of the map. | `a_reader_does_not_wait_again_and_again_for_a_node_whose_store_hangs` |
+| One node of five could not reach the store. A reader waited 8 s at every partition that fell to that node, and had a third of them after a minute. | The node kept each reader waiting for a fetch, though all before it had failed. | Once a fetch has failed, the next are still begun, but their readers are sent elsewhere at once. One that works ends that. The same goes for pages of the map, and a listing that needs one is passed to the controller. | `a_reader_does_not_wait_again_and_again_for_a_node_whose_store_hangs` |
 | In `paged-history` a reader got through a third of 17,000 small partitions in a minute. Release 0.2 read them all in under 10 s. | [A fix](files-were-released-for-an-object-that-the-store-lacked.md) had every upload list the catalogues. A listing costs the audit's store as much as all that it holds. Uploads fell from 150 a second to 45, and their backlog kept the store busy while the reader ran. | An upload reads one byte of the node's last object instead, and the leader one of its catalogue. They list only if that is gone. | `uploads_do_not_each_list_the_store` |
 
 **Cost.** After a failed fetch, a reader may be sent to another node needlessly.

@@ -11,3 +11,11 @@
 Going by the catalogue before was rejected. The damaged one may be a restore's claim, and the old cluster would then take the store back.
 
 **Cost.** One more write and one more listing for each catalogue.
+
+## A partition that has lost every holder
+
+Nothing after it is archived until a holder returns, or `partition force-seal` gives it up. That is refused for the first 15 s or so, and `status` did not mention it. It now does:
+`the_status_says_how_to_get_archiving_past_a_partition_that_is_lost`. Once it is given up, archiving goes on and a restore has all that follows.
+
+A restore that comes first still empties the partitions after it, and lists them as lost. Keeping them would give keys a gap that nobody had accepted, where a restore promises a prefix.
+Their objects stay, and `tidelog dump` reads them.

@@ -15,7 +15,8 @@ whatever parses, for the entries that it lacks, and the chunk's checksum judges 
 Test: `a_damaged_stub_and_a_damaged_chunk_that_is_written_out_repair_each_other`.
 
 **Left.** An entry is lost once the stub has lost some of it, and the other copy has too: a record of it, or the table up to its line. Damage that takes the index together with
-a bucket hides the buckets after it. Some of those bytes may still be on one disk or the other, and nothing pieces them together.
+a bucket hides the buckets after it. Some of those bytes may still be on one disk or the other, and nothing pieces them together:
+`known_issue_a_stub_and_a_chunk_that_have_each_lost_other_bytes_of_one_entry_do_not_repair_each_other`.
 
 ## Two races with a seal
 

@@ -128,6 +128,16 @@ fn a_damaged_stub_and_a_damaged_chunk_that_is_written_out_repair_each_other() {
     repair_stub_and_chunk(|_, chunk| chunk.end - 32);
 }
 
+/// The bytes that the chunk has lost are of a record that the stub still has, in sectors beside those that it has lost.
+#[test]
+#[should_panic(expected = "a copy is not whole")]
+fn known_issue_a_stub_and_a_chunk_that_have_each_lost_other_bytes_of_one_entry_do_not_repair_each_other() {
+    repair_stub_and_chunk(|file, _| {
+        let find = |bytes: &[u8]| file.windows(32).position(|it| it == bytes);
+        log_entries()[305].block[3200..].chunks_exact(32).find_map(find).unwrap()
+    });
+}
+
 /// `place` says where the written-out file is damaged, given that file and the chunk in it.
 #[track_caller]
 fn repair_stub_and_chunk(place: impl Fn(&[u8], Range<usize>) -> usize) {

@@ -23,7 +23,7 @@ pub(crate) struct PageCache {
     /// What has come in since the last turn. Whoever waited for it sees it in this one, even if it failed.
     arrived: BTreeMap<Attempt, Result<Arc<MapPage>, Error>>,
     /// Why the last one failed to come. Until one does, nobody is kept waiting for the next.
-    failure: Option<Error>,
+    pub failure: Option<Error>,
 }
 
 /// The pages that one question has needed so far. It may need more of them than the cache holds.

@@ -222,6 +222,7 @@ impl Tiering {
             Outcome::PageLoaded((attempt, result)) => {
                 result.as_ref().err().inspect(|error| self.on_read_failed(now, Failed::Page(attempt), error));
                 self.pages.finish(attempt, result.clone());
+                self.reads.failure.clone_from(&self.pages.failure);
                 self.events.push_back(Event::PageArrived(attempt, result));
             }
             Outcome::Led(term, outcome) => {

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidelog_protocol::{FastMap, Instant, NodeId, PartitionId, Retention};
+use tidelog_protocol::{FastMap, Instant, NodeId, Partition, PartitionId, Retention};
 
+use super::liveness::Fitness;
 use super::rolls::RETENTION_STEPS;
 use super::survey::Survey;
 use crate::map::{Entry, Lineage};
@@ -77,6 +78,16 @@ pub(super) fn warnings(survey: &Survey) -> Vec<String> {
         let count = map.unarchived().len();
         warnings.push(format!(
             "{count} sealed partitions are not in the object store, the oldest after {seconds} s"
+        ));
+    }
+    let is_gone = |node: &NodeId| survey.fitness(*node) == Fitness::Gone;
+    let mut waiting = map.unarchived().take(PARTITIONS_PER_TICK).filter_map(|(_, id)| map.entry(id));
+    if let Some(lost) = waiting.find(|it| it.object.is_none() && it.partition.replicas.iter().all(is_gone)) {
+        let Partition { id, stream, .. } = lost.partition;
+        let name = map.stream(stream).map_or("", |it| &it.name);
+        warnings.push(format!(
+            "no node that is up has partition {id} of `{name}`, so nothing after it is archived, or would be restored. \
+             Start a node that has it, or give it up with `tidelog partition force-seal {name} {id}`"
         ));
     }
     let overdue = map.streams().filter_map(|stream| {

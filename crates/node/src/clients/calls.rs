@@ -104,7 +104,7 @@ impl Clients {
                 cx.ask_controller(ControllerRequest::Call(listing.call, listing.request))
             }
             (Err(Unloaded(page)), None) => self.listings.enqueue(Listing { awaited: Some(page), ..listing }),
-            (Err(_), Some(error)) => give_up(listing, &error, cx),
+            (Err(_), Some(_)) => give_up(listing, cx),
         }
     }
 
@@ -121,18 +121,15 @@ impl Clients {
                     listing.pages.insert(attempt, page.clone());
                     self.listings.enqueue(Listing { awaited: None, ..listing });
                 }
-                Err(error) => give_up(listing, error, cx),
+                Err(_) => give_up(listing, cx),
             }
         }
     }
 }
 
-/// A page that is missing may have expired, which only the latest map can tell.
-fn give_up(Listing { call, request, .. }: Listing, error: &Error, cx: &mut Context) {
-    match error.bad_object() {
-        Some(_) => cx.ask_controller(ControllerRequest::Call(call, request)),
-        None => cx.reply(call, Err(Refusal::Unavailable(format!("the object store is failing: {error}")))),
-    }
+/// A page that is missing may have expired, which only the latest map can tell. And the store may work for the controller.
+fn give_up(Listing { call, request, .. }: Listing, cx: &mut Context) {
+    cx.ask_controller(ControllerRequest::Call(call, request))
 }
 
 /// Whether the map may be from long before this start, and is likely to be current in a moment. After that the metadata

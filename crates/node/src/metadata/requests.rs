@@ -121,13 +121,18 @@ impl MetadataHost {
                 office.controller.on_request(cx.now, map, call, request, &mut self.orders);
                 continue;
             }
-            let reply = match look_up(map, &request, &mut cx.tiering.pages()) {
+            let mut pages = cx.tiering.pages();
+            let (found, error) = (look_up(map, &request, &mut pages), pages.error);
+            let reply = match found {
                 Ok(Lookup::Found(response)) => Ok(response),
                 Ok(Lookup::Missing(refusal)) => Err(refusal),
                 Err(Unloaded(page)) if cx.tiering.is_bad(page) => Err(Refusal::Invalid(format!(
                     "some history cannot be listed: the object {} is missing or damaged",
                     Name::Page(page)
                 ))),
+                Err(_) if let Some(error) = error => {
+                    Err(Refusal::Unavailable(format!("the object store is failing: {error}")))
+                }
                 Err(_) => {
                     Err(Refusal::Unavailable("part of the map is being fetched from the object store".into()))
                 }

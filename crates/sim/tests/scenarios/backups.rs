@@ -1,7 +1,7 @@
 //! The store has two claimants of one id: a cluster and its backup, or a cluster and its own lost future.
 
 use tidelog_protocol::wire::AdminChange;
-use tidelog_sim::Restoration;
+use tidelog_sim::{Restoration, Service};
 use tidelog_storage::MemoryDisk;
 
 use crate::object_store::{archiving, expect_problem, until_released};
@@ -128,5 +128,46 @@ fn a_cluster_that_is_behind_its_catalogue_takes_the_store_over_and_keeps_what_is
         s.wait(secs(8));
         let has_yielded = !s.old().map().is_archiving();
         s.expect(Promise::Saved, has_yielded && s.map().is_archiving(), "the store has changed hands again");
+    });
+}
+
+/// Neither has uploaded anything, and the copy's map is the longer. So only the stamps tell them apart.
+#[test]
+fn a_busy_copy_knows_the_catalogue_of_a_quiet_original() {
+    scenario().play(|s| {
+        let backups: Vec<_> = s.nodes().map(|node| s.back_up(node)).collect();
+        s.create("later");
+        stop_and_back_up(s);
+        s.wait(secs(1));
+        let (before, index) = (s.store_version(), s.map().index());
+        s.set_store(Service { delay: secs(600), ..Service::GOOD });
+        s.start_backup_beside(&backups);
+        let mut open = s.rolled(P1);
+        while s.map().index() <= index {
+            open = s.rolled(open);
+        }
+        s.set_store(Service::GOOD);
+        s.nodes().for_each(|node| s.kill(node));
+        s.nodes().for_each(|node| s.start(node));
+        s.wait(secs(5));
+        s.expect(Promise::Saved, s.store_version() == before, "the copy has changed the store");
+    });
+}
+
+/// The old cluster is told to before it has found out that it has been replaced.
+#[test]
+fn no_cluster_takes_the_store_from_one_that_was_restored_from_it() {
+    scenario().play(|s| {
+        stop_and_back_up(s);
+        s.restore_beside(3);
+        s.wait(secs(1));
+        s.hold_store_requests("catalogue", secs(2));
+        (0..3).for_each(|node| s.old().start(node).unwrap());
+        s.old().change(AdminChange::TakeOverStore);
+        s.wait(secs(4));
+        s.set_store(Service::GOOD);
+        s.wait(secs(8));
+        let has_yielded = !s.old().map().is_archiving();
+        s.expect(Promise::Saved, has_yielded && s.map().is_archiving(), "the old cluster has the store");
     });
 }

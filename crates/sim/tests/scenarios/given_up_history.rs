@@ -1,6 +1,7 @@
 //! A sealed partition has lost its only holder, and the operator gives it up.
 
 use tidelog_protocol::PartitionId;
+use tidelog_protocol::wire::{AdminRequest, AdminResponse, Request, Response};
 use tidelog_sim::{Progress, Sending, Service};
 
 use crate::forced_seals::{expect_set_aside, force};
@@ -87,5 +88,24 @@ fn a_checkpoint_within_a_partition_that_is_given_up_goes_on_in_its_child() {
         s.reconnect_all();
         s.resume_from_checkpoint(reader);
         s.delivered(reader, later);
+    });
+}
+
+#[test]
+fn the_status_says_how_to_get_archiving_past_a_partition_that_is_lost() {
+    archiving(5, 1).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
+        s.set_store(Service::DOWN);
+        s.save(Van(1));
+        let (holder, _) = seal_and_lose(s, P1);
+        s.set_store(Service::GOOD);
+        s.wait(secs(30));
+        let Ok(Response::Admin(AdminResponse::Status(status))) =
+            s.ask(Request::Admin(AdminRequest::Status)).unwrap()
+        else {
+            panic!("there is no status");
+        };
+        let is_told = status.warnings.iter().any(|it| it.contains("partition force-seal"));
+        s.expect(Promise::Recovery, is_told, format_args!("it says {:?}", status.warnings));
+        s.start(holder);
     });
 }

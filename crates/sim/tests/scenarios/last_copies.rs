@@ -110,7 +110,8 @@ fn an_object_whose_reads_always_fail_holds_up_no_other_release() {
         let name = s.object_of(P1).unwrap();
         s.fail_reads_of(Some(name.clone()));
         s.wait(secs(10));
-        until_released(s, ids[2]);
+        let is_released = s.comes_true(secs(5), |world| world.is_released(ids[2]));
+        s.expect(Promise::Recovery, is_released, "a later partition is still held");
         expect_problem(s, &name);
         s.expect(Promise::Saved, !s.is_released(P1), "it is released unread");
         s.fail_reads_of(None);

@@ -98,6 +98,35 @@ fn a_kafka_consumer_finds_its_recent_offsets_without_the_store() {
     }
 }
 
+#[test]
+fn a_kafka_consumer_finds_its_recent_offsets_without_the_pages_of_the_map() {
+    for is_down in [true, false] {
+        archiving(3, 1).with_slots(4).losing_records().variant(format!("down: {is_down}")).play(|s| {
+            let producer = s.add_idempotent_producer(Sending { pause: ms(10), loss: 0.0, ..LOSSY });
+            s.wait(secs(2));
+            s.pause(producer);
+            let child = s.rolled(P1);
+            s.rolled(child);
+            s.until("there is a page", |world| world.map().page_of(P1).is_some());
+            s.resume(producer);
+            s.save_in_every_slot();
+            s.pause(producer);
+            s.wait(secs(1));
+            match is_down {
+                true => s.set_store(Service::DOWN),
+                false => s.objects_in("pages/").iter().for_each(|name| drop(s.replace_object(name, None))),
+            }
+            // No node has the page in memory.
+            s.nodes().for_each(|node| s.kill(node));
+            s.nodes().for_each(|node| s.start(node));
+            s.wait(secs(2));
+            let consumer = s.add_late_slot_consumer();
+            let has_read = s.comes_true(secs(15), |world| world.records_read_by(consumer) >= 4);
+            s.expect(Promise::Recovery, has_read, "records that the nodes have are not served");
+        });
+    }
+}
+
 /// The copy of a catalogue is written after it, and is listed before the objects are.
 #[test]
 fn a_sweep_goes_by_a_catalogue_from_before_the_seal() {
@@ -114,7 +143,7 @@ fn a_sweep_goes_by_a_catalogue_from_before_the_seal() {
 
 #[test]
 fn a_reader_does_not_wait_again_and_again_for_a_node_whose_store_hangs() {
-    for page_partitions in [1000, 1] {
+    for page_partitions in [1000, 40] {
         let scenario = archiving(3, 1).with_nodes(|config| config.control.page_partitions = page_partitions);
         scenario.variant(format!("pages of {page_partitions}")).play(|s| {
             let mut open = P1;
@@ -124,12 +153,13 @@ fn a_reader_does_not_wait_again_and_again_for_a_node_whose_store_hangs() {
             }
             s.rolled(open);
             until_released(s, open);
-            s.hang_store_for(0);
-            let (reader, began) = (s.read_to_end_through(1, HashRange::ALL), s.now());
-            let stopped = s.stopped(reader);
-            let took = s.now() - began;
-            s.expect(Promise::Recovery, took < secs(6), format_args!("it is {stopped:?} after {took:?}"));
-            s.share_store(0);
+            s.wait(secs(2));
+            let stray = (s.leader(METADATA) + 1) % 3;
+            s.hang_store_for(stray);
+            let reader = s.read_to_end_through(stray, HashRange::ALL);
+            let has_read = s.comes_true(secs(5), |world| *world.progress(reader) == Progress::Finished);
+            s.expect(Promise::Recovery, has_read, "it has yet to get to the end");
+            s.share_store(stray);
         });
     }
 }
@@ -145,6 +175,11 @@ fn uploads_do_not_each_list_the_store() {
             open.iter().for_each(|id| _ = s.rolled(*id));
             s.until("they are uploaded", |world| open.iter().all(|id| world.object_of(*id).is_some()));
         };
+        // By now the first catalogue is gone, as it soon is in any cluster.
+        for name in ["a", "b", "c", "d", "e"] {
+            s.create(name);
+            s.wait(secs(6));
+        }
         roll_all(s);
         let before = s.store_listings();
         roll_all(s);

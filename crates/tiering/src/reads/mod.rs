@@ -80,7 +80,7 @@ pub(crate) struct Reads {
     /// Those that found no room to fetch what they need, oldest first.
     blocked: VecDeque<Question>,
     /// Why the last fetch failed. Until one works, nobody is kept waiting for the next, since another node may do better.
-    failure: Option<Error>,
+    pub failure: Option<Error>,
 }
 
 /// Why a question has no answer yet.

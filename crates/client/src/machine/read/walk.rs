@@ -107,6 +107,11 @@ impl Walk {
         self.position.released_end(range)
     }
 
+    /// Whether a listing has said where each hash is.
+    pub fn is_placed(&self) -> bool {
+        self.position.unplaced().next().is_none()
+    }
+
     pub fn has_reached(&self, end: &RangeMap<Offset>) -> bool {
         self.position.has_reached(end)
     }

@@ -68,6 +68,8 @@ pub(super) struct Search {
     has_narrowed: bool,
     /// The object store has failed a probe below this, so the rest is looked at first.
     troubled_below: Offset,
+    /// A probe just below this got no listing.
+    unlisted_below: Offset,
 }
 
 impl Search {
@@ -91,6 +93,7 @@ impl Search {
             probed_from: start,
             has_narrowed: false,
             troubled_below: 0,
+            unlisted_below: 0,
         }
     }
 
@@ -105,6 +108,9 @@ impl Search {
         (self.probes, self.has_narrowed) = (self.probes + 1, false);
         self.probed_from = match self.mark {
             Mark::Earliest => start,
+            _ if start < self.unlisted_below && self.unlisted_below < end => {
+                self.unlisted_below.midpoint(end)
+            }
             Mark::Offset(wanted) if !self.probes.is_multiple_of(3) => {
                 let ahead = wanted.saturating_sub(self.below).saturating_sub(AIM_SHORT);
                 let step = u128::from(end - start) * u128::from(ahead)
@@ -129,6 +135,14 @@ impl Search {
         marks::reached("a search stepped over history that the store did not give");
         self.troubled_below = end;
         true
+    }
+
+    /// The probe cannot even be placed, perhaps since a page of the map is needed. Nothing says where the pages end, so
+    /// the next ones bisect what is above it. Returns whether there is any.
+    pub fn step_over_unlisted(&mut self) -> bool {
+        let may_step = self.probed_from + 1 < self.offsets.end && self.mark != Mark::Earliest;
+        self.unlisted_below = if may_step { self.probed_from + 1 } else { self.unlisted_below };
+        may_step
     }
 
     /// Takes the probe's next record. Returns whether the probe should go on.

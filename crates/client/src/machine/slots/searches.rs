@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::{NodeFrame, SubscriptionId};
-use tidelog_protocol::{FastMap, Instant, RangeMap, Slots, Stream};
+use tidelog_protocol::{FastMap, HashRange, Instant, RangeMap, Slots, Stream};
 
 use super::Mark;
 use super::ends::{Ends, Ticket};
@@ -187,11 +187,11 @@ impl Prober {
                     .all(|it| it.iter().all(|it| search.on_record(&it)))
                     && search.on_progress(walk.next().lowest(range));
                 let has_stalled = stalls_at.take_if(|at| *at <= now).is_some();
-                let goes_on = goes_on && !(has_stalled && search.step_over(walk.released_end(range)));
+                let goes_on = goes_on && !(has_stalled && step_over(walk, search, range));
                 let due = due.min(*stalls_at.get_or_insert(now + REQUEST_TIMEOUT));
                 Ok(goes_on.then_some(if walk.wants_turn() { now } else { due }))
             }
-            Err(Error::BadObject { .. }) if search.step_over(walk.released_end(range)) => Ok(None),
+            Err(Error::BadObject { .. } | Error::Refused(_)) if step_over(walk, search, range) => Ok(None),
             Err(Error::Expired { missing, .. }) => {
                 search.on_floor(missing.end);
                 Ok(None)
@@ -203,4 +203,9 @@ impl Prober {
         }
         outcome
     }
+}
+
+/// Whether a probe that gets nothing should make way for one further on, which may not need the object store.
+fn step_over(walk: &Walk, search: &mut Search, range: HashRange) -> bool {
+    if walk.is_placed() { search.step_over(walk.released_end(range)) } else { search.step_over_unlisted() }
 }
