@@ -10,6 +10,9 @@ A review traced each seed that [the long searches](../searches.md#what-still-fai
 | A write waited 8 s | An entry node learnt nothing from acks of a child that its map showed as reserved. Probes found the leader, and records went the dead way again | It learns as for any partition | `an_entry_node_learns_who_leads_a_child_that_its_map_shows_as_reserved` |
 | Writes waited 5 to 7 s behind backlogs | There was one queue for each peer | [Lanes](thin-links-carried-only-repeats.md) | `overload_on_thin_links_only_slows_the_flood_down` |
 | A consumer got nothing for half a minute | Its pages were behind others that were too small to count as congestion. It subscribed again, and so added to them | A holder that keeps sending pages is not left unless another is better. Pages of a subscription that has ended count as congestion | `a_reader_on_a_narrow_link_does_not_ask_again_for_pages_that_are_on_their_way` |
+| A healthy cluster lost a machine, and stopped for good | A peer had met a clone of another node, and had yet to show that node its watermark. When it did, the node's groups had to hear every member | From version 3, `status` has a problem while a node holds such a watermark and is out of touch with its owner | `a_cluster_is_not_healthy_while_a_peer_has_yet_to_tell_a_node_of_its_copy` |
+
+The last adds a field to a node's notices. It is as late as those are, by up to a second, and `safe-to-stop` does not go by it. A node that has restarted four times behind a cut link raises it too.
 
 ## The checks
 

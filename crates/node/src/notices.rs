@@ -16,10 +16,12 @@ const MAX_NOTICES: usize = 8;
 pub(crate) struct Notices {
     pub problems: BTreeSet<String>,
     pub warnings: BTreeSet<String>,
+    /// Problems that nothing else shows.
+    pub faults: BTreeSet<String>,
 }
 
 impl Notices {
-    pub fn of(me: &Address, waiting: &[WaitingGroup], store: &Store) -> Self {
+    pub fn of(me: &Address, waiting: &[WaitingGroup], untold: &[&Address], store: &Store) -> Self {
         let silent = waiting.iter().flat_map(|group| &group.silent).map(|member| {
             format!(
                 "some groups wait to hear from {0}, since another member's disk may have gone back in time. Start it \
@@ -38,7 +40,13 @@ impl Notices {
             format!("{me} cannot keep a count of its writes, so after any restart it waits for the others: see --run-dir")
         });
         let warnings = no_proof.into_iter().chain(set_aside(me, store)).collect();
-        Self { problems: silent.chain(cut_short).collect(), warnings }
+        let faults = untold.iter().map(|node| {
+            format!(
+                "{me} remembers a run of {node} that the cluster does not, and cannot reach it to say so. If that was a copy \
+                 of its folder, it will have to catch up when the two meet. Check the link between them"
+            )
+        });
+        Self { problems: silent.chain(cut_short).collect(), warnings, faults: faults.collect() }
     }
 }
 
@@ -78,6 +86,7 @@ impl NoticeBoard {
         if !status.problems.is_empty() {
             status.problems.extend(all(|it| &it.problems));
         }
+        status.problems.extend(all(|it| &it.faults));
         status.warnings.extend(all(|it| &it.warnings));
     }
 }

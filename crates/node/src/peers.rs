@@ -396,6 +396,16 @@ impl Peers {
         std::mem::take(&mut self.transport.has_unsaved_boots)
     }
 
+    /// The peers that are out of touch, and that were last heard in a run which the map has never had. Each would stop voting when
+    /// it was shown that, which may be just when it is needed.
+    pub fn untold_of_copies<'a>(&self, map: &'a Map) -> Vec<&'a Address> {
+        let untold = self.transport.peer_watermarks.iter().filter_map(|(node, held)| {
+            let info = map.node(*node).filter(|it| !it.superseded && !self.detector.is_connected(*node))?;
+            info.boots().all(|boot| boot != held.watermark.boot).then_some(&info.member.address)
+        });
+        untold.collect()
+    }
+
     /// Dials peers that have restarted since their watermarks were taken. One may expose a rollback, and the peer then
     /// has to catch up. Left alone, the two would next meet when work is moved off a dead node, which is just when
     /// it could not.

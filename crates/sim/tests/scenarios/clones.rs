@@ -203,3 +203,30 @@ fn a_copy_without_any_sign_makes_no_majority_with_one_member() {
         s.scrap(copy);
     });
 }
+
+/// The peer shows its watermark when the two next meet, and the original must then hear every member before it votes.
+#[test]
+fn a_cluster_is_not_healthy_while_a_peer_has_yet_to_tell_a_node_of_its_copy() {
+    Scenario::of(5, 1).play(|s| {
+        let ([a, b, _], voters) = (s.members(P1), s.members::<3>(METADATA));
+        let replicas = s.members::<3>(P1);
+        let peer = s.cast_one(s.nodes().filter(|it| !replicas.contains(it) && !voters.contains(it)));
+        s.assume(voters[0] != a);
+        let rest: Vec<_> = s.nodes().filter(|it| *it != peer).collect();
+        let copy = clone_of(s, a, Restoration::Blocks);
+        separate(s, &[copy], &rest);
+        separate(s, &[a], &[peer]);
+        s.start(copy);
+        s.wait(secs(10));
+        s.scrap(copy);
+        s.wait(secs(5));
+        if s.problem().unwrap().is_some() {
+            s.reconnect_all();
+            s.until_healthy();
+        }
+        s.kill(b);
+        s.reconnect_all();
+        s.wait(secs(5));
+        s.save(Van(1));
+    });
+}
