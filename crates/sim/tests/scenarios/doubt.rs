@@ -109,7 +109,8 @@ fn every_node_loses_power_and_the_longest_log_needs_repairing() {
 /// The others would lend the entry only if they knew it to be committed, and they wait for the longest log.
 #[test]
 fn the_longest_log_needs_an_entry_that_only_it_knows_to_be_committed() {
-    Scenario::of(3, 1).with_nodes(|node| node.storage.chunk_entries = 1).play(|s| {
+    let scenario = Scenario::of(3, 1).with_nodes(|node| node.storage.chunk_entries = 1);
+    scenario.reaches("replay met a damaged entry").play(|s| {
         let [a, ..] = s.members::<3>(P1);
         s.write_through(a);
         s.save(Van(1));
@@ -120,7 +121,9 @@ fn the_longest_log_needs_an_entry_that_only_it_knows_to_be_committed() {
         s.release(late);
         s.saved(write);
         s.send(Van(1));
-        s.wait(secs(3));
+        // The write-ahead log goes round, so that only the segment has the entry.
+        (0..500).for_each(|_| Kept::GroupState.commit(s));
+        s.wait(secs(1));
         s.nodes().for_each(|node| s.cut_power(node));
         s.damage(a, Some(FileName::Segment(P1)), Damage::Lose);
         s.lift(news);

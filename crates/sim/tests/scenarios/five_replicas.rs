@@ -1,5 +1,6 @@
 //! Five replicas must elect a leader wherever one of them reaches a majority.
 
+use tidelog_node::Purpose;
 use tidelog_sim::Damage;
 use tidelog_storage::{Disk, FileName};
 
@@ -108,16 +109,25 @@ fn the_longest_log_is_on_a_disk_with_no_room_at_all() {
         let tail = s.hold(appends(P1).from(longest));
         s.send(Van(1));
         s.wait(ms(50));
+        // An election fails. It then gives that term's votes time to cross its disk, before it begins another.
+        let votes = s.hold(raft_to(Purpose::Vote, P1));
+        restart(s, &[longest]);
+        s.catch(votes);
+        [b, c, d, e].into_iter().for_each(|node| s.kill(node));
+        s.wait(secs(2));
         // Its write-ahead log needs a new file, and has no room for one.
-        for file in s.back_up(longest).list().unwrap().into_iter().filter(|it| matches!(it, FileName::Wal(_)))
+        for file in s
+            .back_up(longest)
+            .list()
+            .unwrap()
+            .into_iter()
+            .filter(|it| matches!(it, FileName::Wal(_) | FileName::Spare))
         {
             s.damage(longest, Some(file), Damage::Lose);
         }
         s.fill_disk(longest, 0);
-        s.wait(secs(3));
-        [b, c, d, e].into_iter().for_each(|node| s.kill(node));
-        s.wait(secs(2));
-        s.lift(tail);
+        s.wait(secs(5));
+        [tail, votes].into_iter().for_each(|trap| s.lift(trap));
         [b, c, d, e].into_iter().for_each(|node| s.start(node));
         s.write_through(b);
         s.save(Van(2));

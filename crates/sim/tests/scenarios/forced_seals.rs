@@ -308,6 +308,7 @@ fn records_that_lose_their_place_to_a_deposed_leaders_tail_are_set_aside() {
         let [a, b, c] = members(s);
         s.save(Van(1));
         s.wait(secs(2));
+        let lost = s.id_of(c).unwrap();
         // No other node learns of a write that would expose the backup.
         let outsiders: Vec<_> = s.nodes().filter(|it| ![a, b, c].contains(it)).map(Host::Node).collect();
         s.cut(&[Host::Node(b)], &outsiders);
@@ -334,6 +335,8 @@ fn records_that_lose_their_place_to_a_deposed_leaders_tail_are_set_aside() {
         let ending = if let Standing::Sealed(it) = s.map().standing(P1) { it.ending } else { None };
         s.assume(ending.is_some_and(|it| it.offset > 1));
 
+        // A holder would also compare its log with the sealed file.
+        s.until("others hold the file", |world| !world.map().should_hold(lost, P1));
         s.start(c);
         s.wait(secs(10));
         expect_set_aside(s, c, P1, 2);
