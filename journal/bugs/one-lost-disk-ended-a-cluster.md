@@ -34,3 +34,6 @@ A producer that still had the old routes got `unknown` for its first records aft
 
 **Cost.** Two messages and one frame, all of cluster version 3. Once a node has been given up, each other sends and gets one more small message a second.
 A member that returns before the seals are forced, or on a full disk, sets its records aside at its next start. Partitions that only its own map ever had stay in its log.
+
+**The command did not end the wait if all three folders were old.** It gave up the lost writes of the node that was named, and the other two were still a majority. It now takes in every node whose lost writes stop
+a group together with that one's, and says how many they are. Test: `every_folder_is_declared_old_and_one_command_ends_the_wait`.

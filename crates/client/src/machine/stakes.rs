@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::{GiveUp, Refusal, WaitingGroup, Waits};
-use tidelog_protocol::{Address, LogId, Member, PartitionId};
+use tidelog_protocol::{Address, LogId, Member, NodeId, PartitionId};
 
 /// What is at stake.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -31,15 +31,11 @@ impl Stakes {
         let groups = || nodes.iter().flat_map(|node| &node.groups);
         let is_given_up =
             |it: &Member| is_named(&it) || nodes.iter().any(|node| node.given_up.contains(&it.id));
+        let written_off = cut_short_with(address, groups);
         for group @ WaitingGroup { silent, cut_short, .. } in groups() {
             let gone = silent.iter().filter(is_named).map(|it| GiveUp::Node(it.id));
-            // Until every member has been heard, one of them may have what the others have lost.
-            let is_heard_out = silent.is_empty();
-            let lost = cut_short
-                .iter()
-                .filter(is_named)
-                .filter(|_| is_heard_out)
-                .map(|it| GiveUp::LostWrites(it.id));
+            let is_written_off = silent.is_empty() && cut_short.iter().any(|it| written_off.contains(&it.id));
+            let lost = cut_short.iter().filter(|_| is_written_off).map(|it| GiveUp::LostWrites(it.id));
             for what in gone.chain(lost) {
                 stakes.what.extend((!stakes.what.contains(&what)).then_some(what));
                 match (group.log, &group.to_seal) {
@@ -68,5 +64,26 @@ impl Stakes {
             ));
         }
         Ok(stakes)
+    }
+}
+
+/// The node at `address`, if its folder is cut short, and all whose lost writes stop a group together with theirs. With
+/// fewer, those that are left could still be a majority.
+fn cut_short_with<'a, I: Iterator<Item = &'a WaitingGroup>>(
+    address: &Address,
+    groups: impl Fn() -> I,
+) -> BTreeSet<NodeId> {
+    let mut nodes = BTreeSet::new();
+    loop {
+        let known = nodes.len();
+        // Until every member has been heard, one of them may have what the others have lost.
+        for WaitingGroup { cut_short, .. } in groups().filter(|group| group.silent.is_empty()) {
+            if cut_short.iter().any(|it| it.address == *address || nodes.contains(&it.id)) {
+                nodes.extend(cut_short.iter().map(|it| it.id));
+            }
+        }
+        if nodes.len() == known {
+            return nodes;
+        }
     }
 }

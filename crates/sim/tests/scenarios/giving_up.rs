@@ -278,3 +278,20 @@ fn a_node_that_was_given_up_sets_its_records_aside() {
         s.expect(Promise::Agreement, !s.is_running(a), "it takes part again");
     });
 }
+
+#[test]
+fn every_folder_is_declared_old_and_one_command_ends_the_wait() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        s.save(Van(1));
+        s.wait(secs(2));
+        s.nodes().for_each(|node| s.kill(node));
+        for node in s.nodes() {
+            let backup = s.back_up(node);
+            s.restore(node, &backup, Restoration::DeclaredBlocks);
+        }
+        s.nodes().for_each(|node| s.start(node));
+        waits_for(s, 0);
+        s.give_up_and_save(0);
+        EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
+    });
+}

@@ -41,7 +41,8 @@ fn explain(address: &Address, stakes: &Stakes) -> Vec<String> {
         )
     } else {
         format!(
-            "The folder of {address} may lack saved records. If a later one can be found, start the node with that."
+            "The folders of {} node(s), among them {address}, may lack saved records. If a later one can be found, start its node with that.",
+            stakes.what.len()
         )
     }];
     if !stakes.partitions.is_empty() {
