@@ -88,3 +88,5 @@ We had guessed at the entries that compacted logs keep, but `6a6eedd` bounds tho
 
 `chaos.toml` passed once on `6a6eedd` and twice on `0aa344e`, on the same kind of machine. Writes resumed within 2.2 s. On `a7e7c0a`, `overload.toml` and `stale-maps.toml` passed, and so did
 `pause-at-peak.toml` and `cut-at-peak.toml` at a fifth of their rate, with fewer clients and readers.
+
+[A profile of the heap](bugs/memory-rose-in-the-soaks.md) has since found a cache and a buffer that took hours to fill.

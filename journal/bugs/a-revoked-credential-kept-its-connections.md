@@ -11,3 +11,6 @@ at all. Neither got a record, but both could take every place, and keep all othe
 Tests: `a_silent_connection_is_closed_if_its_credential_is_revoked_or_was_never_issued`, `a_revocation_closes_kafka_connections`.
 
 It costs one look at the node for each Kafka connection, when it opens and at each revocation.
+
+**A second reader** connected with 210 secrets of ids that were never issued. Each was closed after its 10 s, but until then they had every place, and could come straight back. The native port now keeps 64 such connections.
+On the other two, a credential that is revoked or unknown counts as [a stranger](one-credential-took-every-connection.md), and makes way. Tests: `credentials_that_were_never_issued_make_way_on_the_native_port` and `..._kafka_port`. HTTP's part has none.

@@ -9,3 +9,5 @@ any name, since browsers send that header with every POST. So Kinesis's clients 
 Test: `a_site_that_points_its_name_at_an_insecure_node_is_refused`.
 
 The cost: a browser, a health check or Prometheus that asks for an insecure node by another name gets 403, which says what to do, until that name is in `--http-names`.
+
+**A second reader** went through the checks by eye, for `Origin: null`, names that begin or end like an allowed one, and pages that post to the other two ports. None gets in.

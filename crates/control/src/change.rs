@@ -81,6 +81,8 @@ pub enum Change {
     Elapsed(Timestamp),
     /// None of this deleted stream's partitions can save a record any more, so its name is free.
     DeletionHeard(StreamId),
+    /// Every shard has taken in the groups of a restore, so the map need not keep them. Since [`Version::SAFEGUARDS`].
+    Inherited,
 }
 
 /// A step of archiving.

@@ -41,6 +41,8 @@ pub struct Policy {
     pub catalogue_every: Duration,
     /// How many released partitions leave the map together, as a page.
     pub page_partitions: usize,
+    /// What each node is taken to have. The map and idle replicas get parts of it.
+    pub memory_bytes: usize,
 }
 
 impl Default for Policy {
@@ -62,6 +64,7 @@ impl Default for Policy {
             max_copy_bytes: 256 << 20,
             catalogue_every: Duration::from_secs(5),
             page_partitions: 4096,
+            memory_bytes: usize::MAX,
         }
     }
 }

@@ -54,6 +54,7 @@ pub struct Coordinator {
     kafka_timers: Timers,
     check_at: Instant,
     has_safeguards: bool,
+    room_kib: Option<u32>,
 }
 
 impl Coordinator {
@@ -70,12 +71,18 @@ impl Coordinator {
             kafka_timers: Timers::default(),
             check_at: now,
             has_safeguards: false,
+            room_kib: None,
         }
     }
 
     /// Tells it whether the cluster is at [`SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS) or later.
     pub fn set_safeguards(&mut self, has_safeguards: bool) {
         self.has_safeguards = has_safeguards;
+    }
+
+    /// Has the shard refuse to grow much beyond `bytes`, once the cluster has its safeguards.
+    pub fn set_room(&mut self, bytes: usize) {
+        self.room_kib = (bytes >> 10).try_into().ok();
     }
 
     /// Gives a restored cluster's shard its groups, and fences above all of the old cluster's. This must come
@@ -182,8 +189,9 @@ impl Coordinator {
         self.earlier_propose_from = std::mem::replace(&mut self.propose_from, now + BETWEEN_ENTRIES);
         let (entry, cost) = self.waiting.take_entry(shard);
         self.commit_from = now + BETWEEN_ENTRIES.mul_f64(cost as f64 / MAX_ENTRY_WEIGHT as f64);
-        let first = self.has_safeguards.then_some((None, Step::Safeguards));
-        let (calls, steps) = first.into_iter().chain(entry).unzip();
+        let first = [Some(Step::Safeguards), self.room_kib.map(Step::Room)].into_iter().flatten();
+        let (calls, steps) =
+            first.filter(|_| self.has_safeguards).map(|step| (None, step)).chain(entry).unzip();
         self.proposed = Some(calls);
         orders.push(Order::Propose(Command(steps)));
         self.check_at

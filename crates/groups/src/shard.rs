@@ -46,6 +46,8 @@ pub(crate) enum Step {
     TimeOut(String, Timeout),
     /// The cluster has its safeguards, so this entry goes by [`Rules::Safeguards`]. It is the entry's first step.
     Safeguards,
+    /// The coordinator's memory gives the shard room for so many KiB. If it is there, it follows [`Self::Safeguards`].
+    Room(u32),
 }
 
 /// How an entry is applied. Every build must apply an old entry as the first one did.
@@ -69,6 +71,7 @@ impl Step {
             | Self::Forget(_)
             | Self::Inherit(..)
             | Self::Safeguards
+            | Self::Room(_)
             | Self::TimeOut(..) => (None, None),
         }
     }
@@ -98,12 +101,16 @@ impl CoordinatorShard {
         self.index = self.first_fence + index;
         let rules =
             if command.0.first() == Some(&Step::Safeguards) { Rules::Safeguards } else { Rules::First };
+        let room = match command.0.get(1) {
+            Some(Step::Room(kib)) => Some((*kib as usize) << 10),
+            _ => None,
+        };
         let refusals = command.0.iter().enumerate().filter_map(|(number, step)| match step {
             Step::Request(GroupRequest::Kafka(name, rights, action)) => {
-                let error = self.kafka_step((number, rules), name, rights, action).err()?;
+                let error = self.kafka_step((number, rules, room), name, rights, action).err()?;
                 Some((number, Ok(GroupResponse::Kafka(Err(error)))))
             }
-            _ => Some((number, Err(self.measured_step(step, rules).err()?))),
+            _ => Some((number, Err(self.measured_step(step, rules, room).err()?))),
         });
         Effect(refusals.collect())
     }
@@ -216,7 +223,7 @@ impl CoordinatorShard {
 
     fn kafka_step(
         &mut self,
-        (number, rules): (usize, Rules),
+        (number, rules, room): (usize, Rules, Option<usize>),
         name: &str,
         rights: &Rights,
         action: &Action,
@@ -226,14 +233,14 @@ impl CoordinatorShard {
             _ => None,
         };
         if nonce.is_none_or(|nonce| !self.done.contains(&nonce)) {
-            self.kafka.apply((self.ticket(number), rules), name, rights, action)?;
+            self.kafka.apply((self.ticket(number), rules, room), name, rights, action)?;
             nonce.into_iter().for_each(|nonce| remember(&mut self.done, nonce));
         }
         Ok(())
     }
 
     /// A step changes one group, and what at most one of its members owns.
-    fn measured_step(&mut self, step: &Step, rules: Rules) -> Result<(), Refusal> {
+    fn measured_step(&mut self, step: &Step, rules: Rules, room: Option<usize>) -> Result<(), Refusal> {
         let (Some(key), member) = step.subject() else { return self.step(step) };
         let size = |shard: &Self| {
             let group = shard.groups.get(key);
@@ -253,6 +260,16 @@ impl CoordinatorShard {
             let why = "this stream has too many groups, members and hash ranges: delete some of its groups";
             return Err(Refusal::Invalid(why.into()));
         }
+        // Members that there are go on, whatever the others have taken, and a stream that has little is refused last.
+        let allowed = |room| room / BYTES_PER_RUN / 2 * (2 * limit / MAX_STREAM_SIZE);
+        if let Some(allowed) = room.filter(|_| may_grow && limit < MAX_STREAM_SIZE_TO_GO_ON).map(allowed)
+            && (before == 0 || total > allowed / 8)
+            && self.sizes.values().sum::<usize>() > if total > allowed / 8 { allowed } else { 2 * allowed }
+        {
+            let why =
+                "the groups need more memory than the nodes have for them: delete some, or raise --memory";
+            return Err(Refusal::Invalid(why.into()));
+        }
         self.step(step)?;
         match total + size(self) - before {
             0 => self.sizes.remove(&key.stream),
@@ -264,7 +281,7 @@ impl CoordinatorShard {
     fn step(&mut self, step: &Step) -> Result<(), Refusal> {
         match step {
             Step::Request(GroupRequest::Change(key, change)) => return self.change(key, change),
-            Step::Request(_) | Step::Safeguards => {}
+            Step::Request(_) | Step::Safeguards | Step::Room(_) => {}
             Step::TimeOut(name, timeout) => self.kafka.time_out(name, timeout),
             Step::Expire(key, member) => drop(self.groups.get_mut(key).map(|group| group.dismiss(*member))),
             Step::Disconnect(key, lifeline) => {
@@ -278,7 +295,7 @@ impl CoordinatorShard {
                 for (key, next) in &commits.native {
                     let create = GroupRequest::Change(key.clone(), GroupChange::Create(next.clone()));
                     // They fitted in the old cluster, with their members.
-                    _ = self.measured_step(&Step::Request(create), Rules::First);
+                    _ = self.measured_step(&Step::Request(create), Rules::First, None);
                 }
             }
             Step::Forget(stream) => {

@@ -311,6 +311,28 @@ fn a_full_shard_refuses_new_kafka_groups_and_serves_the_old() {
 }
 
 #[test]
+fn kafka_groups_grow_only_as_far_as_the_coordinators_memory_allows() {
+    let mut shard = Shard::new();
+    shard.coordinator.set_safeguards(true);
+    shard.coordinator.set_room(8 << 20);
+    shard.commit(None, 5).unwrap();
+    let slots =
+        (0..200).map(|slot| (slot, Committed { offset: 0, metadata: "x".repeat(MAX_METADATA_BYTES) }));
+    let offsets = [("vans".into(), TopicOffsets { stream: StreamId(1), slots: slots.collect() })];
+    let (commit, mut names) = (Action::Commit(None, Stamp::default(), offsets.into()), 0..);
+    let mut fill = |rights: Rights| {
+        let request =
+            |name: u32| GroupRequest::Kafka(name.to_string(), rights.clone(), commit.clone().into());
+        (0..100).take_while(|_| shard.request(request(names.next().unwrap())).is_ok()).count()
+    };
+    assert_eq!([Rights::Only(vec!["vans".into()]), Rights::All].map(&mut fill), [3, 4]);
+    // Under a coordinator with less, what there is goes on.
+    shard.coordinator.set_room(4 << 20);
+    assert_eq!(shard.commit(None, 6), DONE);
+    assert!(shard.join("a").is_ok());
+}
+
+#[test]
 fn a_tenants_leftover_groups_do_not_keep_the_members_of_another_out() {
     let mut shard = Shard::new();
     shard.coordinator.set_safeguards(true);

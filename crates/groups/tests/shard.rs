@@ -298,3 +298,32 @@ fn groups_that_are_left_over_do_not_stop_the_members_of_another() {
     assert_eq!(refused, Some(14));
     shard.join(2);
 }
+
+#[test]
+fn many_streams_together_make_groups_only_as_far_as_the_coordinators_memory_allows() {
+    let mut shard = Shard::with_group();
+    shard.coordinator.set_safeguards(true);
+    shard.coordinator.set_room(2 << 20);
+    let (first, mut start) = (shard.join(1), RangeMap::filled(10));
+    cuts(0, 10_000).into_iter().for_each(|(range, next)| start.raise(range, next));
+    let refused = (2..20).position(|stream| {
+        let key = GroupKey { stream: StreamId(stream), ..key("job") };
+        shard.ask(GroupRequest::Change(key, GroupChange::Create(start.clone()))).is_err()
+    });
+    assert_eq!(refused, Some(7));
+    shard.change(GroupChange::Heartbeat(committing(1, &first, 20))).expect("its member goes on");
+    shard.join(2);
+}
+
+#[test]
+#[should_panic(expected = "its members have made it keep")]
+fn known_issue_members_that_commit_ever_smaller_ranges_can_outgrow_the_coordinators_memory() {
+    const ROOM_BYTES: usize = 32 << 10;
+    let mut shard = Shard::with_group();
+    shard.coordinator.set_safeguards(true);
+    shard.coordinator.set_room(ROOM_BYTES);
+    let (member, progress) = (shard.join(1), cuts(0, 10_000));
+    _ = shard.change(GroupChange::Heartbeat(Heartbeat { progress, ..committing(1, &member, 20) }));
+    let bytes = codec::encoded_bytes(&shard.shard);
+    assert!(bytes < 4 * ROOM_BYTES, "its members have made it keep {bytes} bytes");
+}

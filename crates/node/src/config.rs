@@ -77,6 +77,11 @@ impl Config {
         }
     }
 
+    /// What the map and the groups' limits go by. A node with less is too small for them to matter.
+    pub(crate) fn planned_memory_bytes(&self) -> usize {
+        self.memory_bytes.max(128 << 20)
+    }
+
     /// Its cache is shrunk to fit the memory.
     pub(crate) fn tiering(&self) -> tidelog_tiering::Tiering {
         let cache_bytes = self.tiering.cache_bytes.min(self.memory_bytes / 8 * 3);

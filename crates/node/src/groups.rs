@@ -16,6 +16,9 @@ use crate::context::{self, Context};
 use crate::membership::GroupMembership;
 use crate::message::{ControllerRequest, MAX_HOPS, PeerMessage};
 
+/// One of these is each shard's room. Its state is in snapshots and catalogues too, and a node may have all four shards.
+const PARTS_OF_THE_MEMORY: usize = 64;
+
 /// A shard, as the state of a Raft group.
 #[derive(Default, Serialize, Deserialize)]
 struct ShardState(CoordinatorShard);
@@ -62,6 +65,7 @@ pub(crate) struct CoordinatorShards {
     /// How often the groups' commits are sent to be catalogued, and when they next are.
     catalogue_every: Duration,
     catalogue_at: Instant,
+    memory_bytes: usize,
 }
 
 struct Shard {
@@ -70,11 +74,11 @@ struct Shard {
 }
 
 impl CoordinatorShards {
-    pub fn new(snapshot_after_bytes: u64, catalogue_every: Duration) -> Self {
+    pub fn new(snapshot_after_bytes: u64, catalogue_every: Duration, memory_bytes: usize) -> Self {
         let memberships = (0..COORDINATOR_SHARDS)
             .map(|shard| GroupMembership::new(LogId::CoordinatorShard(shard), snapshot_after_bytes));
         let shards = memberships.map(|membership| Shard { membership, orders: Vec::new() });
-        Self { shards: shards.collect(), catalogue_every, catalogue_at: Instant(0) }
+        Self { shards: shards.collect(), catalogue_every, catalogue_at: Instant(0), memory_bytes }
     }
 
     /// Lays down every shard's first state on one of the cluster's first `voters`.
@@ -119,7 +123,7 @@ impl Shard {
     }
 
     /// Until a restored cluster has its map, nobody knows which groups there are.
-    fn take_office(&mut self, number: u32, map: &Map, cx: &Context) -> bool {
+    fn take_office(&mut self, (number, room_bytes): (u32, usize), map: &Map, cx: &Context) -> bool {
         let is_new_cluster =
             cx.peers.transport().bootstrap.as_ref().is_some_and(|it| it.restore_from.is_none());
         (is_new_cluster || map.bootstrap().is_some())
@@ -127,6 +131,7 @@ impl Shard {
                 tracing::info!(log = ?replica.group.id(), term, "coordinating consumer groups");
                 let (shard, Inheritance { first_fence, commits }) = (&replica.state().0, map.inheritance());
                 let mut coordinator = Coordinator::new(cx.now.instant, shard, Shards(COORDINATOR_SHARDS));
+                coordinator.set_room(room_bytes);
                 if shard.first_fence() < *first_fence {
                     let ours = commits.of_shard(number, COORDINATOR_SHARDS);
                     self.orders.push(coordinator.inherit(*first_fence, ours));
@@ -222,7 +227,7 @@ impl CoordinatorShards {
         for (number, shard) in (0..).zip(&mut self.shards) {
             shard.membership.steer(map, cx);
             wake_at = wake_at.min(shard.advance(cx));
-            if shard.take_office(number, map, cx) {
+            if shard.take_office((number, self.memory_bytes / PARTS_OF_THE_MEMORY), map, cx) {
                 cx.effects.push_back(context::Effect::ReportSoon);
             }
             wake_at = wake_at.min(if now < arrived_at { arrived_at } else { shard.coordinate(now, map) });

@@ -67,13 +67,20 @@ impl KafkaNode {
     /// Ends a little after the credential is revoked, or if the node does not come to know it in the time for a greeting.
     /// It ends at once if the credential has too many connections.
     pub async fn until_refused(mut self, id: CredentialId) {
-        if self.place.as_ref().is_some_and(|place| !place.claim(id)) {
+        let place = self.place.take();
+        if place.as_ref().is_some_and(|place| !place.claim(id)) {
             return;
         }
         let known_by = Instant::now() + GREETING_TIME;
         loop {
             self.revocations.mark_unchanged();
-            match self.node.look_at_loop(move |it| it.gate.honours(id)).await {
+            let verdict = self.node.look_at_loop(move |it| it.gate.honours(id)).await;
+            match (&place, verdict) {
+                (Some(place), Some(Some(true))) => _ = place.claim(id),
+                (Some(place), Some(_)) => place.disown(),
+                _ => {}
+            }
+            match verdict {
                 // Its requests are refused already. franz-go reports such an answer, but after a hang-up only dials for ever.
                 Some(Some(false)) => return tokio::time::sleep(GREETING_TIME).await,
                 Some(None) if Instant::now() >= known_by => return,

@@ -156,6 +156,18 @@ impl Place {
         }
         caller.is_some()
     }
+
+    pub fn caller(&self) -> Option<CredentialId> {
+        *lock(&self.caller)
+    }
+
+    /// Its credential is not valid, so it makes way as a stranger does.
+    pub fn disown(&self) {
+        let (mut caller, mut taken) = (lock(&self.caller), lock(&self.places.taken));
+        if let Some(connection) = taken.remove(caller.take(), self.number) {
+            taken.insert(None, self.number, connection);
+        }
+    }
 }
 
 impl Drop for Place {

@@ -40,11 +40,15 @@ impl<K: Hash + Eq, V: Clone> Cache<K, V> {
     pub fn insert(&mut self, key: K, value: V, weight: usize) {
         self.remove(&key);
         if self.young_weight + weight > self.budget / 2 {
-            self.old = std::mem::take(&mut self.young);
-            self.young_weight = 0;
+            self.age();
         }
         self.young_weight += weight;
         self.young.insert(key, (value, weight));
+    }
+
+    /// Forgets whatever has not been used since the last time.
+    pub fn age(&mut self) {
+        (self.old, self.young_weight) = (std::mem::take(&mut self.young), 0);
     }
 
     /// Forgets a value.

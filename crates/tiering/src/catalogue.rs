@@ -5,6 +5,7 @@
 //! before it can add to the chain.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,7 @@ use crate::name::CATALOGUES;
 use crate::{Bucket, Error, Name, record};
 
 /// The commits of each shard of the consumer groups, and how far that shard's log had got.
-pub(crate) type Shards = BTreeMap<u32, (u64, Commits)>;
+pub(crate) type Shards = BTreeMap<u32, (u64, Arc<Commits>)>;
 
 /// All that a restore needs besides the objects that it names.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -136,9 +137,12 @@ pub(crate) fn none_found() -> Error {
 
 /// Keeps the later word of each shard.
 pub(crate) fn merge(ours: &mut Shards, theirs: Shards) {
-    for (shard, commits) in theirs {
-        if ours.get(&shard).is_none_or(|(index, _)| *index < commits.0) {
-            ours.insert(shard, commits);
+    for (shard, (index, commits)) in theirs {
+        match ours.get_mut(&shard) {
+            Some(known) if known.0 >= index => {}
+            // The last catalogue shares these.
+            Some(known) if known.1 == commits => known.0 = index,
+            _ => _ = ours.insert(shard, (index, commits)),
         }
     }
 }

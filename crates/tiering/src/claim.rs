@@ -106,7 +106,7 @@ async fn restore(
 
     // The new cluster's shards start their logs afresh, and their first word must replace these.
     let shards: Shards = old.shards.into_iter().map(|(shard, (_, commits))| (shard, (0, commits))).collect();
-    let commits = shards.values().map(|(_, commits)| commits).collect();
+    let commits = shards.values().map(|(_, commits)| &**commits).collect();
     let horizons = Horizon::of(&map);
     let (map, mut losses) = map.restored(bootstrap, (commits, &folders), now);
     losses.extend(missing_objects(bucket, &map).await?);

@@ -87,7 +87,10 @@ pub async fn add_commits(
         let newest = Catalogue::newest(bucket).await?.filter(|(_, newest)| newest.cluster == cluster);
         let (number, mut draft) = newest.ok_or_else(catalogue::none_found)?;
         let before = draft.shards.clone();
-        catalogue::merge(&mut draft.shards, shards.iter().cloned().collect());
+        catalogue::merge(
+            &mut draft.shards,
+            shards.iter().cloned().map(|(shard, (index, it))| (shard, (index, it.into()))).collect(),
+        );
         if draft.shards == before {
             return Ok(());
         }

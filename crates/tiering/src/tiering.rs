@@ -188,7 +188,7 @@ impl Tiering {
     /// Takes the commits of one shard of the consumer groups, as of `index` in its log, for the next catalogue.
     pub fn on_commits(&mut self, shard: u32, index: u64, commits: Commits) {
         if let Some(cataloguer) = &mut self.cataloguer {
-            cataloguer.on_commits([(shard, (index, commits))].into());
+            cataloguer.on_commits([(shard, (index, commits.into()))].into());
         }
     }
 

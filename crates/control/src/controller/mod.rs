@@ -49,10 +49,11 @@ mod stopping;
 mod survey;
 mod survivors;
 mod voters;
+mod weight;
 
 use std::time::Duration;
 
-use tidelog_protocol::wire::{Call, Refusal, Response};
+use tidelog_protocol::wire::{Call, Refusal, Reshard, Response};
 use tidelog_protocol::{Decision, Instant, Intent, IntentId, LogId, NodeId, Now, Random, TimeOfDay};
 
 use crate::{Applied, Change, Map, Plan, Policy, Registration, Report};
@@ -70,6 +71,7 @@ use requests::Requests;
 use sizing::Sizer;
 use survey::Survey;
 use survivors::Survivors;
+use weight::Weight;
 
 /// Something for the controller's host to do.
 #[derive(Clone, Debug, PartialEq)]
@@ -109,6 +111,8 @@ pub struct Controller {
     survivors: Survivors,
     /// Kept for a tick, so that a burst of requests pays for one.
     placer: Option<Placer>,
+    /// Kept for a tick too, and the index of the map that it was found from.
+    weight: Option<(u64, Weight)>,
     last_tick: Instant,
     /// Since when its own node has been unable to use the object store.
     store_failing_since: Option<Instant>,
@@ -130,6 +134,7 @@ impl Controller {
             steady_clock: SteadyClock::default(),
             survivors: Survivors::default(),
             placer: None,
+            weight: None,
             last_tick: now.instant,
             store_failing_since: None,
             policy,
@@ -207,6 +212,9 @@ impl Controller {
         self.liveness.on_applied(map, change);
         self.census.on_applied(applied);
         self.requests.answer(map, &applied.answered, orders);
+        if matches!(change, Change::Asked(_, Ok(crate::Edit::DeleteStream(_)), _)) {
+            self.weight = None;
+        }
         if applied.begun.is_none() && !matches!(change, Change::Publish { .. }) {
             self.placer = None;
         }
@@ -219,6 +227,7 @@ impl Controller {
         if elapsed >= self.policy.tick {
             self.last_tick = now.instant;
             self.placer = None;
+            self.weight.take_if(|(index, _)| *index != map.index());
             self.liveness.tick(now.instant, map, elapsed);
             self.agenda.tick(now.instant, map, orders);
             self.publish_health(now.instant, map, orders);
@@ -262,8 +271,11 @@ impl Controller {
         let survey = Survey::new(now, map, policy, liveness, loads, agenda);
         let placer = self.placer.insert(Placer::new(&survey, random));
         self.balancer.observe(now.instant, placer);
-        let mut wishes = rolls::wishes(&survey, placer);
+        // With an object store, old partitions leave the map by themselves.
+        let is_frugal = !map.is_archiving() && weigh(&mut self.weight, &survey).is_overfull(&survey);
+        let mut wishes = rolls::wishes(&survey, placer, is_frugal);
         wishes.extend(self.autoscaler.wishes(&survey));
+        wishes.retain(|wish| !is_frugal || !matches!(wish.reshard, Reshard::Merge(..)));
 
         let mut plans = placer.grant(&survey, wishes);
         let mut transfers = Vec::new();
@@ -311,4 +323,8 @@ impl Controller {
             self.agenda.propose(now.instant, change, orders);
         }
     }
+}
+
+fn weigh<'a>(known: &'a mut Option<(u64, Weight)>, survey: &Survey) -> &'a mut Weight {
+    &mut known.get_or_insert_with(|| (survey.map.index(), Weight::of(survey))).1
 }

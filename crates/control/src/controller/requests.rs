@@ -12,7 +12,7 @@ use tidelog_protocol::{Instant, Now};
 
 use super::placement::Placer;
 use super::survey::Survey;
-use super::{Controller, Order, edits, force_seal, questions, status, stopping};
+use super::{Controller, Order, edits, force_seal, questions, status, stopping, weigh};
 use crate::map::Answer;
 use crate::{Change, Map};
 
@@ -96,7 +96,10 @@ impl Controller {
         let answer = match &held.request {
             AdminRequest::Status => {
                 self.census.update(&survey);
-                status::cluster(&survey, &self.census, deadline).map(|it| Ok(AdminResponse::Status(it)))
+                status::cluster(&survey, &self.census, deadline).map(|mut status| {
+                    status.warnings.extend(weigh(&mut self.weight, &survey).warning(&survey));
+                    Ok(AdminResponse::Status(status))
+                })
             }
             AdminRequest::Describe { stream, .. }
                 if now.instant < deadline && questions::awaits_leader(&survey, stream, held.asked_at) =>
@@ -120,8 +123,11 @@ impl Controller {
                 None if !is_ready_for(&survey, change, held.asked_at) => None,
                 None => {
                     let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
+                    let edit = edits::edit(&survey, placer, change.clone()).and_then(|edit| {
+                        weigh(&mut self.weight, &survey).admit(&survey, &edit).map(|()| edit)
+                    });
                     // A refusal stays in every node's map, with thousands of others.
-                    let edit = edits::edit(&survey, placer, change.clone()).map_err(Refusal::shortened);
+                    let edit = edit.map_err(Refusal::shortened);
                     self.agenda.propose(now.instant, Change::Asked(*nonce, edit, *by), orders);
                     return self.requests.wait(*nonce, held.call);
                 }

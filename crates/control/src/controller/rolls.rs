@@ -42,14 +42,15 @@ impl Supply {
     }
 }
 
-/// The rolls that are due, repairs first.
-pub(super) fn wishes(survey: &Survey, placer: &Placer) -> Vec<Wish> {
+/// The rolls that are due, repairs first. While it `is_frugal`, no stream has more than it would by default.
+pub(super) fn wishes(survey: &Survey, placer: &Placer, is_frugal: bool) -> Vec<Wish> {
     let [nodes, machines] = [false, true].map(|by_machine| Supply::new(survey, placer, by_machine));
     let (mut repairs, mut cuts) = (Vec::new(), Vec::new());
     let mut allowance_per_s = REPAIR_SHARE * capacity_per_s(survey);
     for lineage in survey.map.lineages() {
         let (stream, settings) = (lineage.stream.id, &lineage.stream.settings);
-        let wanted = settings.replicas.into();
+        let frugal = is_frugal.then(|| frugal(settings));
+        let (wanted, settings) = (settings.replicas.into(), frugal.as_ref().unwrap_or(settings));
         let supply = if survey.has_machines_for(wanted) { &machines } else { &nodes };
         let open = lineage.open().filter_map(|id| survey.map.entry(id));
         for entry in open.filter(|entry| survey.may_roll(&entry.partition)) {
@@ -63,6 +64,12 @@ pub(super) fn wishes(survey: &Survey, placer: &Placer) -> Vec<Wish> {
     }
     repairs.extend(cuts);
     repairs
+}
+
+fn frugal(settings: &StreamSettings) -> StreamSettings {
+    let usual = StreamSettings::default();
+    let roll_bytes = settings.roll_bytes.max(usual.roll_bytes);
+    StreamSettings { roll_bytes, roll_age: None, retention: settings.retention, ..usual }
 }
 
 fn capacity_per_s(survey: &Survey) -> f64 {

@@ -52,6 +52,7 @@ impl Map {
             Change::Silent(nodes) => self.silent.clone_from(nodes),
             Change::Archive(archival) => self.archive(archival, &mut applied),
             Change::Restore(restored) => self.restore(restored, &mut applied),
+            Change::Inherited => self.inheritance.commits = Default::default(),
             Change::WantedNodes(count) => self.wanted_nodes = Some(*count),
             Change::DeletionHeard(stream) => _ = self.safeguards.deletions.remove(stream),
         }

@@ -332,6 +332,11 @@ impl Map {
         self.lineages().map(|lineage| lineage.open().len()).sum()
     }
 
+    /// How many open and sealed partitions it has, other than those in pages.
+    pub(crate) fn count_entries(&self) -> usize {
+        self.partitions.len()
+    }
+
     pub(crate) fn entry(&self, id: PartitionId) -> Option<&Entry> {
         self.partitions.get(&id).map(Box::as_ref)
     }

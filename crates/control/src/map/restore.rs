@@ -8,6 +8,7 @@
 //! groups' fences all jump by [`JUMP`]: none is used twice, and old checkpoints stay valid.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, Commits, Loss};
@@ -26,8 +27,8 @@ pub const JUMP: u64 = 1 << 40;
 pub struct Inheritance {
     /// Every fence that earlier clusters gave to a group's member is below this.
     pub first_fence: u64,
-    /// The groups.
-    pub commits: Commits,
+    /// The groups, until every shard has taken them in. All copies of the map share them.
+    pub commits: Arc<Commits>,
 }
 
 impl Map {
@@ -51,7 +52,8 @@ impl Map {
         let (endings, losses) = self.keep_what_is_stored(&salvage, &intents);
 
         self.forget_the_old_cluster(bootstrap);
-        self.inheritance = Inheritance { first_fence: self.inheritance.first_fence + JUMP, commits };
+        self.inheritance =
+            Inheritance { first_fence: self.inheritance.first_fence + JUMP, commits: commits.into() };
         let mut nodes = bootstrap.voters.iter().map(|voter| voter.id).cycle();
         for (id, ending) in endings {
             let stream = self.entry(id).and_then(|entry| self.stream(entry.partition.stream));

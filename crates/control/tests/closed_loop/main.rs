@@ -5,6 +5,7 @@
 
 mod autoscaling;
 mod cluster;
+mod memory;
 mod repair;
 mod requests;
 mod retention;

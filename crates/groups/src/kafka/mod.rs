@@ -77,7 +77,7 @@ impl KafkaGroups {
     /// Does `action`, whose place in the log is `now`.
     pub fn apply(
         &mut self,
-        (now, rules): (Ticket, Rules),
+        (now, rules, shards_room): (Ticket, Rules, Option<usize>),
         name: &str,
         rights: &Rights,
         action: &Action,
@@ -87,7 +87,8 @@ impl KafkaGroups {
             return Err(Error::Unauthorized);
         }
         let maker = group.map_or_else(|| tenant_of(rights), |group| group.maker);
-        let room = self.room(group, maker, rules);
+        let within = |bytes| self.room_within(bytes, group, maker, action);
+        let room = self.room(group, maker, rules).min(shards_room.map_or(usize::MAX, within));
         match action {
             Action::Join(join) => self.change(name, maker, |group| {
                 if let (true, Rules::Safeguards, Rights::Only(streams)) = (group.is_empty(), rules, rights) {
@@ -161,6 +162,18 @@ impl KafkaGroups {
             .saturating_sub(self.bytes.values().sum())
             .min((MAX_TENANT_BYTES + reserve).saturating_sub(of_maker))
             .min(MAX_GROUP_BYTES.saturating_sub(group.map_or(0, Group::bytes)))
+    }
+
+    /// The same, in a shard that has room for `bytes`. Members may have more than offsets, since they are in no catalogue,
+    /// and must be able to join again. A tenant may have half.
+    fn room_within(&self, bytes: usize, group: Option<&Group>, maker: Tenant, action: &Action) -> usize {
+        let limit = match (group, action) {
+            (None, _) => bytes / 4 * 3,
+            (Some(_), Action::Commit(..)) => bytes,
+            (Some(_), _) => bytes * 2,
+        };
+        let of_maker = maker.and(self.bytes.get(&maker).copied()).unwrap_or(0);
+        limit.saturating_sub(self.bytes.values().sum()).min((limit / 2).saturating_sub(of_maker))
     }
 
     /// Makes the group if need be, and drops it if it ends up with nothing.

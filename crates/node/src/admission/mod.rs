@@ -13,6 +13,8 @@ use self::budget::SMALL_BATCH_BYTES;
 pub(crate) use self::pace::Pace;
 pub(crate) use self::reserve::has_disk_room_for;
 
+const SMALL_CALL_BYTES: usize = 2 << 10;
+
 /// What the store holds, and whether that is on its way out.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct StoreUse {
@@ -76,6 +78,11 @@ impl Admission {
     /// The queues also shrink as anything else fills the memory.
     pub fn on_headroom(&mut self, headroom: Headroom) {
         (self.headroom, self.budget) = (headroom, self.budget.beside_tables(self.table_bytes, headroom));
+    }
+
+    /// Calls wait in several queues, each of which counts them and does not weigh them.
+    pub fn may_call(&self, call_bytes: usize) -> bool {
+        call_bytes <= SMALL_CALL_BYTES || self.headroom > Headroom::OVERDRAWN
     }
 
     pub fn on_turn_ended(&mut self, store: StoreUse, unsent_bytes: usize) {

@@ -14,6 +14,8 @@ use crate::message::MapUpdate;
 
 /// How many changes are kept for nodes that are behind. Anyone further back is sent the whole map.
 const RECENT_CHANGES: usize = 2048;
+/// And how much of them, unless the last alone is more.
+const RECENT_BYTES: usize = 4 << 20;
 /// The map's log is local, so its entries all have this term.
 const TERM: u64 = 1;
 
@@ -30,6 +32,7 @@ pub(crate) struct MapCopy {
     snapshot_after_bytes: u64,
     bytes_until_snapshot: u64,
     recent: VecDeque<(u64, Bytes)>,
+    recent_bytes: usize,
     /// The index just before the first of `recent`.
     recent_after: u64,
     spreading: Spreading,
@@ -50,6 +53,7 @@ impl MapCopy {
             snapshot_after_bytes,
             bytes_until_snapshot: snapshot_after_bytes,
             recent: VecDeque::new(),
+            recent_bytes: 0,
             spreading: Spreading::default(),
             touched: Some(Touched { everything: true, ..Touched::default() }),
         };
@@ -100,19 +104,27 @@ impl MapCopy {
         let applied = self.map.apply(index, change);
         self.touched.get_or_insert_default().partitions.extend(applied.touched);
         self.bytes_until_snapshot = self.bytes_until_snapshot.saturating_sub(encoded.len() as u64);
-        self.recent.push_back((index, encoded));
-        if self.recent.len() > RECENT_CHANGES {
-            self.recent_after = self.recent.pop_front().map_or(index, |(index, _)| index);
+        self.recent_bytes += encoded.len();
+        while (self.recent.len() >= RECENT_CHANGES || self.recent_bytes > RECENT_BYTES)
+            && let Some((oldest, encoded)) = self.recent.pop_front()
+        {
+            (self.recent_after, self.recent_bytes) = (oldest, self.recent_bytes - encoded.len());
         }
+        self.recent.push_back((index, encoded));
     }
 
     /// Takes `map` whole, if it is newer.
     pub fn replace(&mut self, map: &Map) {
         if map.index() > self.map.index() {
+            self.take(map.clone());
+        }
+    }
+
+    fn take(&mut self, map: Map) {
+        if map.index() > self.map.index() {
             marks::reached("map replaced whole");
-            self.map = map.clone();
-            self.recent.clear();
             (self.recent_after, self.spreading.relayed) = (map.index(), map.index());
+            (self.map, self.recent, self.recent_bytes) = (map, VecDeque::new(), 0);
             self.touched.get_or_insert_default().everything = true;
             self.replace_log();
         }
@@ -139,7 +151,7 @@ impl MapCopy {
                     after = index;
                 }
             }
-            MapUpdate::Whole(encoded) => codec::decode(&encoded).iter().for_each(|map| self.replace(map)),
+            MapUpdate::Whole(encoded) => codec::decode(&encoded).into_iter().for_each(|map| self.take(map)),
         }
     }
 

@@ -2,7 +2,7 @@
 
 mod requests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use rand::SeedableRng;
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,8 @@ pub(crate) struct Office {
     controller: Controller,
     /// Calls that wait for a majority to confirm this leader, so that their answers are not stale.
     confirming: VecDeque<(Round, Call, Request)>,
+    /// The shards that have sent their commits, which they do only once they have any that a restore brought.
+    heirs: BTreeSet<u32>,
 }
 
 impl MetadataHost {
@@ -135,7 +137,7 @@ impl MetadataHost {
             }
             let controller =
                 Controller::new(cx.me, self.policy.clone(), cx.now, Random::from_rng(&mut cx.random));
-            Office { controller, confirming: VecDeque::new() }
+            Office { controller, confirming: VecDeque::new(), heirs: BTreeSet::new() }
         });
         cx.effects.extend(is_new.then_some(Effect::ReportSoon));
     }

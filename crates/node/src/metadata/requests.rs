@@ -1,5 +1,6 @@
 //! Getting reports, outcomes and calls to the controller, from any node.
 
+use tidelog_control::{COORDINATOR_SHARDS, Change, Inheritance, Order};
 use tidelog_control::{Map, Unloaded, answer_from_map};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::{AdminRequest, NodeFrame, Refusal, Request};
@@ -92,7 +93,16 @@ impl MetadataHost {
             }
             ControllerRequest::Notices(node, notices) => _ = cx.notices.post(now.instant, node, notices),
             ControllerRequest::GivenUp(nodes) => cx.suspicion.said_to_be_given_up.extend(nodes),
-            ControllerRequest::Commits(shard, index, commits) => cx.tiering.on_commits(shard, index, commits),
+            ControllerRequest::Commits(shard, index, commits) => {
+                let Inheritance { first_fence, commits: inherited } = map.inheritance();
+                let is_heir =
+                    index >= *first_fence && map.has_safeguards() && **inherited != Default::default();
+                if is_heir && office.heirs.insert(shard) && office.heirs.len() == COORDINATOR_SHARDS as usize
+                {
+                    orders.push(Order::Propose(Change::Inherited));
+                }
+                cx.tiering.on_commits(shard, index, commits)
+            }
             ControllerRequest::Call(call, request) if office.confirming.len() < MAX_WAITING => {
                 if still_leads {
                     office.confirming.push_back((replica.group.confirm_leadership(), call, request));

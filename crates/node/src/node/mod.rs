@@ -92,6 +92,8 @@ impl Node {
         let seeds = config.seeds.iter().filter(|seed| **seed != config.advertise).cloned().collect();
         let topology = Box::new(Cells::new(me.id, config.hop_cost));
         let schedule = Box::new(Aligned::new(config.batch_interval, config.connections_for_batching));
+        let memory_bytes = config.control.memory_bytes.min(config.planned_memory_bytes());
+        let policy = tidelog_control::Policy { memory_bytes, ..config.control.clone() };
         let mut node = Self {
             identity: IdentityCheck::at_start(config.advertise.clone(), &store),
             claims: if config.strict_recovery { Claims::default() } else { Claims::load(&store) },
@@ -104,8 +106,12 @@ impl Node {
             parking: Parking::default(),
             map,
             partitions: Partitions::new(config.tuning, archive),
-            metadata: MetadataHost::new(config.control.clone(), snapshot_after_bytes),
-            shards: CoordinatorShards::new(snapshot_after_bytes, config.control.catalogue_every),
+            metadata: MetadataHost::new(policy, snapshot_after_bytes),
+            shards: CoordinatorShards::new(
+                snapshot_after_bytes,
+                config.control.catalogue_every,
+                memory_bytes,
+            ),
             clients: Clients::new(me.clone(), config.zone.clone()),
             reporter: Reporter::new(now.instant, seeds),
             laggards: Laggards::default(),

@@ -18,6 +18,7 @@ use tidelog_protocol::{CredentialId, FastMap, Hidden, Instant, Now, codec};
 use tidelog_security::{ClusterKey, Secret};
 
 use crate::net::Service;
+use crate::places::FEW;
 use allowance::Allowance;
 use rules::{Bearer, CUT_OFF};
 
@@ -136,7 +137,10 @@ impl Gate {
 
     /// An administrator can work out the secrets of credentials that are never issued, and so can never be revoked.
     fn expel_unknown(&mut self, now: Now, net: &mut dyn Network) {
-        while let Some((_, conn)) = self.unknown.pop_front_if(|(by, _)| *by <= now.instant) {
+        // Each has a share of the places, so they could otherwise take them all.
+        while self.unknown.front().is_some_and(|(by, _)| *by <= now.instant || self.unknown.len() > FEW)
+            && let Some((_, conn)) = self.unknown.pop_front()
+        {
             if self.restricted.get(&conn).is_some_and(|id| self.node.map().credential(*id).is_none()) {
                 let why = "this node has not heard of that credential";
                 self.expel(now, conn, &NodeFrame::Goodbye(why.into()), net);

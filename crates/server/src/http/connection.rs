@@ -21,6 +21,7 @@ use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::io::InspectWriter;
 
+use crate::NodeHandle;
 use crate::places::Place;
 
 const MAX_HEADER_BYTES: u32 = 32 << 10;
@@ -31,6 +32,7 @@ pub(super) struct Connection {
     pub routes: Router,
     /// Without one, it is closed after its first request.
     pub place: Option<Arc<Place>>,
+    pub node: NodeHandle,
 }
 
 impl Connection {
@@ -49,15 +51,20 @@ impl Connection {
         let (routes, requests) = (TowerToHyperService::new(self.routes), Arc::downgrade(&asked));
         // Its credential has too many others. Anything that it is still being sent may be cut off for a newcomer.
         let (unwelcome, place) = (Arc::new(Notify::new()), self.place.clone());
-        let refusal = unwelcome.clone();
+        let (refusal, node) = (unwelcome.clone(), self.node.clone());
         let service = service_fn(move |request| {
             let in_hand = requests.upgrade().inspect(|asked| asked.notify_one());
             let answering = routes.call(with_host(request));
-            let (place, refusal) = (place.clone(), refusal.clone());
+            let (place, refusal, node) =
+                (place.clone().filter(|it| it.caller().is_none()), refusal.clone(), node.clone());
             async move {
                 let (answer, _in_hand) = (answering.await, in_hand);
-                let caller = answer.as_ref().ok().and_then(|it| it.extensions().get::<CredentialId>());
-                if place.zip(caller).is_some_and(|(place, id)| !place.claim(*id)) {
+                let caller =
+                    answer.as_ref().ok().and_then(|it| it.extensions().get::<CredentialId>().copied());
+                if let Some((place, id)) = place.zip(caller)
+                    && !is_refused(&node, id).await
+                    && !place.claim(id)
+                {
                     refusal.notify_one();
                 }
                 answer
@@ -76,6 +83,9 @@ impl Connection {
                 () = asked.notified(), if self.place.is_none() => connection.as_mut().graceful_shutdown(),
                 () = unwelcome.notified() => connection.as_mut().graceful_shutdown(),
                 () = sleep(GREETING_TIME) => {
+                    if let Some(place) = &self.place && let Some(id) = place.caller() && is_refused(&self.node, id).await {
+                        place.disown();
+                    }
                     let is_idle = !has_written.swap(false, Ordering::Relaxed) && Arc::strong_count(&asked) == 1;
                     ensure!(!(is_idle && was_idle), "the client is not reading");
                     if is_idle {
@@ -86,6 +96,11 @@ impl Connection {
             }
         }
     }
+}
+
+/// A signature is still good when its credential has been revoked, or if that was never issued.
+async fn is_refused(node: &NodeHandle, id: CredentialId) -> bool {
+    node.look_at_loop(move |it| it.gate.honours(id) != Some(true)).await == Some(true)
 }
 
 fn builder() -> Builder<TokioExecutor> {

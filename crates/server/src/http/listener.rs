@@ -41,6 +41,7 @@ pub(super) struct Listener {
     pub socket: TcpListener,
     pub places: Places,
     pub identity: Option<NodeIdentity>,
+    pub node: crate::NodeHandle,
     pub routes: Router,
     pub overflow_routes: Router,
 }
@@ -63,7 +64,7 @@ impl Listener {
             let is_overflow = place.is_none();
             let routes = if is_overflow { &self.overflow_routes } else { &self.routes }.clone();
             let tls = self.identity.as_ref().map(|identity| identity.http_acceptor().into());
-            let serving = Connection { routes, place }.serve(socket, tls);
+            let serving = Connection { routes, place, node: self.node.clone() }.serve(socket, tls);
             let task = tokio::spawn(async move {
                 tokio::select! {
                     ending = serving => if let Err(error) = ending {

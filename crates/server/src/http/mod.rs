@@ -72,7 +72,7 @@ pub(crate) fn start(
     let checks = Router::new().route("/healthz", get(health::alive)).route("/readyz", get(health::ready));
     let self_guarding =
         extra.self_guarding.layer(from_fn_with_state((node.clone(), Arc::default()), version::tell));
-    let checks = checks.with_state(node);
+    let checks = checks.with_state(node.clone());
     routes = checks.clone().merge(self_guarding).merge(routes).layer(from_fn(guard::refuse_other_sites));
     if identity.is_none() {
         let state = (extra.names.into(), socket.local_addr()?.ip().is_loopback());
@@ -85,6 +85,6 @@ pub(crate) fn start(
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(threads).thread_name(THREAD_NAME).enable_all().build()?;
     let socket = runtime.block_on(async { TcpListener::from_std(socket) })?;
-    runtime.spawn(Listener { socket, places, identity, routes, overflow_routes }.run());
+    runtime.spawn(Listener { socket, places, identity, node, routes, overflow_routes }.run());
     Ok(runtime)
 }

@@ -137,6 +137,21 @@ fn a_salvage_keeps_a_group_that_no_catalogue_has() {
 }
 
 #[test]
+fn a_restored_clusters_map_lets_go_of_the_offsets_once_the_groups_have_them() {
+    Scenario::of(3, 1).with_store().losing_records().play(|s| {
+        start(s, 1, false);
+        s.dismiss_kafka_member(0);
+        s.wait(secs(15));
+        let offsets = ask(s, Action::Fetch(None));
+        s.restore_beside(3);
+        let is_gone = s.comes_true(secs(15), |world| world.map().inheritance().commits.kafka.is_empty());
+        s.expect(Promise::Scenario, is_gone, "the map keeps them");
+        let restored = ask(s, Action::Fetch(None));
+        s.expect(Promise::Checkpoints, restored == offsets, format_args!("it has {restored:?}"));
+    });
+}
+
+#[test]
 fn a_restored_cluster_has_its_kafka_groups_offsets() {
     Scenario::of(3, 1).with_store().losing_records().play(|s| {
         start(s, 1, false);

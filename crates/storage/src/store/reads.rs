@@ -18,14 +18,25 @@ pub struct Shelf {
     counts: Cache<(PartitionId, u64), Arc<ProducerCounts>>,
     /// Counts that were not in memory. All of a partition's producers tend to ask at once, and share a job.
     uncounted: BTreeMap<PartitionId, Vec<(u64, ProducerId)>>,
+    ticks: u64,
 }
+
+/// Producers ask about a partition just after its seal, and seldom again.
+const TICKS_TO_KEEP_COUNTS: u64 = 30;
 
 type Pieces = BTreeMap<u64, Result<Arc<ProducerCounts>, Unavailable>>;
 
 impl Shelf {
     pub fn new(options: &Options) -> Self {
         let (footers, counts) = (Cache::new(options.cache_bytes / 4), Cache::new(options.cache_bytes / 8));
-        Self { footers, counts, uncounted: BTreeMap::new() }
+        Self { footers, counts, uncounted: BTreeMap::new(), ticks: 0 }
+    }
+
+    pub fn tick(&mut self) {
+        self.ticks += 1;
+        if self.ticks.is_multiple_of(TICKS_TO_KEEP_COUNTS) {
+            self.counts.age();
+        }
     }
 
     pub fn keep_footer(&mut self, footer: Arc<Footer>) {
@@ -210,4 +221,21 @@ fn read_pieces(file: &SegmentFile, footer: &Footer, asked: &[(u64, ProducerId)])
 
 pub(crate) fn count_in(counts: &ProducerCounts, producer: ProducerId) -> u64 {
     counts.binary_search_by_key(&producer, |(producer, _)| *producer).map_or(0, |at| counts[at].1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn producers_counts_that_nobody_asks_for_do_not_pile_up() {
+        let (mut shelf, [asked, idle]) =
+            (Shelf::new(&Options::default()), [1, 2].map(|id| (PartitionId(id), 0)));
+        [asked, idle].into_iter().for_each(|key| shelf.counts.insert(key, Arc::default(), 1));
+        for _ in 0..60 {
+            shelf.tick();
+            assert!(shelf.counts.get(asked).is_some());
+        }
+        assert!(shelf.counts.get(idle).is_none());
+    }
 }

@@ -83,6 +83,7 @@ impl Store {
 
     /// Call this about once a second. It looks at the free space and for missing files, and retries writes that found none.
     pub fn tick(&mut self) {
+        self.shelf.tick();
         if self.room.measuring {
             return;
         }

@@ -13,6 +13,7 @@ use crate::{Disk, FileName, Options};
 
 /// Buffers that one large write has grown beyond this are not kept.
 const KEPT_BUFFER_BYTES: usize = 8 << 20;
+const WRITES_OF_SLACK: u32 = 1000;
 /// The file's own, and that of each copy of the manifest.
 const SYNCS_TO_ADD_A_FILE: u32 = 3;
 
@@ -32,12 +33,25 @@ pub struct Writer {
     shareable_bytes: u64,
     payload: Vec<u8>,
     sectors: Vec<u8>,
+    slack: Slack,
+}
+
+/// How many writes in a row have left most of the buffers unused. They would otherwise keep the size of the largest burst
+/// that there has ever been.
+#[derive(Default)]
+struct Slack(u32);
+
+impl Slack {
+    fn has_lasted(&mut self, bytes: usize, buffer_bytes: usize) -> bool {
+        self.0 = if bytes < buffer_bytes / 8 { self.0 + 1 } else { 0 };
+        self.0 >= WRITES_OF_SLACK && std::mem::take(&mut self.0) > 0
+    }
 }
 
 impl Writer {
     pub(super) fn new(disk: Arc<dyn Disk>, options: &Options, files: Files) -> Self {
-        let (recent_bytes, shareable_bytes, payload, sectors) = Default::default();
-        Self { disk, options: *options, files, recent_bytes, shareable_bytes, payload, sectors }
+        let (recent_bytes, shareable_bytes, payload, sectors, slack) = Default::default();
+        Self { disk, options: *options, files, recent_bytes, shareable_bytes, payload, sectors, slack }
     }
 
     /// Starts a log whose first write checkpoints everything, in files that nothing refers to until that
@@ -86,7 +100,7 @@ impl Writer {
         self.disk.sync(file.name())?;
 
         self.files.on_written(write, bytes as u64, batch.oldest_needed);
-        if bytes > KEPT_BUFFER_BYTES {
+        if bytes > KEPT_BUFFER_BYTES || self.slack.has_lasted(bytes, self.sectors.len()) {
             (self.payload, self.sectors) = Default::default();
         }
         let locate = |(log, position, within)| Some((log, position, Location::new(file.number, at, within)?));
@@ -141,4 +155,14 @@ fn encode(batch: &Batch, out: &mut Vec<u8>) -> Vec<(LogId, LogPosition, Range<us
         }
     }
     found
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn buffers_are_let_go_long_after_a_burst_but_not_between_bursts() {
+        let mut slack = super::Slack::default();
+        assert!(!(0..5000).any(|n| slack.has_lasted(if n % 900 == 499 { 1 << 20 } else { 4096 }, 1 << 20)));
+        assert_eq!((0..5000).position(|_| slack.has_lasted(4096, 1 << 20)), Some(999));
+    }
 }

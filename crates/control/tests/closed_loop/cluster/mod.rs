@@ -171,7 +171,11 @@ impl Cluster {
     /// Replaces the controller with one that knows only the map.
     pub fn fail_over(&mut self) {
         self.orders.clear();
-        self.controller = Controller::new(NodeId(1), Policy::default(), self.now, self.random.clone());
+        self.fail_over_to(Policy::default());
+    }
+
+    pub fn fail_over_to(&mut self, policy: Policy) {
+        self.controller = Controller::new(NodeId(1), policy, self.now, self.random.clone());
     }
 
     pub fn run(&mut self, seconds: u64) {

@@ -2,6 +2,7 @@
 
 mod crowds;
 pub(crate) mod kafka;
+mod memory;
 mod places;
 mod process;
 mod restoring;

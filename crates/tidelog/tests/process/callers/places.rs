@@ -8,8 +8,9 @@ use std::time::Duration;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use kafka_protocol::messages::ApiVersionsRequest;
+use tidelog_protocol::CredentialId;
 use tidelog_protocol::wire::{CallId, ClientFrame, NodeFrame, Request};
-use tidelog_security::Credentials;
+use tidelog_security::{Credentials, NodeIdentity};
 
 use super::kafka::{Kafka, frame};
 use super::process::ByHand;
@@ -37,14 +38,16 @@ fn check_places<T>(open: impl Fn(&TestCluster, &Credentials) -> Option<T>) {
     assert!(open(&cluster, &modest).is_some(), "one credential has taken every place");
 }
 
+fn open_native(cluster: &TestCluster, credentials: &Credentials) -> Option<Connection> {
+    let mut connection = Connection::open(&cluster.nodes()[0].listen, credentials).ok()?;
+    connection.send(&ClientFrame::Call(CallId(1), Request::Identify)).ok()?;
+    while !matches!(connection.receive().ok()?, NodeFrame::Reply(..)) {}
+    Some(connection)
+}
+
 #[test]
 fn one_credential_cannot_take_every_native_connection() {
-    check_places(|cluster, credentials| {
-        let mut connection = Connection::open(&cluster.nodes()[0].listen, credentials).ok()?;
-        connection.send(&ClientFrame::Call(CallId(1), Request::Identify)).ok()?;
-        while !matches!(connection.receive().ok()?, NodeFrame::Reply(..)) {}
-        Some(connection)
-    });
+    check_places(open_native);
 }
 
 fn open_kafka(cluster: &TestCluster, credentials: &Credentials) -> Option<Kafka<Tls>> {
@@ -70,6 +73,29 @@ fn open_http(cluster: &TestCluster, credentials: &Credentials) -> Option<Tls> {
 #[test]
 fn one_credential_cannot_take_every_http_connection() {
     check_places(open_http);
+}
+
+/// An administrator can work out the secrets of any ids, and a revocation cannot name them.
+fn never_issued(cluster: &TestCluster) -> impl Iterator<Item = Credentials> {
+    let identity = NodeIdentity::load(&cluster.folder().join("node-127.0.0.1.toml")).unwrap();
+    (1..=CROWD as u128).map(move |id| identity.credentials_of(CredentialId(id)))
+}
+
+#[test]
+fn credentials_that_were_never_issued_make_way_on_the_native_port() {
+    let (cluster, _node, [_, modest]) = small_node();
+    let address = &cluster.nodes()[0].listen;
+    let _held: Vec<_> = never_issued(&cluster).map(|it| Connection::open(address, &it)).collect();
+    assert!(open_native(&cluster, &modest).is_some(), "they have kept every place");
+}
+
+#[test]
+fn credentials_that_were_never_issued_make_way_on_the_kafka_port() {
+    let (cluster, _node, [_, modest]) = small_node();
+    let began = std::time::Instant::now();
+    let _held: Vec<_> = never_issued(&cluster).map(|it| Kafka::try_secured(&cluster, &it)).collect();
+    assert!(open_kafka(&cluster, &modest).is_some());
+    assert!(began.elapsed().as_secs() < 10, "it waited for their time to run out");
 }
 
 /// Each would keep its place for 10 s.

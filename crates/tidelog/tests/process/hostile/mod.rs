@@ -255,7 +255,7 @@ fn peaks_mib(cluster: &mut TestCluster) -> Vec<u64> {
     (0..3).map(|node| peak_mib(cluster, node)).collect()
 }
 
-fn peak_mib(cluster: &mut TestCluster, node: usize) -> u64 {
+pub fn peak_mib(cluster: &mut TestCluster, node: usize) -> u64 {
     let pid = cluster.pid(node).expect("a node has died");
     // Only Linux says.
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
