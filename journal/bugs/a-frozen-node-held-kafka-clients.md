@@ -13,7 +13,7 @@ It also refused a single batch, and two runs of the audit had acks without an of
 **Cost.** A prompted batch waits for its client's backoff, which is 100 ms by default.
 
 **What is left.** Java waits out the request that it has in flight. A client that is using no other node cannot be reached, nor one that sends nothing because it is about to raise its epoch.
-One of the review's scripts is always in that state now, since its keys are [refused](one-key-in-two-slots.md), unless it is given `partitioner=murmur2_random`. And librdkafka's own pause before it redials a node
+And librdkafka's own pause before it redials a node
 that keeps resetting its connections still grows to 10 s.
 
 ## librdkafka's pause after resets

@@ -46,7 +46,8 @@ For keys from before version 3, `tidelog upgrade` [reads each topic](../../crate
 
 **Tests.** `slot_claims.rs`, `test_partitioners.py` and the placer's own.
 
-**Cost.** A lookup for each native record of a topic. Up to 2 MB for each topic and replica, which a reshard's last piece carries at 10 bytes a key. Two rounds for each key that is new to a gateway, in a shared topic.
+**Cost.** A lookup for each native record of a topic. Up to 2 MB for each topic and replica, which a reshard's last piece carries at 10 bytes a key. In a shared topic, two rounds for a new key, and one for a key that is only new to its gateway.
+Those come on top of a failover: with one node on a thin link, and a load average near 200 on 32 cores, two runs of five waited 5.4 and 7.6 s while both still took two.
 Kafka's batches are refused once, with an error that they retry, when native producers first come, and that can reorder a producer without an id. The upgrade takes as long as it does to read the topics. The formats are new.
 
 **What is left.** Lists are bounded, so the side that fills one still shuts the other's new keys out of that slot, loudly: `known_issue_kafkas_producers_may_place_new_keys_beside_any_number_of_native_ones`.

@@ -127,17 +127,19 @@ impl Claims {
         new.sort_unstable();
         new.dedup();
         new.retain(|key| !lock(&self.granted).contains(&(stream.id, *key)));
+        let homes = new.chunk_by(|a, b| slots.of_hash(*a) == slots.of_hash(*b));
+        let mut left: Vec<_> = homes.flat_map(|keys| keys.chunks(SlotWriter::MAX_CLAIMED_KEYS)).collect();
         for step in [ClaimStep::Ask, ClaimStep::Take] {
-            let homes = new.chunk_by(|a, b| slots.of_hash(*a) == slots.of_hash(*b));
-            let calls = homes
-                .flat_map(|keys| keys.chunks(SlotWriter::MAX_CLAIMED_KEYS))
-                .map(|keys| writer.claim(stream, (slots.of_hash(keys[0]), keys), step, timeout));
-            for answer in join_all(calls.collect::<Vec<_>>()).await {
+            let call =
+                |keys: &&[KeyHash]| writer.claim(stream, (slots.of_hash(keys[0]), keys), step, timeout);
+            let answers = join_all(left.iter().map(call).collect::<Vec<_>>()).await;
+            for (keys, answer) in std::mem::take(&mut left).into_iter().zip(answers) {
                 match answer? {
                     SlotClaim::Refused => return Ok(false),
                     // That leader is about to hear of the version.
                     SlotClaim::NotKept => return Err(AppendError::Unclaimed),
-                    _ => {}
+                    SlotClaim::Free => left.push(keys),
+                    SlotClaim::Granted | SlotClaim::GrantedEverywhere => {}
                 }
             }
         }

@@ -55,7 +55,8 @@ impl Claims {
                 return Err(AckStatus::Behind);
             }
             if step == ClaimStep::Ask {
-                return Ok(Some(ClaimStep::FREE));
+                let is_taken = keys.clone().all(|(_, key)| self.placer(slot).has(Side::Kafka, key));
+                return Ok(Some(if is_taken { ClaimStep::TAKEN } else { ClaimStep::FREE }));
             }
             keys.for_each(|(_, key)| self.give((slots, slot), Side::Kafka, key, drafting.refuses_new_rows));
             return Ok(Some(ClaimStep::TAKEN));

@@ -103,7 +103,7 @@ impl Placer {
     }
 
     /// Whether the key is known to be that side's.
-    fn has(&self, side: Side, key: KeyHash) -> bool {
+    pub(super) fn has(&self, side: Side, key: KeyHash) -> bool {
         self.list(side).contains(&key) || self.rest == Some(side) && !self.list(side.other()).contains(&key)
     }
 

@@ -137,6 +137,7 @@ fn each_key_stays_with_the_side_that_had_it_first() {
     assert_eq!(partition.write_native(&vans[0]), Ok(()));
     assert_eq!(partition.claim_key(&vans[0], ClaimStep::Take), Err(AckStatus::Behind));
     assert_eq!(partition.claim_key(&vans[1], ClaimStep::Take), Ok(Some(ClaimStep::TAKEN)));
+    assert_eq!(partition.claim_key(&vans[1], ClaimStep::Ask), Ok(Some(ClaimStep::TAKEN)));
     assert_eq!(partition.claim_key(&vans[2], ClaimStep::Ask), Ok(Some(ClaimStep::FREE)));
     assert_eq!([0, 1, 2].map(|it| partition.refuses_native(&vans[it])), [false, true, false]);
 }
