@@ -9,4 +9,6 @@ Whoever adds a file holds that lock for three syncs in a row. So if the log grew
 
 **Test.** `a_sync_delay_ends_with_its_file`.
 
-`delayed-syncs-large` does not use that file. Its waits of 5 to 9 s were under a backlog on slow syncs, for which see [the pace](votes-queued-behind-records.md).
+With the fix the scenario's longest write took 1.4 s.
+
+`delayed-syncs-large` does not use that file, so its waits of 5 to 9 s had another cause: most likely the backlog that [the pace](votes-queued-behind-records.md) now bounds. In one run since, its longest write took 3.6 s.

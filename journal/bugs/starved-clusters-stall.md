@@ -82,4 +82,16 @@ We also tried a least window of 4 lanes instead of 16, with 4,000 pools. It wast
 - **One of the runs at the full rate missed it too**, with 7.3 s, when the shared disk stalled as a node was killed. An election takes
   four syncs. The next two, with seeds 1 and 2 on ten shared cores, passed: writes resumed within 2.4 s.
 
-Two scenarios in `starving.rs` show the missed limit, and are expected to fail: one for processors and one for disks. Their names begin with `known_issue_`.
+## What has no fix
+
+Two scenarios in `starving.rs` show the missed limit, and are expected to fail. Their names begin with `known_issue_`.
+
+**Disks.** After a leader's death a vote must be synced, and then the write. So no design meets five seconds once a sync takes 2.2 s. Ours takes four syncs in a row: the candidate's vote, the voter's,
+the new leader's first entry, and the write. Each may wait for one that has begun, and `a_leader_is_replaced_in_eight_syncs_however_slow_they_are` holds it to that. The
+[queue of records](votes-queued-behind-records.md) is now bounded too. A candidate could ask for votes while its own is being synced, and save one of the four. We have not done that: it
+puts a safety rule at risk, and only moves the sync at which the limit is missed.
+
+**Processors.** With 40 µs for each byte, and about six times too much offered, writes go on within 1.3 s of a death: `a_leader_dies_in_a_cluster_that_is_offered_six_times_what_it_can_take`.
+The failing scenario has 120 µs, or 8 kB a second. A pool learns of overload only from its first late receipt, and what it sent before then is many seconds of work.
+The simulator reads frames in order of arrival, where the real shell reads peers first and clients in rotation. We tried that order there. One seed then passed, and the next still waited over 8 s.
+Pools that start with a small window might move the limit further, at a cost to every burst. That has not been tried. For any window there is a processor too slow for it.

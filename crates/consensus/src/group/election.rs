@@ -50,13 +50,9 @@ impl Group {
         }
         self.leaderless_since =
             if self.leader().is_some() { Instant::NEVER } else { self.leaderless_since.min(now) };
-        if self.term_began.0 != self.raw.raft.term {
+        // A request or a vote leaves only once its term is durable, however long a busy disk takes over that.
+        if self.term_began.0 != self.raw.raft.term || around.store.durable() < self.term_write {
             self.term_began = (self.raw.raft.term, now);
-        }
-        // Its request leaves only once the term is durable. However long that takes, it counts as one sync.
-        if around.store.durable() < self.term_write {
-            let a_sync_ago = Instant(now.0.saturating_sub(peers.sync_time(me).as_micros() as u64));
-            self.term_began.1 = self.term_began.1.max(a_sync_ago);
         }
         let is_invited =
             self.invitation.is_some_and(|(term, until)| term == self.raw.raft.term && now < until);

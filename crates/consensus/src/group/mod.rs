@@ -76,7 +76,7 @@ pub struct Group {
     /// Present while it leads.
     tenure: Option<Tenure>,
     leaderless_since: Instant,
-    /// Its term, and when it entered it.
+    /// Its term, and about when that became durable.
     term_began: (u64, Instant),
     /// When to campaign, if there is still no leader.
     campaign_at: Instant,

@@ -52,9 +52,9 @@ fn keys_change_faster_than_whole_pieces_can_carry_them() {
                 s.slow_all_disks(ms(50));
                 let reshard = if is_merge { s.merge(P1, P2) } else { s.split(P1) };
                 let writes = outrun_the_pieces(s, |world| reshard.has_reached(Step::Published, world));
-                s.expect(Promise::Recovery, reshard.has_reached(Step::Published, s), "it has not resharded");
+                let has_opened = reshard.has_reached(Step::Published, s) && s.ends(&reshard);
+                s.expect(Promise::Recovery, has_opened, "it has not resharded");
                 s.slow_all_disks(ms(1));
-                s.succeeds(&reshard);
                 writes.into_iter().for_each(|write| _ = s.saved(write));
                 // A row that the children lack would have its reading stored again.
                 save_keys(s, 1000, 1);

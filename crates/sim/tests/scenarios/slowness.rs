@@ -378,11 +378,21 @@ fn a_producer_keeps_up_while_every_disk_is_slow() {
 /// The burst is more than may be in flight, so the rest stands in the queue for a whole commit.
 #[test]
 fn a_producer_sends_a_burst_while_every_disk_is_slow() {
+    a_burst_meets_syncs_of(ms(700));
+}
+
+/// What waits for room on the disk moves with each sync.
+#[test]
+fn a_producer_sends_a_burst_while_a_sync_takes_longer_than_a_request_is_held() {
+    a_burst_meets_syncs_of(ms(1100));
+}
+
+fn a_burst_meets_syncs_of(sync: std::time::Duration) {
     Scenario::of(3, 1)
         .with_nodes(|config| config.storage = Options { placing_after_bytes: 0, ..Default::default() })
         .play(|s| {
             s.save(Van(1));
-            s.slow_all_disks(ms(700));
+            s.slow_all_disks(sync);
             s.save(Van(1));
             let gateway = s.gateway();
             let entry_node = s.cast_one(s.connected_to(gateway));

@@ -281,32 +281,42 @@ fn slowness_that_moves_with_the_work_empties_no_third_of_a_full_cluster() {
     });
 }
 
-/// `journal/bugs/starved-clusters-stall.md`, under "What is left". An election takes several syncs in a row.
-#[test]
-#[should_panic(expected = "a write after the fault waits for")]
-fn known_issue_a_cluster_whose_disks_all_stall_takes_over_five_seconds_to_replace_a_leader() {
+fn a_leader_dies_on_slow_disks(sync: Duration, limit: Duration) {
     Scenario::of(3, 1).play(|s| {
         let mut fleet = Fleet::start(s, 1, 0);
-        s.slow_all_disks(ms(1200));
-        fleet.round_within(s, secs(5));
+        s.slow_all_disks(sync);
+        fleet.round_within(s, limit);
         let leader = s.leader(P1);
         s.kill_silently(leader);
         let wait = fleet.round(s);
         s.expect(
             Promise::Majority,
-            wait <= secs(5),
+            wait <= limit,
             format_args!("a write after the fault waits for {wait:?}"),
         );
+        s.slow_all_disks(ms(1));
     });
 }
 
-/// The same section. It is the queues that take the time: this starved, writes wait about as long without the fault.
+/// `journal/bugs/starved-clusters-stall.md`, under "What has no fix". An election takes several syncs in a row.
 #[test]
 #[should_panic(expected = "a write after the fault waits for")]
-fn known_issue_a_starved_cluster_keeps_writes_waiting_for_over_five_seconds() {
+fn known_issue_a_cluster_whose_disks_all_stall_takes_over_five_seconds_to_replace_a_leader() {
+    a_leader_dies_on_slow_disks(ms(1200), secs(5));
+}
+
+/// Two votes and two entries are synced in a row, and each may wait for a sync that has just begun.
+#[test]
+fn a_leader_is_replaced_in_eight_syncs_however_slow_they_are() {
+    for sync in [ms(400), ms(1200), ms(2500)] {
+        a_leader_dies_on_slow_disks(sync, ms(1500) + (sync + sync / 10) * 8);
+    }
+}
+
+fn a_leader_dies_in_a_starved_cluster(per_byte: Duration) {
     Scenario::of(3, 8).play(|s| {
         let (producers, mut fleet) = (crowded_gateways(s, 4, None), Fleet::start(s, 8, 0));
-        s.nodes().for_each(|node| s.starve(node, Duration::from_micros(120)));
+        s.nodes().for_each(|node| s.starve(node, per_byte));
         let (mut turns, mut writes) = ((0..).zip(producers.iter().cycle().step_by(7)), Vec::new());
         for round in 0..1200 {
             if round == 400 {
@@ -321,6 +331,18 @@ fn known_issue_a_starved_cluster_keeps_writes_waiting_for_over_five_seconds() {
         let complaint = format_args!("a write after the fault waits for {longest:?} or more");
         s.expect(Promise::Majority, longest <= Some(secs(5)), complaint);
     });
+}
+
+/// The same section. A node then takes in 8 kB a second, and the gateways' first windows are many seconds of that.
+#[test]
+#[should_panic(expected = "a write after the fault waits for")]
+fn known_issue_a_starved_cluster_keeps_writes_waiting_for_over_five_seconds() {
+    a_leader_dies_in_a_starved_cluster(Duration::from_micros(120));
+}
+
+#[test]
+fn a_leader_dies_in_a_cluster_that_is_offered_six_times_what_it_can_take() {
+    a_leader_dies_in_a_starved_cluster(Duration::from_micros(40));
 }
 
 /// `journal/bugs/a-full-cluster-kept-a-bad-disk.md`
