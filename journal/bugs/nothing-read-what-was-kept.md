@@ -14,3 +14,8 @@ found by trying every place. That also steps over damage. After each start a job
 
 **That showed a loss.** A restore rolls back a reshard that its map shows as unfinished. If the old cluster had finished it, filled the child and uploaded that, the sweep deleted the object: its id was not
 later than the map. The restore now names such children too. Test: `a_restored_cluster_keeps_the_object_of_a_child_that_was_only_planned_in_its_map`.
+
+**And a leak,** in seeds 770000677 and 770002307. A restore that lost its race for the store left its note of where the map ended, and the sweep went by that too, so objects outlived their retention.
+From cluster version 3 on the map says which note counts. Test: `a_restore_that_is_tried_again_keeps_nothing_for_its_first_try`.
+
+The random search also restored clusters that had yet to write a catalogue, and failed when that was rightly refused (seeds 2561 and 13084). It now waits for the first.

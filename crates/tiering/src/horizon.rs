@@ -62,7 +62,17 @@ impl Horizon {
             let is_passed = id.0 / JUMP < map.last_partition().0 / JUMP;
             is_passed.then_some(Self { unknown, last_attempt: Attempt(attempt.parse().ok()?) })
         };
-        Ok(bucket.list_all(FOLDER).await?.iter().filter_map(parse).collect())
+        let horizons = bucket.list_all(FOLDER).await?;
+        Ok(horizons.iter().filter_map(parse).filter(|it| !it.is_of_a_failed_try(map)).collect())
+    }
+
+    /// A restore that loses its race tries again, with a later map.
+    fn is_of_a_failed_try(self, map: &Map) -> bool {
+        let (Unknown::Above(id) | Unknown::Only(id)) = self.unknown;
+        let restored = map.restored_from().iter().find(|(last, _)| last.0 / JUMP == id.0 / JUMP);
+        restored.is_some_and(|&(last, attempt)| {
+            attempt != self.last_attempt || matches!(self.unknown, Unknown::Above(other) if other != last)
+        })
     }
 
     /// Whether the old cluster wrote this object later, for a partition that is unknown or `is_kept` still.

@@ -81,6 +81,11 @@ impl Map {
         &self.inheritance
     }
 
+    /// The last partition and attempt of each map that has been restored on the way to this one, from version 3 on.
+    pub fn restored_from(&self) -> &[(PartitionId, super::Attempt)] {
+        &self.safeguards.restored_from
+    }
+
     /// Takes a [restored](Self::restored) map for its own, if it has none yet.
     pub(super) fn restore(&mut self, restored: &Self, applied: &mut Applied) {
         if self.bootstrap.is_none() {
@@ -153,6 +158,9 @@ impl Map {
         self.last_intent = old.last_intent;
         // Its objects may be in the formats of that version.
         (self.version, self.safeguards) = (old.version, old.safeguards);
+        if self.has_safeguards() {
+            self.safeguards.restored_from.push((old.last_partition, archive.last_attempt));
+        }
         // They go by the map's index, which begins again.
         self.safeguards.stamps = Default::default();
         (self.safeguards.takeover.asked_at, self.safeguards.takeover.superseded) = (None, None);

@@ -15,6 +15,8 @@ use super::stamps::Stamps;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Safeguards {
     pub(super) stamps: Stamps,
+    /// The last partition and attempt of each map that has been restored on the way to this one.
+    pub(super) restored_from: Vec<(tidelog_protocol::PartitionId, super::Attempt)>,
     pub(super) takeover: super::takeover::Takeover,
     pub(super) ages: super::ages::Ages,
     pub(super) deletions: std::collections::BTreeMap<tidelog_protocol::StreamId, super::Deletion>,

@@ -19,6 +19,12 @@ pub(super) fn strike(
     let ids = old.checker.lineage.iter().map(|known| known.partition.id);
     let archived: BTreeSet<_> = ids.filter(|id| old.map().is_archived(*id)).collect();
     let (mut is_all_due, is_salvaged) = (false, random.chance(0.4));
+    // A restore rightly refuses a store that has only the cluster's claim, and a sole node's folder may be the one that is lost.
+    let has_a_map = |world: &World| world.objects_in("catalogue/").len() > 1;
+    if !has_a_map(&old) && (!is_salvaged || old.nodes().len() == 1) {
+        old.heal()?;
+        old.run_until(secs(30), has_a_map)?;
+    }
     if is_salvaged {
         old.nodes().for_each(|node| old.cut_power(node));
         // Every majority outlives the loss of one folder, unless a partition has too few replicas.

@@ -162,3 +162,20 @@ fn a_page_does_not_end_between_a_merges_parents() {
         s.expect(Promise::Saved, s.map().page_of(P1) == s.map().page_of(P2), "they would expire apart");
     });
 }
+
+/// The first try has noted where its map ended, and then lost the race for the store to the old cluster.
+#[test]
+fn a_restore_that_is_tried_again_keeps_nothing_for_its_first_try() {
+    without_pages().losing_records().play(|s| {
+        s.save_everywhere();
+        s.rolled(P1);
+        until_released(s, P1);
+        s.wait(secs(1));
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.replace_object("restored-from/0-0", Some(Vec::new()));
+        s.restore_beside(3);
+        s.administer(tidelog_protocol::wire::AdminChange::DeleteStream(STREAM.into()));
+        let is_swept = s.comes_true(secs(5), |world| world.objects_in("data/").is_empty());
+        s.expect(Promise::Recovery, is_swept, "a deleted stream's object stays");
+    });
+}
