@@ -11,3 +11,5 @@ credential. To stop that, writes would have to stop whenever the metadata group 
 
 **A stolen identity file** had no remedy. Restarting all nodes with a new authority and key works, but if `admin.toml` had been revoked, nobody could then get in. `tidelog certs --reissue ID`
 writes any credential's file for the new key. docs/security.md has the steps, and `a_new_key_shuts_out_whoever_has_the_old_one` follows them.
+
+**A second reader** ran the cut again, and read what renews the 30 s. Only a peer whose map is no newer does. It did not try the change of key.

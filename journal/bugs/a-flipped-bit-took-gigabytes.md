@@ -11,3 +11,5 @@ hashed in pieces before it is held. Replay, followers and salvage now use the pa
 **Test.** `a_flipped_bit_takes_no_more_memory_than_its_chunk`. The mutant for a flipped index is gone, because the sectors' checksums now catch that first.
 
 **Cost.** Reading a stub hashes its bytes once more. An entry that shares a sector with damage that parity cannot undo now counts as damaged itself.
+
+**A second reader** only ran the flip again: a peak of 36 MiB, against 34 without it.

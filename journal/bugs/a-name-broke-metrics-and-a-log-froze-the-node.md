@@ -7,3 +7,5 @@ to a thread (`tidelog/src/log_queue.rs`). What finds the queue full is dropped, 
 Test: `a_log_that_nobody_reads_holds_nothing_up`.
 
 The cost is that a node that is killed can lose its last few lines.
+
+**A second reader** ran both again, and read the escaping for quotes and backslashes, and the queue for a way to block or to feed itself. It found nothing.

@@ -16,6 +16,8 @@ We ran `soak-no-restarts.toml` for 39 minutes at two fifths of its rate and keys
 - Producers ask a sealed partition for their counts just after a reshard that met a fault. The answers stayed until 4.5 MB of newer ones pushed them out, even after the partition was deleted. They now go after a minute without a question.
 - The buffers kept the size of the largest write that there had ever been, up to 18 MB. Each new record was set by the burst after some fault. They are now let go after a thousand writes that used under an eighth of them.
 
+A run of 20 minutes with both fixes, on a later commit and a busier machine, had a heap of 10.1 MB on its first day and 13.1 around its seventh. Before, those were 10.4 and about 17. The hour has not been run again, so it is not shown that all of the rise has gone.
+
 **Tests.** `producers_counts_that_nobody_asks_for_do_not_pile_up`, `buffers_are_let_go_long_after_a_burst_but_not_between_bursts`.
 
 **Cost.** A producer that asks late costs a read of the file. The soak that kills nodes was not profiled, and these two start afresh with each process, so its rise must be something else that a node loads, or its disks still filling.

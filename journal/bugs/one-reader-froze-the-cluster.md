@@ -16,3 +16,5 @@ Tests: `a_refused_join_does_not_look_at_every_member`, `a_join_that_does_look_at
 and for the tree's answers `it_agrees_with_a_walk_of_the_runs`.
 
 The cost: static members are let into a group of 1,000 at about 1,600 a second, and large groups' shards take snapshots somewhat sooner.
+
+**A second reader** ran both attacks again, and no write waited over 0.3 s in the second. It looked for other state that a reader can make costly to keep, and found [the groups' size](the-map-and-groups-were-outside-the-memory.md).

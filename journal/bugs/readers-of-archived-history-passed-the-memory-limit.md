@@ -9,5 +9,5 @@
 
 `room_is_made_for_all_that_a_busy_key_has_in_a_chunk` shows the first. **Cost.** One more small request for each chunk of a busy key.
 
-`readers_of_many_small_archived_objects_stay_within_the_memory` shows the second: release 0.2 takes 197 MiB of 128, and this 96. The cache used to come on top of `--memory`. It is now inside it, and it and the number of fetches
+`readers_of_many_small_archived_objects_stay_within_the_memory` shows the second: release 0.2 takes 197 MiB of 128, and this 96. The cache used to come on top of `--memory`. The first reproduction, with 128 MiB, now peaks at 109 MB for small objects and 116 for busy keys. The cache is inside the budget, and it and the number of fetches
 [shrink as the heap fills](the-limits-added-up-to-more-than-the-memory.md).

@@ -13,7 +13,7 @@ Their limits were constants, whatever the nodes had, and each is held several ti
 - **Copies that have gone.** The cataloguer shares commits with its last catalogue, and all of a node's maps share a restore's. The map drops those once every shard has them (`Change::Inherited`, version 3), where it kept them for good.
   The changes that are kept for nodes that are behind come to 4 MiB, not 2,048 of any size. A whole map that arrives is not copied again.
 
-With all that groups may now have, about 24 MB, the leader of nodes with 512 MiB peaks at 245 to 260 MiB, and at 390 after a restore.
+With all that groups may now have, about 24 MB, the leader of nodes with 512 MiB peaks at 240 to 265 MiB, and at 340 to 440 after a restore.
 
 **On the way.** The test of the restore first passed at 27 MiB: it had taken a catalogue that was still being written for a finished one, and so restored no groups. It now fetches each group's offsets.
 
