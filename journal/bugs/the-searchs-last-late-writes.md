@@ -30,4 +30,6 @@ last for three more rounds, and some get worse: [`lasting.rs`](../../crates/sim/
 
 - **A reader waited for ever on a holder with a stalled disk,** if retention deleted the partition meanwhile. It asked where the partition ended, and took "no longer exists" for no answer.
   It now leaves that holder. Test: `a_reader_leaves_a_stranded_holder_of_a_tail_that_retention_has_deleted`.
+- **A reader stayed on a holder that gave it a page every 1.6 s.** It asked where a tail ended only after 2 s with no page. Pages that are over half a second apart now put off no question, which costs
+  a slow tail's reader one call in 2 s. Test: `a_reader_leaves_a_holder_that_gives_the_tail_only_a_page_now_and_then`.
 - **A slow disk stayed slow for a minute after it was repaired.** That was the simulator's fault: jobs that were queued had been given their times already. They now end with the one that is running.

@@ -309,6 +309,22 @@ fn a_reader_leaves_a_holder_that_answers_pings_and_has_nothing_of_the_tail() {
 }
 
 #[test]
+fn a_reader_leaves_a_holder_that_gives_the_tail_only_a_page_now_and_then() {
+    let mut world = World::new(1, Lineage::new(1, 1, 16));
+    let reader = world.read(ReaderOptions { buffer_bytes: 2000, ..ReaderOptions::default() });
+    world.run_ms(1000);
+    let holder = world.cluster.serving().next().unwrap();
+    world.cluster.lineage.write(3000);
+    for _ in 0..12 {
+        world.cluster.ailing.remove(&holder);
+        world.tick();
+        world.cluster.ailing.insert(holder, Ailment::Stranded);
+        world.run_ms(1600);
+    }
+    assert!(world.has_read_all(reader, ALL));
+}
+
+#[test]
 fn a_reader_leaves_a_stranded_holder_of_a_tail_that_retention_has_deleted() {
     let mut world = World::new(1, Lineage::new(1, 1, 16));
     world.cluster.lineage.write(10);

@@ -165,6 +165,10 @@ impl Feed {
         }
         let (records, next) = (Records::check(self.leg.partition, self.leg.range, page)?, self.fetched_to);
         subscribed.credit -= records.bytes() as i64;
+        // Pages that come far apart may be all that a slow holder can give, so they put off no question.
+        if now - subscribed.quiet_since < BACKOFF {
+            subscribed.asked_about_at = now;
+        }
         (subscribed.quiet_since, subscribed.behind_since) = (now, None);
         if records.span().end <= next {
             return Ok(());
@@ -187,10 +191,9 @@ impl Feed {
                 is_tail: true,
                 credit: 1..,
                 behind_since: None,
-                quiet_since,
                 asked_about_at,
                 ..
-            }) if self.ready => Some(quiet_since.max(asked_about_at)),
+            }) if self.ready => Some(asked_about_at),
             _ => None,
         }
     }
