@@ -43,3 +43,4 @@ As that second flood began, before any kill, one small write waited 6.2 s.
 
 The five seconds are for a producer that asks little. One that offers more than the disks take waits behind its own records.
 A disk that *becomes* narrow under a flood first has to work off what it was given, which is up to 100 MB as before. One of under 2 MB/s keeps about 3 MB queued.
+`known_issue_disks_that_become_narrow_under_a_flood_first_work_off_their_queues` shows the first. To stop proposing as soon as a round is overdue would shorten that wait, and has not been tried.

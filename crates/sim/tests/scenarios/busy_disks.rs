@@ -173,3 +173,19 @@ fn a_candidate_whose_disk_was_busy_waits_for_its_votes() {
         s.slow_all_disks(ms(1));
     });
 }
+
+/// What the disks were given while they were quick is in the log already.
+#[test]
+#[should_panic(expected = "a small write waits")]
+fn known_issue_disks_that_become_narrow_under_a_flood_first_work_off_their_queues() {
+    at_full_size(3, 4).play(|s| {
+        let mut flood = Flood::start(s, 4, 48);
+        flood.go_on(s, secs(1));
+        s.nodes().for_each(|node| s.throttle_disk(node, 1000));
+        let light_writes = flood.go_on(s, secs(3));
+        flood.go_on(s, secs(5));
+        let wait = longest_wait(s, &light_writes);
+        s.expect(Promise::Overload, wait <= secs(5), "a small write waits for over 5 s");
+        s.nodes().for_each(|node| s.repair_disk(node));
+    });
+}
