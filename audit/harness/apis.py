@@ -84,7 +84,7 @@ class EveryApi:
         for reader in self._readers:
             reader.signal(signal.SIGTERM)
             await_exit(self._record, reader, PATIENCE_S)
-        log = self._reads.pop("log")
+        self._log = log = self._reads.pop("log")
         self._record.add_at_the_end(self.KIND, writes=list(self.writes.values()), log=log, reads=self._reads)
 
     def _have_all_read_the_log(self):

@@ -3,6 +3,7 @@
 import itertools
 import json
 import time
+from collections import Counter
 
 from . import kinesis
 from .apis import SLOTS, STREAM, TICK_S, EveryApi, value_of
@@ -63,7 +64,7 @@ class Aftermath(Disaster):
         self._readers += self._members.values()
         for reader in self._shard_readers:
             self._record.background(reader.keep_listing)
-        self._is_resharding = True
+        self._is_resharding, self._declared_at = True, 0
         return self
 
     def stop_resharding(self):
@@ -86,6 +87,22 @@ class Aftermath(Disaster):
         super().__exit__(*failure)
         for name in self._members:
             self._reads[name] = _without_repeats(self._reads[name], self.writes)
+        for name, reads in self._reads.items():
+            self._reads[name] = list(self._without_lost_copies(reads))
+
+    def declare(self, lost, gone=()):
+        super().declare(lost, gone)
+        self._declared_at = self._record.now()
+
+    def _without_lost_copies(self, reads):
+        """A producer that is not idempotent resends what was in doubt. Its first copy may be read, and then lost."""
+        surplus = Counter(each["mark"] for each in reads) - Counter(each["mark"] for each in self._log)
+        for each in reads:
+            may_repeat = self.writes.get(each["mark"], {}).get("may_repeat")
+            if may_repeat and surplus[each["mark"]] and each["at"] < self._declared_at:
+                surplus[each["mark"]] -= 1
+            else:
+                yield each
 
 
 def _without_repeats(reads, writes):
