@@ -62,7 +62,7 @@ class Network:
 
     def drop(self, pairs):
         """Loses every packet from the first host of each pair to the second."""
-        rules = [f"pref 100 from {source} to {target} blackhole" for source, target in pairs]
+        rules = [f"from {source} to {target} blackhole" for source, target in pairs]
         _ip(self._router.enter, *(f"rule add {rule}" for rule in rules))
         self._rules += rules
 
@@ -80,7 +80,7 @@ class Network:
             assert wire.stdout.readline(), "the audit needs /dev/net/tun"
         lenient = "for each in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 > $each; done"
         subprocess.run([*self._router.enter, "sh", "-c", lenient], check=True)
-        # A cut's rule comes before these, whenever it is made.
+        # The rules of later cuts come before these.
         rules = [
             f"pref 32000 from {source} to {target} iif port{self.hosts.index(source)} table 7"
             for source, target in pairs
