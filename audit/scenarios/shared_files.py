@@ -104,7 +104,8 @@ def _damage(s, node, needed):
     harms = s.random.sample([_flip_bits, _blank_pages, _cut_short], 3)
     paths = sorted(node.dir.glob("shared-*"), key=lambda path: int(path.name.removeprefix("shared-")))
     done = {lost.name: "deleted"}
-    for path, harm in zip(paths, itertools.cycle(harms)):
+    # The kill may have come just as a file was made.
+    for path, harm in zip((path for path in paths if path.stat().st_size), itertools.cycle(harms)):
         with open(path, "r+b") as file:
             harm(file, path.stat().st_size, s.random)
         done[path.name] = harm.__name__
@@ -120,7 +121,7 @@ def _flip_bits(file, size, rng):
 
 
 def _blank_pages(file, size, rng):
-    for page in rng.sample(range(size // 4096), 8):
+    for page in rng.sample(range(size // 4096), min(8, size // 4096)):
         os.pwrite(file.fileno(), bytes(4096), page * 4096)
 
 
