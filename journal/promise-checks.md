@@ -4,6 +4,34 @@
 The numbers are the checklist's. **Held** means only as far as that line is checked: the checklist says what is left out.
 Each run before f03cd7d had nine or ten scenarios at once on eight cores, which that fills, of a machine that was busy building. The programs after 0aab3ce were release builds without LTO.
 
+## c6a3b730, seed 6140271
+
+All 195 scenarios were run once, 12 at a time on 32 cores, at load averages of up to 232, and 191 passed. The folders were in memory, but for the 13 scenarios on syncs, restarts and damage that had a disk.
+No saved record was seen lost, doubled or reordered, but for the losses that scenarios bring about. Where time limits ran, the longest write took 4.3 s.
+
+| verdict | promises |
+|---|---|
+| broken | 24: producers under overload were not through in the scenario's two minutes |
+| held, but one of their scenarios missed its own set-up | 59 |
+| not checked | 15, 16, 17 and 119 at their speeds, and 15 and 17 at their counts |
+| held | all others. That now includes 118, 16's depth and 2,000 readers, a restore from pages, and 12, 36, 75, 109, 115, 121 and 123, which earlier programs broke |
+
+| failed | promise | what was seen |
+|---|---|---|
+| `overload-under-fire` | 24 | With syncs of 300 ms, 70 of 96 producers were stopped after 120 s, with 6,218 of 7,680 records saved. So the flood's log could not be judged. **It is a regression.** The program of two commits before passed in 82 s, with the same seed and at a like load. `overload` and `overload-by-many` passed, but took 129 and 125 s, where they had taken 80 and 73. |
+| `flapping-links`, `majorities` | none | The harness's own. A change for far zones had made it fail when one link is cut twice. That was undone, and both passed with seed 6140272. So did `far-zones`. |
+| `damaged-shared-files` | none | The harness's own. It tried to blank pages of a shared file that was still empty, and ended with every node down. It now passes over such a file. With seed 6140272 **it missed its set-up**: one node's stubs needed only one shared file, and it demands two. Every other check held. It was not run again. The cause may be the smoother load described below, or the nodes' new pacing. |
+
+The races behind `five-replicas-around-a-hub` and `life-after-two-restores` did not show in every run before their fixes, so a pass says less there.
+`paged-history`, `kafka-stalled-disks` and `every-api-default-partitioner`, which failed at f03cd7d, passed unchanged.
+
+Some scenarios were also played as fixes came, with seeds 5106 to 5109: 44 runs, of which two failed, both at fdb9ace5.
+
+| failed | promise | what was seen |
+|---|---|---|
+| `five-replicas-around-a-hub` | 12 | In two cuts of five, one partition had no leader for all 14 s, from before any restart. Its old leader was outside the three nodes that were linked. |
+| `life-after-two-restores` | none | Readers got a record of a Kafka producer without an id, the restore lost it, and the producer sent it again. That is exception X13. The `life-after-…` scenarios now allow that one copy, for that producer alone. |
+
 ## cb27d75: the review's reproductions
 
 All 171 were run once, ten at a time on a busy machine, and 149 showed no bug. The log of each of the others was read.
