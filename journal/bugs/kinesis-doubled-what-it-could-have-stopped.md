@@ -32,3 +32,7 @@ Refusing a retry whose first attempt is unknown: the application would then send
 
 **What is left.** A retry that comes after 32,000 more records in its shard, after 15 minutes, or after a forced seal. No bounded table can close that, since a retry does not say how old its first attempt is.
 And a call that the application makes again, as the KPL does with an aggregate that failed in part: `test_known_issue_a_call_that_the_application_makes_again_is_stored_again`.
+
+**A second reader** found that a merge could drop the receipt of a record that had just been stored. Rows come oldest first, so a busy parent's full table pushed out all of a quiet one's, and a retry was stored again.
+A child now keeps its parents' rows apart until it opens, and then keeps the latest of each: `a_merges_child_keeps_the_latest_receipts_of_both_parents`. It costs a second table until then.
+It also sent every call to two real nodes at once, through 24 reshards each of a stream and a topic. Both got the same answers, and 891,000 records were stored once and in order. Upgrades were only read.

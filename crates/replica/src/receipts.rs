@@ -2,7 +2,8 @@
 //!
 //! A gateway gives a record the same receipt at every attempt, through any producer at any node. Only a leader consults
 //! the table, and what it decides is in the log. So replicas need not agree on it, and each forgets by its own memory and
-//! its own monotonic clock. A child is given all of its parents' rows. Those of its sibling's keys do no harm.
+//! its own monotonic clock. A child is given all of its parents' rows. Those of its sibling's keys do no harm. A merge's child
+//! keeps the latest of each parent's.
 //!
 //! ```text
 //! receipt: 8 bytes | check: 8 bytes | partition, offset: varints
@@ -69,6 +70,10 @@ pub(crate) struct ReceiptTable {
     hasher: KeyedHasher,
     /// When the rows below this serial will be forgotten.
     expiry: Option<(Instant, u64)>,
+    /// Until a child opens: the parent that it heard from first, and any other's rows. They come oldest first, so in one
+    /// table the old rows of one parent would push out the new rows of the other.
+    first_parent: Option<PartitionId>,
+    other_parent: Option<Box<Self>>,
 }
 
 impl ReceiptTable {
@@ -77,7 +82,7 @@ impl ReceiptTable {
         self.index.find(self.hasher.hash_one(receipt), |it| row(it).receipt == receipt).map(row)
     }
 
-    /// Takes in written rows, from an entry, a parent or a snapshot.
+    /// Takes in written rows, from an entry or a snapshot.
     pub fn add(&mut self, mut encoded: &[u8]) {
         while let Some(row) = Row::take(&mut encoded) {
             if self.get(row.receipt) != Some(row) {
@@ -85,6 +90,33 @@ impl ReceiptTable {
                 self.push(row);
             }
         }
+    }
+
+    pub fn inherit(&mut self, parent: PartitionId, encoded: &[u8]) {
+        if encoded.is_empty() || *self.first_parent.get_or_insert(parent) == parent {
+            self.add(encoded);
+        } else {
+            self.other_parent.get_or_insert_default().add(encoded);
+        }
+    }
+
+    /// The child has all that its parents will give.
+    pub fn open(&mut self) {
+        if self.other_parent.is_some() {
+            let encoded = std::mem::take(self).all_encoded();
+            self.add(&encoded);
+        }
+    }
+
+    /// Writes all its rows, oldest first. Two parents' rows go by turns, counted from their latest.
+    pub fn all_encoded(&self) -> Vec<u8> {
+        let Some(other) = &self.other_parent else { return self.encoded(self.serials()) };
+        let mut out = Vec::new();
+        for age in (0..self.rows.len().max(other.rows.len())).rev() {
+            let rows = [&self.rows, &other.rows].into_iter().filter_map(|rows| rows.iter().nth_back(age));
+            rows.for_each(|row| row.write(&mut out));
+        }
+        out
     }
 
     fn push(&mut self, new: Row) {
@@ -111,6 +143,7 @@ impl ReceiptTable {
             self.keep_at_most((self.serials().end - below) as usize);
         }
         self.keep_at_most(room_bytes / ROW_MEMORY_BYTES);
+        self.other_parent.iter_mut().for_each(|other| other.forget(now, room_bytes));
         if self.rows.capacity() > 2 * self.rows.len() + usize::from(!self.rows.is_empty()) * 8 {
             self.rows.shrink_to_fit();
             let receipt = |serial: &u32| row_at(&self.rows, self.first_serial, *serial).receipt;
@@ -144,6 +177,7 @@ impl ReceiptTable {
     /// The most that it can hold.
     pub fn memory_bytes(&self) -> usize {
         self.rows.len() * ROW_MEMORY_BYTES
+            + self.other_parent.as_ref().map_or(0, |other| other.memory_bytes())
     }
 }
 

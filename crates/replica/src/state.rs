@@ -133,8 +133,7 @@ impl State {
 
     /// The receipts that a snapshot has after the rest, if any.
     pub fn receipts_to_save(&self) -> Option<bytes::Bytes> {
-        let serials = self.receipts.serials();
-        (!serials.is_empty()).then(|| self.receipts.encoded(serials).into())
+        Some(self.receipts.all_encoded()).filter(|rows| !rows.is_empty()).map(Into::into)
     }
 
     pub fn from_snapshot(mut bytes: &[u8]) -> Self {
@@ -184,6 +183,7 @@ impl State {
             {
                 assert!(self.phase == Phase::Reserved, "a partition opens once");
                 last_pieces.iter().for_each(|piece| self.inherit(piece));
+                self.receipts.open();
                 let start = Ending::start_after(&endings);
                 (self.phase, self.start, self.next_offset) = (Phase::Open, start, start);
                 self.parents_endings = endings;
@@ -260,7 +260,7 @@ impl State {
 
     fn inherit(&mut self, piece: &Piece) {
         let (receipts, key_rows) = piece.receipts_and_key_rows();
-        self.receipts.add(receipts);
+        self.receipts.inherit(piece.source.0, receipts);
         self.keys.inherit(key_rows);
         self.slots.inherit(&piece.slot_rows);
         self.inherited.insert(piece.source, piece.to.max(self.inherited(piece.source)));
@@ -304,10 +304,11 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::StreamId;
+    use tidelog_protocol::{Instant, StreamId};
 
     use super::Command::*;
     use super::*;
+    use crate::receipts::Row;
 
     fn intent(id: u64) -> Intent {
         let (stream, coordinator) = (StreamId(1), PartitionId(1));
@@ -318,6 +319,37 @@ mod tests {
         let mut state = State { phase: Phase::Open, ..State::default() };
         commands.into_iter().for_each(|command| state.apply(LogPosition::default(), command, &[]));
         state
+    }
+
+    /// The quiet parent's one piece comes first, though its rows are later than nearly all of the busy one's.
+    #[test]
+    fn a_merges_child_keeps_the_latest_receipts_of_both_parents() {
+        let piece = |parent, receipts: std::ops::Range<u64>| {
+            let (mut rows, partition) = (Vec::new(), PartitionId(parent));
+            receipts.for_each(|it| Row { receipt: it, check: 0, partition, offset: it }.write(&mut rows));
+            let (from, to, slot_rows) = Default::default();
+            Piece {
+                source: Source(partition, 1),
+                from,
+                to,
+                rows: Piece::rows_with(&rows, Vec::new()),
+                slot_rows,
+            }
+        };
+        for room_bytes in [usize::MAX, 100_000] {
+            let mut child = State::default();
+            for piece in [piece(1, 0..10), piece(2, 100..40_000)] {
+                child.apply(LogPosition::default(), Inherit(piece), &[]);
+                child.receipts.forget(Instant(0), room_bytes);
+            }
+            let snapshot = codec::encode(&(&child, child.receipts_to_save().unwrap()));
+            for mut child in [State::from_snapshot(&snapshot), child] {
+                child.apply(LogPosition::default(), Open(Vec::new(), vec![piece(2, 40_000..40_010)]), &[]);
+                child.receipts.forget(Instant(0), room_bytes);
+                assert!((0..10).chain(39_000..40_010).all(|it| child.receipts.get(it).is_some()));
+                assert!(child.receipts.get(100).is_none() && child.receipts.memory_bytes() <= room_bytes);
+            }
+        }
     }
 
     #[test]
