@@ -13,5 +13,8 @@ a failover. Records that are found so, and are alike in every byte, may be given
 
 - A caller that may only write still got the shard's end. The node now asks the partition for the record's [receipt](kinesis-doubled-what-it-could-have-stopped.md#receipts), which needs only the right to write, and reads only if that fails.
   Test: `test_a_caller_that_may_only_write_gets_its_own_sequence_number_when_an_ack_is_lost`.
-- The number that continues a subscription did not carry its `AT_TIMESTAMP`, so records from before that time were given too. While the time is yet to come, it now has that in place of the partition. It is shorter, not longer, than
+- The number that continues a subscription did not carry its `AT_TIMESTAMP`, so records from before that time were given too. Until a record has been given, it now has that in place of the partition. It is shorter, not longer, than
   other numbers, so that a consumer which compares them drops nothing. A node of release 0.2 refuses it. Test: `test_a_continued_subscription_keeps_a_time_that_is_yet_to_come`.
+
+That number first had the time only while it was yet to come. **A second reader** was given earlier records by a subscription that was still passing over them when the time came:
+`test_a_continued_subscription_keeps_a_time_that_has_come_before_it_has_caught_up`.

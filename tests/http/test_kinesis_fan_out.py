@@ -93,6 +93,18 @@ def test_a_continued_subscription_keeps_a_time_that_is_yet_to_come(kinesis, name
     assert data(next(subscribe(kinesis, consumer, **position))) == []
 
 
+def test_a_continued_subscription_keeps_a_time_that_has_come_before_it_has_caught_up(kinesis, name, arn):
+    consumer, start = register(kinesis, arn, "app"), time.time() + 5
+    event = next(subscribe(kinesis, consumer, Type="AT_TIMESTAMP", Timestamp=start))
+    for _ in range(3):
+        kinesis.put_record(StreamName=name, PartitionKey="k", Data=bytes(200_000))
+    time.sleep(max(0, start + 0.1 - time.time()))
+    for _ in range(3):
+        position = dict(Type="AFTER_SEQUENCE_NUMBER", SequenceNumber=event["ContinuationSequenceNumber"])
+        event = next(subscribe(kinesis, consumer, **position))
+        assert all(it["ApproximateArrivalTimestamp"].timestamp() > start - 0.01 for it in event["Records"])
+
+
 def test_a_subscription_says_when_its_stream_is_deleted(kinesis, name, arn):
     events = subscribe(kinesis, register(kinesis, arn, "app"), Type="LATEST")
     kinesis.delete_stream(StreamName=name, EnforceConsumerDeletion=True)

@@ -1,7 +1,7 @@
 //! Enhanced fan-out. Each event is what `GetRecords` would answer, and is made only when the client has taken the last.
 
 use std::convert::Infallible;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use axum::body::{Body, Bytes};
 use axum::http::header;
@@ -90,8 +90,9 @@ impl Subscription {
                 context.session.admin.partition(&self.iterator.stream, self.iterator.partition).await?;
             context.session.pages.wait_for(&located, self.iterator.next).await;
         }
+        // Even once the time has come, records from before it may lie ahead. It is dropped at the first that is given.
         let sequel = |it: &ShardIterator| {
-            Sequel::ContinuationSequenceNumber(match it.not_before > Timestamp::from(SystemTime::now()) {
+            Sequel::ContinuationSequenceNumber(match it.not_before > Timestamp(0) {
                 true => Waiting { offset: it.next, until: it.not_before }.to_string(),
                 false => SequenceNumber::before(it.partition, it.next).to_string(),
             })
