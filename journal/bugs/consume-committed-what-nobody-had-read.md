@@ -30,3 +30,7 @@ So a member now finds exactly which of its lines are unread, among any others. A
 
 **Cost.** A copy of what is in the pipe. A parent that signals, waits for the exit and only then reads finds fewer lines, and the next member prints them. On a shared pipe, or one of another user,
 nothing can be taken back: lines that are unread after 6 s are repeated and not lost, and it says so. A pipe still cannot say what its reader has done with a line that it took.
+
+**A second reader** tore two committed lines at each try, with two members on one pipe. The pipe was full of the first one's lines, so the second waited for room, unseen. It wrote as soon as they
+were taken back, ahead of the rest of the line that the reader had begun. A member now doubles its pipe at the signal, so that such a writer shows itself, and takes nothing back from a full one:
+`a_writer_that_waits_for_room_does_not_get_into_the_middle_of_a_line`. If a full pipe cannot grow, its lines are repeated. Another writer that begins in the moment of taking back can still tear a line.

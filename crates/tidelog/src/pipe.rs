@@ -32,6 +32,7 @@ impl ReadEnd {
     }
 
     /// Takes the whole lines out of the pipe, if it has nothing but the end of `ours`, and says how many bytes they were.
+    /// No writer may be waiting for room. It would go on at once, ahead of the rest of a line that the reader has begun.
     pub fn take_back(&mut self, ours: &[u8], mut write_end: &File) -> io::Result<usize> {
         if !ours.ends_with(&self.peek()?) {
             return Ok(0);
@@ -45,6 +46,12 @@ impl ReadEnd {
         write_end.write_all(&got[..length - whole])?;
         Ok(whole)
     }
+}
+
+/// Lets any writer that waits for room go on, and so show itself.
+pub fn enlarge(pipe: &File) -> io::Result<()> {
+    fcntl_setpipe_size(pipe, 2 * fcntl_getpipe_size(pipe)?)?;
+    Ok(())
 }
 
 fn or_nothing(length: io::Result<usize>) -> io::Result<usize> {

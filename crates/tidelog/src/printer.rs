@@ -11,7 +11,7 @@ use rustix::io::ioctl_fionread;
 use serde::Serialize;
 
 use crate::interrupt::Interrupt;
-use crate::pipe::{ReadEnd, unread_bytes};
+use crate::pipe::{ReadEnd, enlarge, unread_bytes};
 
 /// A pipe takes this much whole or not at all.
 const ATOMIC_BYTES: usize = 4096;
@@ -77,9 +77,15 @@ impl Printer {
         self.taken()
     }
 
+    /// Call this some time before [`take_back`](Self::take_back), which leaves a full pipe alone.
+    pub fn make_room(&self) {
+        _ = enlarge(&self.stdout);
+    }
+
     /// Takes back the lines that are still in the pipe, if it may and nobody else writes to it. They were never written.
     pub fn take_back(&mut self) {
         if let Some(recent) = &mut self.recent
+            && events(&self.stdout, 0).contains(PollFlags::OUT)
             && let Ok(bytes) =
                 ReadEnd::of(&self.stdout).and_then(|mut end| end.take_back(recent, &self.stdout))
         {

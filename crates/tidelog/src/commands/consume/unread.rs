@@ -59,7 +59,10 @@ impl Unread {
     ) -> io::Result<bool> {
         let mut interrupted_at = None;
         while !self.is_empty() {
-            interrupted_at = interrupted_at.or(interrupt.is_raised().then(Instant::now));
+            if interrupted_at.is_none() && interrupt.is_raised() {
+                interrupted_at = Some(Instant::now());
+                printer.make_room();
+            }
             let waited = interrupted_at.map_or(Duration::ZERO, |at| at.elapsed());
             let is_deserted = printer.is_deserted();
             if waited >= PATIENCE && !is_deserted {

@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::ioctl_fionread;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -144,4 +145,30 @@ fn a_member_that_shares_its_pipe_commits_just_the_lines_that_were_taken() {
     assert_eq!(cluster.tidelog("consume s --json --group g --until-end").lines().len(), 9);
     drop((command, other));
     assert!(std::io::read_to_string(reader).unwrap().contains("another's\n"));
+}
+
+/// The other writer would go on as soon as the lines were taken back, ahead of the rest of the reader's line.
+#[test]
+fn a_writer_that_waits_for_room_does_not_get_into_the_middle_of_a_line() {
+    let cluster = TestCluster::with_stream(1, 1);
+    cluster.save_numbers(0..20_000);
+    let (mut reader, mut other) = std::io::pipe().unwrap();
+    let mut command = cluster.command();
+    command.args(["consume", "s", "--json", "--group", "g"]).stdout(other.try_clone().unwrap());
+    let mut member = command.spawn().unwrap();
+    let mut taken = vec![0; 10];
+    reader.read_exact(&mut taken).unwrap();
+    let is_full = || poll(&mut [PollFd::new(&other, PollFlags::OUT)], Some(&Timespec::default())) == Ok(0);
+    eventually("the pipe is full", || is_full().then_some(()));
+    let writer =
+        std::thread::spawn(move || other.write_all(format!("{}{{}}\n", " ".repeat(4000)).as_bytes()));
+    terminate(&member);
+    assert!(member.wait().unwrap().success());
+    drop(command);
+    reader.read_to_end(&mut taken).unwrap();
+    writer.join().unwrap().unwrap();
+    assert!(
+        taken.lines().all(|line| serde_json::from_str::<Value>(&line.unwrap()).is_ok()),
+        "a line is torn"
+    );
 }
