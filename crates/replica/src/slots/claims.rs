@@ -79,10 +79,11 @@ impl Claims {
         (slots, table): (Slots, &SlotTable),
         drafting: Drafting,
     ) -> Result<(), AckStatus> {
-        if !self.begin(table, drafting.has_safeguards || batch.has_unclaimed_keys())
-            || !batch.has_unclaimed_keys()
-        {
-            return Ok(());
+        match (self.begin(table, drafting.has_safeguards), batch.has_unclaimed_keys()) {
+            (_, false) => return Ok(()),
+            // A client's word is no proof of the cluster's version. If it is true, this node will soon hear so.
+            (false, true) => return Err(AckStatus::Busy),
+            (true, true) => {}
         }
         match self.placer(slot).stage {
             Stage::Fenced | Stage::Native => return Err(AckStatus::Unclaimed),

@@ -131,6 +131,16 @@ fn a_slot_remembers_that_the_whole_topic_is_claimed() {
     assert_eq!(partition.claim(ClaimStep::Ask), Ok(Some(ClaimStep::ALL_TAKEN)));
 }
 
+/// A follower may still run a build that could not read the entry.
+#[test]
+fn a_batch_cannot_have_claims_kept_before_the_cluster_has_their_version() {
+    let (mut partition, van) = (partition(false), &vans(1)[0]);
+    assert_eq!(partition.put_unclaimed(van, 0), Err(AckStatus::Busy));
+    assert!(!partition.table.is_guarded());
+    partition.has_safeguards = true;
+    assert_eq!(partition.put_unclaimed(van, 0), Ok(Some(0)));
+}
+
 #[test]
 fn each_key_stays_with_the_side_that_had_it_first() {
     let (mut partition, vans) = (partition(true), vans(3));
