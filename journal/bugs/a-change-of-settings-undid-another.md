@@ -39,3 +39,5 @@ library must read a stream's settings before it shortens its retention.
 **What is left.** The request of a client that has moved is the same bytes as a deliberate replacement, which 0.2's library offers and which must go on working:
 `known_issue_an_old_client_that_has_moved_can_undo_a_change_that_deletes_nothing`. Below version 3 any node may run 0.2 and lead the metadata group. It can be sent nothing but the new
 settings, and takes them: `known_issue_below_version_3_a_change_of_settings_can_undo_another`. `status` warns until the upgrade.
+
+**A second reader** had release 0.2's own program shorten retention four times running, before and after the upgrade and after a restore. None was refused.

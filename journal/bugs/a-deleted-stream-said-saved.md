@@ -35,3 +35,6 @@ either a proof. If the name means a later stream, it reads that one. A start fro
 
 **Cost.** One round of a partition's group when a reader opens. While neither the metadata group nor any open partition of the stream has a majority, a reader can start only from a checkpoint:
 a lone survivor cannot tell that from being cut off. Of a stream with over 64 partitions, only 64 are asked.
+
+**A second reader** saw the mutant fail, and read the rest. Reads still go on without the metadata group, and a stream that is deleted while a reader asks is an error, not a wait.
+On real processes, a lone survivor kept a start from a time and a Kinesis iterator on a closed shard waiting, where it used to serve them. No test in CI shows those two.

@@ -30,3 +30,5 @@ its key had expired or been lost.
 **Test.** `a_reading_that_may_not_be_first_does_not_lock_out_one_that_failed_at_another_producer`. **Cost.** One more option in each client, and no new format.
 
 **What is left.** A van that neither says so nor resends from its oldest reading: `known_issue_a_first_reading_that_failed_at_another_producer_is_locked_out`. It is told `refused`.
+
+**A second reader** tried it on the command line: `a_reading_that_may_not_be_first_is_refused_until_its_key_has_one`.

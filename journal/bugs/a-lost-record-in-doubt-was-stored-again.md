@@ -25,3 +25,5 @@ An application that sends a lost reading again on purpose has it stored, as it m
 
 **Checks that were tightened.** The simulator let any key jump once any partition had been sealed by force, and excused `unknown` after any restore. Both now need a
 partition over that key's hash that may have lost records, and a jump needs it to lie between the two records.
+
+**A second reader** read it, and saw its mutant fail. It found no way to a second copy.

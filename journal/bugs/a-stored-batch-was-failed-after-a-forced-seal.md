@@ -9,3 +9,5 @@ jump, whose ack was lost both before and after later ones were stored, was no lo
 clients get `DUPLICATE_SEQUENCE_NUMBER`, as idempotent ones do there.
 
 **Test.** `a_batch_without_an_id_is_not_failed_when_later_ones_follow_a_forced_seal`. The simulator's producer accepts that answer only once a seal has been forced. **Cost.** That ack has no offset.
+
+**A second reader** looked, by reading, for a lost batch that this calls stored. A slot lets only a producer's oldest unsettled batch jump, so none that is still awaited can be passed.

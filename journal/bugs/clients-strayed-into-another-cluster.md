@@ -39,4 +39,8 @@ Refusing `tl1_` tokens for new streams was the other choice. But 0.2's clients g
   `known_issue_an_undated_checkpoint_of_another_cluster_is_accepted`.
 - A client is given only addresses. At its first contact, a stranger there says just what its own cluster would: `known_issue_a_producer_whose_first_contact_is_a_stranger_stays_with_it`.
   Comparing all the addresses would end the promise that one live address is enough. Credentials are the way to name a cluster, and tell at once. Nor can a client tell a restored copy of its own cluster.
-- A 0.2 reader's subscription names only a partition, so a stranger at a holder's address can still serve it. And a restored cluster drops no batch, since it has had other clusters' streams. Upgrade the client.
+- A 0.2 reader's subscription names only a partition, so a stranger at a holder's address can still serve it:
+  `known_issue_an_old_reader_is_served_by_a_stranger_at_a_holders_address`. And a restored cluster drops no batch, since it has had other clusters' streams. Upgrade the client.
+
+**A second reader** ran release 0.2's own program against real nodes through a rolling upgrade, the switch to version 3 and a restore, on streams made at each stage. It produced, read from its
+checkpoints, read in a group and split partitions, and a producer that was open across the switch went on. The JSON of `stream list`, `describe` and `group list` has no stream's id.

@@ -23,3 +23,5 @@ It raised `RuntimeError`, since the read that was waiting held the member. A rea
 the call beneath, which begins again when the handler returns.
 
 **Test.** `test_a_signal_handler_can_use_a_member_whose_read_is_waiting`. **Cost.** None.
+
+**A second reader** only read this. A slip that is wrong offers a batch again, and loses none.

@@ -206,3 +206,14 @@ fn a_reading_that_is_resent_through_another_producer_is_stored_once() {
     assert_eq!(send(&[8, 9, 11]), ["saved", "saved", "refused"]);
     assert_eq!(numbers(&cluster.tidelog("consume s --json --until-end").lines()), [7, 8, 9]);
 }
+
+#[test]
+fn a_reading_that_may_not_be_first_is_refused_until_its_key_has_one() {
+    let cluster = TestCluster::with_stream(1, 1);
+    let send = |n: u32| {
+        let reading = json!({"key": "van", "value": n.to_string(), "key_seq": n, "may_be_first": n == 0});
+        produce(&cluster, [reading])[0]["outcome"].clone()
+    };
+    assert_eq!([1, 0, 1].map(send), ["refused", "saved", "saved"]);
+    assert_eq!(numbers(&cluster.tidelog("consume s --json --until-end").lines()), [0, 1]);
+}
