@@ -26,6 +26,7 @@ gained nothing, the leader now has one entry of records in flight, and none whil
 A child that is silent for 1.6 s lifts this. Tests: `keys_change_faster_than_whole_pieces_can_carry_them` and `a_child_stops_answering_while_writes_wait_for_its_pieces`.
 It costs such a partition all but about 8,000 numbered records a commit, for as long as the reshard lasts. At first one large batch then held writes up for seconds, while
 small pieces worked it off. So a piece may now be four times as large while writes wait for it.
+And with the random search's pieces of about 100 bytes, the brake as good as stopped writes (seeds 20940, 22832, 24325 and 771000053). It now needs pieces of 4 KiB, where a real node has 512.
 
 **A second reader** killed the leader, or every node, at four steps of a split and of a merge, at cluster versions 2 and 3, with keys changing fast, and then sent every reading again. None was stored twice:
 `large_tables_that_change_fast_are_handed_on_whole_through_a_crash_at_any_step`.

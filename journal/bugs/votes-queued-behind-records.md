@@ -8,7 +8,7 @@ overloaded only once its memory was full, which one producer's window never make
 
 ## The fix
 
-- **The [pace](../../crates/node/src/admission/pace.rs).** A node times its disk in rounds, and its leaders propose in each only what keeps a round to 150 ms, or to a third over one sync.
+- **The [pace](../../crates/node/src/admission/pace.rs).** A node times its disk in rounds, and its leaders propose in each only what keeps a round to 150 ms, or to about two syncs.
   Partitions take turns. What does not fit waits in front of the log, where it holds up no vote, and beyond one allowance it is refused.
 - **Followers count.** While its own disk is behind, a node's round also waits for its followers to store the round before. A follower that has fallen behind catches up only as its disk has room.
 - **[Light callers go first](../../crates/replica/src/replica/overtaking.rs).** Up to 16 kB of a partition's queue, from the connections that have least in it, need no turn. One connection's batches keep their order.
@@ -31,11 +31,12 @@ As that second flood began, before any kill, one small write waited 6.2 s.
 - **Each node paced by its own disk, and followers dropped what was too much.** Two leaders then overran the other two, and their own disks looked idle, since nothing came back. Waits were as long as before.
 - **Judging the whole round trip against one sync** took a slow sync for a queue, and cut the rate to a seventh. So did learning the sync's time slowly, which failed
   `a_producer_keeps_up_while_every_disk_is_slow` and `a_producer_sends_a_burst_while_every_disk_is_slow`. A disk that stores under 2 MB/s while it is waited for is now taken to have slow syncs.
+- **Rounds of a third over one sync** left no time for a large entry's second sync. The audit's `overload-under-fire`, with syncs of 300 ms, then did not finish in time. The figures above are from that version.
 - **Pacing alone** left light producers waiting behind heavy ones at the leader, and being refused with them.
 
 ## Cost
 
-- With syncs of 300 ms, a flood saves about 10 MB/s on five nodes, where it saved 17. Narrow disks save as much as before, or more.
+- With syncs of 300 ms, a flood saves less: that version saved about 10 MB/s on five nodes, where it had been 17. Narrow disks save as much as before, or more.
 - In an overload the narrowest disk sets the pace for the leaders that use it, until it is found slow. One narrow disk among quick ones holds nobody back.
 - Heavy producers are refused sooner, and send more again.
 

@@ -4,8 +4,8 @@
 //! alone would let many seconds' worth gather there. So the disk is timed in *rounds*: each lasts until all that was
 //! queued at its start is durable. The *allowance* is what it gets through in a short round.
 //!
-//! - A slow sync is no queue, and to take less would not shorten it. So a round may always take a third longer than
-//!   one with next to nothing in it.
+//! - A slow sync is no queue, and to take less would not shorten it. So a round may always take a little over twice as long as
+//!   one with next to nothing in it, since a large entry takes two syncs.
 //! - Most of a disk's queue comes from other leaders. So while a node's own disk is behind, its round also lasts until its
 //!   followers have stored the round before. Otherwise one slow follower holds nobody back.
 
@@ -19,6 +19,8 @@ use super::Budget;
 
 /// How long a round may take, however quick the syncs are.
 const SHORT_ROUND: Duration = Duration::from_millis(150);
+/// A round is given the time of two syncs only up to this.
+const LONG_ROUND: Duration = Duration::from_millis(700);
 /// A disk that stores less than this while it is waited for is taken to have slow syncs.
 const LEAST_BYTES_PER_MS: u64 = 2000;
 /// A node leads about one in so many of its replicas. The rest of its allowance is for the other leaders.
@@ -140,7 +142,7 @@ impl Pace {
     }
 
     fn longest_round(&self) -> Duration {
-        SHORT_ROUND.max(self.empty_round * 4 / 3)
+        SHORT_ROUND.max(self.empty_round * 4 / 3).max(LONG_ROUND.min(self.empty_round * 7 / 3))
     }
 
     /// A round that had much in it may have been slow for that, and a queue must not excuse itself. Returns false if syncs
@@ -197,7 +199,8 @@ impl Pace {
     /// A replica here has lost its leader. If the disk is behind, the election gets rounds that are as short as can be.
     pub fn on_leader_lost(&mut self, now: Instant) {
         if self.is_behind(now) {
-            self.gives_way_until = now + self.longest_round() * ROUNDS_AN_ELECTION;
+            self.gives_way_until = now + SHORT_ROUND.max(self.empty_round * 4 / 3) * ROUNDS_AN_ELECTION;
+            self.allowance_bytes = self.budget.least_allowance();
         }
     }
 
@@ -281,7 +284,7 @@ mod tests {
         let mut pace = pace();
         flood(&mut pace, ms(1), 200_000);
         let rounds = flood(&mut pace, ms(300), 200_000);
-        assert!(rounds.iter().all(|(took, bytes)| *took < ms(500) && *bytes > 15 << 20), "{rounds:?}");
+        assert!(rounds.iter().all(|(took, bytes)| *took < ms(750) && *bytes > 15 << 20), "{rounds:?}");
     }
 
     #[test]

@@ -29,6 +29,8 @@ const PATIENCE: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration
 const LAST_PIECE_SHARE: usize = 8;
 /// A table of more pieces than this would take too long to send again after its seal.
 const MANY_PIECES: usize = 8;
+/// Writes are never slowed to less than this in the time of a piece, since that would as good as stop them.
+const LEAST_BRAKED_BYTES: usize = 2 << 10;
 /// No piece is more than this many times the usual size.
 const LARGEST_PIECE: usize = 4;
 /// What a changed row is reckoned to weigh.
@@ -165,7 +167,7 @@ impl StateTransfer {
                 let carried_bytes = lacked_bytes.min(brake.most_left_bytes).saturating_sub(left_bytes);
                 brake.most_left_bytes.saturating_sub(carried_bytes / 2).max(half_a_piece)
             }
-            None if is_outrun => {
+            None if is_outrun && half_a_piece >= LEAST_BRAKED_BYTES => {
                 marks::reached("writes outran a key table's pieces");
                 // Progress counts from here.
                 self.least_left_bytes = usize::MAX;
