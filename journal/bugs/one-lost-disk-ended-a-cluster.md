@@ -37,3 +37,7 @@ A member that returns before the seals are forced, or on a full disk, sets its r
 
 **The command did not end the wait if all three folders were old.** It gave up the lost writes of the node that was named, and the other two were still a majority. It now takes in every node whose lost writes stop
 a group together with that one's, and says how many they are. Test: `every_folder_is_declared_old_and_one_command_ends_the_wait`.
+
+**Nor did it end the wait of a child that the map did not show yet** (seed 21921). The reshard's outcome was in the metadata group's log, uncommitted. So the stakes named the parent, and once the group was back, the child was open in
+its place and waited for the same node. The command now asks the nodes again after each round of seals, and seals whatever still waits only for what was given up. That takes it 150 ms longer.
+Test: `a_child_that_was_open_and_not_in_the_map_is_sealed_too`, which fails without it.

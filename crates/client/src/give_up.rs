@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidelog_protocol::timing::{HEARTBEAT, RECENT};
 use tidelog_protocol::wire::{GiveUp, Refusal, Request, Response, Waits};
-use tidelog_protocol::{Address, NodeId, PartitionId, Version};
+use tidelog_protocol::{Address, NodeId, Version};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -65,17 +65,14 @@ impl Admin {
             told.spawn(async move { admin.call(Request::GiveUp(what)).await.map(drop) });
         }
         told.join_all().await.into_iter().collect::<Result<(), _>>()?;
-        self.seal_what_waited(Vec::from_iter(stakes.partitions.iter().cloned()), nodes).await
+        self.seal_what_waited(stakes.clone(), nodes).await
     }
 
     /// A controller that has just been elected refuses until it has heard from the partition's replicas.
-    async fn seal_what_waited(
-        &self,
-        mut open: Vec<(String, PartitionId)>,
-        nodes: &[Address],
-    ) -> Result<(), Error> {
+    async fn seal_what_waited(&self, mut stakes: Stakes, nodes: &[Address]) -> Result<(), Error> {
         let deadline = Instant::now() + self.client.options().call_timeout;
-        loop {
+        let mut open = Vec::from_iter(stakes.partitions.iter().cloned());
+        while !open.is_empty() {
             let mut forced = JoinSet::new();
             for (stream, id) in open.drain(..) {
                 let admin = self.clone();
@@ -84,9 +81,8 @@ impl Admin {
                 });
             }
             let mut failed: Vec<_> = forced.join_all().await.into_iter().flatten().collect();
-            if failed.is_empty() {
-                return Ok(());
-            }
+            // The nodes' maps get what the controller has just done.
+            sleep(HEARTBEAT).await;
             let mut asked = JoinSet::new();
             for admin in nodes.iter().map(|node| self.only(node)) {
                 asked.spawn(async move { Ok::<_, Error>(admin.waits().await?.1.unwrap_or_default()) });
@@ -102,7 +98,8 @@ impl Admin {
                 }
                 open.push((stream, id));
             }
-            sleep(HEARTBEAT).await;
+            open.extend(stakes.add_successors(&waits));
         }
+        Ok(())
     }
 }

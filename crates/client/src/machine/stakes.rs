@@ -25,6 +25,18 @@ impl Stakes {
         groups.any(|group| group.to_seal.as_ref().is_some_and(|(_, id)| *id == partition))
     }
 
+    /// Adds the partitions that have come to need a seal since these were assessed, and returns them. A child takes its
+    /// parents' place once the metadata group is back, and waits for the same node.
+    pub fn add_successors(&mut self, nodes: &[Waits]) -> Vec<(String, PartitionId)> {
+        let is_ours = |group: &&WaitingGroup| match &group.silent[..] {
+            [] => group.cut_short.iter().any(|node| self.what.contains(&GiveUp::LostWrites(node.id))),
+            silent => silent.iter().all(|it| nodes.iter().any(|node| node.given_up.contains(&it.id))),
+        };
+        let groups = nodes.iter().flat_map(|node| &node.groups).filter(is_ours);
+        let needed: Vec<_> = groups.filter_map(|group| group.to_seal.clone()).collect();
+        needed.into_iter().filter(|it| self.partitions.insert(it.clone())).collect()
+    }
+
     /// Those of giving up whatever is waited for at `address`.
     pub fn of(address: &Address, nodes: &[Waits]) -> Result<Self, Refusal> {
         let (mut stakes, is_named) = (Self::default(), |member: &&Member| member.address == *address);

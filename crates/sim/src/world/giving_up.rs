@@ -49,11 +49,11 @@ impl World {
             }
         }
         self.connect_operator(None);
-        self.seal_what_waited(&stakes)?;
+        self.seal_what_waited(stakes.clone())?;
         Ok(Ok(stakes))
     }
 
-    fn seal_what_waited(&mut self, stakes: &Stakes) -> Checked {
+    fn seal_what_waited(&mut self, mut stakes: Stakes) -> Checked {
         let (deadline, mut open) = (self.now + secs(15), stakes.partitions.clone());
         while !open.is_empty() {
             if self.now > deadline {
@@ -64,10 +64,11 @@ impl World {
             self.run_until(deadline - self.now, |world| {
                 calls.iter().all(|call| world.reply(*call).is_some())
             })?;
+            self.run_for(ms(150))?;
             open.retain(|(_, id)| matches!(self.map().standing(*id), Standing::Open(_)));
             let waits: Vec<_> = self.nodes().filter_map(|node| Some(self.node(node)?.waits())).collect();
             open.retain(|(_, id)| self.map().is_condemned(*id) || Stakes::is_still_needed(*id, &waits));
-            self.run_for(ms(if open.is_empty() { 0 } else { 150 }))?;
+            open.extend(stakes.add_successors(&waits));
         }
         Ok(())
     }

@@ -295,3 +295,26 @@ fn every_folder_is_declared_old_and_one_command_ends_the_wait() {
         EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
     });
 }
+
+/// The stakes name the parent, but the map has its child once the metadata group is back.
+#[test]
+fn a_child_that_was_open_and_not_in_the_map_is_sealed_too() {
+    Scenario::of(3, 1).play(|s| {
+        s.assume_apart(P1, METADATA);
+        let [_, lost, rebooted] = s.members(METADATA);
+        let unheard = s.hold(outcomes());
+        let roll = s.roll(P1);
+        s.reach(&roll, Step::Opened);
+        s.save(Van(1));
+        s.catch(unheard);
+        let uncommitted = s.hold(appends(METADATA));
+        s.release(unheard);
+        s.wait(ms(100));
+        s.wipe(lost);
+        s.cut_power(rebooted);
+        s.lift(uncommitted);
+        [lost, rebooted].into_iter().for_each(|node| s.start(node));
+        waits_for(s, lost);
+        s.give_up_and_save(lost);
+    });
+}
