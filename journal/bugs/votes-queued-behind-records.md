@@ -45,3 +45,6 @@ As that second flood began, before any kill, one small write waited 6.2 s.
 The five seconds are for a producer that asks little. One that offers more than the disks take waits behind its own records.
 A disk that *becomes* narrow under a flood first has to work off what it was given, which is up to 100 MB as before. One of under 2 MB/s keeps about 3 MB queued.
 `known_issue_disks_that_become_narrow_under_a_flood_first_work_off_their_queues` shows the first. To stop proposing as soon as a round is overdue would shorten that wait, and has not been tried.
+
+With syncs of 300 ms and a flood, a failover still misses the limit on some seeds: `known_issue_failover_in_a_flood_on_slow_syncs_sometimes_takes_over_five_seconds`.
+The shorter rounds met it on all of 14, but were too slow for the audit, whose `overload-under-fire` now takes 99 s where it once took 82.
