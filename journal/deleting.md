@@ -29,7 +29,7 @@ It takes its map only from nodes of its own cluster. While that map may have gon
 | Another object of a partition that is kept | The same | That catalogue shows the partition as archived, so the leader has seen the object that it names. |
 | An old catalogue | The same | There are four later ones, and a copy of each. |
 | A salvage list | The same, of a restored cluster | The list is of an earlier cluster. |
-| An object, by an upload of the same name | Attempts are never begun twice, and none begins before the leader has added to the chain. | A reader compares the digest. A salvage writes under the map's name only if that object is missing. |
+| An object, by an upload of the same name | Attempts are never begun twice, and none begins before the leader has added to the chain, not even that of a page. | A reader compares the digest. A salvage writes under the map's name only if that object is missing. |
 
 ## On one node
 
@@ -38,7 +38,8 @@ It takes its map only from nodes of its own cluster. While that map may have gon
 | A follower's entries, at a conflict | A leader of a later term | A node [stops rather than replace](bugs/a-forked-node-overwrote-the-only-copy.md) an entry that it knows to be committed. |
 | A log, as it becomes a sealed file | The published seal | Its digest is the map's, and the file is synced before the rename. A log that falls short stays until the copy is whole. |
 | Bytes of a file, in a repair | None is needed | Nothing is written until it has the checksum of the footer or the log. |
-| A write-ahead or shared file | None is needed | What needed it is synced elsewhere, or no reference covers it and no orphan needs it. |
+| A copy of a snapshot, written again | None is needed | It differs from the state in memory, and that has its checksum. |
+| A write-ahead or shared file | None is needed | What needed it is synced elsewhere, or no reference covers it and no orphan needs it. One that cannot be read is taken to need them all. |
 | Files that nothing refers to, at a start | None | Sealed and shared files are never among them. Those of unknown origin are renamed, and kept. So are segments, if the write-ahead log is damaged. |
 
 ## What making the list found

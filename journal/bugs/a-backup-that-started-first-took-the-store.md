@@ -20,3 +20,9 @@ itself replaced, and never archived again. Nor did a cluster whose metadata grou
 
 **What has no fix.** A clone of the blocks, at the same addresses and with the same flags, has the same inputs as the cluster after a loss of power. Whatever holds it back would hold back every such cluster until an operator came.
 `known_issue_an_undeclared_clone_of_a_stopped_cluster_that_starts_first_has_the_store` shows it. The original can now take the store back, but not what the clone has deleted.
+
+**A second reader** found that a takeover could delete one of the objects that it supersedes. A copy could begin a page before it had seen the store. That used up an attempt, which the other history had given to an object,
+and the jump began after it. No page now begins until the leader has added to the chain: `a_takeover_keeps_the_first_object_that_the_other_history_wrote`. An undeclared clone that runs beside the cluster can still share a few attempts with it.
+
+Ordinary maintenance left no cluster stuck in silence. With real processes, one of release 0.2 was upgraded, copied for a drill, moved a node at a time, restarted, and moved whole and told to take over. Scenarios replace
+all the founders, and move every folder while the store is down. None needed the command.

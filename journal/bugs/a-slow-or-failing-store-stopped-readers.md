@@ -10,7 +10,7 @@
 **Cost.** During an outage, each such search takes a second more.
 
 **A start by time** listed the whole lineage, and so needed every page of the map. From cluster version 3 on it first asks for a place past the pages that were sealed before that time, which costs up to three more calls.
-It is as exact as the nodes' clocks agree. Test: `a_search_for_a_recent_time_needs_no_page_of_the_map`.
+Test: `a_search_for_a_recent_time_needs_no_page_of_the_map`.
 
 **A Kafka search** whose probe fell in a page that was not cached waited for it. The search now bisects what is above such a probe, at a second for each that fails. At first it only moved on halfway, and began
 again from below whenever it had overshot, which took over 15 s in one seed of 30.
@@ -28,3 +28,11 @@ A fix needs a listing in the order of seals, a partition that can be read withou
 | In `paged-history` a reader got through a third of 17,000 small partitions in a minute. Release 0.2 read them all in under 10 s. | [A fix](files-were-released-for-an-object-that-the-store-lacked.md) had every upload list the catalogues. A listing costs the audit's store as much as all that it holds. Uploads fell from 150 a second to 45, and their backlog kept the store busy while the reader ran. | An upload reads one byte of the node's last object instead, and the leader one of its catalogue. They list only if that is gone. | `uploads_do_not_each_list_the_store` |
 
 **Cost.** After a failed fetch, a reader may be sent to another node needlessly.
+
+## A second reader
+
+- **A start by time could skip records in silence.** It passed pages by the date of their last seal, which is the controller's, where records have their leaders' dates. The map now keeps the latest of both for each page,
+  at about 12 bytes. A page from before version 3 has no such date, and is passed only on the way to one that has. Test: `a_search_for_a_time_skips_no_page_whose_records_are_dated_after_its_seal`.
+- The test of a store that hangs had gone from pages of 1 to pages of 40 after it failed. Pages of 1 pass on 40 seeds, and are back, with other choices of the node.
+- **Still open.** If the entry node is the metadata leader, and its store hangs, a listing has nowhere to go until it hands over, after six catalogues. Sending the client away would make all clients hop from node to node
+  whenever the whole store is down. A fix needs the controller to pass the listing to a node that reports no error. Test: `known_issue_a_reader_waits_for_pages_at_a_metadata_leader_whose_store_hangs`.

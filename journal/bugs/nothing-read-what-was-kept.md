@@ -19,3 +19,10 @@ later than the map. The restore now names such children too. Test: `a_restored_c
 From cluster version 3 on the map says which note counts. Test: `a_restore_that_is_tried_again_keeps_nothing_for_its_first_try`.
 
 The random search also restored clusters that had yet to write a catalogue, and failed when that was rightly refused (seeds 2561 and 13084). It now waits for the first.
+
+**A second reader** found two faults.
+
+- The job that reads orphans stopped the node if one could not be read, and nothing repairs an orphan, so it did that at every start. Such a one now keeps all the shared files that there are.
+  Test: `an_orphan_that_cannot_be_read_stops_no_node_and_keeps_its_shared_files`.
+- `dump` succeeded for an object that was cut short or had lost its first records, and for a file of noise, since it saw only gaps. Whoever believed it might delete the last copy. It now checks the count against
+  the footer. A segment has none, so a loss at either end of one still does not show. Bytes that are of no chunk are searched at about 1.5 MB/s in a debug build.

@@ -19,3 +19,5 @@ Nothing after it is archived until a holder returns, or `partition force-seal` g
 
 A restore that comes first still empties the partitions after it, and lists them as lost. Keeping them would give keys a gap that nobody had accepted, where a restore promises a prefix.
 Their objects stay, and `tidelog dump` reads them.
+
+**A second reader** added `known_issue_a_restore_empties_all_that_follows_a_partition_that_was_lost_and_not_given_up`, which also sees that the objects stay. A fix needs a way to accept that gap at the restore.

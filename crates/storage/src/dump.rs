@@ -3,7 +3,7 @@
 use tidelog_protocol::{Block, BlockWriter, Offset, PartitionId, codec};
 
 use crate::lines::append_lines;
-use crate::segment::{Found, scan};
+use crate::segment::{Footer, Found, scan};
 use crate::{FileName, Orphaned};
 
 /// What a file turned out to have.
@@ -16,6 +16,11 @@ pub struct Dumped {
     /// How many entries were left in shared files that are gone or damaged.
     pub missing_entries: u64,
     next: Offset,
+}
+
+/// How many records a sealed file or an object should have, if `end` ends with its footer.
+pub fn records_by_footer(partition: PartitionId, end: &[u8]) -> Option<u64> {
+    Footer::parse(&partition, end).ok().map(|footer| footer.ending.offset.saturating_sub(footer.start))
 }
 
 /// Hands `print` the lines that `tidelog produce` reads, in order, for all that is intact in a partition's file or object.

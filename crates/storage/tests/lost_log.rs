@@ -103,3 +103,18 @@ fn damage_in_an_orphan_hides_only_the_records_that_it_touches() {
     assert_eq!(damaged.records + damaged.missing_records, whole.records);
     assert!((1..1500).contains(&damaged.missing_records), "{damaged:?}");
 }
+
+/// Nothing repairs an orphan, so a bad sector in one would stop the node at every start.
+#[test]
+fn an_orphan_that_cannot_be_read_stops_no_node_and_keeps_its_shared_files() {
+    let (disk, orphan) = (Arc::new(MemoryDisk::new()), FileName::Orphan(Orphaned::Segment, ID.0, 0));
+    fill(&mut open(&disk, SHARING, &mut seeded(1)), ID);
+    disk.write(orphan, 0, &disk.read(FileName::Segment(ID), 0, usize::MAX).unwrap()).unwrap();
+    disk.fail_reads_of(Some(orphan));
+    let mut store = open(&disk, SHARING, &mut seeded(2));
+    store.remove(LogId::Partition(ID));
+    (2..4).for_each(|id| fill(&mut store, PartitionId(id)));
+    disk.fail_reads_of(None);
+    let (offsets, dumped) = dump(&disk);
+    assert!(offsets.len() > 8000 && dumped.missing_entries == 0, "{dumped:?}");
+}

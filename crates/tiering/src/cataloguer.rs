@@ -3,7 +3,7 @@
 //! It is made anew at each election. Nothing rests on its being the only one: any committed map may be
 //! catalogued, and the [chain](crate::catalogue) puts the catalogues in order.
 //!
-//! What the controller wants of the store passes through here. No upload begins before this leader has added to the
+//! What the controller wants of the store passes through here. No attempt begins before this leader has added to the
 //! chain, and no file is released before its object has just been [seen](crate::presence).
 
 use std::sync::Arc;
@@ -117,6 +117,8 @@ impl Cataloguer {
     pub fn vet(&mut self, archival: Archival) {
         match archival {
             Archival::Uploads { .. } => self.uploads = Some(archival),
+            // It would use an attempt that may be another history's, and that no takeover would then jump over.
+            Archival::BeginPage(..) if self.written.is_none() => {}
             Archival::Release(ids) => self.releases.wanted = ids,
             _ => self.proposals.push(Change::Archive(archival)),
         }

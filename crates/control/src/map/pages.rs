@@ -176,11 +176,15 @@ impl Map {
         self.lineages().find(|lineage| lineage.pages.iter().any(|page| page.has(id))).map(|it| it.stream.id)
     }
 
-    /// Where to begin a search for `time`, so as to need none of the pages that were sealed before it.
+    /// Where to begin a search for `time`, so as to need none of the pages that have nothing as late. A page that has no
+    /// date is passed only on the way to a later one.
     pub fn past_pages(&self, stream: StreamId, range: HashRange, time: Timestamp) -> Checkpoint {
-        let (pages, mut next) =
-            (self.lineage_of(stream).into_iter().flat_map(|it| &it.pages), RangeMap::default());
-        for page in pages.take_while(|page| page.last_sealed_at < time) {
+        let date = |page: &PageSummary| self.safeguards.page_dates.get(&page.attempt).copied();
+        let pages = self.lineage_of(stream).into_iter().flat_map(|it| &it.pages);
+        let mut passed = Vec::from_iter(pages.take_while(|it| date(it).unwrap_or(it.last_sealed_at) < time));
+        while passed.pop_if(|page| date(page).is_none()).is_some() {}
+        let mut next = RangeMap::default();
+        for page in passed {
             page.ends.within(range).for_each(|(run, end)| next.raise(run, *end));
         }
         Checkpoint::of(stream, range, &next)
@@ -214,6 +218,9 @@ impl Map {
         let paging = self.archive.paging.take_if(|paging| paging.attempt == attempt);
         let Some(paging) = paging.filter(|_| is_written) else { return };
         let summary = PageSummary::of(attempt, &self.oldest_sealed(paging));
+        if self.has_safeguards() {
+            self.date_page(paging);
+        }
         if let Some((lineage, summary)) = self.streams.get_mut(&paging.stream).zip(summary) {
             marks::reached("partitions were moved to a page");
             let paged =
@@ -225,6 +232,15 @@ impl Map {
                 }
             }
         }
+    }
+
+    /// Seals and records are dated by different clocks. The dates of pages that have gone are dropped here too.
+    fn date_page(&mut self, paging: Paging) {
+        let latest =
+            |it: &Entry| it.sealed_at.max(it.partition.ending.map_or(it.sealed_at, |it| it.last_saved_at));
+        let date = self.oldest_sealed(paging).into_iter().map(latest).max();
+        let kept = self.pages().filter_map(|it| Some((it, *self.safeguards.page_dates.get(&it)?)));
+        self.safeguards.page_dates = kept.chain(date.map(|date| (paging.attempt, date))).collect();
     }
 
     fn oldest_sealed(&self, Paging { stream, count, .. }: Paging) -> Vec<&Entry> {

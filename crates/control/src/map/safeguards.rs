@@ -17,6 +17,8 @@ pub struct Safeguards {
     pub(super) stamps: Stamps,
     /// The last partition and attempt of each map that has been restored on the way to this one.
     pub(super) restored_from: Vec<(tidelog_protocol::PartitionId, super::Attempt)>,
+    /// For each page that has been made since that version, the latest date of any seal or record in it.
+    pub(super) page_dates: std::collections::BTreeMap<super::Attempt, tidelog_protocol::Timestamp>,
     pub(super) takeover: super::takeover::Takeover,
     pub(super) ages: super::ages::Ages,
     pub(super) deletions: std::collections::BTreeMap<tidelog_protocol::StreamId, super::Deletion>,

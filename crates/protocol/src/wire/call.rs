@@ -104,7 +104,7 @@ pub enum Request {
     GiveUp(super::GiveUp),
     /// As [`SlotEnds`](Self::SlotEnds), with their jumps. A cluster that keeps none answers as it does that.
     SlotJumps(PartitionId),
-    /// A place in a stream that is past the pages of the map that were sealed before this time. From
+    /// A place in a stream that is past the pages of the map that have nothing from this time on. From
     /// [`Version::SAFEGUARDS`](crate::Version::SAFEGUARDS) on.
     PastPages(crate::StreamId, crate::HashRange, crate::Timestamp),
 }

@@ -14,6 +14,11 @@ pub(crate) struct Seals {
 }
 
 impl Checker {
+    /// A backup of the cluster starts with partitions that the `original` opened.
+    pub fn note_backup_of(&mut self, original: &Self) {
+        self.seals.children.clone_from(&original.seals.children);
+    }
+
     pub(super) fn check_seals(&mut self, id: PartitionId, replica: &ReplicaState) -> Checked {
         if let Some(Phase::Sealed(intent, endings)) = &replica.phase {
             self.seals.children.extend(intent.children.iter().map(|child| child.id));

@@ -104,6 +104,7 @@ impl World {
         copy.objects = self.objects.clone();
         copy.set_time(self.now);
         copy.checker.stored.is_excused = true;
+        copy.checker.note_backup_of(&self.checker);
         copy.allow_forks();
         for (node, backup) in backups.iter().enumerate() {
             copy.servers.push(Server::new(self.servers[node].config.clone()));

@@ -171,3 +171,77 @@ fn no_cluster_takes_the_store_from_one_that_was_restored_from_it() {
         s.expect(Promise::Saved, has_yielded && s.map().is_archiving(), "the old cluster has the store");
     });
 }
+
+/// A page is due before the copy has found out what it is. That would use an attempt that names one of the original's objects.
+#[test]
+fn a_takeover_keeps_the_first_object_that_the_other_history_wrote() {
+    archiving(3, 1).losing_records().play(|s| {
+        s.save_everywhere();
+        let open = s.rolled(P1);
+        until_released(s, P1);
+        s.wait(secs(1));
+        let (backups, shared) =
+            (Vec::from_iter(s.nodes().map(|node| s.back_up(node))), s.objects_in("data/"));
+        s.save_everywhere();
+        s.rolled(open);
+        until_released(s, open);
+        stop_and_back_up(s);
+        let theirs = Vec::from_iter(s.objects_in("data/").into_iter().filter(|it| !shared.contains(it)));
+        s.replace_object("none", None);
+        s.hold_store_requests("catalogue", secs(4));
+        s.start_backup_beside(&backups);
+        s.rolled(open);
+        s.wait(secs(1));
+        s.set_store(Service::GOOD);
+        expect_problem(s, "--take-over-store");
+        s.administer(AdminChange::TakeOverStore);
+        until_released(s, open);
+        s.wait(secs(3));
+        let is_kept = |name: &String| s.objects_in("data/").contains(name);
+        s.expect(Promise::Saved, theirs.iter().all(is_kept), "the last copy of some records is gone");
+    });
+}
+
+#[test]
+fn a_cluster_whose_founders_have_all_been_replaced_archives_after_a_loss_of_power() {
+    scenario().play(|s| {
+        for node in 0..3 {
+            s.join();
+            s.wait(secs(1));
+            s.administer(AdminChange::Drain(tidelog_sim::Host::Node(node).address()));
+            s.wait(secs(10));
+        }
+        s.nodes().for_each(|node| s.cut_power(node));
+        (3..6).for_each(|node| s.start(node));
+        s.wait(secs(3));
+        let stream = s.map().stream_named(STREAM).unwrap().id;
+        let open = s.map().open_partitions(stream).next().unwrap().id;
+        s.rolled(open);
+        until_released(s, open);
+    });
+}
+
+/// No catalogue is begun while the store is down, so the nodes may find nothing to vouch for them.
+#[test]
+fn folders_that_are_moved_while_the_store_is_down_archive_afterwards_or_ask_for_a_takeover() {
+    scenario().play(|s| {
+        s.set_store(Service::DOWN);
+        s.create("later");
+        s.wait(secs(1));
+        let leader = s.leader(METADATA);
+        for node in (1..=3).map(|place| (leader + place) % 3) {
+            s.kill(node);
+            let backup = s.back_up(node);
+            s.restore(node, &backup, Restoration::Files);
+            s.start(node);
+            s.wait(secs(4));
+        }
+        s.set_store(Service::GOOD);
+        s.rolled(P1);
+        if !s.comes_true(secs(20), |world| world.is_released(P1)) {
+            expect_problem(s, "--take-over-store");
+            s.administer(AdminChange::TakeOverStore);
+            until_released(s, P1);
+        }
+    });
+}

@@ -109,3 +109,29 @@ fn the_status_says_how_to_get_archiving_past_a_partition_that_is_lost() {
         s.start(holder);
     });
 }
+
+/// Nobody has accepted the gap, so the restore keeps each key's prefix. It says so, and keeps the later objects.
+#[test]
+#[should_panic(expected = "the records after the lost partition are not served")]
+fn known_issue_a_restore_empties_all_that_follows_a_partition_that_was_lost_and_not_given_up() {
+    archiving(5, 1).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
+        s.set_store(Service::DOWN);
+        s.save(Van(1));
+        let (holder, child) = seal_and_lose(s, P1);
+        s.set_store(Service::GOOD);
+        write_anew(s, holder);
+        s.save(Van(1));
+        s.rolled(child);
+        let is_uploaded = s.comes_true(secs(30), |world| world.object_of(child).is_some());
+        s.assume(is_uploaded);
+        s.wait(secs(2));
+        let name = s.object_of(child).unwrap();
+        s.nodes().filter(|node| *node != holder).for_each(|node| s.cut_power(node));
+        s.restore_beside(3);
+        s.wait(secs(3));
+        s.expect(Promise::Saved, s.objects_in("data/").contains(&name), "their last copy is gone");
+        s.review_restore(|_| false);
+        let is_served = s.object_of(child).is_some();
+        s.expect(Promise::Saved, is_served, "the records after the lost partition are not served");
+    });
+}

@@ -141,27 +141,40 @@ fn a_sweep_goes_by_a_catalogue_from_before_the_seal() {
     });
 }
 
+/// The nodes are counted from the metadata leader.
+fn read_while_a_store_hangs(s: &mut Stage, partitions: usize, (stray, entry): (usize, usize)) {
+    let mut open = P1;
+    for _ in 0..partitions {
+        s.save(Van(1));
+        open = s.rolled(open);
+    }
+    s.rolled(open);
+    until_released(s, open);
+    s.wait(secs(2));
+    let leader = s.leader(METADATA);
+    let [stray, entry] = [stray, entry].map(|node| (leader + node) % 3);
+    s.hang_store_for(stray);
+    let reader = s.read_to_end_through(entry, HashRange::ALL);
+    let has_read = s.comes_true(secs(5), |world| *world.progress(reader) == Progress::Finished);
+    s.expect(Promise::Recovery, has_read, "it has yet to get to the end");
+    s.share_store(stray);
+}
+
 #[test]
 fn a_reader_does_not_wait_again_and_again_for_a_node_whose_store_hangs() {
-    for page_partitions in [1000, 40] {
+    for (page_partitions, nodes) in [(1000, (1, 1)), (40, (1, 1)), (1, (1, 1)), (1, (0, 1)), (1, (1, 2))] {
         let scenario = archiving(3, 1).with_nodes(|config| config.control.page_partitions = page_partitions);
-        scenario.variant(format!("pages of {page_partitions}")).play(|s| {
-            let mut open = P1;
-            for _ in 0..90 {
-                s.save(Van(1));
-                open = s.rolled(open);
-            }
-            s.rolled(open);
-            until_released(s, open);
-            s.wait(secs(2));
-            let stray = (s.leader(METADATA) + 1) % 3;
-            s.hang_store_for(stray);
-            let reader = s.read_to_end_through(stray, HashRange::ALL);
-            let has_read = s.comes_true(secs(5), |world| *world.progress(reader) == Progress::Finished);
-            s.expect(Promise::Recovery, has_read, "it has yet to get to the end");
-            s.share_store(stray);
-        });
+        let variant = format!("pages of {page_partitions}, nodes {nodes:?}");
+        scenario.variant(variant).play(|s| read_while_a_store_hangs(s, 90, nodes));
     }
+}
+
+/// Its listings are passed to the controller, which is the same node until that hands over.
+#[test]
+#[should_panic(expected = "it has yet to get to the end")]
+fn known_issue_a_reader_waits_for_pages_at_a_metadata_leader_whose_store_hangs() {
+    let scenario = archiving(3, 1).with_nodes(|config| config.control.catalogue_every = secs(1));
+    scenario.play(|s| read_while_a_store_hangs(s, 3, (0, 0)));
 }
 
 /// A listing may cost a store as much as all that it holds, and readers then wait behind the uploads.
@@ -210,5 +223,29 @@ fn a_search_for_a_recent_time_needs_no_page_of_the_map() {
             listed(life.start).is_none(),
             "it skips a page that may have records of that time",
         );
+    });
+}
+
+/// The controller dates the seals, and each partition's leader its records.
+#[test]
+fn a_search_for_a_time_skips_no_page_whose_records_are_dated_after_its_seal() {
+    archiving(3, 1).play(|s| {
+        let leader = s.leader(P1);
+        let controller = s.leader(METADATA);
+        s.assume(leader != controller);
+        s.skew_clock(tidelog_sim::Host::Node(leader), 2_000);
+        s.wait(secs(1));
+        s.save_everywhere();
+        let child = s.rolled(P1);
+        let (map, stream) = (s.map(), s.map().stream_named(STREAM).unwrap().id);
+        let (sealed, life) = map.history(stream, None, 1).unwrap().sealed.remove(0);
+        let time = sealed.ending.unwrap().last_saved_at;
+        s.assume(time > life.end);
+        s.rolled(child);
+        s.until("there is a page", |world| world.map().page_of(P1).is_some());
+        let from = s.map().past_pages(stream, HashRange::ALL, time);
+        let needs_it =
+            s.map().lineage(&from, (PartitionId(0), 10), &mut tidelog_tiering::Pinned::new()).is_err();
+        s.expect(Promise::Saved, needs_it, "it skips a record of that time");
     });
 }

@@ -42,11 +42,12 @@ pub fn keep_unnamed_segments(
     Ok(())
 }
 
-/// The numbers of the shared files that orphans' stubs refer to.
+/// The numbers of the shared files that orphans' stubs refer to. One that cannot be read may refer to any that there is.
 pub fn shared_files(disk: &dyn Disk) -> Result<BTreeSet<u64>, Fatal> {
     let (files, mut numbers) = (disk.list()?, BTreeSet::new());
-    let has_shared = files.iter().any(|file| matches!(file, FileName::Shared(_)));
-    for file in files.into_iter().filter(|_| has_shared) {
+    let number = |file: &FileName| if let FileName::Shared(number) = file { Some(*number) } else { None };
+    let all = BTreeSet::from_iter(files.iter().filter_map(number));
+    for file in files.into_iter().filter(|_| !all.is_empty()) {
         let FileName::Orphan(Orphaned::Sealed | Orphaned::Segment, partition, _) = file else { continue };
         let note = |found: Found<'_>| {
             if let Found::Stub(stub) = found {
@@ -54,7 +55,10 @@ pub fn shared_files(disk: &dyn Disk) -> Result<BTreeSet<u64>, Fatal> {
             }
             Ok(())
         };
-        scan(PartitionId(partition), |at, bytes| disk.read(file, at, bytes), note)?;
+        if let Err(error) = scan(PartitionId(partition), |at, bytes| disk.read(file, at, bytes), note) {
+            tracing::warn!(%error, "an orphan cannot be read, so all the shared files that there are now are kept");
+            return Ok(all);
+        }
         disk.evict(file, 0..disk.size(file)?);
     }
     Ok(numbers)

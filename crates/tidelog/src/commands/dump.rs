@@ -6,9 +6,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tidelog_protocol::PartitionId;
-use tidelog_server::dump;
+use tidelog_server::{dump, records_by_footer};
 
 use crate::output;
+
+/// Far more than any footer.
+const END_BYTES: usize = 16 << 20;
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -25,7 +28,7 @@ pub fn run(Args { files }: Args) -> Result<()> {
     let mut is_whole = true;
     for file in files {
         let name = file.display();
-        File::open(&file).with_context(|| format!("cannot open {name}"))?;
+        let size = file.metadata().with_context(|| format!("cannot open {name}"))?.len();
         let partition = partition_of(&file)
             .with_context(|| format!("the name {name} is not that of a partition's file"))?;
         let read = |beside: Option<_>, at, bytes| {
@@ -42,6 +45,17 @@ pub fn run(Args { files }: Args) -> Result<()> {
                 output::count(dumped.missing_entries, "block"),
             ));
         }
+        // Gaps do not show what is missing before the first record, or after the last.
+        let end = read(None, size.saturating_sub(END_BYTES as u64), END_BYTES)?;
+        let is_segment = file.file_name().is_some_and(|it| it.to_string_lossy().contains("segment"));
+        let doubt = match records_by_footer(partition, &end) {
+            Some(records) if records > dumped.records => format!("It should have {records}."),
+            None if !is_segment => "Its end is damaged, or it has been cut short or renamed.".into(),
+            None if dumped.records == 0 && size > 0 => "It may be damaged, or have been renamed.".into(),
+            _ => continue,
+        };
+        is_whole = false;
+        output::note(format_args!("{doubt}"));
     }
     ensure!(is_whole, "some records are damaged or gone");
     Ok(())

@@ -242,4 +242,15 @@ fn dump_reads_an_object_that_no_cluster_serves() {
     let mut numbers: Vec<u32> = lines.iter().filter_map(|it| it["value"].as_str()?.parse().ok()).collect();
     numbers.sort_unstable();
     assert_eq!(numbers, Vec::from_iter(0..100));
+
+    // Neither leaves a gap between the records that it gives.
+    let original = objects(&store).into_iter().max_by_key(|it| it.metadata().unwrap().len()).unwrap();
+    let (bytes, copy) =
+        (std::fs::read(&original).unwrap(), cluster.folder().join(original.file_name().unwrap()));
+    let without_a_start = [&[1; 16], &bytes[16..]].concat();
+    for (damaged, words) in [(&without_a_start[..], "should have"), (&bytes[..bytes.len() / 2], "cut short")]
+    {
+        std::fs::write(&copy, damaged).unwrap();
+        tidelog(&format!("dump {}", copy.display())).fails(1, words);
+    }
 }
