@@ -36,5 +36,14 @@ every campaign was not built. A replica with one bad link would depose a good le
 **Fix.** A copy is [compared with the log](../../crates/storage/src/segment/fork.rs) as its chunks are checked. If the log has committed entries that the file lacks, their records are set aside before the file gets its name, and `status` warns.
 It costs nothing otherwise. Test: `saved_records_are_set_aside_before_a_sealed_file_that_lacks_them_takes_their_place`.
 
-**Left,** as a `known_issue_…` scenario in `forks.rs`. A node that is no longer to hold the file has only its ending to go by, and a fork's looks like that of any partition that went on without the node.
-To know, it would have to read the file or its object before it drops any log. The map could instead keep where each term of each sealed partition began. Neither was tried.
+## The same, at a node that was no longer to hold the file
+
+It had only the ending to go by, and a fork's looks like that of any partition that went on without the node. So it deleted its log.
+
+**Fix,** by a second reader. Unless the ending's term settles it, the node [looks for its last committed block](../../crates/storage/src/store/comparison.rs) in a holder's file, or in the object.
+If that is not there, it goes back to one that is, and sets aside all after it. Blocks are compared since an object has no terms. No message or format is new.
+Tests: `saved_records_are_set_aside_by_a_node_that_is_not_to_hold_the_sealed_file` and `a_log_that_merely_fell_behind_is_compared_and_deleted`.
+
+**Cost.** A node that returns reads a footer and one chunk for each log whose partition changed leaders and was then taken off it. It keeps the log until a holder or the store answers.
+
+**Left.** A fork that begins after the last commit that the node knew of looks like any tail that was never committed.

@@ -44,7 +44,7 @@ The random search asks five seconds of a majority without the disks that have ju
 ## What is left
 
 - A snapshot that includes the machine's memory, while every node that could tell is away, or is unfit to lead.
-- Two waits after a clean stop, which [no design avoids](#a-witness-that-was-cut-off). A clean reboot waits too if the witness restarts meanwhile.
+- Two waits after a clean stop, which [no design avoids](#a-witness-that-was-cut-off). A clean reboot waits too if the witness's machine boots meanwhile, or if the third member stopped cleanly just before.
 
 ## A second reader
 
@@ -81,3 +81,21 @@ The random search met the wait in 2 seeds of 4,000 (2266 and 2867). The majority
 
 **Why a clean reboot waits if a replica dies after the stop.** B cannot know which of the two will die, so each would have to be able to vouch alone. Then B can reboot on A's word while C is cut off, save a record with A, and go back
 to the snapshot on C's word. Naming one in every case would cover half of the deaths, but by the rule above every ordinary restart would then depend on that one node. Both waits have a test in `doubt_left.rs`.
+
+## A second reader of the witness
+
+**A witness that was losing its vote still cost committed entries.** B's run stopped waiting for C as soon as it heard of C's removal, which only B's own ack could commit. C was cut off, and had not heard that the step before was committed.
+It vouched for B's snapshot, and the two elected a leader under the old voters. B now waits until a sound member says that the change is over, so that it was made without B. Test: `a_witness_is_cut_off_while_it_is_losing_its_vote`.
+
+**A restart of the witness's process ended its word,** so one dead node, one restart and one clean reboot stopped the cluster. The witness now keeps last words on its disk, and believes them at a start that the machine's count proves.
+So B counts it as met only when it says that it has saved that. Tests: `one_node_is_dead_and_the_witness_restarts_while_the_other_reboots` and the two after it, in `witnesses.rs`.
+That costs two messages of cluster version 3, a small write at each member when a node stops or returns, and a wait if the witness's disk hangs while the third member is back. `status` then names the witness.
+
+**The waits were tested, and no design was found without them.** A restart in the same boot cannot withdraw the naming: a snapshot keeps the note, a boot clears the machine's memory, and the witness is the node that cannot be reached.
+Nor can a lease end it, since a reboot takes minutes and the limit is five seconds. Once B has stopped, nothing need pass between C and the other two. So B must choose at its stop between "A and B go on without C" and
+"C vouches without A", and the rule of 30 s is a guess at which will be wanted. Each wrong guess has a test in `doubt_left.rs`. A node that knew its machine to be shutting down could guess better. That was not tried.
+
+So the random search was wrong to demand writes there, and `a_witness_that_has_died_is_given_up_and_nothing_is_lost` is the strict test of that case. But the search takes the node's own word for whom it has named.
+`nodes_restart_in_turn_and_any_other_dies_during_any_restart` holds it to naming nobody while all are up. Rolling reboots, `safe-to-stop` and `healthy` have scenarios beside it, which passed as they were.
+
+Passing a tail to a candidate was only read. It lengthens a log along one leader's, acknowledges nothing and stops before any change of members, so the argument for Raft's elections holds as it is.

@@ -23,3 +23,6 @@ Test: `two_logs_are_cut_and_the_third_member_saw_only_the_first_of_the_lost_writ
 **Cost.** Two of three folders that are cut or declared old, on machines that have booted, need the command even if the third has everything. The seal is then forced, and sets aside what the third does not know to be committed.
 The test of that case demanded writes without the command. It now demands none before it, writes within 5 s of it, and every record: `…_waits_for_the_operator_and_loses_nothing`.
 Each sync with entries is followed by one more write to memory, of about 10 bytes for each log. The note of a loss has changed, and no release has it.
+
+**A second reader** put the same folders back a second time, as an operator might who is trying backups, and the group went on in silence. The run that had only waited had told the machine of its own short logs,
+and the folder's note of the loss went with the folder. Until a loss is made good, the machine now remembers the lost ends, or nothing where those are unknown. Test: `folders_that_are_cut_short_are_put_back_a_second_time`.

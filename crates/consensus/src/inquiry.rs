@@ -96,6 +96,8 @@ pub(crate) struct Inquiry {
     pub next_ask: Instant,
     /// The newest membership heard of. An old disk may not even know whom to ask.
     members: (LogPosition, Membership),
+    /// The newest voters in its own log.
+    own_voters: Vec<NodeId>,
     answers: BTreeMap<NodeId, LogReport>,
     footings: BTreeMap<NodeId, Footing>,
     /// When it began to think of doing without a majority.
@@ -126,6 +128,7 @@ impl Inquiry {
             id: InquiryId(now.0),
             patient_until: Instant::NEVER,
             next_ask: now,
+            own_voters: members.1.voters.clone(),
             members,
             answers: BTreeMap::new(),
             footings: BTreeMap::new(),
@@ -177,7 +180,7 @@ impl Inquiry {
     }
 
     pub fn on_vouched_for(&mut self, witness: NodeId) {
-        if self.doubted && self.members.1.voters.contains(&witness) {
+        if self.doubted && self.own_voters.contains(&witness) && self.members.1.voters.contains(&witness) {
             (self.doubted, self.vouched_by) = (false, Some(witness));
         }
     }
@@ -187,11 +190,20 @@ impl Inquiry {
         self.doubted || self.awaited_witnesses().next().is_some()
     }
 
-    fn awaited_witnesses(&self) -> impl Iterator<Item = NodeId> {
-        self.unmet_witnesses
-            .iter()
-            .copied()
-            .filter(|it| !self.concluded && self.members.1.voters.contains(it))
+    /// One that is losing its vote may not know of that, so it counts until the change is over.
+    pub fn awaited_witnesses(&self) -> impl Iterator<Item = NodeId> {
+        let may_vote = |it: &NodeId| {
+            self.members.1.voters.contains(it)
+                || (self.own_voters.contains(it) && !self.has_settled_members())
+        };
+        self.unmet_witnesses.iter().copied().filter(move |it| !self.concluded && may_vote(it))
+    }
+
+    /// Whether a sound member has said that no earlier members than the newest are in use.
+    fn has_settled_members(&self) -> bool {
+        self.footings.iter().any(|(node, footing)| {
+            *footing == Footing::Settled && self.answers[node].members.1 == self.members.1
+        })
     }
 
     pub fn answer_of(&self, member: NodeId) -> Option<&LogReport> {
@@ -266,10 +278,7 @@ impl Inquiry {
             self.footings.get(&node).is_some_and(|it| *it != Footing::Unknown)
                 && self.answers[&node].term >= term
         };
-        let is_settled = |(node, footing): (&NodeId, &Footing)| {
-            *footing == Footing::Settled && self.answers[node].members.1 == self.members.1
-        };
-        self.footings.iter().any(is_settled) && !self.members.1.has_majority(|node| !is_sound(node))
+        self.has_settled_members() && !self.members.1.has_majority(|node| !is_sound(node))
     }
 
     /// The term that `member` has yet to be moved on to.
@@ -283,12 +292,10 @@ impl Inquiry {
         let has_more = move |node: &NodeId| self.answers.get(node).is_some_and(|answer| answer.last > own);
         let is_awaited = move |node: &NodeId| has_more(node) || !(self.concluded || self.has_heard(*node));
         let is_witness = |node: &NodeId| self.awaited_witnesses().any(|it| it == *node);
-        self.members
-            .1
-            .voters
-            .iter()
-            .copied()
-            .filter(move |it| (self.doubted && is_awaited(it)) || is_witness(it))
+        let voters = self.members.1.voters.iter().copied();
+        voters
+            .filter(move |it| self.doubted && is_awaited(it) && !is_witness(it))
+            .chain(self.awaited_witnesses())
     }
 
     /// The members that have lost the end of their log, if they are a majority.

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidelog_consensus::{Loss, Message, Misgivings, Trust};
 use tidelog_control::Map;
 use tidelog_protocol::{BootId, LogId, NodeId, Version, codec, marks};
-use tidelog_storage::{Proof, Store, Watermark};
+use tidelog_storage::{LogEnds, Proof, Store, Watermark};
 
 use crate::doubt::Doubt;
 use crate::peers::Peers;
@@ -76,16 +76,12 @@ impl Suspicion {
         let has_moved = identity::has_moved(&config.advertise, store);
         let is_old = proof == Proof::CutShort || (config.suspect_disk && proof != Proof::Complete);
         if is_old || (proof == Proof::None && (has_moved || store.was_damaged())) {
-            let earlier = suspicion.misgivings.loss.take();
-            let is_certain = is_old || earlier.as_ref().is_some_and(|it| it.is_certain);
-            let mut ends = store.lost_ends().clone();
-            // The last run may never have caught up with what was lost before it.
-            if let Some(earlier) = earlier {
-                ends.retain(|log, end| earlier.ends.get(log).inspect(|it| *end = (**it).max(*end)).is_some());
-            }
+            let is_certain = is_old || suspicion.misgivings.loss.as_ref().is_some_and(|it| it.is_certain);
+            let ends = store.lost_ends().clone();
             suspicion.misgivings.loss = Some(Loss { is_certain, ends, is_accepted: false });
             suspicion.save_misgivings(store);
         }
+        store.set_unmended_loss(suspicion.lost_ends());
         if config.suspect_disk || has_moved {
             suspicion.demote_all(store);
         } else if store.was_damaged() {
@@ -176,8 +172,13 @@ impl Suspicion {
     pub fn review_loss(&mut self, has_demoted_groups: bool, store: &mut Store) {
         if self.misgivings.loss.is_some() {
             self.misgivings.loss.take_if(|_| !has_demoted_groups && !is_suspect(store));
+            store.set_unmended_loss(self.lost_ends());
             self.save_misgivings(store);
         }
+    }
+
+    fn lost_ends(&self) -> Option<LogEnds> {
+        self.misgivings.loss.as_ref().map(|loss| loss.ends.clone())
     }
 
     pub fn on_demoted(&mut self, store: &Store) {

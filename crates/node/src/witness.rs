@@ -13,12 +13,13 @@ use serde::{Deserialize, Serialize};
 use tidelog_consensus::Group;
 use tidelog_protocol::timing::{DOWN_AFTER, HEARTBEAT, IDLE_TIMEOUT, RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::{BootId, Instant, LogId, NodeId, codec};
-use tidelog_storage::Store;
+use tidelog_storage::{Proof, Store};
 
 const WITNESSES_NOTE: &str = "witnesses";
+const LAST_WORDS_NOTE: &str = "last words";
 const UNMET_NOTE: &str = "unmet witnesses";
 
-/// Each names the boot that has stopped.
+/// A boot that one names is the one that has stopped.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
     /// "This run promises nothing more."
@@ -28,6 +29,10 @@ pub(crate) enum Message {
     Claim(BootId),
     /// "I have not."
     Vouch(BootId),
+    /// "I once named you. Would you know, after any restart, that you have met this run?"
+    Back,
+    /// "I would."
+    Met,
 }
 
 /// The groups that each witness was named for.
@@ -47,35 +52,72 @@ pub(crate) fn forget_unmet(unmet: &mut Unmet, are_met: impl Fn(NodeId) -> bool, 
     }
 }
 
-/// What a node has been told by those that stopped. It is kept in memory only, where it cannot go back in time.
+/// What a node has been told by those that stopped. It outlasts a restart only if the disk is proved not to have gone back.
 #[derive(Default)]
-pub(crate) struct LastWords(BTreeMap<NodeId, LastWord>);
+pub(crate) struct LastWords {
+    words: BTreeMap<NodeId, LastWord>,
+    /// The write that saves them.
+    write: u64,
+}
 
 struct LastWord {
     boot: BootId,
-    heard_at: Instant,
+    recent_until: Instant,
     /// How many of that node's runs it has met since.
     runs: u32,
 }
 
+/// The run that wrote the note, and the last words of the nodes that it had not met since.
+type SavedWords = (BootId, Vec<(NodeId, BootId)>);
+
 impl LastWords {
-    pub fn hear(&mut self, from: NodeId, boot: BootId, now: Instant) {
-        self.0.insert(from, LastWord { boot, heard_at: now, runs: 0 });
+    pub fn load(store: &mut Store) -> Self {
+        let is_proved = store.proof() == Proof::Complete && !store.was_damaged();
+        let saved: Option<SavedWords> = store.note(LAST_WORDS_NOTE).and_then(|it| codec::decode(&it).ok());
+        let saved = saved.filter(|(run, _)| is_proved && was_last_run(*run, store));
+        let word = |(node, boot)| (node, LastWord { boot, recent_until: Instant(0), runs: 0 });
+        let mut loaded = Self { words: saved.into_iter().flat_map(|it| it.1).map(word).collect(), write: 0 };
+        if !loaded.words.is_empty() {
+            loaded.save(store);
+        }
+        loaded
     }
 
-    pub fn on_restarted(&mut self, node: NodeId) {
-        self.0.entry(node).and_modify(|it| it.runs = it.runs.saturating_add(1));
+    pub fn save(&mut self, store: &mut Store) {
+        let unmet = self.words.iter().filter(|(_, it)| it.runs == 0).map(|(node, it)| (*node, it.boot));
+        let saved: SavedWords = (store.boot(), unmet.collect());
+        store.set_note(LAST_WORDS_NOTE, codec::encode(&saved).into());
+        self.write = store.written();
+    }
+
+    pub fn are_durable(&self, store: &Store) -> bool {
+        store.durable() >= self.write
+    }
+
+    pub fn hear(&mut self, from: NodeId, boot: BootId, now: Instant) {
+        self.words.insert(from, LastWord { boot, recent_until: now + IDLE_TIMEOUT, runs: 0 });
+    }
+
+    /// Says whether they must be saved.
+    pub fn on_restarted(&mut self, node: NodeId) -> bool {
+        let Some(word) = self.words.get_mut(&node) else { return false };
+        word.runs = word.runs.saturating_add(1);
+        word.runs == 1
     }
 
     pub fn vouches_for(&self, node: NodeId, boot: BootId) -> bool {
-        self.0.get(&node).is_some_and(|it| it.boot == boot && it.runs == 1)
+        self.words.get(&node).is_some_and(|it| it.boot == boot && it.runs == 1)
     }
 
     /// The nodes that have only just stopped.
     pub fn recent(&self, now: Instant) -> BTreeSet<NodeId> {
-        let recent = self.0.iter().filter(|(_, it)| it.runs == 0 && now - it.heard_at < IDLE_TIMEOUT);
+        let recent = self.words.iter().filter(|(_, it)| it.runs == 0 && now < it.recent_until);
         recent.map(|(node, _)| *node).collect()
     }
+}
+
+fn was_last_run(run: BootId, store: &Store) -> bool {
+    store.boots().collect::<Vec<_>>().ends_with(&[run, store.boot()])
 }
 
 /// The witnesses that a node which has started has yet to hear from.
@@ -88,10 +130,9 @@ pub(crate) struct Claims {
 impl Claims {
     /// Only a note of the run just before this one will do. A later run may have been cut short.
     pub fn load(store: &Store) -> Self {
-        let boots: Vec<_> = store.boots().collect();
         let named: Option<(BootId, Named)> =
             store.note(WITNESSES_NOTE).and_then(|it| codec::decode(&it).ok());
-        Self { named: named.filter(|(boot, _)| boots.ends_with(&[*boot, store.boot()])), ask_at: Instant(0) }
+        Self { named: named.filter(|(boot, _)| was_last_run(*boot, store)), ask_at: Instant(0) }
     }
 
     /// What to send now, for the groups that are still in doubt.

@@ -34,8 +34,12 @@ pub fn follow(ends: &mut LogEnds, batch: &Batch) -> bool {
     has_moved
 }
 
-pub fn encode(ends: &LogEnds, boot: BootId) -> Vec<u8> {
-    let mut bytes = codec::encode(ends);
+/// While logs have yet to make good an earlier loss, they count as going as far as the `lost` ends, if those are known.
+pub fn encode(ends: &LogEnds, lost: Option<&LogEnds>, boot: BootId) -> Vec<u8> {
+    let raise = |lost: &LogEnds| -> LogEnds {
+        lost.iter().filter_map(|(log, end)| Some((*log, *ends.get(log)?.max(end)))).collect()
+    };
+    let mut bytes = codec::encode(lost.map(raise).as_ref().unwrap_or(ends));
     piece::close(&mut bytes, 0, boot.0);
     bytes
 }
@@ -50,7 +54,7 @@ pub fn decode(bytes: &[u8], boot: BootId) -> Option<LogEnds> {
 #[test]
 fn only_the_whole_ends_of_the_right_run_are_believed() {
     let ends = LogEnds::from([(LogId::Metadata, LogPosition { term: 2, index: 9 })]);
-    let mut bytes = encode(&ends, BootId(1));
+    let mut bytes = encode(&ends, None, BootId(1));
     bytes.extend([7; 9]);
     assert_eq!([1, 2].map(|boot| decode(&bytes, BootId(boot))), [Some(ends), None]);
     bytes[3] ^= 1;

@@ -5,10 +5,11 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidelog_control::{Archival, Attempt, Change, Map, MapPage, Object};
 use tidelog_protocol::wire::{Bootstrap, Call, Commits, Refusal, Response, Restored, StorePlan};
 use tidelog_protocol::{HashRange, Instant, NodeId, Now, Page, PartitionId};
-use tidelog_storage::Store;
+use tidelog_storage::{Part, Store};
 
 use crate::bad_objects::{BadObjects, Failed, MAX_BAD_OBJECTS};
 use crate::cataloguer::{self, Cataloguer};
@@ -58,6 +59,8 @@ pub enum Event {
     Counted(u64, Result<u64, Error>),
     /// The answer to [`Tiering::fetch_keys`], with its ticket.
     Keys(u64, Result<Vec<u8>, Error>),
+    /// The answer to [`Tiering::fetch_part`].
+    Part(PartitionId, Part, Result<Bytes, Error>),
     /// A page of the map has come, or has failed to. Whatever waited for it should be tried again in this turn.
     PageArrived(Attempt, Result<Arc<MapPage>, Error>),
     /// For the metadata group, which this node leads.
@@ -80,6 +83,7 @@ enum Outcome {
     Retried((Name, bool)),
     Fetched(Fetched),
     Keys(u64, Result<Vec<u8>, Error>),
+    Part(PartitionId, Part, Result<Bytes, Error>),
     PageLoaded(Loaded),
     /// Of the cataloguer of this term.
     Led(u64, cataloguer::Outcome),
@@ -155,6 +159,18 @@ impl Tiering {
         self.jobs.spawn(async move |bucket| Outcome::Keys(ticket, fetch(bucket).await)).aim_at(url);
     }
 
+    /// Fetches some of an object's bytes, unchecked. [`Event::Part`] answers.
+    pub fn fetch_part(&mut self, stored @ Stored { id, object, .. }: Stored, part: Part, url: &str) {
+        let span = match part {
+            Part::Bytes { at, bytes } => at..at + u64::from(bytes),
+            _ => object.bytes.saturating_sub(object.footer_bytes.into())..object.bytes,
+        };
+        let fetch = async move |bucket: Arc<dyn Bucket>| {
+            Outcome::Part(id, part, bucket.get(&stored.name().to_string(), Some(span)).await)
+        };
+        self.jobs.spawn(fetch).aim_at(url);
+    }
+
     /// Takes a step that the controller wants, and proposes as much of it as the store shows to be safe.
     pub fn vet(&mut self, archival: Archival) {
         self.cataloguer.iter_mut().for_each(|cataloguer| cataloguer.vet(archival.clone()));
@@ -219,6 +235,7 @@ impl Tiering {
                 self.reads.finish(now, key, result, &mut self.events);
             }
             Outcome::Keys(ticket, keys) => self.events.push_back(Event::Keys(ticket, keys)),
+            Outcome::Part(id, part, bytes) => self.events.push_back(Event::Part(id, part, bytes)),
             Outcome::PageLoaded((attempt, result)) => {
                 result.as_ref().err().inspect(|error| self.on_read_failed(now, Failed::Page(attempt), error));
                 self.pages.finish(attempt, result.clone());

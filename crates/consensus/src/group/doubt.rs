@@ -99,7 +99,10 @@ impl Group {
         if !self.is_in_doubt() && !follows && self.members.iter().any(|member| self.is_deaf(member, now)) {
             silent.clone_from(&self.members.voters);
         }
-        silent.retain(|member| *member != self.me && !peers.is_reachable(*member));
+        // A witness must save that it has met this run.
+        let is_witness = |node| self.inquiry.iter().flat_map(Inquiry::awaited_witnesses).any(|it| it == node);
+        let is_heard = |node| if is_witness(node) { is_able(node, peers) } else { peers.is_reachable(node) };
+        silent.retain(|member| *member != self.me && !is_heard(*member));
         let cut_short = self.inquiry.as_ref().map(Inquiry::cut_short).unwrap_or_default();
         let last_index = answers().map(|answer| answer.last.index).fold(self.last().index, u64::max);
         (!silent.is_empty() || !cut_short.is_empty()).then_some(Wait { silent, cut_short, last_index })

@@ -150,7 +150,7 @@ impl Node {
         }
         let envelope: Envelope = codec::take(&mut body)?;
         if self.cx.peers.on_envelope(from, &envelope) {
-            self.on_met(from);
+            self.greet_if_witness(from);
             while !body.is_empty() {
                 let message = self.cx.peers.transport().expand(from, &envelope, codec::take(&mut body)?)?;
                 self.on_message(from, message);
@@ -220,6 +220,7 @@ impl Node {
                 self.follow_map();
             }
             PeerMessage::Archive(message) => {
+                self.partitions.on_archive_message(&message, &mut self.cx.store);
                 self.partitions.files_mut().on_message(from, message, &mut self.cx.store)
             }
             PeerMessage::Tables(message) => self.partitions.on_table_message(from, message, &mut self.cx),
@@ -240,6 +241,9 @@ impl Node {
                 }
                 Event::Counted(ticket, count) => self.partitions.on_object_counted(ticket, count, map, cx),
                 Event::Keys(ticket, keys) => self.partitions.on_keys_fetched(cx.now.instant, ticket, keys),
+                Event::Part(id, part, bytes) => {
+                    self.partitions.on_part_fetched(id, part, bytes.ok(), &mut cx.store)
+                }
                 Event::PageArrived(attempt, page) => {
                     self.partitions.feeds_mut().on_fetched(cx.now.instant);
                     self.clients.on_page_arrived(attempt, &page, cx);
@@ -307,8 +311,8 @@ impl Node {
         while let Some(event @ (PeerEvent::Health(peer) | PeerEvent::Restarted(peer))) =
             self.cx.peers.next_event()
         {
-            if let PeerEvent::Restarted(_) = event {
-                self.last_words.on_restarted(peer);
+            if matches!(event, PeerEvent::Restarted(_)) && self.last_words.on_restarted(peer) {
+                self.last_words.save(&mut self.cx.store);
             }
             let tell = |group: &mut Group| {
                 if let PeerEvent::Restarted(_) = event {

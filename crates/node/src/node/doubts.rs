@@ -67,8 +67,16 @@ impl Node {
         }
     }
 
-    /// `peer` has linked with this run, or never will, so it vouches for no earlier disk to a later one.
-    pub(super) fn on_met(&mut self, peer: NodeId) {
+    /// Call this for each envelope. A witness answers only once its disk has caught up, so it is asked again and again.
+    pub(super) fn greet_if_witness(&mut self, peer: NodeId) {
+        let unmet = &self.cx.suspicion.misgivings.unmet_witnesses;
+        if !self.cx.is_stopping && unmet.iter().any(|(_, witness)| *witness == peer) {
+            self.cx.peers.post(peer, PeerMessage::Witness(Message::Back));
+        }
+    }
+
+    /// `peer` has met this run, or never will, so it vouches for no earlier disk to a later one.
+    fn on_met(&mut self, peer: NodeId) {
         // The note may by now name it again.
         if !self.cx.is_stopping {
             forget_unmet(
@@ -83,13 +91,18 @@ impl Node {
         match message {
             Message::LastWord(boot) => {
                 self.last_words.hear(from, boot, self.cx.now.instant);
+                self.last_words.save(&mut self.cx.store);
                 self.cx.peers.post(from, PeerMessage::Witness(Message::Heard(boot)));
             }
             Message::Heard(_) => self.farewell.on_heard(from),
             Message::Claim(boot) if self.last_words.vouches_for(from, boot) => {
                 self.cx.peers.post(from, PeerMessage::Witness(Message::Vouch(boot)))
             }
-            Message::Claim(_) => {}
+            Message::Back if self.last_words.are_durable(&self.cx.store) => {
+                self.cx.peers.post(from, PeerMessage::Witness(Message::Met))
+            }
+            Message::Claim(_) | Message::Back => {}
+            Message::Met => self.on_met(from),
             Message::Vouch(boot) => {
                 let logs = self.claims.on_vouch(from, boot);
                 self.for_each_group(|group| logs.contains(&group.id()), |group| group.on_vouched_for(from));

@@ -97,7 +97,7 @@ impl Node {
         let mut node = Self {
             identity: IdentityCheck::at_start(config.advertise.clone(), &store),
             claims: if config.strict_recovery { Claims::default() } else { Claims::load(&store) },
-            last_words: LastWords::default(),
+            last_words: LastWords::load(&mut store),
             farewell: Farewell::default(),
             departure: None,
             load: Load::default(),
@@ -337,6 +337,7 @@ impl Node {
             self.shards.turn(self.batcher.wait().not_before, map, cx),
             self.partitions.feed_readers(map, cx, net),
             self.partitions.files_mut().turn(gives_way, map, cx),
+            self.partitions.compare_logs(map, cx),
             self.clients.turn(map, cx),
         ];
         self.carry_out_effects();

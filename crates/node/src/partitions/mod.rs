@@ -5,6 +5,7 @@ mod advancing;
 mod commit_waits;
 mod files;
 mod forced;
+mod forks;
 mod heirs;
 mod reconcile;
 mod redirects;
@@ -28,6 +29,7 @@ use tidelog_storage::Event;
 use self::commit_waits::CommitWaits;
 pub(crate) use self::files::Files;
 pub(crate) use self::forced::remains_of;
+use self::forks::Forks;
 use self::heirs::Heirs;
 pub(crate) use self::heirs::TableMessage;
 use self::redirects::Redirects;
@@ -43,6 +45,7 @@ pub(crate) struct Partitions {
     files: Files,
     feeds: Feeds,
     redirects: Redirects,
+    forks: Forks,
     heirs: Heirs,
     tables: Tables,
     commit_waits: CommitWaits,
@@ -72,6 +75,7 @@ impl Partitions {
             files,
             feeds,
             redirects,
+            forks: Forks::default(),
             heirs: Heirs::default(),
             tables,
             commit_waits,
@@ -156,6 +160,7 @@ impl Partitions {
                     self.unhost(id, cx);
                     self.reconcile(id, map, cx);
                 }
+                Event::Compared(comparison, how) => self.on_compared(comparison, how, map, cx),
                 Event::SetAside(id) => self.on_set_aside(id, map, cx),
                 Event::Disowned(id) => self.on_disowned(id, map, cx),
                 Event::Damaged(id) => self.files.archive.on_damaged(id),

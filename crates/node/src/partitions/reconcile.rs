@@ -38,6 +38,9 @@ impl Partitions {
         let (is_placed_here, has_file) = (map.should_hold(cx.me, id), cx.store.has_sealed(id));
         self.feeds.on_supply_changed(cx.now.instant, id);
         self.remains.remove(&id);
+        if is_placed_here || has_file {
+            self.forks.forget(id);
+        }
         match map.standing(id) {
             Standing::Unborn => {}
             _ if self.sets_aside_first(id, map, cx) => {}
@@ -61,6 +64,9 @@ impl Partitions {
             // A map that has gone back may not have got to where this node was given the file.
             Standing::Sealed(_) if has_file && registered_at(map, &cx.store).is_none() => {
                 self.spared.push(id);
+            }
+            Standing::Sealed(_) | Standing::Paged if self.forks.compares_first(id, map, &cx.store) => {
+                self.let_go(id, cx)
             }
             Standing::Sealed(_) | Standing::Paged | Standing::Gone => self.discard(id, cx),
         }
@@ -145,10 +151,15 @@ impl Partitions {
     }
 
     fn discard(&mut self, id: PartitionId, cx: &mut Context) {
+        self.let_go(id, cx);
+        self.forks.forget(id);
+        cx.store.remove(LogId::Partition(id));
+    }
+
+    fn let_go(&mut self, id: PartitionId, cx: &mut Context) {
         self.unhost(id, cx);
         cx.router.forget(LogId::Partition(id));
         self.files.archive.forget(id);
-        cx.store.remove(LogId::Partition(id));
     }
 
     pub(super) fn unhost(&mut self, id: PartitionId, cx: &mut Context) {

@@ -52,6 +52,19 @@ fn known_issue_a_restart_waits_if_its_witness_dies_after_the_stop() {
     });
 }
 
+/// It looked as if the whole cluster was being stopped, so `b` named no witness.
+#[test]
+#[should_panic(expected = "it waits for the dead")]
+fn known_issue_a_clean_reboot_waits_for_a_replica_that_stopped_cleanly_just_before() {
+    Scenario::of(3, 1).play(|s| {
+        let [a, b, c] = s.members(P1);
+        [a, b].into_iter().for_each(|node| s.stop(node));
+        s.reboot(b);
+        s.start(b);
+        expect_writes_through(s, c);
+    });
+}
+
 fn expect_writes_through(s: &mut Stage, node: usize) {
     s.write_through(node);
     let write = s.send(Van(1));

@@ -1,6 +1,11 @@
 //! A disk has gone back together with its machine's memory, and the others have gone on without the node that knew.
 
+use tidelog_protocol::NodeId;
+use tidelog_sim::Service;
+use tidelog_storage::{Disk, FileName};
+
 use crate::forced_seals::expect_set_aside;
+use crate::object_store::{archiving, until_released};
 use crate::script::*;
 
 #[test]
@@ -87,18 +92,81 @@ fn saved_records_are_set_aside_before_a_sealed_file_that_lacks_them_takes_their_
     }
 }
 
-/// All that it has to compare with is the ending in the map, which is that of any partition that went on without it.
-#[test]
-#[should_panic(expected = "has set aside 0 records")]
-fn known_issue_saved_records_are_deleted_if_the_sealed_file_that_lacks_them_has_other_holders() {
-    Scenario::of(3, 1).losing_records().play(|s| {
-        let leader = s.leader(P1);
-        let id = s.id_of(leader).unwrap();
-        let a = seal_a_fork(s, 5);
+/// The three places in which a partition's records can be, once it has been taken off a node that is down.
+#[derive(Clone, Copy, Debug)]
+enum Place {
+    OtherHolders,
+    Object,
+    ObjectOnAPage,
+}
+
+impl Place {
+    const ALL: [Self; 3] = [Self::OtherHolders, Self::Object, Self::ObjectOnAPage];
+
+    fn scenario(self) -> Scenario {
+        let scenario = match self {
+            Self::OtherHolders => Scenario::of(3, 1),
+            Self::Object => archiving(3, 1).with_nodes(|node| node.control.page_partitions = 100),
+            Self::ObjectOnAPage => archiving(3, 1),
+        };
+        scenario.variant(format!("{self:?}")).with_nodes(|node| node.storage.chunk_entries = 1)
+    }
+
+    fn take_off(self, s: &mut Stage, id: NodeId) {
+        s.set_store(Service::GOOD);
         s.join();
-        s.until("another holds the file", |world| !world.map().should_hold(id, P1));
-        s.start(a);
-        s.wait(secs(10));
-        expect_set_aside(s, a, P1, 2);
-    });
+        s.until("it is not to hold the file", |world| !world.map().should_hold(id, P1));
+        match self {
+            Self::OtherHolders => {}
+            Self::Object => until_released(s, P1),
+            Self::ObjectOnAPage => {
+                let child = s.save(Van(3));
+                s.rolled(child);
+                s.until("it is on a page", |world| world.map().page_of(P1).is_some());
+            }
+        }
+    }
+}
+
+fn expect_no_segment(s: &Stage, node: usize) {
+    let files = s.back_up(node).list().unwrap();
+    s.expect(Promise::Recovery, !files.contains(&FileName::Segment(P1)), "the log is kept");
+}
+
+#[test]
+fn saved_records_are_set_aside_by_a_node_that_is_not_to_hold_the_sealed_file() {
+    for (place, later_records) in Place::ALL.into_iter().flat_map(|it| [(it, 2), (it, 5)]) {
+        place.scenario().losing_records().play(|s| {
+            // With no catalogues being written, the map does not fork too.
+            s.set_store(Service::DOWN);
+            let leader = s.leader(P1);
+            let id = s.id_of(leader).unwrap();
+            let a = seal_a_fork(s, later_records);
+            place.take_off(s, id);
+            s.start(a);
+            s.wait(secs(10));
+            expect_set_aside(s, a, P1, 2);
+            expect_no_segment(s, a);
+        });
+    }
+}
+
+#[test]
+fn a_log_that_merely_fell_behind_is_compared_and_deleted() {
+    for place in Place::ALL {
+        place.scenario().reaches("storage: a log was found in its partition's records").play(|s| {
+            let a = s.leader(P1);
+            let id = s.id_of(a).unwrap();
+            (0..3).for_each(|_| _ = s.save(Van(1)));
+            s.wait(secs(2));
+            s.kill(a);
+            s.save(Van(1));
+            s.rolled(P1);
+            place.take_off(s, id);
+            s.start(a);
+            s.wait(secs(10));
+            expect_set_aside(s, a, P1, 0);
+            expect_no_segment(s, a);
+        });
+    }
 }

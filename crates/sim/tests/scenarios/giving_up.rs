@@ -207,6 +207,27 @@ fn two_logs_are_cut_and_the_third_member_saw_only_the_first_of_the_lost_writes()
     }
 }
 
+/// The machines must not take the run that only waited for one that had everything.
+#[test]
+fn folders_that_are_cut_short_are_put_back_a_second_time() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        s.allow_forks();
+        let [a, b, c] = s.members(P1);
+        s.save(Van(1));
+        s.kill(c);
+        s.wait(secs(2));
+        let backups = [a, b].map(|node| s.back_up(node));
+        s.save(Van(1));
+        for _ in 0..2 {
+            s.nodes().for_each(|node| s.kill(node));
+            [a, b].into_iter().zip(&backups).for_each(|(node, it)| s.restore(node, it, Restoration::InPlace));
+            s.nodes().for_each(|node| s.start(node));
+            waits_for(s, a);
+        }
+        s.give_up_and_save(a);
+    });
+}
+
 #[test]
 fn a_copy_of_a_sole_replica_does_not_count_beside_its_original() {
     for how in [Restoration::Files, Restoration::Rebooted] {

@@ -5,7 +5,7 @@ use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Request, 
 
 use crate::script::*;
 
-fn is_safe_to_stop(s: &mut Stage, node: usize) -> bool {
+pub fn is_safe_to_stop(s: &mut Stage, node: usize) -> bool {
     let answer = s.ask(Request::Admin(AdminRequest::SafeToStop(Host::Node(node).address())));
     matches!(answer, Ok(Ok(Response::Admin(AdminResponse::Obstacles(obstacles)))) if obstacles.is_empty())
 }

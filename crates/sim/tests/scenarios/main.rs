@@ -66,5 +66,6 @@ mod thin_links;
 mod topics;
 mod upgrades;
 mod votes_and_zones;
+mod witnesses;
 mod writes;
 mod zones;

@@ -61,13 +61,13 @@ impl Store {
         let (may_share, version) = (self.may_share(), self.version);
         let (disk, last) = (self.shared.disk.clone(), Watermark { boot: self.boot(), write });
         let last_with_entries = if batch.has_entries_of_a_group() { last } else { self.last_with_entries };
-        let (mut ends, mut are_remembered) = std::mem::take(&mut self.ends);
+        let ((mut ends, mut are_remembered), lost) = (std::mem::take(&mut self.ends), self.unmended.clone());
         let work = move || {
             let result = writer.files.require(version).and_then(|()| {
                 let written = writer.write(write, &batch, may_share)?;
                 // Nothing that rests on the write is sent before this.
                 if ends::follow(&mut ends, &batch) || !are_remembered {
-                    disk.remember_ends(&ends::encode(&ends, last.boot))?;
+                    disk.remember_ends(&ends::encode(&ends, lost.as_ref(), last.boot))?;
                     are_remembered = disk.can_remember();
                 }
                 disk.remember(Tally { last, last_with_entries })?;

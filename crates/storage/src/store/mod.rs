@@ -1,6 +1,7 @@
 //! The store: all of a node's logs and sealed files, and the jobs that keep the disk up with them.
 
 mod compaction;
+mod comparison;
 mod endings;
 mod exports;
 mod fetches;
@@ -32,6 +33,7 @@ use bytes::Bytes;
 use tidelog_protocol::{BootId, Ending, LogId, NodeId, Page, PartitionId, Version};
 
 use self::compaction::Compaction;
+pub use self::comparison::{Compared, Comparison};
 use self::endings::Endings;
 pub use self::flush::Step;
 pub use self::job::{Done, Job};
@@ -79,6 +81,8 @@ pub enum Event {
     Fetched(PartitionId),
     /// The partition's sealed file is durable, whether made here or copied, and its log is gone.
     Sealed(PartitionId),
+    /// The answer to [`Store::compare`].
+    Compared(Box<Comparison>, Compared),
     /// The answer to [`Store::set_aside`].
     SetAside(PartitionId),
     /// The partition's sealed file was not this cluster's, and is now an orphan.
@@ -122,6 +126,8 @@ pub struct Store {
     /// How far each log is synced, and whether the machine has been told in this run. They go away with the writer.
     ends: (LogEnds, bool),
     lost_ends: LogEnds,
+    /// How far the logs had gone before a loss that they have yet to make good.
+    unmended: Option<LogEnds>,
     version: Version,
     logs: BTreeMap<LogId, Log>,
     /// By the log's serial, removals that wait for its last job, which could otherwise write to the segment
@@ -178,6 +184,12 @@ impl Store {
     /// How far the logs had gone, if the folder was found cut short and the machine remembers that.
     pub fn lost_ends(&self) -> &LogEnds {
         &self.lost_ends
+    }
+
+    /// Until this is called with `None`, the machine remembers no shorter logs than these, and no others. The folder's
+    /// own note of its loss would not outlast another.
+    pub fn set_unmended_loss(&mut self, ends: Option<LogEnds>) {
+        self.unmended = ends;
     }
 
     /// Whether a restart of the process will find any proof.

@@ -69,6 +69,7 @@ impl Store {
             },
             ends: (ends, false),
             lost_ends,
+            unmended: None,
             room,
             next_snapshot_file,
             jobs,

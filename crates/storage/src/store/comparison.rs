@@ -1,0 +1,130 @@
+//! Finding out whether a log that is about to be deleted has committed records that its sealed partition lacks.
+//!
+//! A disk that goes back unnoticed can lead the others to commit new records in place of saved ones. An object has no
+//! terms, so it is blocks that are compared, the last one first. Unless the log has forked, that takes one chunk.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use tidelog_protocol::{Block, Ending, LogId, LogPosition, Offset, PartitionId, marks};
+
+use super::{Event, Store};
+use crate::error::if_intact;
+use crate::segment::{Chunk, Footer, Part, SegmentFile};
+use crate::{Entry, Fatal, Lane};
+
+/// How one step of a comparison ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Compared {
+    /// It cannot go on without this part of the sealed file or the object. All parts must be of the same one.
+    Needs(Part),
+    /// The partition has every record that the log knows to be committed.
+    Shared,
+    /// The two part after this entry of the log.
+    Forked(LogPosition),
+}
+
+/// A comparison between two steps.
+pub struct Comparison {
+    file: SegmentFile,
+    ending: Ending,
+    committed: u64,
+    /// What is left to compare of the log: its chunks, and the entries after them.
+    ours: (Vec<Chunk>, Vec<Entry>),
+    has_forked: bool,
+    footer: Option<Footer>,
+}
+
+impl std::fmt::Debug for Comparison {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "comparison of {}", self.file.name)
+    }
+}
+
+impl Store {
+    /// `None` if the partition has no log here, or if its `ending` shows that the log has not forked.
+    pub fn plan_comparison(&self, partition: PartitionId, ending: Ending) -> Option<Box<Comparison>> {
+        let state = self.logs.get(&LogId::Partition(partition))?.state();
+        let (content, end) = (&state.content, ending.position);
+        let committed = content.outline.committed;
+        // Two logs that have an entry of one leader's are the same up to it.
+        if committed == 0 || content.term(committed.min(end.index)) == Some(end.term) {
+            return None;
+        }
+        let (file, image) = (SegmentFile::open(&self.shared.disk, partition), content.image());
+        let ours = (image.outline.chunks, image.entries);
+        Some(Box::new(Comparison { file, ending, committed, ours, has_forked: false, footer: None }))
+    }
+
+    /// Takes a comparison one step on, with the answer to its last need if it had one. [`Event::Compared`] follows.
+    pub fn compare(&mut self, mut comparison: Box<Comparison>, answer: Bytes) {
+        let work = move || (comparison.step(&answer), comparison);
+        self.spawn(Lane::Read, work, |store, (compared, comparison)| {
+            store.events.push_back(Event::Compared(comparison, compared?));
+            Ok(())
+        });
+    }
+}
+
+impl Comparison {
+    /// Whose log it is.
+    pub fn partition(&self) -> PartitionId {
+        self.file.partition
+    }
+
+    fn step(&mut self, answer: &[u8]) -> Result<Compared, Fatal> {
+        let (id, digest) = (self.file.partition, self.ending.digest);
+        if self.footer.is_none() {
+            self.footer = Footer::parse(&id, answer).ok().filter(|it| it.ending.digest == digest);
+        }
+        let mut theirs: Option<(usize, Vec<Entry>)> = None;
+        while let Some((entry, offsets)) = self.last_block()? {
+            if offsets.end <= self.ending.offset {
+                let Some(Footer { chunks, .. }) = &self.footer else {
+                    return Ok(Compared::Needs(Part::Footer));
+                };
+                let number = chunks.partition_point(|chunk| chunk.end_offset < offsets.end);
+                if let Some(chunk) = chunks.get(number)
+                    && theirs.as_ref().is_none_or(|(at_hand, _)| *at_hand != number)
+                {
+                    let Chunk { region, .. } = chunk;
+                    let Some(Ok(entries)) = region.holds(answer).then(|| chunk.decode(&id, answer)) else {
+                        return Ok(Compared::Needs(Part::Bytes { at: region.at, bytes: region.bytes }));
+                    };
+                    theirs = Some((number, entries));
+                }
+                if theirs.iter().flat_map(|(_, entries)| entries).any(|it| it.block == entry.block) {
+                    marks::reached("storage: a log was found in its partition's records");
+                    return Ok(self.verdict(LogPosition { term: entry.term, index: entry.index }));
+                }
+            }
+            self.has_forked = true;
+            self.ours.1.pop();
+        }
+        Ok(self.verdict(LogPosition::default()))
+    }
+
+    fn verdict(&self, shared: LogPosition) -> Compared {
+        if self.has_forked { Compared::Forked(shared) } else { Compared::Shared }
+    }
+
+    /// Goes back to the last committed entry that has records. A chunk that is damaged has none to save.
+    fn last_block(&mut self) -> Result<Option<(Entry, Range<Offset>)>, Fatal> {
+        let (chunks, entries) = &mut self.ours;
+        loop {
+            if let Some(entry) = entries.last() {
+                match Block::parse(&entry.block)
+                    .ok()
+                    .filter(|it| it.count > 0 && entry.index <= self.committed)
+                {
+                    Some(block) => return Ok(Some((entry.clone(), block.first_offset..block.end_offset()))),
+                    None => _ = entries.pop(),
+                }
+            } else if let Some(chunk) = chunks.pop() {
+                *entries = if_intact(chunk.recover_entries(&self.file))?.unwrap_or_default();
+            } else {
+                return Ok(None);
+            }
+        }
+    }
+}
