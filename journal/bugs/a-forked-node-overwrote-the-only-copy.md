@@ -44,6 +44,9 @@ It had only the ending to go by, and a fork's looks like that of any partition t
 If that is not there, it goes back to one that is, and sets aside all after it. Blocks are compared since an object has no terms. No message or format is new.
 Tests: `saved_records_are_set_aside_by_a_node_that_is_not_to_hold_the_sealed_file` and `a_log_that_merely_fell_behind_is_compared_and_deleted`.
 
+Another reader found that this left out forced seals. One of those keeps whatever a log has committed before the ending, so a log that had forked earlier was still deleted. It is now compared too:
+`a_log_that_had_forked_before_the_seal_was_forced_is_set_aside`.
+
 **Cost.** A node that returns reads a footer and one chunk for each log whose partition changed leaders and was then taken off it. It keeps the log until a holder or the store answers.
 
 **Left.** A fork that begins after the last commit that the node knew of looks like any tail that was never committed.

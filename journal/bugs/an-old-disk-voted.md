@@ -98,4 +98,5 @@ Nor can a lease end it, since a reboot takes minutes and the limit is five secon
 So the random search was wrong to demand writes there, and `a_witness_that_has_died_is_given_up_and_nothing_is_lost` is the strict test of that case. But the search takes the node's own word for whom it has named.
 `nodes_restart_in_turn_and_any_other_dies_during_any_restart` holds it to naming nobody while all are up. Rolling reboots, `safe-to-stop` and `healthy` have scenarios beside it, which passed as they were.
 
-Passing a tail to a candidate was only read. It lengthens a log along one leader's, acknowledges nothing and stops before any change of members, so the argument for Raft's elections holds as it is.
+Passing a tail to a candidate lengthens a log along one leader's, acknowledges nothing and stops before any change of members, so the argument for Raft's elections holds as it is.
+Two scenarios at the end of `five_replicas.rs` deliver such tails late, and found nothing.

@@ -2,13 +2,16 @@
 
 use std::collections::BTreeMap;
 
+use tidelog_consensus::Misgivings;
 use tidelog_control::{Change, Map, Safeguards};
 use tidelog_golden::Formats;
 use tidelog_groups::{Command, CoordinatorShard};
-use tidelog_protocol::{NodeId, Versions};
+use tidelog_protocol::{BootId, NodeId, Versions};
 
 use crate::departure::KeptEndings;
+use crate::doubt::Doubt;
 use crate::message::{Envelope, Hello, PeerMessage, Sighting};
+use crate::witness::{Named, SavedWords, Unmet};
 
 #[test]
 fn golden_formats_between_nodes() {
@@ -29,5 +32,10 @@ fn golden_formats_of_metadata() {
         .layout::<Command>("an entry of a coordinator shard")
         .layout::<CoordinatorShard>("a coordinator shard's snapshot")
         .layout::<BTreeMap<NodeId, Sighting>>("the note of peers' watermarks")
+        .layout::<Doubt>("the note of the logs in doubt")
+        .layout::<Misgivings>("the note of losses and of nodes that were given up")
+        .layout::<(BootId, Named)>("the note of the witnesses that a run named")
+        .layout::<Unmet>("the note of unmet witnesses")
+        .layout::<SavedWords>("a witness's note of last words")
         .check("metadata", Versions::OF_THIS_BUILD.newest.0);
 }

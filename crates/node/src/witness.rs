@@ -36,10 +36,10 @@ pub(crate) enum Message {
 }
 
 /// The groups that each witness was named for.
-type Named = BTreeMap<NodeId, Vec<LogId>>;
+pub(crate) type Named = BTreeMap<NodeId, Vec<LogId>>;
 
 /// The witnesses that no run has met since they were named, each with its group.
-type Unmet = BTreeSet<(LogId, NodeId)>;
+pub(crate) type Unmet = BTreeSet<(LogId, NodeId)>;
 
 pub(crate) fn load_unmet(store: &Store) -> Unmet {
     store.note(UNMET_NOTE).and_then(|it| codec::decode(&it).ok()).unwrap_or_default()
@@ -68,7 +68,7 @@ struct LastWord {
 }
 
 /// The run that wrote the note, and the last words of the nodes that it had not met since.
-type SavedWords = (BootId, Vec<(NodeId, BootId)>);
+pub(crate) type SavedWords = (BootId, Vec<(NodeId, BootId)>);
 
 impl LastWords {
     pub fn load(store: &mut Store) -> Self {

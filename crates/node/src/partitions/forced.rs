@@ -73,7 +73,7 @@ impl Partitions {
             Standing::Gone => map.kept_ending(id).or_else(keeps_everything),
             _ => None,
         };
-        if let Some(kept) = kept.or_else(|| self.forks.kept(id))
+        if let Some(kept) = self.forks.kept(id).or(kept)
             && !self.setting_aside.contains(&id)
             && self.have_been_set_aside.get(&id) != Some(&kept)
             && cx.store.set_aside(id, kept)

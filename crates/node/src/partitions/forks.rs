@@ -48,11 +48,11 @@ enum Stage {
 impl Forks {
     /// Whether the log must be left as it is for now.
     pub fn compares_first(&mut self, id: PartitionId, map: &Map, store: &Store) -> bool {
-        // What a forced seal leaves out is set aside without that.
-        let is_forced = map.is_condemned(id) || map.kept_ending(id).is_some();
         let may_have_forked = match map.standing(id) {
-            _ if is_forced || store.has_sealed(id) => false,
-            Standing::Sealed(Partition { ending: Some(it), .. }) => store.plan_comparison(id, *it).is_some(),
+            _ if store.has_sealed(id) => false,
+            Standing::Sealed(Partition { ending: Some(it), .. }) => {
+                store.plan_comparison(id, *it, is_forced(id, map)).is_some()
+            }
             _ => store.has_log(LogId::Partition(id)),
         };
         may_have_forked && !matches!(self.checks.entry(id).or_default().stage, Stage::Over(_))
@@ -77,6 +77,10 @@ impl Forks {
     }
 }
 
+fn is_forced(id: PartitionId, map: &Map) -> bool {
+    map.is_condemned(id) || map.kept_ending(id).is_some()
+}
+
 impl Check {
     /// Begins the comparison, or asks for what it needs.
     fn proceed(&mut self, id: PartitionId, is_fetching: &mut bool, map: &Map, cx: &mut Context) {
@@ -89,7 +93,7 @@ impl Check {
             (self.stage, self.need) = (Stage::New, None);
         }
         let Some(part) = self.need else {
-            let comparison = cx.store.plan_comparison(id, ending);
+            let comparison = cx.store.plan_comparison(id, ending, is_forced(id, map));
             self.stage = if comparison.is_some() { Stage::Away } else { Stage::Over(None) };
             return comparison.into_iter().for_each(|it| cx.store.compare(it, Bytes::new()));
         };

@@ -1,6 +1,9 @@
 //! Five replicas must elect a leader wherever one of them reaches a majority.
 
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
 use tidelog_node::Purpose;
+use tidelog_protocol::Random;
 use tidelog_sim::Damage;
 use tidelog_storage::{Disk, FileName};
 
@@ -171,4 +174,67 @@ fn the_only_member_that_reaches_a_majority_needs_the_vote_of_a_longer_log() {
             s.save(Van(2));
         });
     }
+}
+
+/// The candidate wins without the tail, and other entries are committed in its place. Then the tail arrives.
+#[test]
+fn a_tail_that_was_passed_to_a_candidate_arrives_after_the_election() {
+    for (restarts, is_leaderless) in [(false, false), (false, true), (true, true)] {
+        five().reaches("a replica that reaches no majority passed its last entries on").play(|s| {
+            let [longest, hub, a, b, c] = s.members(P1);
+            lengthen(s, longest, &[]);
+            s.isolate(longest);
+            keep_only(s, &[(hub, a)]);
+            s.wait(secs(2));
+            let tail = s.hold(appends(P1).from(longest));
+            s.reconnect(&[Host::Node(longest)], &[Host::Node(hub)]);
+            s.catch(tail);
+            s.hold(raft(P1).to(longest));
+            s.reconnect(&[Host::Node(hub)], &[Host::Node(b)]);
+            s.write_through(hub);
+            s.save(Van(2));
+            if restarts {
+                restart(s, &[hub]);
+            }
+            if is_leaderless {
+                s.cut(&[Host::Node(hub)], &[Host::Node(b)]);
+                s.wait(secs(2));
+            }
+            s.release(tail);
+            s.wait(secs(1));
+            // Only `hub` has the record now, among those that are left.
+            [a, b].into_iter().for_each(|node| s.kill(node));
+            s.reconnect(&[Host::Node(hub)], &[Host::Node(c)]);
+            s.wait(secs(2));
+            [a, b].into_iter().for_each(|node| s.start(node));
+        });
+    }
+}
+
+/// Logs part and tails cross again and again. The simulator's checks do the judging.
+#[test]
+fn links_come_and_go_under_traffic_while_tails_are_held_up() {
+    five().play(|s| {
+        s.start_traffic();
+        let (mut random, mut nodes) = (Random::seed_from_u64(s.now().0), [0, 1, 2, 3, 4]);
+        for _ in 0..20 {
+            nodes.shuffle(&mut random);
+            let [hub, a, b, c, d] = nodes;
+            s.reconnect_all();
+            let links = [(hub, a), (hub, b), (c, d), (a, c), (hub, d)];
+            keep_only(s, &links[..random.random_range(2..=5)]);
+            let late = s.hold(appends(P1).from(a));
+            s.wait(ms(random.random_range(0..1500)));
+            if random.random_bool(0.3) {
+                restart(s, &[nodes[random.random_range(0..2)]]);
+            }
+            s.wait(ms(random.random_range(0..500)));
+            if s.has_caught(late) {
+                s.release(late)
+            } else {
+                s.lift(late)
+            }
+            s.wait(ms(random.random_range(0..1500)));
+        }
+    });
 }

@@ -342,3 +342,38 @@ fn records_that_lose_their_place_to_a_deposed_leaders_tail_are_set_aside() {
         expect_set_aside(s, c, P1, 2);
     });
 }
+
+/// The log that is kept ends in a later term and at a later index, as if this one had only fallen behind.
+#[test]
+fn a_log_that_had_forked_before_the_seal_was_forced_is_set_aside() {
+    Scenario::of(7, 1).losing_records().play(|s| {
+        s.allow_forks();
+        let [a, b, c] = members(s);
+        let id = s.id_of(a).unwrap();
+        s.write_through(a);
+        s.save(Van(1));
+        s.wait(secs(2));
+        // No other node learns of a write that would expose the backup.
+        let outsiders: Vec<_> = s.nodes().filter(|it| ![a, b, c].contains(it)).map(Host::Node).collect();
+        s.cut(&[Host::Node(b)], &outsiders);
+        s.kill(c);
+        s.wait(secs(2));
+        let backup = s.back_up(b);
+        (0..2).for_each(|_| _ = s.save(Van(1)));
+        s.wait(secs(2));
+        s.kill(a);
+        s.restore(b, &backup, Restoration::Blocks);
+        s.reconnect_all();
+        [b, c].into_iter().for_each(|node| s.start(node));
+        s.write_through(b);
+        (0..5).for_each(|_| _ = s.save(Van(2)));
+        s.wait(secs(2));
+        s.assume(matches!(s.map().standing(P1), Standing::Open(_)));
+        s.cut_power(c);
+        force(s, P1);
+        s.until("others hold the file", |world| !world.map().should_hold(id, P1));
+        s.start(a);
+        s.wait(secs(10));
+        expect_set_aside(s, a, P1, 2);
+    });
+}

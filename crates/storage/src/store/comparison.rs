@@ -8,6 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidelog_protocol::{Block, Ending, LogId, LogPosition, Offset, PartitionId, marks};
 
+use super::setting_aside::last_shared_index;
 use super::{Event, Store};
 use crate::error::if_intact;
 use crate::segment::{Chunk, Footer, Part, SegmentFile};
@@ -42,11 +43,18 @@ impl std::fmt::Debug for Comparison {
 }
 
 impl Store {
-    /// `None` if the partition has no log here, or if its `ending` shows that the log has not forked.
-    pub fn plan_comparison(&self, partition: PartitionId, ending: Ending) -> Option<Box<Comparison>> {
+    /// `None` if the partition has no log here, or if its `ending` shows that the log has not forked. If that
+    /// `is_forced`, what it [sets aside](Self::set_aside) needs no comparing.
+    pub fn plan_comparison(
+        &self,
+        partition: PartitionId,
+        ending: Ending,
+        is_forced: bool,
+    ) -> Option<Box<Comparison>> {
         let state = self.logs.get(&LogId::Partition(partition))?.state();
         let (content, end) = (&state.content, ending.position);
-        let committed = content.outline.committed;
+        let kept = if is_forced { last_shared_index(content, end) } else { u64::MAX };
+        let committed = content.outline.committed.min(kept);
         // Two logs that have an entry of one leader's are the same up to it.
         if committed == 0 || content.term(committed.min(end.index)) == Some(end.term) {
             return None;

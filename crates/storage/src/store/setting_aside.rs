@@ -92,7 +92,7 @@ impl Store {
 }
 
 /// How much of a log is known to be in the one that ends at `end`.
-fn last_shared_index(content: &Content, end: LogPosition) -> u64 {
+pub(super) fn last_shared_index(content: &Content, end: LogPosition) -> u64 {
     let Outline { terms, committed, .. } = &content.outline;
     let later_terms = terms.iter().find(|first| first.term > end.term);
     let last = later_terms.map_or(content.tail.last_index(), |first| first.index - 1).min(end.index);
