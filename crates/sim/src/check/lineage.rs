@@ -149,10 +149,12 @@ impl Lineage {
     /// The lineage of a cluster that is about to begin with the `restored` map.
     pub fn restored(restored: &Map, pages: &mut dyn Pages) -> Checked<Self> {
         let mut lineage = Self { is_force_allowed: true, ..Self::default() };
-        for id in (1..).take_while(|id| restored.standing(PartitionId(JUMP + id)) != Standing::Unborn) {
+        // Each restore jumps, so the ids of the nth cluster are a little over n jumps, and those of the last go furthest.
+        let (jumps, most) = (restored.last_partition().0 / JUMP, restored.last_partition().0 % JUMP);
+        for id in (0..jumps).flat_map(|n| (1..=most).map(move |id| n * JUMP + id)) {
             lineage.update(Instant(0), PartitionId(id), restored, pages)?;
         }
-        lineage.last_id = PartitionId(JUMP);
+        lineage.last_id = PartitionId(jumps * JUMP);
         Ok(lineage)
     }
 

@@ -148,6 +148,12 @@ fn a_restored_clusters_map_lets_go_of_the_offsets_once_the_groups_have_them() {
         s.expect(Promise::Scenario, is_gone, "the map keeps them");
         let restored = ask(s, Action::Fetch(None));
         s.expect(Promise::Checkpoints, restored == offsets, format_args!("it has {restored:?}"));
+
+        // Catalogues must go on having them.
+        s.wait(secs(15));
+        s.restore_beside(3);
+        let restored = ask(s, Action::Fetch(None));
+        s.expect(Promise::Checkpoints, restored == offsets, format_args!("the next has {restored:?}"));
     });
 }
 
