@@ -44,9 +44,20 @@ async fn a_node_that_is_flooded_through_every_port_at_once_stays_within_its_memo
     let options = ClientOptions { credentials, call_timeout: PATIENCE, ..Default::default() };
     let victim = Client::with_options(&node.listen, options).unwrap().producer("other").await.unwrap();
 
-    let mut attacks = JoinSet::new();
+    // Once the flood has begun, the port may be too full to answer these.
+    let mut attackers = Vec::new();
     for name in ["a", "b", "c"] {
         let credentials = issue(&cluster, name, "--admin s,deep,wide");
+        let call = async |operation, body| http::call(&node.http, &credentials, operation, &body).await;
+        let shard = call("ListShards", json!({"StreamName": "s"})).await["Shards"][0]["ShardId"].take();
+        let wanted = json!({"StreamName": "s", "ShardId": shard, "ShardIteratorType": "TRIM_HORIZON"});
+        let iterator = call("GetShardIterator", wanted).await;
+        assert!(iterator["ShardIterator"].is_string(), "{iterator}");
+        attackers.push((credentials, iterator));
+    }
+
+    let mut attacks = JoinSet::new();
+    for (credentials, iterator) in attackers {
         let proof = credentials.proof();
         let mut greeting = Vec::new();
         frame::write(proof, &mut greeting);
@@ -89,10 +100,6 @@ async fn a_node_that_is_flooded_through_every_port_at_once_stays_within_its_memo
                 .for_each(|_| _ = attacks.spawn(stall(address.clone(), credentials.clone(), bytes.clone())));
         }
 
-        let call = async |operation, body| http::call(&node.http, &credentials, operation, &body).await;
-        let shard = call("ListShards", json!({"StreamName": "s"})).await["Shards"][0]["ShardId"].take();
-        let wanted = json!({"StreamName": "s", "ShardId": shard, "ShardIteratorType": "TRIM_HORIZON"});
-        let iterator = call("GetShardIterator", wanted).await;
         let record = json!({"PartitionKey": "k", "Data": STANDARD.encode(vec![0; 1_000_000])});
         for (operation, body) in [
             ("GetRecords", iterator),
