@@ -15,6 +15,7 @@ const FORMAT_VERSION: u32 = 2;
 
 pub(crate) fn encode(name: Name, value: &impl Serialize) -> Bytes {
     let mut bytes = FORMAT_VERSION.to_le_bytes().to_vec();
+    bytes.reserve_exact(codec::encoded_bytes(value) + size_of::<u32>());
     codec::encode_into(value, &mut bytes);
     bytes.extend(checksum(name, &bytes));
     bytes.into()

@@ -88,6 +88,12 @@ impl MapCopy {
         if after != self.map.index() {
             return;
         }
+        // It is the whole map. As a change it would be copied, logged and sent to every node, and then snapshotted.
+        if matches!(change, Change::Restore(_)) && codec::encoded_bytes(change) > RECENT_BYTES {
+            let mut map = self.map.clone();
+            map.apply(index, change);
+            return self.take(map);
+        }
         let encoded = Bytes::from(codec::encode(change));
         let position = LogPosition { term: TERM, index: self.log.last_index() + 1 };
         let command = codec::encode(&(index, &encoded)).into();
