@@ -88,8 +88,10 @@ impl Coordinator {
     /// Gives a restored cluster's shard its groups, and fences above all of the old cluster's. This must come
     /// before any request.
     pub fn inherit(&mut self, first_fence: u64, groups: Commits) -> Order {
-        self.proposed = Some(vec![None]);
-        Order::Propose(Command(vec![Step::Inherit(first_fence, groups)]))
+        let first = self.has_safeguards.then_some(Step::Safeguards);
+        let steps: Vec<_> = first.into_iter().chain([Step::Inherit(first_fence, groups)]).collect();
+        self.proposed = Some(vec![None; steps.len()]);
+        Order::Propose(Command(steps))
     }
 
     /// Takes a request. It is answered once it has been through the log.

@@ -241,7 +241,7 @@ impl CoordinatorShard {
 
     /// A step changes one group, and what at most one of its members owns.
     fn measured_step(&mut self, step: &Step, rules: Rules, room: Option<usize>) -> Result<(), Refusal> {
-        let (Some(key), member) = step.subject() else { return self.step(step) };
+        let (Some(key), member) = step.subject() else { return self.step(step, rules) };
         let size = |shard: &Self| {
             let group = shard.groups.get(key);
             group.map_or(0, |group| group.size() + member.map_or(0, |member| group.size_owned_by(member)))
@@ -270,7 +270,7 @@ impl CoordinatorShard {
                 "the groups need more memory than the nodes have for them: delete some, or raise --memory";
             return Err(Refusal::Invalid(why.into()));
         }
-        self.step(step)?;
+        self.step(step, rules)?;
         match total + size(self) - before {
             0 => self.sizes.remove(&key.stream),
             total => self.sizes.insert(key.stream, total),
@@ -278,7 +278,7 @@ impl CoordinatorShard {
         Ok(())
     }
 
-    fn step(&mut self, step: &Step) -> Result<(), Refusal> {
+    fn step(&mut self, step: &Step, rules: Rules) -> Result<(), Refusal> {
         match step {
             Step::Request(GroupRequest::Change(key, change)) => return self.change(key, change),
             Step::Request(_) | Step::Safeguards | Step::Room(_) => {}
@@ -294,8 +294,15 @@ impl CoordinatorShard {
                 commits.kafka.iter().for_each(|(name, offsets)| self.kafka.inherit(name, offsets));
                 for (key, next) in &commits.native {
                     let create = GroupRequest::Change(key.clone(), GroupChange::Create(next.clone()));
-                    // They fitted in the old cluster, with their members.
-                    _ = self.measured_step(&Step::Request(create), Rules::First, None);
+                    // They may have grown beyond where a new one is refused.
+                    if self.measured_step(&Step::Request(create), Rules::First, None).is_err()
+                        && rules == Rules::Safeguards
+                        && !self.groups.contains_key(key)
+                    {
+                        let group = Group::new(next.clone());
+                        *self.sizes.entry(key.stream).or_default() += group.size();
+                        self.groups.insert(key.clone(), group);
+                    }
                 }
             }
             Step::Forget(stream) => {

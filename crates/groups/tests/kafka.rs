@@ -332,6 +332,25 @@ fn kafka_groups_grow_only_as_far_as_the_coordinators_memory_allows() {
     assert!(shard.join("a").is_ok());
 }
 
+/// As in a cluster that has been upgraded, or restored on smaller nodes.
+#[test]
+fn members_join_again_in_a_shard_whose_offsets_are_far_beyond_its_room() {
+    let mut shard = Shard::new();
+    shard.commit(None, 5).unwrap();
+    let slots =
+        (0..200).map(|slot| (slot, Committed { offset: 0, metadata: "x".repeat(MAX_METADATA_BYTES) }));
+    let offsets = [("vans".into(), TopicOffsets { stream: StreamId(1), slots: slots.collect() })];
+    let commit = Action::Commit(None, Stamp::default(), offsets.into());
+    for name in 0..22 {
+        shard.request(GroupRequest::Kafka(name.to_string(), Rights::All, commit.clone().into())).unwrap();
+    }
+    shard.coordinator.set_safeguards(true);
+    shard.coordinator.set_room(8 << 20);
+    assert_eq!(shard.commit(None, 6), DONE);
+    assert!(shard.join("a").is_ok());
+    assert_eq!(shard.shard.commits().1.kafka.len(), 23);
+}
+
 #[test]
 fn a_tenants_leftover_groups_do_not_keep_the_members_of_another_out() {
     let mut shard = Shard::new();

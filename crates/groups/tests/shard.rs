@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidelog_groups::{Coordinator, CoordinatorShard, Order};
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{
-    Assignment, Call, CallId, Caller, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat,
+    Assignment, Call, CallId, Caller, Commits, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat,
     LIFELINE_LEASE, Lifeline, Nonce, Probe, Refusal, Shards, Tenure,
 };
 use tidelog_protocol::{
@@ -313,6 +313,18 @@ fn many_streams_together_make_groups_only_as_far_as_the_coordinators_memory_allo
     assert_eq!(refused, Some(7));
     shard.change(GroupChange::Heartbeat(committing(1, &first, 20))).expect("its member goes on");
     shard.join(2);
+}
+
+/// Groups that exist may grow beyond where new ones are refused.
+#[test]
+fn a_restore_keeps_every_group_of_a_stream_that_had_no_room_for_more() {
+    let (mut shard, mut start) = (Shard::with_group(), RangeMap::filled(10));
+    cuts(0, 10_000).into_iter().for_each(|(range, next)| start.raise(range, next));
+    let native: Vec<_> = (0..20).map(|n| (key(&n.to_string()), start.clone())).collect();
+    shard.coordinator.set_safeguards(true);
+    let order = shard.coordinator.inherit(1 << 40, Commits { native, kafka: Vec::new() });
+    shard.turn(vec![order]);
+    assert_eq!(shard.shard.groups().count(), 21);
 }
 
 #[test]

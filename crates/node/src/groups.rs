@@ -132,6 +132,7 @@ impl Shard {
                 let (shard, Inheritance { first_fence, commits }) = (&replica.state().0, map.inheritance());
                 let mut coordinator = Coordinator::new(cx.now.instant, shard, Shards(COORDINATOR_SHARDS));
                 coordinator.set_room(room_bytes);
+                coordinator.set_safeguards(map.has_safeguards());
                 if shard.first_fence() < *first_fence {
                     let ours = commits.of_shard(number, COORDINATOR_SHARDS);
                     self.orders.push(coordinator.inherit(*first_fence, ours));

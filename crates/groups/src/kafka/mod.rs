@@ -173,7 +173,23 @@ impl KafkaGroups {
             (Some(_), _) => bytes * 2,
         };
         let of_maker = maker.and(self.bytes.get(&maker).copied()).unwrap_or(0);
-        limit.saturating_sub(self.bytes.values().sum()).min((limit / 2).saturating_sub(of_maker))
+        let room = limit.saturating_sub(self.bytes.values().sum()).min((limit / 2).saturating_sub(of_maker));
+        // Offsets from before an upgrade or a restore may have taken it all.
+        if room < MAX_REQUEST_BYTES && group.is_some() && matches!(action, Action::Join(_) | Action::Sync(..))
+        {
+            return room.max(self.room_for_members(bytes, maker));
+        }
+        room
+    }
+
+    /// What is left of `bytes` beside the members alone.
+    fn room_for_members(&self, bytes: usize, maker: Tenant) -> usize {
+        let (mut of_all, mut of_maker) = (0, 0);
+        for group in self.groups.values() {
+            of_all += group.members.bytes();
+            of_maker += if maker.is_some() && group.maker == maker { group.members.bytes() } else { 0 };
+        }
+        bytes.saturating_sub(of_all).min((bytes / 2).saturating_sub(of_maker))
     }
 
     /// Makes the group if need be, and drops it if it ends up with nothing.
