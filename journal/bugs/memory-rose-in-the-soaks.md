@@ -21,3 +21,5 @@ A run of 20 minutes with both fixes, on a later commit and a busier machine, had
 **Tests.** `producers_counts_that_nobody_asks_for_do_not_pile_up`, `buffers_are_let_go_long_after_a_burst_but_not_between_bursts`.
 
 **Cost.** A producer that asks late costs a read of the file. The soak that kills nodes was not profiled, and these two start afresh with each process, so its rise must be something else that a node loads, or its disks still filling.
+
+**A second reader** put the line back in the README's known issues. Three megabytes in twenty minutes is less than before, but it is still a rise, and the soak that kills nodes has no explanation yet.

@@ -21,3 +21,18 @@ That did nothing at first, since mimalloc ignores a thread that has never alloca
 
 **Cost.** An atomic addition for each allocation and each release, which was not timed. A node whose heap is over three eighths full is slower for everybody, whoever filled it. One that has to close Kafka
 connections leaves their producers without an answer.
+
+**A second reader** filled a node with keys and restarted it with less memory, so that its heap stayed overdrawn and no caller was to blame. **It shut callers out for good.** Every call of over 2 KiB was refused, so a consumer
+of many slots could never commit, and each port kept a sixteenth of its places. A long history without a store would have done the same.
+
+- Limits that shut out (connections, subscriptions) now go by `Headroom::for_callers`, in which tables and the map count as a third of the memory at most. Buffers, which only slow callers, still go by the whole heap.
+- Large calls are held to a megabyte a second while the heap is overdrawn, whatever has filled it.
+
+Tests: `a_node_whose_keys_fill_its_memory_shuts_nobody_out`, `large_calls_are_slowed_while_the_memory_is_overdrawn_but_go_on`, `what_a_node_must_keep_does_not_shut_callers_out`.
+The cost is that a flood of connections can take a node further, by what its tables and map have beyond that third.
+
+The flood's test failed once in eight runs on busy cores. It asked for the attackers' shard iterators after the flood had begun, and a full port rightly gave no answer that it could parse. It now asks first, and checks
+that it got one. The flood and its limits are the same.
+
+These were only read. Threads count in tallies of their own, which touch the shared total once in 32 KiB. A Kafka connection still takes its requests one at a time, so smaller rooms reorder nothing by themselves, but a batch
+without a producer id that waits for a stuck partition is refused sooner. A node whose keys pass three eighths has its allocator give memory back every 10 ms for as long as it runs, which was not timed.

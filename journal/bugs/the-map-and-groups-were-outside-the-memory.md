@@ -26,3 +26,16 @@ that has 53,000 partitions of history can make no new stream. The leader takes t
 
 **What is left.** A native member's heartbeat can split its group's offsets into more runs, and only the limit for its stream stops that. A limit for the shard would also stop the members of streams that had done nothing, since a heartbeat
 is refused before it is known whether it grows anything. Test: `known_issue_members_that_commit_ever_smaller_ranges_can_outgrow_the_coordinators_memory`. History without a store or a retention still grows by 2.5 KB for each full partition and each repair.
+
+**A second reader** found three faults.
+
+- **After an upgrade with over 16 MiB of Kafka offsets in a shard, no member could join its own group,** since members were measured together with the offsets. Nothing was dropped. Members now always have the shard's room
+  to themselves. Test: `members_join_again_in_a_shard_whose_offsets_are_far_beyond_its_room`.
+- **A restore dropped native groups in silence,** if their stream's groups had grown beyond where new ones are refused. It made them as new ones. From version 3 it keeps them all. Test: `a_restore_keeps_every_group_of_a_stream_that_had_no_room_for_more`.
+- **A restore peaked at up to 498 of 512 MiB.** The first map, with all the commits, was also logged as a change, kept for nodes that are behind and sent to every node. A large one is now taken as a whole map is, and a catalogue's
+  buffer is sized once. Twelve restores on busy cores peaked at 340 to 376 MiB.
+
+A second restore, after the map has let go of the commits, has them too. The simulator could not check that, since its lineage walked all 2^40 ids of the first jump. `Step::Room` and `Change::Inherited` are written only at version 3 and have
+golden lines, and a replica applies the room in the entry and never its own.
+
+The hostile members stay. A limit for the shard must either refuse honest commits, which split runs too, or set room aside for each stream that has a group. Room for a group over 4,096 partitions would allow about 64 such streams in a shard.

@@ -37,6 +37,12 @@ impl Headroom {
         Self((spare_bytes / (bytes / 4 / STEPS).max(1)).clamp(1, STEPS))
     }
 
+    /// What limits that shut callers out go by, where the others only slow them. The node must hold `kept_bytes` of its
+    /// heap whoever leaves, so those count for no more than a third of the memory.
+    pub fn for_callers(heap_bytes: usize, kept_bytes: usize, memory_bytes: usize) -> Self {
+        Self::of(heap_bytes.saturating_sub(kept_bytes.saturating_sub(memory_bytes / 3)), memory_bytes)
+    }
+
     /// What is left of `limit`.
     pub fn of_limit(self, limit: usize) -> usize {
         limit - limit / STEPS * (STEPS - self.0.max(1))
@@ -58,5 +64,13 @@ mod tests {
         assert_eq!([0, 180, 240, 300, 999].map(|mib| at(mib).of_limit(1600)), [1600, 1600, 800, 100, 100]);
         assert_eq!([0, 240, 999].map(|mib| at(mib).charge_for(100)), [100, 200, 1600]);
         assert_eq!([at(360), at(361)], [Headroom::LEAST, Headroom::OVERDRAWN]);
+    }
+
+    #[test]
+    fn what_a_node_must_keep_does_not_shut_callers_out() {
+        let beside =
+            |kept: usize, mib: usize| Headroom::for_callers((kept + mib) << 20, kept << 20, 512 << 20);
+        assert_eq!([200, 999].map(|kept| beside(kept, 60).of_limit(16)), [9, 9]);
+        assert_eq!([beside(999, 200), beside(0, 361)], [Headroom::OVERDRAWN; 2]);
     }
 }

@@ -20,6 +20,8 @@ struct Count(AtomicIsize);
 static TOTAL: Count = Count(AtomicIsize::new(0));
 /// They outlive their threads, so nothing is lost when one ends.
 static PENDING: [Count; TALLIES] = [const { Count(AtomicIsize::new(0)) }; TALLIES];
+/// What the node last said that it must hold, whoever leaves.
+static KEPT: AtomicUsize = AtomicUsize::new(0);
 static THREADS: AtomicUsize = AtomicUsize::new(0);
 /// `--memory`, once the process is a node.
 static LIMIT: OnceLock<usize> = OnceLock::new();
@@ -44,6 +46,10 @@ pub(crate) fn set_limit(memory_bytes: usize) {
     LIMIT.get_or_init(|| memory_bytes);
 }
 
+pub(crate) fn set_kept(bytes: usize) {
+    KEPT.store(bytes, Relaxed);
+}
+
 /// To within a megabyte.
 pub(crate) fn bytes() -> usize {
     TOTAL.0.load(Relaxed).max(0) as usize
@@ -52,4 +58,9 @@ pub(crate) fn bytes() -> usize {
 /// How much of its limit each user of the node's memory may have just now.
 pub fn headroom() -> Headroom {
     LIMIT.get().map_or(Headroom::AMPLE, |limit| Headroom::of(bytes(), *limit))
+}
+
+/// The same for connections, which are refused or closed only if that can help.
+pub(crate) fn headroom_for_callers() -> Headroom {
+    LIMIT.get().map_or(Headroom::AMPLE, |limit| Headroom::for_callers(bytes(), KEPT.load(Relaxed), *limit))
 }

@@ -12,6 +12,7 @@ use tidelog_storage::Job;
 
 use crate::clock::Clock;
 use crate::gate::Gate;
+use crate::heap;
 use crate::kafka;
 use crate::lanes::Lanes;
 use crate::net::Sockets;
@@ -103,7 +104,8 @@ impl NodeLoop {
             self.gate.node.on_job_done(now, done)?;
         }
         self.object_store.finished().for_each(|done| self.gate.node.on_store_job_done(now, done));
-        self.gate.node.set_headroom(crate::headroom());
+        heap::set_kept(self.node().kept_bytes());
+        self.gate.node.set_headroom(heap::headroom(), heap::headroom_for_callers());
         self.sockets.receive(now, self.node().read_budget(), &mut self.gate);
         self.obey(now);
         let due = self.gate.turn(now, self.sockets.network());

@@ -8,7 +8,7 @@ use tidelog_protocol::timing::{POLL, REQUEST_TIMEOUT};
 use tidelog_protocol::{CredentialId, Headroom};
 use tokio::sync::oneshot;
 
-use crate::headroom;
+use crate::heap::headroom_for_callers;
 
 /// A credential may have this many times the places that are left. A whole fleet may share one.
 const SHARE_OF_WHAT_IS_LEFT: usize = 7;
@@ -86,9 +86,9 @@ impl Places {
     pub async fn shed_when_overdrawn(self: Arc<Self>) {
         let least = Headroom::LEAST.of_limit(self.limit);
         loop {
-            let is_pressed = headroom() < Headroom::AMPLE || lock(&self.taken).count > least;
+            let is_pressed = headroom_for_callers() < Headroom::AMPLE || lock(&self.taken).count > least;
             tokio::time::sleep(if is_pressed { POLL } else { GRACE / 4 }).await;
-            if headroom() == Headroom::OVERDRAWN {
+            if headroom_for_callers() == Headroom::OVERDRAWN {
                 let mut taken = lock(&self.taken);
                 (0..taken.count.saturating_sub(least).div_ceil(16)).for_each(|_| taken.shed_one());
             }
@@ -98,7 +98,7 @@ impl Places {
     /// While memory is short, some may still come in to show whose they are.
     fn is_full(&self, taken: &Taken) -> bool {
         let may_show = self.is_secured && taken.of(None) < Headroom::LEAST.of_limit(self.limit);
-        taken.count >= if may_show { self.limit } else { headroom().of_limit(self.limit) }
+        taken.count >= if may_show { self.limit } else { headroom_for_callers().of_limit(self.limit) }
     }
 
     fn idle_stranger(&self, taken: &Taken) -> Option<u64> {
@@ -146,7 +146,7 @@ impl Place {
         let mut taken = lock(&self.places.taken);
         // Strangers make way, so their places are as good as free.
         let (own, claimed) = (taken.of(Some(id)), taken.count - taken.of(None));
-        let is_affordable = own < FEW || claimed < headroom().of_limit(limit);
+        let is_affordable = own < FEW || claimed < headroom_for_callers().of_limit(limit);
         if is_affordable
             && is_fair(own, limit.saturating_sub(claimed + 1))
             && let Some(connection) = taken.remove(None, self.number)

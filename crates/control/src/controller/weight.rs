@@ -4,13 +4,15 @@
 //! is asked for first, and then gives up the reshards that nothing depends on. Writes, repairs and retention always go on.
 
 use tidelog_protocol::wire::Refusal;
-use tidelog_protocol::{Credential, KinesisChange, Stream, StreamSettings};
+use tidelog_protocol::{Credential, KinesisChange, NodeId, Stream, StreamSettings};
 
 use super::survey::Survey;
 use crate::{Change, Edit, Map};
 
 /// On a voter, which has two maps, their snapshots and their logs. These were measured.
 const PARTITION_BYTES: usize = 2500;
+/// On any other node.
+const COPIED_PARTITION_BYTES: usize = 450;
 const STREAM_BYTES: usize = 6000;
 const COPIES_OF_A_TEXT: usize = 6;
 const ITEM_BYTES: usize = 200;
@@ -111,6 +113,14 @@ impl Weight {
             _ => (0, 0),
         };
         Self { map_bytes, replicas }
+    }
+}
+
+impl Map {
+    /// About what its partitions take on `node`. Nothing else in it can outgrow the memory.
+    pub fn history_bytes_on(&self, node: NodeId) -> usize {
+        self.count_entries()
+            * if self.voters().contains(&node) { PARTITION_BYTES } else { COPIED_PARTITION_BYTES }
     }
 }
 

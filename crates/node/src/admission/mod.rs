@@ -4,7 +4,10 @@ mod budget;
 mod pace;
 mod reserve;
 
-use tidelog_protocol::Headroom;
+use std::time::Duration;
+
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tidelog_protocol::{Headroom, Instant};
 use tidelog_replica::Backlog;
 use tidelog_storage::Store;
 
@@ -14,6 +17,8 @@ pub(crate) use self::pace::Pace;
 pub(crate) use self::reserve::has_disk_room_for;
 
 const SMALL_CALL_BYTES: usize = 2 << 10;
+/// While the memory is overdrawn, larger calls are taken at a megabyte a second.
+const TIME_PER_CALL_BYTE: Duration = Duration::from_micros(1);
 
 /// What the store holds, and whether that is on its way out.
 #[derive(Clone, Copy, Default)]
@@ -39,6 +44,8 @@ pub(crate) struct Admission {
     budget: Budget,
     table_bytes: usize,
     headroom: Headroom,
+    /// Until when the large calls that have been taken use up their rate.
+    calls_due_at: Instant,
     /// What storage and the transport held at the end of the last turn.
     buffered_bytes: usize,
     /// A start may find the whole write-ahead log waiting to go to the partitions' files, which can take seconds. This
@@ -53,6 +60,7 @@ impl Admission {
             budget,
             table_bytes: 0,
             headroom: Headroom::AMPLE,
+            calls_due_at: Instant(0),
             buffered_bytes: 0,
             excused_bytes: usize::MAX,
             was_behind: false,
@@ -69,6 +77,10 @@ impl Admission {
         self.buffered_bytes
     }
 
+    pub fn table_bytes(&self) -> usize {
+        self.table_bytes
+    }
+
     /// The replicas' tables hold this much, and the queues have what they leave.
     pub fn on_tables_weighed(&mut self, table_bytes: usize) {
         self.table_bytes = table_bytes;
@@ -81,8 +93,16 @@ impl Admission {
     }
 
     /// Calls wait in several queues, each of which counts them and does not weigh them.
-    pub fn may_call(&self, call_bytes: usize) -> bool {
-        call_bytes <= SMALL_CALL_BYTES || self.headroom > Headroom::OVERDRAWN
+    /// Commits are among the large ones, and the memory may be overdrawn for good, so some are always taken.
+    pub fn may_call(&mut self, now: Instant, call_bytes: usize) -> bool {
+        if call_bytes <= SMALL_CALL_BYTES || self.headroom > Headroom::OVERDRAWN {
+            return true;
+        }
+        let may_call = self.calls_due_at <= now + REQUEST_TIMEOUT;
+        if may_call {
+            self.calls_due_at = self.calls_due_at.max(now) + TIME_PER_CALL_BYTE * call_bytes as u32;
+        }
+        may_call
     }
 
     pub fn on_turn_ended(&mut self, store: StoreUse, unsent_bytes: usize) {
@@ -166,6 +186,17 @@ mod tests {
         admission.on_headroom(Headroom::OVERDRAWN);
         let room_with = |mib: usize| admission.may_lead(100, Backlog::Long, mib * MIB, writing(0));
         assert_eq!([24, 25].map(room_with), [true, false]);
+    }
+
+    #[test]
+    fn large_calls_are_slowed_while_the_memory_is_overdrawn_but_go_on() {
+        let mut admission = started_with(writing(0));
+        admission.on_headroom(Headroom::OVERDRAWN);
+        let taken_at = |seconds| {
+            let now = Instant(0) + Duration::from_secs(seconds);
+            (0..1000).filter(|_| admission.may_call(now, 100_000)).count()
+        };
+        assert_eq!([0, 1, 60].map(taken_at), [11, 10, 11]);
     }
 
     #[test]

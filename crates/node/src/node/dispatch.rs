@@ -47,7 +47,7 @@ impl Node {
             Ok(ClientFrame::Call(..)) if net.backlog(conn) > MAX_BACKLOG_BYTES => {
                 self.dismiss(conn, "read your answers", net)
             }
-            Ok(ClientFrame::Call(id, _)) if !self.admission.may_call(body.len()) => {
+            Ok(ClientFrame::Call(id, _)) if !self.admission.may_call(now, body.len()) => {
                 let refusal =
                     tidelog_protocol::wire::Refusal::Unavailable("this node is short of memory".into());
                 self.cx.reply(Call { caller, id }, Err(refusal))

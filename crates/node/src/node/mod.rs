@@ -13,7 +13,7 @@ use tidelog_archive::Archive;
 use tidelog_consensus::Group;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::{ACK_TIMEOUT, HEARTBEAT};
-use tidelog_protocol::{Instant, Member, Now, Random, frame};
+use tidelog_protocol::{Headroom, Instant, Member, Now, Random, frame};
 use tidelog_storage::{Disk, Done, Fatal, Job, OpenError, SLOW_SYNC, Store};
 
 use crate::admission::{Admission, Budget, Pace};
@@ -200,12 +200,17 @@ impl Node {
         self.load.read_budget
     }
 
+    /// About how much memory it must hold whatever its callers do: the replicas' tables, and the map.
+    pub fn kept_bytes(&self) -> usize {
+        self.admission.table_bytes() + self.map.map().history_bytes_on(self.cx.me)
+    }
+
     /// Shrinks its queues and caches as the process's memory fills, and lets them grow again.
-    pub fn set_headroom(&mut self, headroom: tidelog_protocol::Headroom) {
+    pub fn set_headroom(&mut self, headroom: Headroom, for_callers: Headroom) {
         self.admission.on_headroom(headroom);
         self.cx.peers.set_budget(self.admission.budget());
         self.cx.tiering.set_headroom(self.cx.now.instant, headroom);
-        self.partitions.feeds_mut().set_headroom(headroom);
+        self.partitions.feeds_mut().set_headroom(for_callers);
     }
 
     /// Starts handing leadership to other nodes.

@@ -61,7 +61,7 @@ impl<S: Service> Delivery<'_, S> {
     }
 
     fn has_room_for(&self, trust: Trust) -> bool {
-        let (open, headroom) = (self.table.open.len(), crate::headroom());
+        let (open, headroom) = (self.table.open.len(), crate::heap::headroom_for_callers());
         let Some(left) = self.limits.connections_for_clients.checked_sub(open) else { return false };
         let (own, is_fair) = match trust {
             Trust::Credential(id) => {

@@ -14,7 +14,7 @@ use tidelog_protocol::{Headroom, Instant};
 use super::connection::Party;
 use super::table::Table;
 use crate::descriptors::{Purpose, spare_for};
-use crate::headroom;
+use crate::heap::{headroom, headroom_for_callers};
 
 pub(super) const DOOR: Token = Token(0);
 
@@ -122,7 +122,7 @@ impl Door {
                 table.turn_away(conn, &NodeFrame::Goodbye(NOT_KEEPING_UP.into()));
             }
             self.shed_hoarders(table);
-            if headroom == Headroom::OVERDRAWN {
+            if headroom_for_callers() == Headroom::OVERDRAWN {
                 self.shed_the_silent(table);
             }
         }

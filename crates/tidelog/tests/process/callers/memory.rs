@@ -1,6 +1,6 @@
 //! What callers leave in a node, or have it fetch, stays within `--memory`.
 
-use std::io::Write as _;
+use std::io::{Read as _, Write as _};
 use std::net::TcpStream;
 
 use futures_util::future::join_all;
@@ -10,7 +10,7 @@ use kafka_protocol::messages::offset_commit_request::{
 use kafka_protocol::messages::{GroupId, OffsetCommitRequest, OffsetFetchRequest, TopicName};
 use serde_json::json;
 use tidelog_client::{Client, ReaderOptions, Write};
-use tidelog_protocol::wire::{CallId, ClientFrame, Greeting, Request, Role};
+use tidelog_protocol::wire::{CallId, ClientFrame, Greeting, NodeFrame, Request, Role};
 use tidelog_protocol::{HashFunction, HashRange, KeyHash, StreamSettings};
 
 use super::crowds::start;
@@ -95,6 +95,57 @@ fn the_most_offsets_that_groups_may_have_fit_the_memory_even_in_a_restore() {
     // By then its groups have been catalogued again.
     std::thread::sleep(std::time::Duration::from_secs(12));
     expect_within(&mut restored, 3, 512);
+}
+
+/// As after a restart with less memory, or when it has been given a dead node's partitions. Closing connections frees none of it.
+#[tokio::test]
+async fn a_node_whose_keys_fill_its_memory_shuts_nobody_out() {
+    let mut cluster = start(1, "512MiB");
+    cluster.tidelog("stream create s --replicas 1 --partitions 8").succeeds();
+    cluster.tidelog("stream create t --replicas 1 --slots 1000").succeeds();
+    let producer = Client::new(&cluster.addresses()).unwrap().producer("s").await.unwrap();
+    let mut acks = Vec::new();
+    for van in 0..80_000 {
+        acks.push(producer.send(Write::new(&format!("{van:01000}"), "").key_seq(0)).await);
+    }
+    assert!(join_all(acks).await.iter().all(|it| it.is_saved()));
+    cluster.kill(0).unwrap();
+    cluster.nodes_mut()[0].flags = vec!["--memory=128MiB".into()];
+    cluster.start(0).unwrap();
+    cluster.expect_healthy();
+
+    let slots = (0..1000).map(|n| OffsetCommitRequestPartition::default().with_partition_index(n));
+    let topic =
+        OffsetCommitRequestTopic::default().with_name(TopicName("t".into())).with_partitions(slots.collect());
+    let commit = OffsetCommitRequest::default()
+        .with_group_id(GroupId("billing".into()))
+        .with_generation_id_or_member_epoch(-1)
+        .with_topics(vec![topic]);
+    let mut kafka = Kafka::plain(&cluster);
+    eventually("a consumer of many slots commits", || {
+        let answer = decode::<OffsetCommitRequest>(kafka.call(&frame(&commit, 2)).ok()?, 2);
+        (answer.topics[0].partitions[0].error_code == 0).then_some(())
+    });
+
+    // A sixteenth of the port's places is 512.
+    let mut hello = Vec::new();
+    tidelog_protocol::frame::write(&Greeting::from(Role::Client), &mut hello);
+    tidelog_protocol::frame::write(&ClientFrame::Call(CallId(1), Request::Identify), &mut hello);
+    let connect = || {
+        let mut socket = TcpStream::connect(&cluster.nodes()[0].listen).ok()?;
+        socket.write_all(&hello).ok()?;
+        loop {
+            let mut header = [0; 8];
+            socket.read_exact(&mut header).ok()?;
+            let mut body = vec![0; u32::from_le_bytes(*header.first_chunk()?) as usize];
+            socket.read_exact(&mut body).ok()?;
+            if let NodeFrame::Reply(..) = tidelog_protocol::codec::decode(&body).unwrap() {
+                return Some(socket);
+            }
+        }
+    };
+    let _gateways: Vec<_> = (0..600).map(|_| eventually("one more gateway is let in", connect)).collect();
+    assert!(producer.send(Write::new(&format!("{:01000}", 7), "").key_seq(1)).await.await.is_saved());
 }
 
 #[test]
