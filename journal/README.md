@@ -321,6 +321,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [One credential could take every connection](bugs/one-credential-took-every-connection.md)
   - [The limits added up to several times `--memory`](bugs/the-limits-added-up-to-more-than-the-memory.md)
   - [The map and groups' offsets were outside `--memory`](bugs/the-map-and-groups-were-outside-the-memory.md)
+  - [Members filled their coordinator's memory](bugs/members-filled-their-coordinators-memory.md)
   - [Memory rose in the soaks](bugs/memory-rose-in-the-soaks.md)
   - [Readers of archived history took a node far past its memory](bugs/readers-of-archived-history-passed-the-memory-limit.md)
   - [Readers on a full link filled a node's memory, and got almost nothing](bugs/readers-on-a-full-link-filled-a-node.md)

@@ -24,8 +24,7 @@ The rules are in `control/tests/closed_loop/memory.rs`, `kafka_groups_grow_only_
 **Cost.** At the default, Kafka's groups have 32 MiB in all, about 350,000 offsets, where they had 128. A cluster that is upgraded with more keeps them, but needs more `--memory` before it can add any. A cluster without a store
 that has 53,000 partitions of history can make no new stream. The leader takes the other nodes to have as much memory as it has.
 
-**What is left.** A native member's heartbeat can split its group's offsets into more runs, and only the limit for its stream stops that. A limit for the shard would also stop the members of streams that had done nothing, since a heartbeat
-is refused before it is known whether it grows anything. Test: `known_issue_members_that_commit_ever_smaller_ranges_can_outgrow_the_coordinators_memory`. History without a store or a retention still grows by 2.5 KB for each full partition and each repair.
+**What is left.** Members could still [commit ever smaller ranges](members-filled-their-coordinators-memory.md). History without a store or a retention still grows by 2.5 KB for each full partition and each repair.
 
 **A second reader** found three faults.
 
@@ -37,5 +36,3 @@ is refused before it is known whether it grows anything. Test: `known_issue_memb
 
 A second restore, after the map has let go of the commits, has them too. The simulator could not check that, since its lineage walked all 2^40 ids of the first jump. `Step::Room` and `Change::Inherited` are written only at version 3 and have
 golden lines, and a replica applies the room in the entry and never its own.
-
-The hostile members stay. A limit for the shard must either refuse honest commits, which split runs too, or set room aside for each stream that has a group. Room for a group over 4,096 partitions would allow about 64 such streams in a shard.

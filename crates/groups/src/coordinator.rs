@@ -15,6 +15,7 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{Instant, StreamId};
 
+use crate::growth::Growth;
 use crate::kafka::{self, Timers};
 use crate::liveness::{Liveness, SLACK};
 use crate::queue::{MAX_ENTRY_WEIGHT, Queue, ranges_in};
@@ -55,6 +56,7 @@ pub struct Coordinator {
     check_at: Instant,
     has_safeguards: bool,
     room_kib: Option<u32>,
+    growth: Growth,
 }
 
 impl Coordinator {
@@ -72,6 +74,7 @@ impl Coordinator {
             check_at: now,
             has_safeguards: false,
             room_kib: None,
+            growth: Growth::default(),
         }
     }
 
@@ -80,7 +83,7 @@ impl Coordinator {
         self.has_safeguards = has_safeguards;
     }
 
-    /// Has the shard refuse to grow much beyond `bytes`, once the cluster has its safeguards.
+    /// Keeps the shard from growing much beyond `bytes`. New groups and members count only once the cluster has its safeguards.
     pub fn set_room(&mut self, bytes: usize) {
         self.room_kib = (bytes >> 10).try_into().ok();
     }
@@ -165,17 +168,17 @@ impl Coordinator {
         self.notify_heirs(shard, command, orders);
     }
 
-    /// Does what is due, and says when something next is. `is_deleted` must say so only of a stream that
-    /// certainly is, and not of one that the node has yet to hear of.
+    /// Does what is due, and says when something next is. `partitions_of` counts a stream's open and sealed partitions.
+    /// It must give `None` only for one that certainly is deleted, and not for one that the node has yet to hear of.
     pub fn turn(
         &mut self,
         now: Instant,
         shard: &CoordinatorShard,
-        is_deleted: impl Fn(StreamId) -> bool,
+        partitions_of: impl Fn(StreamId) -> Option<usize>,
         orders: &mut Vec<Order>,
     ) -> Instant {
         if self.check_at <= now {
-            self.check(now, shard, is_deleted);
+            self.check(now, shard, |stream| partitions_of(stream).is_none());
         }
         if self.proposed.is_some() {
             return self.check_at;
@@ -189,7 +192,15 @@ impl Coordinator {
             return self.check_at.min(self.propose_from);
         }
         self.earlier_propose_from = std::mem::replace(&mut self.propose_from, now + BETWEEN_ENTRIES);
-        let (entry, cost) = self.waiting.take_entry(shard);
+        let (mut entry, cost) = self.waiting.take_entry(shard);
+        if let Some(kib) = self.room_kib {
+            let partitions_of = |stream| partitions_of(stream).unwrap_or(0);
+            let excess = self.growth.take_excess(&mut entry, shard, (kib as usize) << 10, partitions_of);
+            let why = "this stream's groups have more hash ranges than the nodes have memory for: \
+                       delete some groups, or raise --memory";
+            let refuse = |call| Order::Reply(call, Err(Refusal::Invalid(why.into())));
+            orders.extend(excess.into_iter().filter_map(|(call, _)| call.map(refuse)));
+        }
         self.commit_from = now + BETWEEN_ENTRIES.mul_f64(cost as f64 / MAX_ENTRY_WEIGHT as f64);
         let first = [Some(Step::Safeguards), self.room_kib.map(Step::Room)].into_iter().flatten();
         let (calls, steps) =

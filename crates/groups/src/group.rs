@@ -8,8 +8,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Assignment, GroupState, Heartbeat, Lifeline, MemberState, Probe, Tenure};
-use tidelog_protocol::{HashRange, MemberId, Offset, RangeMap, marks};
+use tidelog_protocol::wire::{
+    Assignment, GroupChange, GroupState, Heartbeat, Lifeline, MemberState, Probe, Tenure,
+};
+use tidelog_protocol::{HashRange, KeyHash, MemberId, Offset, RangeMap, marks};
 
 use crate::shares::Shares;
 
@@ -61,10 +63,29 @@ impl Group {
 
     /// Its memory, counted in runs, without what its members own.
     pub fn size(&self) -> usize {
-        GROUP_SIZE
-            + MEMBER_SIZE * self.memberships.len()
+        Self::size_without_runs(1, self.memberships.len())
             + self.committed.run_count()
             + self.unowned.run_count()
+    }
+
+    pub fn size_without_runs(groups: usize, members: usize) -> usize {
+        GROUP_SIZE * groups + MEMBER_SIZE * members
+    }
+
+    /// The most runs that `change` can add, other than by a grant. It walks no more than applying it would.
+    pub fn most_added_by(&self, change: &GroupChange) -> usize {
+        match change {
+            GroupChange::Heartbeat(Heartbeat { member, progress, holding, .. }) => {
+                let Some(Membership { owned, .. }) = self.memberships.get(member) else { return 0 };
+                let commits = progress.iter().flat_map(|(range, _)| owned.ranges_within(*range));
+                // What it lets go of is cut out of what it owns, and into what nobody does.
+                cuts(&self.committed, commits) + 2 * cuts(owned, owned.without(holding))
+            }
+            // The same entry may change what its member owns first.
+            GroupChange::LifelineClosed { probe, .. } => 2 * probe.progress.len(),
+            GroupChange::Reset(_, start) => start.run_count().saturating_sub(self.committed.run_count()),
+            GroupChange::Create(_) | GroupChange::Delete(_) | GroupChange::ConnectionClosed(_) => 0,
+        }
     }
 
     /// The memory of what one member owns.
@@ -190,6 +211,14 @@ impl Membership {
             *committed = (*next).max(*committed)
         });
     }
+}
+
+/// How many bounds of `ranges`, which ascend, fall within runs of `map`.
+fn cuts<T: Clone + PartialEq>(map: &RangeMap<T>, ranges: impl Iterator<Item = HashRange>) -> usize {
+    let mut last = 0;
+    let bounds = ranges.flat_map(|range| [Some(range.first().0), range.last().0.checked_add(1)]).flatten();
+    let fresh = bounds.filter(|bound| std::mem::replace(&mut last, *bound) != *bound);
+    fresh.filter(|bound| map.get(KeyHash(bound - 1)) == map.get(KeyHash(*bound))).count()
 }
 
 fn transfer(ranges: Vec<HashRange>, from: &mut RangeMap<bool>, to: &mut RangeMap<bool>) {

@@ -4,11 +4,12 @@
 //! [`Coordinator`] lives on that group's leader. It gathers requests into log entries, answers them
 //! once they are applied, and notices members that have gone quiet or whose [`MemberConnections`] have closed.
 //!
-//! Nothing here knows of partitions, so a reshard moves no key between members. Kafka's groups live in the same shards.
+//! Nothing here knows where partitions lie, so a reshard moves no key between members. Kafka's groups live in the same shards.
 
 mod connections;
 mod coordinator;
 mod group;
+mod growth;
 mod kafka;
 mod liveness;
 mod queue;

@@ -131,6 +131,27 @@ impl CoordinatorShard {
         (self.index, Commits { native: native.collect(), kafka: self.kafka.commits() })
     }
 
+    pub(crate) fn group(&self, key: &GroupKey) -> Option<&Group> {
+        self.groups.get(key)
+    }
+
+    /// The memory of all native groups, counted in runs of hashes.
+    pub(crate) fn size(&self) -> usize {
+        self.sizes.values().sum()
+    }
+
+    pub(crate) fn size_of(&self, stream: StreamId) -> usize {
+        self.sizes.get(&stream).copied().unwrap_or(0)
+    }
+
+    /// How many groups, members and runs a stream has.
+    pub(crate) fn census(&self, stream: StreamId) -> (usize, usize, usize) {
+        let later = self.groups.range(GroupKey { stream, name: String::new() }..);
+        let (groups, members) = (later.take_while(|(key, _)| key.stream == stream))
+            .fold((0, 0), |(groups, members), (_, group)| (groups + 1, members + group.members().len()));
+        (groups, members, self.size_of(stream).saturating_sub(Group::size_without_runs(groups, members)))
+    }
+
     pub(crate) fn kafka(&self) -> &KafkaGroups {
         &self.kafka
     }
@@ -246,7 +267,7 @@ impl CoordinatorShard {
             let group = shard.groups.get(key);
             group.map_or(0, |group| group.size() + member.map_or(0, |member| group.size_owned_by(member)))
         };
-        let (total, before) = (self.sizes.get(&key.stream).copied().unwrap_or(0), size(self));
+        let (total, before) = (self.size_of(key.stream), size(self));
         let may_grow = match step {
             Step::Request(GroupRequest::Change(_, change)) => !matches!(change, GroupChange::Delete(_)),
             _ => false,
@@ -264,7 +285,7 @@ impl CoordinatorShard {
         let allowed = |room| room / BYTES_PER_RUN / 2 * (2 * limit / MAX_STREAM_SIZE);
         if let Some(allowed) = room.filter(|_| may_grow && limit < MAX_STREAM_SIZE_TO_GO_ON).map(allowed)
             && (before == 0 || total > allowed / 8)
-            && self.sizes.values().sum::<usize>() > if total > allowed / 8 { allowed } else { 2 * allowed }
+            && self.size() > if total > allowed / 8 { allowed } else { 2 * allowed }
         {
             let why =
                 "the groups need more memory than the nodes have for them: delete some, or raise --memory";

@@ -1,5 +1,6 @@
 //! A shard and its coordinator, one request at a time. Whole groups are tested with the client.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidelog_groups::{Coordinator, CoordinatorShard, Order};
@@ -14,6 +15,7 @@ use tidelog_protocol::{
 
 const CALL: Call =
     Call { caller: Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1), relay: None }, id: CallId(1) };
+const PARTITIONS: usize = 256;
 
 struct Shard {
     shard: CoordinatorShard,
@@ -33,7 +35,7 @@ impl Shard {
     /// Lets a tenth of a second pass. Each entry is applied to a shard that has been through a snapshot.
     fn turn(&mut self, mut orders: Vec<Order>) -> Option<Result<GroupResponse, Refusal>> {
         self.now = self.now + Duration::from_millis(100);
-        self.coordinator.turn(self.now, &self.shard, |_| false, &mut orders);
+        self.coordinator.turn(self.now, &self.shard, |_| Some(PARTITIONS), &mut orders);
         if let Some(Order::Propose(command)) = orders.last().cloned() {
             self.shard = codec::decode(&codec::encode(&self.shard)).unwrap();
             self.index += 1;
@@ -216,7 +218,12 @@ fn a_flood_of_short_requests_has_few_long_answers_and_delays_no_other_stream() {
     let create = GroupRequest::Change(other, GroupChange::Create(RangeMap::default()));
     shard.coordinator.on_request(shard.now, CALL, create, &mut orders);
 
-    shard.coordinator.turn(shard.now + Duration::from_secs(1), &shard.shard, |_| false, &mut orders);
+    shard.coordinator.turn(
+        shard.now + Duration::from_secs(1),
+        &shard.shard,
+        |_| Some(PARTITIONS),
+        &mut orders,
+    );
     let Some(Order::Propose(command)) = orders.pop() else { panic!("nothing was proposed") };
     let effect = shard.shard.apply(shard.index + 1, &command);
     shard.coordinator.on_applied(shard.now, &shard.shard, &command, effect, &mut orders);
@@ -265,7 +272,7 @@ fn a_lifeline_that_is_withdrawn_in_the_entry_that_would_end_it_dismisses_nobody(
     let mut orders = Vec::new();
     ask(&mut shard, GroupChange::ConnectionClosed(MemberId(1)));
     shard.now = shard.now + Duration::from_millis(100);
-    shard.coordinator.turn(shard.now, &shard.shard, |_| false, &mut orders);
+    shard.coordinator.turn(shard.now, &shard.shard, |_| Some(PARTITIONS), &mut orders);
     ask(&mut shard, GroupChange::Heartbeat(committing(1, &assignment, 50)));
     let Some(Order::Propose(command)) = orders.pop() else { panic!("nothing is proposed") };
     shard.now = shard.now + LIFELINE_LEASE;
@@ -327,15 +334,105 @@ fn a_restore_keeps_every_group_of_a_stream_that_had_no_room_for_more() {
     assert_eq!(shard.shard.groups().count(), 21);
 }
 
+const SMALL_ROOM_BYTES: usize = 32 << 10;
+
+fn small_shard() -> Shard {
+    let mut shard = Shard::with_group();
+    shard.coordinator.set_safeguards(true);
+    shard.coordinator.set_room(SMALL_ROOM_BYTES);
+    shard
+}
+
 #[test]
-#[should_panic(expected = "its members have made it keep")]
-fn known_issue_members_that_commit_ever_smaller_ranges_can_outgrow_the_coordinators_memory() {
-    const ROOM_BYTES: usize = 32 << 10;
+fn members_that_commit_ever_smaller_ranges_do_not_outgrow_the_coordinators_memory() {
+    type Attack = fn(Heartbeat, Vec<(HashRange, Offset)>) -> GroupChange;
+    let attacks: [Attack; 3] = [
+        |heartbeat, progress| GroupChange::Heartbeat(Heartbeat { progress, ..heartbeat }),
+        |_, progress| {
+            let probe = Probe { lifeline: Lifeline { member: MemberId(1), number: 1 }, progress };
+            GroupChange::LifelineClosed { probe, since_probe: Duration::ZERO }
+        },
+        // It keeps ever more scraps of the share of a member that has joined since.
+        |heartbeat, progress| {
+            let end = progress.last().unwrap().0.last().0;
+            let scraps = (0..end / 2).rev().map(|n| HashRange::only(KeyHash(u64::MAX - 2 * n)));
+            let rest = HashRange::new(KeyHash(0), KeyHash(u64::MAX - end)).unwrap();
+            GroupChange::Heartbeat(Heartbeat { holding: scraps.chain([rest]).collect(), ..heartbeat })
+        },
+    ];
+    for (attack, (at_once, has_elections)) in
+        attacks.iter().flat_map(|it| [(10_000, false), (200, false), (200, true)].map(|how| (it, how)))
+    {
+        let mut shard = small_shard();
+        let member = shard.join(1);
+        for n in 0..10_000 / at_once {
+            if has_elections {
+                shard.coordinator = Coordinator::new(shard.now, &shard.shard, Shards(1));
+                shard.coordinator.set_room(SMALL_ROOM_BYTES);
+            }
+            shard.heartbeat(joining(2));
+            let heartbeat = Heartbeat { seq: 2 * n + 2, lifeline: Some(1), ..committing(1, &member, 0) };
+            shard.heartbeat(heartbeat.clone());
+            _ = shard.change(attack(Heartbeat { seq: 2 * n + 3, ..heartbeat }, cuts(n * at_once, at_once)));
+        }
+        let bytes = codec::encoded_bytes(&shard.shard);
+        assert!(bytes < 2 * SMALL_ROOM_BYTES, "its members have made it keep {bytes} bytes");
+    }
+}
+
+#[test]
+fn nor_do_resets_to_such_ranges() {
+    let (mut shard, mut start) = (small_shard(), RangeMap::filled(10));
+    cuts(0, 10_000).into_iter().for_each(|(range, next)| start.raise(range, next));
+    assert!(shard.change(GroupChange::Reset(Nonce(1), start)).is_err());
+}
+
+#[test]
+fn honest_members_go_on_in_a_shard_that_another_stream_has_filled() {
+    let (mut shard, mut start) = (Shard::with_group(), RangeMap::filled(10));
+    cuts(0, 3000).into_iter().for_each(|(range, next)| start.raise(range, next));
+    let hostile = GroupKey { stream: StreamId(2), ..key("hostile") };
+    shard.ask(GroupRequest::Change(hostile, GroupChange::Create(start))).unwrap();
+    shard.coordinator.set_room(SMALL_ROOM_BYTES);
+
+    // Members come and go, and the partitions' bounds are new each time.
+    let mut members = BTreeMap::new();
+    for round in 0..60 {
+        members.insert(round, shard.join(round));
+        for (member, assignment) in &mut members {
+            let holding: RangeMap<bool> = assignment.ranges.iter().map(|(range, _)| *range).collect();
+            let partitions = HashRange::ALL.slices(PARTITIONS as u32 - round as u32).zip(1000 * round..);
+            let read = |(partition, next)| holding.ranges_within(partition).map(move |range| (range, next));
+            let (progress, seq) = (partitions.flat_map(read).collect(), round + 2);
+            let heartbeat = Heartbeat { seq, progress, holding, ..committing(*member, assignment, 0) };
+            let GroupResponse::Assigned(next) = shard.heartbeat(heartbeat) else {
+                panic!("it was dismissed")
+            };
+            *assignment = next;
+        }
+        if members.len() == 20 {
+            members.retain(|member, _| *member == round);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "their members have made it keep")]
+fn known_issue_thousands_of_members_in_each_of_many_streams_outgrow_the_coordinators_memory() {
+    const ROOM_BYTES: usize = 256 << 10;
     let mut shard = Shard::with_group();
     shard.coordinator.set_safeguards(true);
     shard.coordinator.set_room(ROOM_BYTES);
-    let (member, progress) = (shard.join(1), cuts(0, 10_000));
-    _ = shard.change(GroupChange::Heartbeat(Heartbeat { progress, ..committing(1, &member, 20) }));
+    let groups = (2..100).map(|stream| GroupKey { stream: StreamId(stream), ..key("crowd") });
+    let joins = (0..50).map(|member| {
+        GroupChange::Heartbeat(Heartbeat { tenure: Tenure::Joining("x".repeat(250)), ..joining(member) })
+    });
+    for change in [GroupChange::Create(RangeMap::default())].into_iter().chain(joins) {
+        for request in groups.clone().map(|key| GroupRequest::Change(key, change.clone())) {
+            shard.coordinator.on_request(shard.now, CALL, request, &mut Vec::new());
+        }
+        shard.turn(Vec::new());
+    }
     let bytes = codec::encoded_bytes(&shard.shard);
-    assert!(bytes < 4 * ROOM_BYTES, "its members have made it keep {bytes} bytes");
+    assert!(bytes < 4 * ROOM_BYTES, "their members have made it keep {bytes} bytes");
 }

@@ -152,7 +152,9 @@ impl Shard {
     fn coordinate(&mut self, now: Instant, map: &Map) -> Instant {
         let Some((coordinator, replica)) = self.membership.office_mut() else { return Instant::NEVER };
         coordinator.set_safeguards(map.has_safeguards());
-        coordinator.turn(now, &replica.state().0, |stream| map.has_deleted(stream), &mut self.orders)
+        let count = |id| map.stream(id).map_or(0, |stream| map.count_partitions(&stream.name, true));
+        let partitions_of = |id| (!map.has_deleted(id)).then(|| count(id));
+        coordinator.turn(now, &replica.state().0, partitions_of, &mut self.orders)
     }
 
     /// Returns whether anything was proposed.

@@ -275,7 +275,7 @@ impl Cluster {
             let effect = self.shard.apply(self.entries, &command);
             coordinator.on_applied(now, &self.shard, &command, effect, &mut orders);
         }
-        coordinator.turn(now, &self.shard, |_| self.stream_deleted, &mut orders);
+        coordinator.turn(now, &self.shard, |_| (!self.stream_deleted).then_some(1), &mut orders);
         for order in orders {
             match order {
                 Order::Propose(command) => self.committing.push_back((now + COMMIT_TAKES, command)),

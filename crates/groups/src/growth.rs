@@ -1,0 +1,89 @@
+//! Keeps members from filling the memory by committing ever smaller hash ranges.
+//!
+//! Honest commits cut a group's offsets into runs too, and must go on whoever has filled the shard. But they cut only
+//! at the bounds of partitions and of shares. So once the shard is full, a stream may grow by as much as its partitions,
+//! groups and members can account for. The coordinator decides this before it proposes a step, since only it has a map.
+
+use std::collections::BTreeMap;
+
+use tidelog_protocol::StreamId;
+use tidelog_protocol::wire::{GroupChange, GroupRequest};
+
+use crate::queue::{Waiting, ranges_in};
+use crate::shard::{BYTES_PER_RUN, CoordinatorShard, Step};
+
+/// Enough for a stream's groups over this many partitions, however many they are.
+const RUNS_PER_GROUP: usize = 128;
+/// Enough for this many groups in each shard, however many partitions there are.
+const RUNS_PER_PARTITION: usize = 16;
+/// What it owns, and the old and new bounds of its share.
+const RUNS_PER_MEMBER: usize = 8;
+
+#[derive(Debug, Default)]
+pub(crate) struct Growth {
+    /// It is empty unless the shard is full.
+    allowances: BTreeMap<StreamId, Allowance>,
+}
+
+#[derive(Debug)]
+struct Allowance {
+    /// The runs that the stream had when the shard became full, or the coordinator took office.
+    had: usize,
+    /// The most that it has accounted for since. Runs outlast the members that made them.
+    more: usize,
+}
+
+impl Growth {
+    /// Takes the steps that there is no room for out of `entry`.
+    pub fn take_excess(
+        &mut self,
+        entry: &mut Vec<Waiting>,
+        shard: &CoordinatorShard,
+        room_bytes: usize,
+        partitions_of: impl Fn(StreamId) -> usize,
+    ) -> Vec<Waiting> {
+        let room = room_bytes / BYTES_PER_RUN;
+        let named = |(_, step): &Waiting| if let Step::Request(it) = step { ranges_in(it) } else { 0 };
+        // New groups and members are refused well before this.
+        if shard.size() + 2 * entry.iter().map(named).sum::<usize>() <= 2 * room {
+            self.allowances.clear();
+            return Vec::new();
+        }
+        self.allowances.retain(|stream, _| shard.size_of(*stream) > 0);
+        let mut spare = BTreeMap::new();
+        let is_excess = |(_, step): &mut Waiting| {
+            let Step::Request(GroupRequest::Change(key, change)) = step else { return false };
+            let added =
+                shard.group(key).map_or_else(|| runs_of_new(change), |group| group.most_added_by(change));
+            if added == 0 {
+                return false;
+            }
+            let spare = spare
+                .entry(key.stream)
+                .or_insert_with(|| self.spare(key.stream, shard, room, partitions_of(key.stream)));
+            spare.checked_sub(added).map(|left| *spare = left).is_none()
+        };
+        entry.extract_if(.., is_excess).collect()
+    }
+
+    /// How many more runs `stream` may have.
+    fn spare(&mut self, stream: StreamId, shard: &CoordinatorShard, room: usize, partitions: usize) -> usize {
+        let (groups, members, runs) = shard.census(stream);
+        // All of what it had does not count, or each election would let it grow again.
+        let allowance =
+            self.allowances.entry(stream).or_insert(Allowance { had: runs.min(room / 8), more: 0 });
+        let more = RUNS_PER_GROUP * groups + RUNS_PER_MEMBER * members + RUNS_PER_PARTITION * partitions;
+        allowance.more = allowance.more.max(more);
+        (allowance.had + allowance.more).saturating_sub(runs)
+    }
+}
+
+/// The most runs that `change` can add to a group that is missing, or is made in the same entry.
+fn runs_of_new(change: &GroupChange) -> usize {
+    match change {
+        GroupChange::Reset(_, start) => start.run_count() - 1,
+        GroupChange::LifelineClosed { probe, .. } => 2 * probe.progress.len(),
+        // The shard itself refuses a new group, and a member owns nothing until its first heartbeat has been applied.
+        _ => 0,
+    }
+}
