@@ -36,3 +36,6 @@ that has 53,000 partitions of history can make no new stream. The leader takes t
 
 A second restore, after the map has let go of the commits, has them too. The simulator could not check that, since its lineage walked all 2^40 ids of the first jump. `Step::Room` and `Change::Inherited` are written only at version 3 and have
 golden lines, and a replica applies the room in the entry and never its own.
+
+**A third reader** found that the first of those fixes had each join in a full shard look at every group, free of charge. One entry of short joins could take some 25 million steps, and a start would replay them.
+That work now counts towards the entry's weight and the next snapshot. Test: `so_does_one_that_may_look_at_every_group`.

@@ -15,6 +15,10 @@ const MEMBERS: usize = 6000;
 
 /// The entry for one join. Each letter is a protocol.
 fn join(id: &str, instance: Option<&str>, protocols: &str) -> Command {
+    join_in("g", id, instance, protocols)
+}
+
+fn join_in(group: &str, id: &str, instance: Option<&str>, protocols: &str) -> Command {
     let profile = Profile {
         client_id: String::new(),
         host: String::new(),
@@ -24,7 +28,7 @@ fn join(id: &str, instance: Option<&str>, protocols: &str) -> Command {
     };
     let name = MemberName { id: id.into(), instance: instance.map(Into::into) };
     let join = Join { name, is_new: true, ticket: Ticket::default(), protocol_type: "t".into(), profile };
-    let request = GroupRequest::Kafka("g".into(), Rights::All, Action::Join(join).into());
+    let request = GroupRequest::Kafka(group.into(), Rights::All, Action::Join(join).into());
 
     let (now, empty, mut orders) = (tidelog_protocol::Instant(0), CoordinatorShard::default(), Vec::new());
     let caller = Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1), relay: None };
@@ -55,4 +59,11 @@ fn a_refused_join_does_not_look_at_every_member() {
 #[test]
 fn a_join_that_does_look_at_every_member_brings_a_snapshot_nearer() {
     assert!(large_group().work_of(&join("new", Some("static"), "p")) >= MEMBERS);
+}
+
+#[test]
+fn so_does_one_that_may_look_at_every_group() {
+    let mut shard = CoordinatorShard::default();
+    (0..1000).for_each(|n| _ = shard.apply(1, &join_in(&n.to_string(), "a", None, "p")));
+    assert!(shard.work_of(&join_in("0", "b", None, "p")) >= 1000);
 }

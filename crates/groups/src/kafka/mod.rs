@@ -247,15 +247,17 @@ impl KafkaGroups {
         }) + self.work_of(name, action)
     }
 
-    /// The part of that which goes on looking at every member.
+    /// The part of that which goes on looking at every member, or at every group to find room for one.
     pub fn work_of(&self, name: &str, action: &Action) -> usize {
-        self.groups.get(name).map_or(0, |Group { members, .. }| match action {
-            // A static member's return has them all vote on the protocol again.
-            Action::Join(join) if join.name.instance.is_some() => members.len() * BYTES_PER_VOTE,
-            Action::Join(_) | Action::Leave(..) => members.len(),
-            _ if action.member().is_some_and(|it| members.must_search_for(it)) => members.len(),
-            _ => 0,
-        })
+        let groups = if matches!(action, Action::Join(_) | Action::Sync(..)) { self.groups.len() } else { 0 };
+        groups
+            + self.groups.get(name).map_or(0, |Group { members, .. }| match action {
+                // A static member's return has them all vote on the protocol again.
+                Action::Join(join) if join.name.instance.is_some() => members.len() * BYTES_PER_VOTE,
+                Action::Join(_) | Action::Leave(..) => members.len(),
+                _ if action.member().is_some_and(|it| members.must_search_for(it)) => members.len(),
+                _ => 0,
+            })
     }
 
     /// The same, for a listing.
