@@ -8,6 +8,7 @@ mod every_port;
 mod http;
 mod inventor;
 mod kafka;
+mod kinesis;
 mod native;
 mod unsecured;
 
