@@ -62,10 +62,13 @@ class Aftermath(Disaster):
             "Kafka group": self._spawn("kafka", "member", self._keeper("Kafka group"), "group.id=through-kafka"),
         }
         self._readers += self._members.values()
-        for reader in self._shard_readers:
-            self._record.background(reader.keep_listing)
-        self._is_resharding, self._declared_at = True, 0
+        self._is_resharding, self._lost_at = True, 0
         return self
+
+    def list_shards_again(self):
+        """Once, after a restore. At any other time `ChildShards` must be enough."""
+        for reader in self._shard_readers:
+            self._record.background(reader.list_again)
 
     def stop_resharding(self):
         super().stop_resharding()
@@ -92,17 +95,27 @@ class Aftermath(Disaster):
 
     def declare(self, lost, gone=()):
         super().declare(lost, gone)
-        self._declared_at = self._record.now()
+        self._lost_at = self._record.now() if lost else 0
 
     def _without_lost_copies(self, reads):
-        """A producer that is not idempotent resends what was in doubt. Its first copy may be read, and then lost."""
+        """A producer that is not idempotent resends what was in doubt. Its first copy may be read, and then lost.
+
+        That is only where a loss was declared, and at an offset that the log lacks and the reader has not had before.
+        """
+        taken = {place for each in self._log for place in _places(each)}
         surplus = Counter(each["mark"] for each in reads) - Counter(each["mark"] for each in self._log)
         for each in reads:
             may_repeat = self.writes.get(each["mark"], {}).get("may_repeat")
-            if may_repeat and surplus[each["mark"]] and each["at"] < self._declared_at:
+            if may_repeat and surplus[each["mark"]] and each["at"] < self._lost_at and not taken & _places(each):
                 surplus[each["mark"]] -= 1
+                taken |= _places(each)
             else:
                 yield each
+
+
+def _places(read):
+    """Kinesis gives neither kind of offset."""
+    return {(read["mark"], name, read[name]) for name in ("offset", "slot_offset") if read[name] is not None}
 
 
 def _without_repeats(reads, writes):

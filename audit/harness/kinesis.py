@@ -87,13 +87,15 @@ class ShardReader:
     def stop(self):
         self._is_stopped = True
 
-    def keep_listing(self):
-        """As the KCL does. A restore gives other children to a shard whose own were born after the last catalogue."""
-        while not self._is_stopped:
-            time.sleep(3)
-            for shard in self._ask("ListShards", StreamName=self._stream).get("Shards", ()):
-                if parents := [shard[name] for name in ("ParentShardId", "AdjacentParentShardId") if name in shard]:
-                    self._begin_after(parents, shard["ShardId"])
+    def list_again(self):
+        """A restore gives other children to a shard whose own were born after the last catalogue."""
+        while not (shards := self._ask("ListShards", StreamName=self._stream).get("Shards")):
+            if self._is_stopped:
+                return
+            time.sleep(0.1)
+        for shard in shards:
+            if parents := [shard[name] for name in ("ParentShardId", "AdjacentParentShardId") if name in shard]:
+                self._begin_after(parents, shard["ShardId"])
 
     def _follow(self, shard):
         children = self._read(shard)

@@ -51,6 +51,7 @@ def _restore(s, salvages, times):
             assert s.expect("R1", reply.code == 0, "a restore succeeds", reply)
         lost = [each for each in reply.json["restored"]["lost"] if each["stream"] == STREAM]
         apis.declare([] if 2 * salvages > len(nodes) else lost)
+        apis.list_shards_again()
         _live_on(s, apis)
 
 

@@ -39,10 +39,15 @@ def _children(s, *args):
     return s.cli.call("partition", *args).json.get("children")
 
 
+def _by_key(numbers):
+    """Each key's stay in their order."""
+    return sorted(numbers, key=lambda number: number % KEYS)
+
+
 def _read_through_kinesis(s, side, count):
     got = []
     reader = kinesis.ShardReader(s, side.name, lambda _, value, __: got.append(int(value)), False, patience_s=10)
-    within(2 * PATIENCE_S, lambda: len(got) >= count)
+    within(PATIENCE_S, lambda: len(got) >= count)
     reader.stop()
     return got
 
@@ -66,9 +71,9 @@ def readers_beside_hung_reads(s):
         }
 
         def expect_all(who, read, node=node):
-            began, got = s.record.now(), sorted(read())
+            began, got = s.record.now(), _by_key(read())
             saw = (node.address, len(got), len(due), s.record.now() - began)
-            s.expect("I18", got == due, f"{who} carries on from another replica", saw)
+            s.expect("I18", got == _by_key(due), f"{who} carries on from another replica", saw)
 
         for thread in [s.record.background(expect_all, *each) for each in readers.items()]:
             thread.join()

@@ -41,6 +41,7 @@ def damaged_shared_files(s):
     assert half_way.wait(60)
     s.cluster.kill(*s.cluster.nodes)
     needed = {node: _needed_shared_files(node) for node in s.cluster.nodes}
+    s.record.add("shared files", early_producers=len(early), needed=[sorted(each) for each in needed.values()])
     s.expect("harness", all(len(each) > 1 for each in needed.values()), "stubs need shared files", [*needed.values()])
     _damage(s, damaged, needed[damaged])
     s.cluster.start(*s.cluster.nodes)
@@ -143,10 +144,13 @@ def _pour(s, number, half_way):
     producer, saved, count = run_unrecorded(s, "produce", STREAM), 0, RECORDS_PER_KEY * KEYS_EACH
 
     def feed():
-        """Made all at once, the lines would keep the harness from its readers' pipes for over a second."""
+        """Made all at once, the lines would keep the harness from its readers' pipes for over a second.
+
+        Sent as each is made, they would trickle into entries that are too small for shared files.
+        """
         with producer.stdin:
             for n in range(RECORDS_PER_KEY):
-                producer.stdin.writelines(f'{{"key": "{key}", "value": "{_value(key, n)}"}}\n' for key in keys)
+                producer.stdin.write("".join(f'{{"key": "{key}", "value": "{_value(key, n)}"}}\n' for key in keys))
                 time.sleep(0.01)  # With a backlog, large entries would bypass the shared files.
 
     s.record.background(feed)
