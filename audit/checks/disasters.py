@@ -64,7 +64,9 @@ def every_writer_carries_on_after_a_disaster(h):
 def every_reader_carries_on_after_a_disaster(h):
     """It gets the whole log, once and in order. It may also have had records that were then lost."""
     for event, _, stored in _disasters(h):
-        for reader, reads in event["reads"].items():
+        sent = {write["mark"] for write in event["writes"]}
+        for reader, reads in {**event["reads"], "the last reader": event["log"]}.items():
+            yield from (f"{reader} got {each}, which was never sent" for each in reads if each["mark"] not in sent)
             got = grouped((each for each in reads if each["mark"] in stored), "key")
             for key, due in grouped(event["log"], "key").items():
                 if [each["mark"] for each in got.get(key, [])] != [each["mark"] for each in due]:

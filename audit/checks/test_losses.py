@@ -69,7 +69,10 @@ FLAWS = {
         lambda e: write(e, 0).update(outcome="refused"),
     ],
     "every_writer_carries_on_after_a_disaster": [lambda e: write(e, 2).update(outcome="refused")],
-    "every_reader_carries_on_after_a_disaster": [lambda e: e["disaster"]["reads"]["kafka"].pop()],
+    "every_reader_carries_on_after_a_disaster": [
+        lambda e: e["disaster"]["reads"]["kafka"].pop(),
+        lambda e: e["disaster"]["reads"]["kafka"][1].update(mark=None),
+    ],
 }
 
 

@@ -54,6 +54,10 @@ class Cli:
             "kafka": [sys.executable, DRIVERS / "kafka/client.py"],
         }
 
+    def spawn_from(self, program):
+        """From now on, background clients of the command line are this build's."""
+        self._programs["cli"] = [program]
+
     def argv(self, *args):
         return [self.program, *map(str, args)]
 

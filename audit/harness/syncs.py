@@ -19,13 +19,13 @@ def fit(nodes, folder):
         node.before_start = log_cut_writes
 
 
-def behave(node, delay_ms=0, fails=False, lies_about="", writes_hang=False, reads_hang=False):
+def behave(node, delay_ms=0, fails=False, lies_about="", writes_hang=False, reads_hang=False, reads_fail=False):
     """Each sync takes from half the delay to one and a half times it, so that those of two files race.
 
     While the delay is negative, syncs hang.
     """
     with open(_orders(node), "r+b") as file:
-        file.write(struct.pack("ii16sii", delay_ms, fails, lies_about.encode(), writes_hang, reads_hang))
+        file.write(struct.pack("ii16siii", delay_ms, fails, lies_about.encode(), writes_hang, reads_hang, reads_fail))
 
 
 def log_cut_writes(node):

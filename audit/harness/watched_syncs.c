@@ -29,7 +29,7 @@ static const volatile struct {
     int32_t delay_ms;
     int32_t fails;
     char lies_about[16]; /* Syncs of files whose names begin so return at once, and are done a second later. */
-    int32_t writes_hang, reads_hang;
+    int32_t writes_hang, reads_hang, reads_fail;
 } *orders;
 static int log_file;
 
@@ -90,6 +90,7 @@ ssize_t pwrite64(int file, const void *bytes, size_t size, off64_t place) {
 
 ssize_t pread64(int file, void *bytes, size_t size, off64_t place) {
     while (orders->reads_hang) usleep(10000);
+    if (orders->reads_fail) return errno = EIO, -1;
     return syscall(SYS_pread64, file, bytes, size, place);
 }
 

@@ -111,6 +111,28 @@ def _give_up(s):
         _live_on(s, apis)
 
 
+def _give_up_while_one_is_away(s):
+    """All five lose power. One is gone for good, and another returns only after that one has been given up."""
+    note_lineage(s)
+    with Aftermath(s) as apis:
+        time.sleep(3)
+        gone, away, *others = s.random.sample(s.cluster.nodes, 5)
+        s.cluster.kill(*s.cluster.nodes)
+        for node in s.cluster.nodes:
+            memory.lose(node)
+        s.cluster.start(*others)
+        time.sleep(STUCK_S + 3)
+        s.cli.call("node", "give-up", gone.address, "--accept-loss")
+        time.sleep(LONG_S)
+        s.cluster.start(away)
+        time.sleep(LONG_S)
+        s.cli.call("node", "give-up", gone.address, "--accept-loss")
+        apis.declare([], [gone])
+        disks.wipe(gone.dir)
+        s.cluster.start(gone)
+        _live_on(s, apis)
+
+
 for name, salvages, times in (
     ("life-after-a-restore", 0, 1),
     ("life-after-two-restores", 0, 2),
@@ -122,3 +144,4 @@ for name, salvages, times in (
     )
 scenario("life-after-a-forced-seal", nodes=7, **WITH_KAFKA, epilogue=_force_and_return)(_briefly)
 scenario("life-after-giving-a-node-up", nodes=3, **WITH_KAFKA, epilogue=_give_up)(_briefly)
+scenario("giving-up-while-a-node-is-away", **WITH_KAFKA, epilogue=_give_up_while_one_is_away)(_briefly)

@@ -24,8 +24,9 @@ def _brokers(s):
     return ",".join(f"{node.host}:{KAFKA_PORT}" for node in s.running())
 
 
-def ask_kafka(s, question, topic, slots):
+def ask_kafka(s, question, topic, slots, settings=()):
     argv = [sys.executable, DRIVERS / "kafka/questions.py", _brokers(s), question, topic, str(slots)]
+    argv += map("=".join, dict(settings).items())
     saw = json.loads(subprocess.run(argv, env=s.cli.environment(), stdout=subprocess.PIPE, timeout=90).stdout)
     s.record.add("asked", question=question, saw=str(saw)[:1500])
     return saw

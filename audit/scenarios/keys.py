@@ -4,6 +4,7 @@ import re
 import time
 from datetime import datetime
 
+from checks.readers import PIPE_S
 from harness import clocks, disks
 from harness.fleet import Fleet
 from harness.record import within
@@ -150,3 +151,13 @@ def too_many_keys(s):
         _restart(s, s.victim())
     resending.join()
     fleet.record_histories(may_run_out_of_room=True)
+    newcomers = Fleet(s.cli, "newcomers", 1000, "--partitions", 3)
+    assert s.cli.call("stream", "delete", "fleet").code == 0
+    assert within(30, lambda: all(map(_has_room_for_keys, s.cluster.nodes))), "a deleted stream's keys stay"
+    time.sleep(5 + PIPE_S)
+    told = newcomers.relay(1)
+    s.expect("P8", told == {"saved": 1000}, "new keys are taken again 5 s after there is room", told)
+
+
+def _has_room_for_keys(node):
+    return node.metric("tidelog_key_table_bytes") < node.metric("tidelog_key_table_limit_bytes") / 2

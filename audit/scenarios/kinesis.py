@@ -116,7 +116,7 @@ def _reshard(rng, shards, ask_any):
     return {one["ShardId"]}, ask_any("SplitShard", ShardToSplit=one["ShardId"], NewStartingHashKey=str(middle))
 
 
-def _put_as_an_sdk(s, key, count, stop, sent):
+def _put_as_an_sdk(s, key, count, stop, sent, stream="retried"):
     """It retries a call under one id, at any node, and often gives up on an answer too soon. Its values count up."""
     rng = random.Random(f"{key} {s.random.random()}")
     while not stop.wait(0.02):
@@ -127,7 +127,7 @@ def _put_as_an_sdk(s, key, count, stop, sent):
         for attempt in itertools.count(1):
             headers = {"amz-sdk-invocation-id": call, "amz-sdk-request": f"attempt={attempt}"}
             node, patience_s = rng.choice(s.cluster.nodes), rng.choice([0.002, 0.02, 2, 2])
-            answer = ask(node, operation, patience_s, headers, StreamName="retried", **request)
+            answer = ask(node, operation, patience_s, headers, StreamName=stream, **request)
             if "__type" not in answer and not answer.get("FailedRecordCount"):
                 break
             time.sleep(0.02)
@@ -161,3 +161,70 @@ def kinesis_sdk_retries(s):
             [value for value, copies in Counter(got).items() if copies > 1][:5],
         )
         s.expect("K5", got == values, "a call that an SDK retries is stored once, in order", saw)
+
+
+@scenario()
+def kinesis_shard_counts(s):
+    """`UpdateShardCount` while records flow and nodes die, and what `ListShards`' filters then show."""
+    node, name = s.cluster.nodes[0], {"StreamName": "counted"}
+    assert "__type" not in ask(node, "CreateStream", ShardCount=2, **name)
+    stop, sent, got = threading.Event(), {f"van-{n}": [] for n in range(4)}, []
+    reader = ShardReader(s, "counted", lambda key, value, _: got.append((key, value)), subscribes=False)
+    threads = [s.record.background(_put_as_an_sdk, s, key, 4, stop, sent[key], "counted") for key in sent]
+
+    def listed(kind):
+        shards = ask(node, "ListShards", ShardFilter={"Type": kind}, **name)["Shards"]
+        ranges = sorted(
+            tuple(int(each["HashKeyRange"][f"{end}HashKey"]) for end in ("Starting", "Ending")) for each in shards
+        )
+        is_tiled = [first for first, _ in ranges] + [2**128] == [0] + [last + 1 for _, last in ranges]
+        return len(shards), is_tiled
+
+    for count in (7, 3, 16, 1, 5):
+        order = {"TargetShardCount": count, "ScalingType": "UNIFORM_SCALING", **name}
+        cut_short = s.record.background(lambda order=order: ask(node, "UpdateShardCount", **order))
+        time.sleep(s.random.uniform(0, 0.1))
+        s.cluster.kill(victim := s.victim())
+        s.cluster.start(victim)
+        cut_short.join()
+        assert within(30, lambda order=order: "__type" not in ask(node, "UpdateShardCount", **order)), order
+        saw = (listed("AT_LATEST"), listed("AT_TRIM_HORIZON"))
+        s.expect("K6", saw == ((count, True), (2, True)), "the count is reached, and both ends tile", (count, saw))
+        s.cluster.await_healthy()
+    stop.set()
+    for thread in threads:
+        thread.join()
+    within(60, lambda: len(got) >= sum(map(len, sent.values())))
+    reader.stop()
+    is_right = sorted(got, key=_key) == [(key, value) for key in sent for value in sent[key]]
+    s.expect("K1", is_right, "each saved record is read once, in its key's order", len(got))
+
+
+@scenario(nodes=3, is_long=True)
+def kinesis_throttled(s):
+    """Large records pile up at the one node that is awake, until it refuses some for throughput."""
+    assert s.cli.call("stream", "create", "piled").code == 0
+    node, *sleepers = s.random.sample(s.cluster.nodes, 3)
+    data, answers = base64.b64encode(bytes(500_000)).decode(), {}
+
+    def put(key):
+        answers[key] = ask(node, "PutRecord", 30, StreamName="piled", PartitionKey=key, Data=data)
+
+    put("first")
+    s.cluster.pause(*sleepers)
+    threads = []
+    for n in range(100):
+        threads.append(s.record.background(put, f"van-{n}"))
+        time.sleep(0.1)
+    s.cluster.resume(*sleepers)
+    for thread in threads:
+        thread.join()
+    s.cluster.await_healthy()
+    lines = s.cli.call("consume", "piled", "--until-end", is_large=True).objects
+    copies = Counter(each["key"] for each in lines if "key" in each)
+    refused = [key for key, answer in answers.items() if NOT_STORED in answer.get("__type", "")]
+    s.expect(
+        "harness", refused, "some are refused for throughput", Counter(it.get("__type") for it in answers.values())
+    )
+    wrong = [key for key, it in answers.items() if not ("SequenceNumber" in it) <= copies[key] <= (key not in refused)]
+    s.expect("K1", not wrong, "what is refused is not stored, and what is saved is stored once", wrong)

@@ -6,6 +6,7 @@ import json
 import re
 import signal
 import time
+from functools import partial
 
 from harness import disks
 from harness.record import within
@@ -49,7 +50,8 @@ def small_print(s):
         _md5_places_keys,
         _any_bytes_are_kept,
         _a_deleted_stream_ends_its_group,
-        _produce_stops_when_told,
+        partial(_produce_stops_when_told, told=signal.SIGTERM),
+        partial(_produce_stops_when_told, told=signal.SIGINT),
     ):
         question(s)
 
@@ -88,20 +90,20 @@ def _a_deleted_stream_ends_its_group(s):
     s.expect("G6", within(30, lambda: "mourners" not in s.cli.call("group", "list").out), "its group is removed")
 
 
-def _produce_stops_when_told(s):
+def _produce_stops_when_told(s, told):
     """Its last line is in doubt, for no node answers."""
-    s.cli.call("stream", "create", "halted")
-    producer = s.cli.spawn("bystander", "produce", "halted")
+    s.cli.call("stream", "create", stream := f"halted-{told.value}")
+    producer = s.cli.spawn("bystander", "produce", stream)
     producer.send([{"key": "van-7", "value": "first"}])
     assert within(30, lambda: producer.lines_received)
     s.cluster.pause(*s.cluster.nodes)
     producer.send([{"key": "van-7", "value": "second"}])
     time.sleep(1)
-    producer.signal(signal.SIGTERM)
+    producer.signal(told)
     ended = producer.exits_within(LAST_ANSWERS_S + 1)
     s.cluster.resume(*s.cluster.nodes)
     saw = (ended, producer.code, producer.lines_received)
-    s.expect("I17", saw == (True, 1, 2), "on SIGTERM, produce answers all that it sent and exits with 1", saw)
+    s.expect("I17", saw == (True, 1, 2), f"on {told.name}, produce answers all that it sent and exits with 1", saw)
 
 
 @scenario(nodes=3, secured=True)

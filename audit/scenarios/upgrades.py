@@ -1,14 +1,17 @@
 """Restarts that wait for nothing but `node safe-to-stop`, with one build or two. Kafka's clients are there too."""
 
 import time
+from functools import partial
 
 from harness import disks
 from harness.record import within
 from harness.stage import scenario
 from harness.topic import Topic, open_kafka_ports
 
-from .crashes import LONG_S
+from .crashes import LONG_S, kills_and_pauses
 from .kafka import WITH_KAFKA
+from .restores import _restore, _salvage, let_the_store_fall_behind, wipe_all
+from .store import WITH_A_STORE, _expect_to_catch_up, await_releases
 
 
 def _is_safe(s, node, *flags):
@@ -86,3 +89,43 @@ def rolling_upgrade(s):
         _restart(s, others)
         s.cluster.await_healthy()
         s.expect("U3", s.cluster.status()["version"] == version + 1, "the new version lasts")
+
+
+def _upgrade_all(s):
+    version = s.cluster.status()["version"]
+    _restart(s, s.cluster.nodes)
+    s.cluster.await_healthy()
+    s.expect("U3", (reply := s.cli.call("upgrade", "--to", version + 1)).code == 0, "the version is raised", reply)
+
+
+def _with_older_clients(s):
+    _begin_with_the_previous_build(s)
+    s.cli.spawn_from(s.previous)
+
+
+@scenario(prepare=_with_older_clients, needs_previous=True, is_long=True)
+def older_clients(s):
+    """The whole load is the previous build's, through an upgrade and the faults that follow."""
+    _upgrade_all(s)
+    kills_and_pauses(s)
+
+
+def _upgrade_with_a_store(s):
+    """The store has objects and catalogues of both versions, and fails meanwhile."""
+    await_releases(s)
+    with s.store.failing("erratic"):
+        _restart(s, s.cluster.nodes)
+        _restart(s, s.cluster.nodes, s.previous)
+    _upgrade_all(s)
+    _expect_to_catch_up(s)
+    s.traffic.read_everything()
+    let_the_store_fall_behind(s)
+
+
+FROM_THE_PREVIOUS = {"prepare": _begin_with_the_previous_build, "needs_previous": True, **WITH_A_STORE}
+for name, script, lose in (
+    ("upgrade-with-a-store", _upgrade_with_a_store, wipe_all),
+    ("restore-of-an-older-cluster", let_the_store_fall_behind, wipe_all),
+    ("salvage-of-an-older-cluster", let_the_store_fall_behind, _salvage),
+):
+    scenario(name, **FROM_THE_PREVIOUS, epilogue=partial(_restore, lose=lose))(script)

@@ -1,12 +1,17 @@
-"""Single questions through confluent-kafka. It takes brokers, a question, a topic and its slots. See ../README.md."""
+"""Single questions through confluent-kafka. See ../README.md.
+
+It takes brokers, a question, a topic, its slots, and any settings.
+"""
 
 import json
 import sys
 import time
 
 from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource
 
 BROKERS, QUESTION, TOPIC, SLOTS = {"bootstrap.servers": sys.argv[1], "log_level": 0}, *sys.argv[2:4], int(sys.argv[4])
+BROKERS |= dict(each.split("=", 1) for each in sys.argv[5:])
 
 
 def send(records, **settings):
@@ -15,7 +20,7 @@ def send(records, **settings):
     for key, value in records:
         producer.produce(TOPIC, value, key, on_delivery=lambda error, _: errors.append(error))
     producer.flush(15)
-    return errors.count(None)
+    return sum(error is None for error in errors)
 
 
 def consumer(**settings):
@@ -81,6 +86,24 @@ def commit_from_outside():
     except KafkaException:
         pass
     return {"offset": member.committed([TopicPartition(TOPIC, 0)], 10)[0].offset}
+
+
+def committed():
+    return {"offset": consumer().committed([TopicPartition(TOPIC, 0)], 10)[0].offset}
+
+
+def rights():
+    """Whether it could do what each right allows."""
+    admin = AdminClient(BROKERS)
+    setting = ConfigEntry("retention.ms", "86400000", incremental_operation=AlterConfigOpType.SET)
+    (change,) = admin.incremental_alter_configs(
+        [ConfigResource("topic", TOPIC, incremental_configs=[setting])]
+    ).values()
+    return {
+        "admin": change.exception(20) is None,
+        "produce": send([("kafka", "0")]) == 1,
+        "consume": bool(to_the_end()["records"]),
+    }
 
 
 print(json.dumps(globals()[QUESTION]()))
