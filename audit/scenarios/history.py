@@ -57,6 +57,7 @@ def readers_beside_hung_reads(s):
     """One node's disk hangs in its reads alone. All nodes restart first, to empty their caches."""
     side = Side(s, "past", "--slots", 4, "--partitions", 1)
     due = _split_and_merge(s, side, cycles=4, count=200)
+    due += side.save(2000, size=2000)  # So that the open partition, too, must be read from the disk.
     for node in s.cluster.nodes:
         s.cluster.kill(*s.cluster.nodes)
         s.cluster.start(*s.cluster.nodes)

@@ -1,6 +1,7 @@
 """Files that fail, rot or vanish beneath a running node, and damage that every replica shares."""
 
 import time
+from functools import partial
 
 from harness import disks, sealed, syncs
 from harness.record import within
@@ -70,17 +71,17 @@ def rot_that_nobody_reads(s):
     side.read()
 
 
-@scenario(nodes=3, is_long=True)
-def files_deleted_beneath_a_node(s):
-    """Each kind in turn. Once it is healthy again, that node restarts and another loses its disk."""
+def _delete_beneath_a_node(s, kinds):
+    """Once it is healthy again, that node restarts and another loses its disk."""
     side = _with_history(s)
-    for kind in ("sealed", "segment", "wal", "manifest"):
+    for kind in kinds:
         node, other, _ = s.random.sample(s.cluster.nodes, 3)
         s.cluster.note(f"its {kind} files are deleted", impaired=[node])
         for path in list(node.dir.glob(f"{kind}-*")):
             path.unlink(missing_ok=True)
         time.sleep(LONG_S)
-        s.cluster.await_healthy()
+        if node.process.poll() is None:
+            s.cluster.await_healthy()
         s.cluster.kill(node)
         s.cluster.start(node)
         s.cluster.await_healthy()
@@ -91,6 +92,10 @@ def files_deleted_beneath_a_node(s):
         side.save(100)
         side.read()
     s.compare_files(side.name)
+
+
+for name, kinds in (("partitions", ("sealed", "segment")), ("logs", ("wal", "manifest"))):
+    scenario(f"{name}-deleted-beneath-a-node", nodes=3, is_long=True)(partial(_delete_beneath_a_node, kinds=kinds))
 
 
 def _damage_every_log(s):

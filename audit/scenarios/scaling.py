@@ -184,4 +184,6 @@ def _expect_runs(s, promise, stream, runs):
     for line in map(json.loads, run_unrecorded(s, "consume", stream, "--until-end").stdout):
         if "key" in line:
             numbers.setdefault(line["key"], []).append(int(line["value"].partition(" ")[0]))
+    flawed = [key for key, its in numbers.items() if its != runs[0][: len(its)]]
+    s.expect(promise, not flawed, "no key has a gap or a repeat, even if its producer was stopped", flawed[:5])
     s.expect(promise, list(numbers.values()) == runs, "each record is stored once, in order", f"{len(numbers)} keys")
