@@ -282,6 +282,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A revoked credential kept its connections](bugs/a-revoked-credential-kept-its-connections.md)
   - [A slow member was given the same batch for ever](bugs/a-slow-member-repeated-its-batches.md)
   - [A slow or failing store stopped readers that it need not have](bugs/a-slow-or-failing-store-stopped-readers.md)
+  - [A missing page of the map withheld records that came before it](bugs/a-missing-page-withheld-earlier-records.md)
   - [An idempotent batch was stored twice, and Java was told that a saved one had failed](bugs/idempotent-batches-were-forgotten-too-soon.md)
   - [An old disk voted, and saved records were lost](bugs/an-old-disk-voted.md)
   - [Another website could use an `--insecure` node](bugs/another-site-used-an-insecure-node.md)
@@ -315,6 +316,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [One lost disk and one moved folder ended a cluster](bugs/one-lost-disk-ended-a-cluster.md)
   - [One node without its zone made every partition roll for ever](bugs/a-machine-in-two-zones-rolled-for-ever.md)
   - [One node's fault, or one flipped bit, stopped archiving for good](bugs/one-fault-stopped-archiving-for-good.md)
+  - [A restore emptied all that followed a lost partition](bugs/a-restore-emptied-all-that-followed-a-lost-partition.md)
   - [One record in doubt stopped every stale producer on its connection](bugs/one-record-in-doubt-stopped-its-siblings.md)
   - [One stream's reader froze the cluster, and restarts replayed it](bugs/one-reader-froze-the-cluster.md)
   - [One writer could have another's records dropped](bugs/producer-ids-could-be-forged.md)

@@ -26,3 +26,18 @@ and the jump began after it. No page now begins until the leader has added to th
 
 Ordinary maintenance left no cluster stuck in silence. With real processes, one of release 0.2 was upgraded, copied for a drill, moved a node at a time, restarted, and moved whole and told to take over. Scenarios replace
 all the founders, and move every folder while the store is down. None needed the command.
+
+## Why an undeclared clone cannot be kept from deleting
+
+Take two runs. In one, a cluster loses power, starts again, and is told to delete a stream. In the other, the same disks are cloned, and the clone is started and told the same, while the original stays off.
+Every node reads the same disk, flags, messages and store in both, so it does the same in both. The first must delete the objects in the end. So the second does. Only something from outside can tell them apart:
+an operator's word, or credentials that cannot write.
+
+| tried on paper | why not |
+|---|---|
+| After every start of the whole cluster, delete nothing older until an operator says that it is the real one | Any loss of power would then stop retention, and keep deleted streams, until somebody came. |
+| The same, for a week instead | A drill may run for longer, so it only moves the loss. And every real cluster would keep a deleted stream for that week. |
+| Move objects to a bin, and delete them later | The same, with a copy of every byte that expires. A bucket's versioning is that bin, and the owner chooses how long it keeps things. |
+
+What can be promised is that nothing else is harmed. A clone never writes over an object that the original's map names, so the deleted versions are all that is needed:
+`history_that_a_clone_has_deleted_is_served_again_once_its_objects_are_put_back`.

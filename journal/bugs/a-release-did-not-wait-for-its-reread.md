@@ -17,4 +17,4 @@ Test: `an_object_whose_reads_always_fail_holds_up_no_other_release`.
 **Rejected.** Uploading an unreadable object again would take it out of the catalogue, though the fault may be the leader's alone. Having holders do the rereading
 would lift the limit. But a holder may see another store than the one that has the catalogues, which is how files were once lost.
 
-**A second reader** read this, and found no way to a release without a reread. The first test's retention went from 40 s to 60 s with its wait, so that no partition is released before it is damaged. It is as strict.
+**A second reader** read this, and found no way to a release without a reread. The first test's retention and wait had been raised by 20 s. It passes without that, so they are as they first were.

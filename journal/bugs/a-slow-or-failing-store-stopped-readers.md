@@ -16,9 +16,7 @@ Test: `a_search_for_a_recent_time_needs_no_page_of_the_map`.
 again from below whenever it had overshot, which took over 15 s in one seed of 30.
 Test: `a_kafka_consumer_finds_its_recent_offsets_without_the_pages_of_the_map`.
 
-**Still open.** A reader fails as soon as a listing touches a missing page, which may be before it has read all that comes first.
-Listings go by id, and one partition that was open for long gives a late page a low id. Leaving that page out of a listing was rejected: whoever asks for the next ids would skip its partitions in silence.
-A fix needs a listing in the order of seals, a partition that can be read without its children, and a reader that puts its error off.
+[A missing page withheld records that came before it](a-missing-page-withheld-earlier-records.md), too.
 
 ## Two more, from the audit
 
@@ -33,6 +31,6 @@ A fix needs a listing in the order of seals, a partition that can be read withou
 
 - **A start by time could skip records in silence.** It passed pages by the date of their last seal, which is the controller's, where records have their leaders' dates. The map now keeps the latest of both for each page,
   at about 12 bytes. A page from before version 3 has no such date, and is passed only on the way to one that has. Test: `a_search_for_a_time_skips_no_page_whose_records_are_dated_after_its_seal`.
-- The test of a store that hangs had gone from pages of 1 to pages of 40 after it failed. Pages of 1 pass on 40 seeds, and are back, with other choices of the node.
+- The test of a store that hangs had gone from pages of 1 to pages of 40 after it failed. Pages of 1 pass on 40 seeds, and are back, with other choices of the node, and with and without a rest before the fault.
 - **Still open.** If the entry node is the metadata leader, and its store hangs, a listing has nowhere to go until it hands over, after six catalogues. Sending the client away would make all clients hop from node to node
   whenever the whole store is down. A fix needs the controller to pass the listing to a node that reports no error. Test: `known_issue_a_reader_waits_for_pages_at_a_metadata_leader_whose_store_hangs`.

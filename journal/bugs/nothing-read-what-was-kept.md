@@ -18,7 +18,7 @@ later than the map. The restore now names such children too. Test: `a_restored_c
 **And a leak,** in seeds 770000677 and 770002307. A restore that lost its race for the store left its note of where the map ended, and the sweep went by that too, so objects outlived their retention.
 From cluster version 3 on the map says which note counts. Test: `a_restore_that_is_tried_again_keeps_nothing_for_its_first_try`.
 
-The random search also restored clusters that had yet to write a catalogue, and failed when that was rightly refused (seeds 2561 and 13084). It now waits for the first.
+The random search also restored clusters that had yet to write a catalogue, and failed when that was rightly refused (seeds 2561 and 13084). It now waits for the first, and what is archived meanwhile is due too.
 
 **A second reader** found two faults.
 

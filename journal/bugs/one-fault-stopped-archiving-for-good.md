@@ -17,7 +17,4 @@ Going by the catalogue before was rejected. The damaged one may be a restore's c
 Nothing after it is archived until a holder returns, or `partition force-seal` gives it up. That is refused for the first 15 s or so, and `status` did not mention it. It now does:
 `the_status_says_how_to_get_archiving_past_a_partition_that_is_lost`. Once it is given up, archiving goes on and a restore has all that follows.
 
-A restore that comes first still empties the partitions after it, and lists them as lost. Keeping them would give keys a gap that nobody had accepted, where a restore promises a prefix.
-Their objects stay, and `tidelog dump` reads them.
-
-**A second reader** added `known_issue_a_restore_empties_all_that_follows_a_partition_that_was_lost_and_not_given_up`, which also sees that the objects stay. A fix needs a way to accept that gap at the restore.
+A restore that came first [emptied the partitions after it](a-restore-emptied-all-that-followed-a-lost-partition.md).

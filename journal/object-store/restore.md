@@ -17,6 +17,7 @@ So `Map::restored` is the forced seal's own code: settle the intents, end each p
 then cost almost nothing, since it only supplies the logs. A partition counts as whole if a majority of its folders were salvaged intact.
 A reshard that was under way [needs more than that](../bugs/a-restore-believed-old-folders.md#four-more-staged-by-hand).
 If it is not whole its records are kept, and its descendants are emptied, so that each key has a prefix.
+The exception is [a sealed partition that has lost every copy](../bugs/a-restore-emptied-all-that-followed-a-lost-partition.md).
 
 ## The claim is the restored catalogue
 

@@ -32,6 +32,10 @@ pub(crate) fn look_up(map: &Map, request: &Request, pages: &mut dyn Pages) -> Re
             let page = map.lineage(from, (*after, page_length(from.range)), pages)?.map(Response::Lineage);
             or_missing(page, Refusal::UnknownStream(format!("#{}", from.stream)))
         }
+        Request::EarlierLineage(from, after) => {
+            let page = map.earlier_lineage(from, (*after, page_length(from.range)), pages)?;
+            or_missing(page.map(Response::Lineage), Refusal::UnknownStream(format!("#{}", from.stream)))
+        }
         Request::PastPages(stream, range, time) => {
             Lookup::Found(Response::PastPages(map.past_pages(*stream, *range, *time)))
         }

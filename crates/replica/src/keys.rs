@@ -95,6 +95,11 @@ impl<'a> Row<'a> {
         Self { span: Span { may_jump: true, ..self.span }, ..self }
     }
 
+    /// The same, where any of its numbers may be of a record that is lost. None is stored again, or called saved.
+    pub fn after_a_gap(self) -> Self {
+        Self { span: Span { first: self.span.last.saturating_add(1), has_jumped: true, ..self.span }, ..self }
+    }
+
     pub fn bytes(&self) -> usize {
         HEADER_BYTES + self.key.len()
     }

@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
-use tidelog_protocol::{HashRange, codec};
+use tidelog_protocol::{HashRange, RangeMap, codec};
 
 use crate::Spec;
 use crate::keys::Row;
@@ -20,9 +20,20 @@ use crate::state::{Command, State};
 /// No row begins like this, since no key is that long.
 const SLOTS_FOLLOW: [u8; 22] = [0xff; 22];
 
+/// The tables in one ancestor's file.
+#[derive(Clone)]
+pub struct Tables {
+    /// That ancestor's hashes.
+    pub range: HashRange,
+    /// Those for which the tables may count records of a partition that has been given up.
+    pub overcounted: RangeMap<bool>,
+    /// As they are in the file.
+    pub bytes: Bytes,
+}
+
 /// What a leader has yet to put in its log.
 pub(crate) struct Legacy {
-    keys: VecDeque<Bytes>,
+    keys: VecDeque<(Bytes, RangeMap<bool>)>,
     slots: Vec<SlotRows>,
     may_follow_a_loss: bool,
     is_done: bool,
@@ -52,10 +63,9 @@ impl State {
 }
 
 impl Legacy {
-    /// Each of `tables` comes with the hashes of the ancestor that left it.
-    pub fn new(spec: &Spec, tables: Vec<(HashRange, Bytes)>, piece_bytes: usize) -> Self {
+    pub fn new(spec: &Spec, tables: Vec<Tables>, piece_bytes: usize) -> Self {
         let (mut keys, mut slots) = (VecDeque::new(), Vec::new());
-        for (range, mut bytes) in tables {
+        for Tables { range, overcounted, mut bytes } in tables {
             let mut rest = &bytes[..];
             while let Some(row) = Row::parse(rest).filter(|_| !rest.starts_with(&SLOTS_FOLLOW)) {
                 rest = &rest[row.bytes()..];
@@ -64,11 +74,14 @@ impl Legacy {
                 let (mut table, step) =
                     (SlotTable::new(spec.slots_within(range), 0), piece_bytes / SlotTable::ROW_BYTES + 1);
                 table.inherit(&rows);
-                let piece = |first| table.rows_for(spec.slots_within(spec.range), first..first + step);
-                slots.extend((0..=table.row_count()).step_by(step).map(piece));
+                // A producer's row would call a lost batch saved. Without one it is forgotten, as after any loss.
+                let count = if overcounted.ranges().next().is_some() { 0 } else { table.row_count() };
+                let piece =
+                    |first| table.rows_for(spec.slots_within(spec.range), first..count.min(first + step));
+                slots.extend((0..=count).step_by(step).map(piece));
             }
             bytes.truncate(bytes.len() - rest.len());
-            keys.push_back(bytes);
+            keys.push_back((bytes, overcounted));
         }
         Self {
             keys,
@@ -84,12 +97,14 @@ impl Legacy {
             return None;
         }
         let (mut rows, mut scanned_bytes) = (Vec::new(), 0);
-        while let Some(keys) = self.keys.front_mut().filter(|_| scanned_bytes < piece_bytes) {
+        while let Some((keys, overcounted)) = self.keys.front_mut().filter(|_| scanned_bytes < piece_bytes) {
             let Some(row) = Row::parse(keys) else {
                 self.keys.pop_front();
                 continue;
             };
-            if spec.range.contains(spec.hash.hash(row.key)) {
+            let hash = spec.hash.hash(row.key);
+            if spec.range.contains(hash) {
+                let row = if *overcounted.get(hash) { row.after_a_gap() } else { row };
                 if self.may_follow_a_loss { row.after_a_loss() } else { row }.write(&mut rows);
             }
             let bytes = row.bytes();

@@ -26,6 +26,7 @@ mod state;
 mod surviving_log;
 
 pub use feeds::{Feeds, Source, Supply};
+pub use legacy::Tables;
 pub use load::Load;
 pub use replica::{Backlog, FULL_ENTRY_BYTES, Replica};
 pub use request::{Answer, Effect, PartitionRequest, Question, Task};

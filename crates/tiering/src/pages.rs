@@ -6,6 +6,7 @@ use std::sync::Arc;
 use tidelog_control::{Attempt, MapPage, Pages, Unloaded};
 use tidelog_storage::Cache;
 
+use crate::bad_objects::BadObjects;
 use crate::job::Jobs;
 use crate::{Bucket, Error, Name, record};
 
@@ -32,6 +33,7 @@ pub type Pinned = BTreeMap<Attempt, Arc<MapPage>>;
 /// The pages at hand for one try at a question. Asking for any other has it fetched.
 pub struct Lookup<'a> {
     pub(crate) cache: &'a mut PageCache,
+    pub(crate) bad_objects: &'a BadObjects,
     /// Those that the question has needed, in this try and in earlier ones.
     pub pinned: Pinned,
     /// Why the page that it gave up for has just failed to come.
@@ -75,6 +77,10 @@ impl Pages for Lookup<'_> {
             }
         }
         Err(Unloaded(attempt))
+    }
+
+    fn is_bad(&self, page: Attempt) -> bool {
+        self.bad_objects.has(Name::Page(page))
     }
 }
 

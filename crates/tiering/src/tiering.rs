@@ -193,7 +193,7 @@ impl Tiering {
 
     /// The pages of the map that are at hand, for one question.
     pub fn pages(&mut self) -> Lookup<'_> {
-        Lookup { cache: &mut self.pages, pinned: Pinned::new(), error: None }
+        Lookup { cache: &mut self.pages, bad_objects: &self.bad_objects, pinned: Pinned::new(), error: None }
     }
 
     /// Whether the last try to fetch a page found it missing or damaged.

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Refusal;
-use tidelog_protocol::{BootId, ClusterId, NodeId, PartitionId, StreamId, Timestamp};
+use tidelog_protocol::{BootId, ClusterId, NodeId, Partition, PartitionId, StreamId, Timestamp};
 
 use super::pages::Paging;
 use super::{Entry, Map};
@@ -228,11 +228,15 @@ impl Map {
         }
     }
 
-    fn forget_object(&mut self, (id, attempt): (PartitionId, Attempt)) {
-        // Without a holder, the one hope is that someone puts the object back.
+    pub(super) fn has_live_holder(&self, partition: &Partition) -> bool {
         let is_there =
             |id: &NodeId| !self.silent.contains(id) && self.node(*id).is_some_and(|it| !it.superseded);
-        let is_held = self.entry(id).is_some_and(|entry| entry.partition.replicas.iter().any(is_there));
+        partition.replicas.iter().any(is_there)
+    }
+
+    fn forget_object(&mut self, (id, attempt): (PartitionId, Attempt)) {
+        // Without a holder, the one hope is that someone puts the object back.
+        let is_held = self.entry(id).is_some_and(|entry| self.has_live_holder(&entry.partition));
         let is_named = |entry: &&mut Box<Entry>| entry.object.is_some_and(|it| it.attempt == attempt);
         if let Some(entry) = self.partitions.get_mut(&id).filter(is_named).filter(|_| is_held) {
             (entry.object, entry.is_archived) = (None, false);

@@ -6,7 +6,7 @@ use tidelog_protocol::{Checkpoint, Digest, Located, Member, Partition, Partition
 use super::lineage::is_unread;
 use super::listing::Listing;
 use super::progress::Progress;
-use super::{Map, NodeInfo, Paged, Pages, Standing, Unloaded};
+use super::{Attempt, Map, NodeInfo, Paged, Pages, Standing, Unloaded};
 
 /// The most routes that a redirect gives for ranges other than its own.
 const MAX_ROUTES: usize = 512;
@@ -95,15 +95,41 @@ impl Map {
     pub fn lineage(
         &self,
         from: &Checkpoint,
+        window: (PartitionId, usize),
+        pages: &mut dyn Pages,
+    ) -> Result<Option<LineagePage>, Unloaded> {
+        self.lineage_before(None, from, window, pages)
+    }
+
+    /// The same, but only of those that were sealed before the first bad page that the reader needs. Parents are sealed
+    /// before their children, so each hash still has the beginning of its chain, or none of it.
+    pub fn earlier_lineage(
+        &self,
+        from: &Checkpoint,
+        window: (PartitionId, usize),
+        pages: &mut dyn Pages,
+    ) -> Result<Option<LineagePage>, Unloaded> {
+        let (mut summaries, progress) =
+            (self.lineage_of(from.stream).into_iter().flat_map(|it| &it.pages), Progress::of(from));
+        let bad = summaries.find(|page| pages.is_bad(page.attempt) && page.has_unread(&progress));
+        self.lineage_before(bad.map(|page| page.attempt), from, window, pages)
+    }
+
+    fn lineage_before(
+        &self,
+        page: Option<Attempt>,
+        from: &Checkpoint,
         (after, limit): (PartitionId, usize),
         pages: &mut dyn Pages,
     ) -> Result<Option<LineagePage>, Unloaded> {
         let Some(lineage) = self.streams.get(&from.stream) else { return Ok(None) };
         let from = &Progress::of(from);
-        let unread = lineage.unread(from, after).filter_map(|id| self.entry(id));
+        let unread =
+            lineage.unread(from, after).take_while(|_| page.is_none()).filter_map(|id| self.entry(id));
         let mut listing = Listing::new(after, limit, unread.map(Paged::from));
         let is_wanted = |it: &Partition| it.ending.is_some_and(|end| is_unread(it.range, end.offset, from));
-        listing.merge(lineage.pages.iter().filter(|page| page.has_unread(from)), is_wanted, pages)?;
+        let earlier = lineage.pages.iter().take_while(|it| Some(it.attempt) != page);
+        listing.merge(earlier.filter(|it| it.has_unread(from)), is_wanted, pages)?;
         Ok(Some(LineagePage {
             partitions: listing.found.iter().map(|it| self.locate(&it.partition)).collect(),
             more: listing.more,

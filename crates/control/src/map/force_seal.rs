@@ -132,6 +132,7 @@ impl Map {
         entry.holders_since = self.index;
         self.archive.uploads.remove(&id);
         self.forcing.condemn(id);
+        self.note_gap(id);
         holders.iter().for_each(|node| self.add_holder(id, *node, applied));
         applied.touched.push(id);
         Ok(())

@@ -18,6 +18,8 @@ pub(super) struct Heirs {
     pub lossless: BTreeSet<PartitionId>,
     /// The hashes over which any other has ever opened.
     pub lossy: BTreeMap<StreamId, RangeMap<bool>>,
+    /// Where a sealed partition has been given up, the highest id that there was by then.
+    pub gaps: BTreeMap<StreamId, RangeMap<u64>>,
 }
 
 impl Map {
@@ -44,6 +46,22 @@ impl Map {
         {
             self.safeguards.heirs.lossy.entry(stream).or_default().set(range, true);
         }
+    }
+
+    /// A sealed partition has lost its records, which the tables of its descendants go on counting.
+    pub(super) fn note_gap(&mut self, id: PartitionId) {
+        if self.has_safeguards()
+            && let Some(&Partition { stream, range, .. }) = self.entry(id).map(|entry| &entry.partition)
+        {
+            self.safeguards.heirs.gaps.entry(stream).or_default().raise(range, self.last_partition.0);
+        }
+    }
+
+    /// The hashes for which a partition's tables may count records that the log lacks.
+    pub fn overcounted_hashes(&self, partition: &Partition) -> RangeMap<bool> {
+        let gaps = self.safeguards.heirs.gaps.get(&partition.stream).into_iter();
+        let runs = gaps.flat_map(|gaps| gaps.within(partition.range));
+        runs.filter(|(_, last)| partition.id.0 <= **last).map(|(run, _)| run).collect()
     }
 
     /// Whether the file of a partition that was sealed by force has its slots' table too. All its holders must agree.

@@ -39,6 +39,11 @@ pub struct Paged {
 pub trait Pages {
     /// The page that this attempt wrote.
     fn get(&mut self, page: Attempt) -> Result<Arc<MapPage>, Unloaded>;
+
+    /// Whether it has been found missing or damaged.
+    fn is_bad(&self, _page: Attempt) -> bool {
+        false
+    }
 }
 
 /// The answer is in this page, which has to be fetched first.

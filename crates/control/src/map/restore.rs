@@ -4,6 +4,9 @@
 //! the lineage and loses its records, and so does all that follows it, so that each key keeps a prefix. Fresh
 //! partitions then open over the same hashes.
 //!
+//! The exception is a sealed partition that has lost every copy. The old cluster may have gone on past it for days, so it
+//! is given up alone, and leaves a gap.
+//!
 //! The old cluster went on after its last catalogue, and may be running still. So offsets, ids, attempts and
 //! groups' fences all jump by [`JUMP`]: none is used twice, and old checkpoints stay valid.
 
@@ -12,7 +15,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, Commits, Loss};
-use tidelog_protocol::{Ending, Intent, PartitionId, Timestamp};
+use tidelog_protocol::{Ending, Intent, PartitionId, Timestamp, marks};
 
 use super::reshard::participants;
 use super::salvage::{Completeness, Folder, Salvage, Salvaged};
@@ -106,6 +109,14 @@ impl Map {
         let unpublished: BTreeMap<_, _> = (open.chain(settled.iter().flat_map(Intent::parents)))
             .map(|id| (id, salvage.completeness(id, self, settled)))
             .collect();
+        let unarchived = self.partitions.values().filter(|entry| !entry.is_archived);
+        let beyond_hope: BTreeSet<_> = unarchived
+            .map(|entry| &entry.partition)
+            .filter(|it| !unpublished.contains_key(&it.id))
+            .filter(|it| salvage.has_logs() || !self.has_live_holder(it))
+            .map(|it| it.id)
+            .collect();
+        let mut gaps = Vec::new();
         for entry in self.partitions.values_mut().filter(|entry| !entry.is_archived) {
             let (id, Some(lineage)) = (entry.partition.id, self.streams.get_mut(&entry.partition.stream))
             else {
@@ -115,14 +126,18 @@ impl Map {
             let logs = salvage.logs(id);
             let kept = stored(entry, &logs).filter(|_| short_parents == 0);
             let ending = kept.map_or(Ending::empty_at(entry.partition.start), |(ending, _)| ending);
+            let is_empty = entry.partition.ending.is_some_and(|it| it.offset == entry.partition.start);
             let completeness = match unpublished.get(&id) {
                 _ if short_parents > 0 => Completeness::MayBeShort,
                 Some(completeness) => *completeness,
-                None if kept.is_some() => Completeness::Whole,
+                None if kept.is_some() || is_empty => Completeness::Whole,
                 None => Completeness::MayBeShort,
             };
             let is_whole = completeness != Completeness::MayBeShort;
-            if !is_whole {
+            if !is_whole && short_parents == 0 && beyond_hope.contains(&id) {
+                marks::reached("a restore went past a partition that had lost every copy");
+                gaps.push(id);
+            } else if !is_whole {
                 cut_short.insert(id);
             }
             // The loss of a partition whose parents were all cut short has been told with theirs.
@@ -143,6 +158,7 @@ impl Map {
                 None => endings.push((id, ending)),
             }
         }
+        gaps.into_iter().for_each(|id| self.note_gap(id));
         (endings, losses)
     }
 

@@ -12,7 +12,7 @@ pub(super) fn check(request: &Request) -> Result<(), Refusal> {
     let limit = match request {
         // Their coordinator has limits of its own, and answers in each kind of group's own terms.
         Request::Group(_) | Request::Lifeline(..) => return Ok(()),
-        Request::Lineage { .. } => MAX_CHECKPOINT_BYTES,
+        Request::Lineage { .. } | Request::EarlierLineage(..) => MAX_CHECKPOINT_BYTES,
         _ => MAX_BYTES,
     };
     let too_large = || Refusal::Invalid(format!("such a request is at most {} KiB", limit >> 10));

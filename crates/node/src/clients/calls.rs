@@ -87,6 +87,7 @@ impl Clients {
                 self.answer_from_own_map(Listing::new(call, request), map, cx)
             }
             Request::Lineage { .. }
+            | Request::EarlierLineage(..)
             | Request::PastPages(..)
             | Request::History { .. }
             | Request::LeftOut { .. } => self.listings.enqueue(Listing::new(call, request)),

@@ -136,10 +136,9 @@ impl MetadataHost {
             let reply = match found {
                 Ok(Lookup::Found(response)) => Ok(response),
                 Ok(Lookup::Missing(refusal)) => Err(refusal),
-                Err(Unloaded(page)) if cx.tiering.is_bad(page) => Err(Refusal::Invalid(format!(
-                    "some history cannot be listed: the object {} is missing or damaged",
-                    Name::Page(page)
-                ))),
+                Err(Unloaded(page)) if cx.tiering.is_bad(page) => {
+                    Err(Refusal::bad_page(Name::Page(page), map.has_safeguards()))
+                }
                 Err(_) if let Some(error) = error => {
                     Err(Refusal::Unavailable(format!("the object store is failing: {error}")))
                 }

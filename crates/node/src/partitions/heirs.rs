@@ -9,7 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::timing::{REQUEST_TIMEOUT, RETRY};
-use tidelog_protocol::{HashRange, Instant, NodeId, PartitionId, marks};
+use tidelog_protocol::{Instant, NodeId, PartitionId, marks};
+use tidelog_replica::Tables;
 use tidelog_storage::Unavailable;
 use tidelog_tiering::{Error, Stored};
 
@@ -94,7 +95,7 @@ impl Gathering {
         last_ticket: &mut u64,
         map: &Map,
         cx: &mut Context,
-    ) -> Option<Vec<(HashRange, Bytes)>> {
+    ) -> Option<Vec<Tables>> {
         let now = cx.now.instant;
         self.ask_at = now + REQUEST_TIMEOUT.min(RETRY * (2 << self.tries.min(8)));
         let (Standing::Open(partition) | Standing::Sealed(partition)) = map.standing(heir) else {
@@ -103,12 +104,11 @@ impl Gathering {
         let ancestors = map.testators(partition, &mut cx.tiering.pages()).ok()?;
         let Some((ancestor, object)) = ancestors.iter().find(|(it, _)| !self.tables.contains_key(&it.id))
         else {
-            return Some(
-                ancestors
-                    .iter()
-                    .filter_map(|(it, _)| Some((it.range, self.tables.remove(&it.id)?)))
-                    .collect(),
-            );
+            let tables = ancestors.iter().filter_map(|(it, _)| {
+                let bytes = self.tables.remove(&it.id)?;
+                Some(Tables { range: it.range, overcounted: map.overcounted_hashes(it), bytes })
+            });
+            return Some(tables.collect());
         };
         self.wanted.take_if(|(part, _)| part.ancestor != ancestor.id);
         let first = TablePart { heir, ancestor: ancestor.id, piece: 0 };

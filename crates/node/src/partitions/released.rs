@@ -28,16 +28,17 @@ pub(super) fn succession(
     map: &Map,
     tiering: &mut Tiering,
 ) -> Result<(Offset, Succession), Supply> {
-    let mut pages = tiering.pages();
+    let (mut pages, mut offsets) = (tiering.pages(), 0..0);
     let found = map.recall(id, &mut pages).and_then(|recalled| {
         let Some((partition, _)) = recalled else { return Ok(None) };
+        offsets = partition.start..partition.ending.map_or(0, |ending| ending.offset);
         Ok(map.succession(&partition, &mut pages)?.map(|succession| (partition.start, succession)))
     });
     match (found, pages.error) {
         (Ok(found), _) => found.ok_or(Supply::Absent),
         (Err(_), None) => Err(Supply::Fetching),
         (Err(_), Some(error)) => {
-            Err(error.bad_object().map_or(Supply::Absent, |it| Supply::BadObject(it.into())))
+            Err(error.bad_object().map_or(Supply::Absent, |it| Supply::BadObject(offsets, it.into())))
         }
     }
 }

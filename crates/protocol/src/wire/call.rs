@@ -107,6 +107,9 @@ pub enum Request {
     /// A place in a stream that is past the pages of the map that have nothing from this time on. From
     /// [`Version::SAFEGUARDS`](crate::Version::SAFEGUARDS) on.
     PastPages(crate::StreamId, crate::HashRange, crate::Timestamp),
+    /// As [`Lineage`](Self::Lineage), but it leaves out all that was sealed from the first missing or damaged page of the map on,
+    /// whatever its id. Ask it only after a refusal that [says to](Refusal::is_of_a_bad_page).
+    EarlierLineage(Checkpoint, PartitionId),
 }
 
 /// One node's view of some of the cluster's nodes.
@@ -200,6 +203,22 @@ impl Bootstrap {
     /// The id alone does not say, since whoever bootstraps a cluster chooses it. Its first voters cannot be borrowed.
     pub fn is_of_same_cluster(&self, other: &Self) -> bool {
         self.cluster == other.cluster && self.voters == other.voters
+    }
+}
+
+/// Older clients could not decode a new kind of refusal, so these words tell it apart.
+const ONLY_EARLIER: &str = "only earlier history can be listed";
+
+impl Refusal {
+    /// A listing needs this page of the map, which is missing or damaged. A cluster with its `safeguards` can list what comes before.
+    pub fn bad_page(name: impl std::fmt::Display, has_safeguards: bool) -> Self {
+        let words = if has_safeguards { ONLY_EARLIER } else { "some history cannot be listed" };
+        Self::Invalid(format!("{words}: the object {name} is missing or damaged"))
+    }
+
+    /// Whether [`Request::EarlierLineage`] would be answered instead.
+    pub fn is_of_a_bad_page(&self) -> bool {
+        matches!(self, Self::Invalid(why) if why.starts_with(ONLY_EARLIER))
     }
 }
 

@@ -102,17 +102,22 @@ impl Feed {
         reads: &mut Reads,
         net: &mut dyn Network,
     ) -> (Instant, Vec<Key>) {
-        let is_released = matches!(supply, Supply::Released(..) | Supply::Fetching);
-        self.released_end =
-            if let Supply::Released(_, succession) = supply { Some(succession.end) } else { None };
+        self.released_end = match supply {
+            Supply::Released(_, succession) => Some(succession.end),
+            Supply::BadObject(offsets, _) => Some(offsets.end),
+            _ => None,
+        };
+        let is_released = self.released_end.is_some() || matches!(supply, Supply::Fetching);
         self.is_live |= !is_released && !matches!(supply, Supply::Sealed(..));
         let local = if self.is_live { &mut reads.live } else { &mut reads.history };
         let reads = if is_released { &mut reads.released } else { local };
         let is_stuck = matches!(supply, Supply::Coming | Supply::Stranded(_));
         self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or(now));
         let offsets = match supply {
-            Supply::Coming | Supply::Absent | Supply::Fetching | Supply::BadObject(_) => 0..0,
-            Supply::Open(offsets, _) | Supply::Stranded(offsets) => offsets.clone(),
+            Supply::Coming | Supply::Absent | Supply::Fetching => 0..0,
+            Supply::Open(offsets, _) | Supply::Stranded(offsets) | Supply::BadObject(offsets, _) => {
+                offsets.clone()
+            }
             Supply::Sealed(start, succession) | Supply::Released(start, succession) => *start..succession.end,
         };
         self.subscribers
@@ -134,7 +139,7 @@ impl Feed {
                     Some(Push::Finished(succession.clone()))
                 }
                 Supply::Fetching => None,
-                Supply::BadObject(object) => Some(Push::BadObject(object.clone())),
+                Supply::BadObject(_, object) => Some(Push::BadObject(object.clone())),
                 Supply::Absent => Some(Push::Elsewhere),
                 Supply::Coming | Supply::Stranded(_) => (now >= give_up_at).then_some(Push::Elsewhere),
                 Supply::Open(_, leader) => {

@@ -46,8 +46,9 @@ pub enum Supply {
     Released(Offset, Succession),
     /// It is released, and what the map says of it is being fetched.
     Fetching,
-    /// What the map says of it is in this object, which is missing or damaged.
-    BadObject(String),
+    /// These records from the object store, if any. The rest of what the map says of it, or of its children, is in this
+    /// object, which is missing or damaged.
+    BadObject(Range<Offset>, String),
 }
 
 /// Where feeds get what they send.

@@ -1,10 +1,10 @@
 //! An heir's first duty: taking in the tables of its ancestors.
 
 use bytes::Bytes;
-use tidelog_protocol::{HashRange, codec};
+use tidelog_protocol::codec;
 
 use super::Replica;
-use crate::legacy::Legacy;
+use crate::legacy::{Legacy, Tables};
 
 const PIECES_IN_FLIGHT: u64 = 4;
 
@@ -14,8 +14,8 @@ impl Replica {
         self.state.is_adopting(&self.spec) && self.lead.as_ref().is_some_and(|lead| lead.legacy.is_none())
     }
 
-    /// Gives it the tables from its ancestors' files, each with that ancestor's hashes.
-    pub fn adopt(&mut self, tables: Vec<(HashRange, Bytes)>) {
+    /// Gives it the tables from its ancestors' files.
+    pub fn adopt(&mut self, tables: Vec<Tables>) {
         if let (true, Some(lead)) = (self.wants_tables(), &mut self.lead) {
             lead.legacy = Some(Legacy::new(&self.spec, tables, self.tuning.piece_bytes));
         }

@@ -138,7 +138,9 @@ impl<'a> Bearer<'a> {
             Request::Admin(AdminRequest::ListStreams) => {
                 self.on_name(Right::Produce, None).or_else(|_| self.on_name(Right::Consume, None))
             }
-            Request::Lineage { from, .. } => self.on_stream(Right::Consume, from.stream),
+            Request::Lineage { from, .. } | Request::EarlierLineage(from, _) => {
+                self.on_stream(Right::Consume, from.stream)
+            }
             Request::PastPages(stream, ..) => self.on_stream(Right::Consume, *stream),
             Request::Partition(stream, _) => self.on_name(Right::Consume, Some(stream)),
             Request::End(partition) | Request::SlotEnds(partition) | Request::SlotJumps(partition) => self

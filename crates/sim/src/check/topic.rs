@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use tidelog_client::{Found, Mark};
-use tidelog_protocol::{FastMap, Instant, Offset, SavedRecord, Slots, Stream, Timestamp};
+use tidelog_protocol::{FastMap, Instant, Offset, Partition, SavedRecord, Slots, Stream, Timestamp};
 
 use super::{Checker, Fate};
 use crate::{Checked, Host, broken, require};
@@ -153,9 +153,9 @@ impl Checker {
         else {
             broken!(Saved, "slot {slot} has {saved:?}, which nobody sent to it");
         };
+        self.place(Stored { batch, index, read: Some((saved.offset, saved.saved_at)) }, offset)?;
         let is_next = offset == wanted || offset > wanted && self.is_jump(slot, wanted, offset);
         require!(Checkpoints, is_next, "a fetch of {wanted} in slot {slot} is given {offset}");
-        self.place(Stored { batch, index, read: Some((saved.offset, saved.saved_at)) }, offset)?;
         Ok(offset)
     }
 
@@ -216,7 +216,27 @@ impl Checker {
     fn is_jump(&self, slot: u32, from: u64, to: u64) -> bool {
         let starts_there =
             |it: &super::lineage::Known| it.partition.start == to && !it.partition.parents.is_empty();
-        from < to && self.was_cut_short(slot) && self.chain_of(slot).any(starts_there)
+        from < to
+            && self.was_cut_short(slot)
+            && (self.chain_of(slot).any(starts_there) || self.is_gap(slot, from, to))
+    }
+
+    /// Or it is the first record after a sealed partition that was given up alone.
+    fn is_gap(&self, slot: u32, from: u64, to: u64) -> bool {
+        let is_emptied = |it: &Partition| {
+            self.lineage.was_forced(it.id) && it.ending.is_some_and(|end| end.offset == it.start)
+        };
+        let follows_a_gap = |it: &&Partition| {
+            let mut parents = it.parents.iter().filter_map(|id| self.lineage.get(*id));
+            !is_emptied(it)
+                && self.lineage.awaits_seal(it)
+                && parents.any(|parent| is_emptied(&parent.partition))
+        };
+        self.chain_of(slot).map(|it| &it.partition).filter(follows_a_gap).any(|child| {
+            let mut around = self.topic.records.range((slot, from.saturating_sub(1))..=(slot, to));
+            around
+                .all(|((_, at), it)| it.read.is_none_or(|(native, _)| (native >= child.start) == (*at == to)))
+        })
     }
 
     /// Whether retention may have deleted the record at this slot offset.

@@ -16,8 +16,6 @@ pub(super) fn strike(
     are_disks_honest: bool,
     random: &mut Random,
 ) -> Checked<World> {
-    let ids = old.checker.lineage.iter().map(|known| known.partition.id);
-    let archived: BTreeSet<_> = ids.filter(|id| old.map().is_archived(*id)).collect();
     let (mut is_all_due, is_salvaged) = (false, random.chance(0.4));
     // A restore rightly refuses a store that has only the cluster's claim, and a sole node's folder may be the one that is lost.
     let has_a_map = |world: &World| world.objects_in("catalogue/").len() > 1;
@@ -25,6 +23,8 @@ pub(super) fn strike(
         old.heal()?;
         old.run_until(secs(30), has_a_map)?;
     }
+    let ids = old.checker.lineage.iter().map(|known| known.partition.id);
+    let archived: BTreeSet<_> = ids.filter(|id| old.map().is_archived(*id)).collect();
     if is_salvaged {
         old.nodes().for_each(|node| old.cut_power(node));
         // Every majority outlives the loss of one folder, unless a partition has too few replicas.

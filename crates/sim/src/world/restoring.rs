@@ -228,7 +228,12 @@ impl World {
                 );
                 continue;
             }
-            broken_off.insert(van);
+            // Only a sealed partition that has lost every copy may leave a gap.
+            let was_sealed =
+                old.checker.lineage.get(place.partition).is_some_and(|it| it.partition.ending.is_some());
+            let is_lost_for_good = old.checker.stored.stranded.contains(&place.partition)
+                || was_sealed && restored.salvaged_nodes > 0;
+            broken_off.extend((!is_lost_for_good).then_some(van));
             let has_expired = old.checker.lineage.has_expired(place.partition);
             require!(Saved, has_expired || !due(place.partition), "{id} was at {place}, and is not restored");
             let losses = restored.losses.iter().filter(|loss| loss.stream == stream.name);

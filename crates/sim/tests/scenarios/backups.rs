@@ -245,3 +245,46 @@ fn folders_that_are_moved_while_the_store_is_down_archive_afterwards_or_ask_for_
         }
     });
 }
+
+/// Nothing can stop such a clone. But a store that keeps versions has what it deleted, and the original needs no more than that.
+#[test]
+fn history_that_a_clone_has_deleted_is_served_again_once_its_objects_are_put_back() {
+    archiving(3, 1).losing_records().play(|s| {
+        s.save_everywhere();
+        let child = s.rolled(P1);
+        s.save_everywhere();
+        s.rolled(child);
+        s.until("there is a page", |world| world.map().page_of(P1).is_some());
+        until_released(s, child);
+        let backups = stop_and_back_up(s);
+        let names = [s.objects_in("data/"), s.objects_in("pages/")].concat();
+        let versions = Vec::from_iter(names.iter().map(|name| s.replace_object(name, None)));
+        let put_back = |s: &mut Stage| {
+            names
+                .iter()
+                .zip(&versions)
+                .for_each(|(name, bytes)| drop(s.replace_object(name, Some(bytes.clone()))))
+        };
+        put_back(s);
+        s.start_backup_beside(&backups);
+        s.wait(secs(3));
+        s.administer(AdminChange::DeleteStream(STREAM.into()));
+        s.until("it has deleted the history", |world| world.objects_in("data/").is_empty());
+        s.nodes().for_each(|node| s.cut_power(node));
+
+        s.return_to_the_original();
+        s.nodes().for_each(|node| s.start(node));
+        expect_problem(s, "--take-over-store");
+        s.administer(AdminChange::TakeOverStore);
+        s.until("that is over", |world| world.map().is_archiving() && !world.map().is_taking_over());
+        put_back(s);
+        s.wait(secs(5));
+        let reader = s.read_to_end_through(0, tidelog_protocol::HashRange::ALL);
+        let stopped = s.stopped(reader);
+        s.expect(
+            Promise::Saved,
+            stopped == tidelog_sim::Progress::Finished,
+            format_args!("it ends with {stopped:?}"),
+        );
+    });
+}

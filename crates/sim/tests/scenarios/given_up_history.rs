@@ -5,6 +5,7 @@ use tidelog_protocol::wire::{AdminRequest, AdminResponse, Request, Response};
 use tidelog_sim::{Progress, Sending, Service};
 
 use crate::forced_seals::{expect_set_aside, force};
+use crate::heirs::{expect_outcome, numbered};
 use crate::object_store::archiving;
 use crate::script::*;
 use crate::topics::LOSSY;
@@ -110,28 +111,137 @@ fn the_status_says_how_to_get_archiving_past_a_partition_that_is_lost() {
     });
 }
 
-/// Nobody has accepted the gap, so the restore keeps each key's prefix. It says so, and keeps the later objects.
+/// The store is down while P1 is sealed and lost. A van's numbers 0 to 2 are in it, and 3 and 4 in the child that this gives.
+fn lose_p1_and_go_on(s: &mut Stage) -> (usize, PartitionId) {
+    s.set_store(Service::DOWN);
+    (0..3).for_each(|key_seq| _ = s.save(numbered(1, key_seq)));
+    let (holder, child) = seal_and_lose(s, P1);
+    s.set_store(Service::GOOD);
+    write_anew(s, holder);
+    (3..5).for_each(|key_seq| _ = s.save(numbered(1, key_seq)));
+    s.wait(secs(5));
+    s.rolled(child);
+    let is_uploaded = s.comes_true(secs(30), |world| world.object_of(child).is_some());
+    s.expect(Promise::Recovery, is_uploaded, "the child is not uploaded");
+    s.wait(secs(2));
+    (holder, child)
+}
+
+fn restore_without(s: &mut Stage, lost: usize, is_salvaged: bool) {
+    let others = Vec::from_iter(s.nodes().filter(|node| *node != lost));
+    others.iter().for_each(|node| s.cut_power(*node));
+    others.iter().filter(|_| is_salvaged).for_each(|node| s.salvage(*node).unwrap());
+    s.restore_beside(3);
+}
+
+fn sole_copies() -> Scenario {
+    archiving(5, 1).with_stream(|it| it.replicas = 1).losing_records()
+}
+
 #[test]
-#[should_panic(expected = "the records after the lost partition are not served")]
-fn known_issue_a_restore_empties_all_that_follows_a_partition_that_was_lost_and_not_given_up() {
-    archiving(5, 1).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
-        s.set_store(Service::DOWN);
-        s.save(Van(1));
-        let (holder, child) = seal_and_lose(s, P1);
+fn a_restore_keeps_what_follows_a_partition_that_had_lost_every_copy() {
+    for is_salvaged in [false, true] {
+        sole_copies().variant(format!("salvaged: {is_salvaged}")).play(|s| {
+            let (holder, child) = lose_p1_and_go_on(s);
+            restore_without(s, holder, is_salvaged);
+            let is_told = s.restored().unwrap().losses.iter().any(|it| it.from == 0 && !it.has_majority);
+            s.expect(Promise::Saved, is_told, "it does not say what is lost");
+            s.review_restore(|id| id == child);
+        });
+    }
+}
+
+/// The child's table has the lost numbers too.
+#[test]
+fn after_a_restore_no_number_in_a_gap_is_called_saved_and_none_is_stored_twice() {
+    for (is_salvaged, is_given_up) in [(false, false), (true, false), (false, true)] {
+        sole_copies().variant(format!("salvaged: {is_salvaged}, given up: {is_given_up}")).play(|s| {
+            let (holder, _) = lose_p1_and_go_on(s);
+            if is_given_up {
+                s.wait(secs(15));
+                force(s, P1);
+                s.wait(secs(2));
+            }
+            restore_without(s, holder, is_salvaged);
+            s.write_through(0);
+            for (key_seq, outcome) in
+                [(1, "unknown"), (4, "unknown"), (5, "stored"), (5, "repeat"), (7, "refused")]
+            {
+                expect_outcome(s, numbered(1, key_seq), outcome);
+            }
+        });
+    }
+}
+
+/// The open partitions have those numbers in their tables, and nothing tells them.
+#[test]
+#[should_panic(expected = "is repeat, and not unknown")]
+fn known_issue_a_number_in_a_partition_that_is_given_up_is_still_called_saved() {
+    sole_copies().play(|s| {
+        lose_p1_and_go_on(s);
+        s.wait(secs(15));
+        force(s, P1);
+        expect_outcome(s, numbered(1, 1), "unknown");
+    });
+}
+
+/// The store has the operator's word, and not yet the empty object.
+#[test]
+fn a_restore_keeps_what_follows_a_partition_that_has_just_been_given_up() {
+    sole_copies().play(|s| {
+        let (holder, child) = lose_p1_and_go_on(s);
+        s.wait(secs(15));
+        s.hold_store_requests("data", secs(5));
+        force(s, P1);
+        s.wait(secs(2));
+        s.assume(s.object_of(P1).is_none());
         s.set_store(Service::GOOD);
-        write_anew(s, holder);
+        restore_without(s, holder, false);
+        s.expect(Promise::Saved, s.object_of(child).is_some(), "the child is emptied");
+    });
+}
+
+/// Its upload was only late, so a restore loses no more than the last moments, and leaves no gap.
+#[test]
+fn a_restore_keeps_a_prefix_if_a_child_was_uploaded_before_a_parent_whose_holder_was_well() {
+    sole_copies().play(|s| {
+        s.save(Van(1));
+        s.hold_store_requests("data/00000000000000000001", secs(5));
+        let child = s.rolled(P1);
         s.save(Van(1));
         s.rolled(child);
-        let is_uploaded = s.comes_true(secs(30), |world| world.object_of(child).is_some());
-        s.assume(is_uploaded);
-        s.wait(secs(2));
-        let name = s.object_of(child).unwrap();
-        s.nodes().filter(|node| *node != holder).for_each(|node| s.cut_power(node));
+        s.until("it is uploaded", |world| world.object_of(child).is_some());
+        s.wait(secs(1));
+        s.assume(s.object_of(P1).is_none());
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.set_store(Service::GOOD);
         s.restore_beside(3);
-        s.wait(secs(3));
-        s.expect(Promise::Saved, s.objects_in("data/").contains(&name), "their last copy is gone");
+        s.expect(Promise::Order, s.object_of(child).is_none(), "it follows a gap");
         s.review_restore(|_| false);
-        let is_served = s.object_of(child).is_some();
-        s.expect(Promise::Saved, is_served, "the records after the lost partition are not served");
     });
+}
+
+#[test]
+fn a_restored_topic_goes_on_past_a_partition_that_had_lost_every_copy() {
+    for is_salvaged in [false, true] {
+        sole_copies().with_slots(2).variant(format!("salvaged: {is_salvaged}")).play(|s| {
+            s.add_idempotent_producer(Sending { loss: 0.0, ..LOSSY });
+            s.save_in_every_slot();
+            let first = s.rolled(P1);
+            s.until("it is archived", |world| world.map().is_archived(P1));
+            s.set_store(Service::DOWN);
+            s.save_in_every_slot();
+            let (holder, child) = seal_and_lose(s, first);
+            s.set_store(Service::GOOD);
+            s.wait(secs(5));
+            s.save_in_every_slot();
+            s.rolled(child);
+            let is_uploaded = s.comes_true(secs(30), |world| world.object_of(child).is_some());
+            s.assume(is_uploaded);
+            s.wait(secs(2));
+            restore_without(s, holder, is_salvaged);
+            s.expect(Promise::Saved, s.object_of(child).is_some(), "the child is emptied");
+            s.review_restore(|_| false);
+        });
+    }
 }

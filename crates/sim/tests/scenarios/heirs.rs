@@ -9,7 +9,7 @@ use crate::topics::LOSSY;
 
 const VANS: u32 = 20;
 
-fn numbered(van: u32, key_seq: u64) -> Reading {
+pub fn numbered(van: u32, key_seq: u64) -> Reading {
     Reading { key_seq: Some(key_seq), ..Van(van).into() }
 }
 
@@ -23,7 +23,7 @@ fn save_numbers(s: &mut Stage, numbers: std::ops::Range<u64>) {
 
 /// What became of a reading: `stored`, `repeat`, `refused` or `unknown`.
 #[track_caller]
-fn expect_outcome(s: &mut Stage, reading: Reading, expected: &str) {
+pub fn expect_outcome(s: &mut Stage, reading: Reading, expected: &str) {
     let write = s.send(reading);
     expect_outcome_of(s, write, expected);
 }

@@ -76,7 +76,7 @@ fn a_restored_cluster_keeps_the_object_of_a_child_that_was_only_planned_in_its_m
 
 #[test]
 fn releases_wait_for_a_leader_that_cannot_keep_up_with_rereading() {
-    without_pages().with_stream(|it| it.local_retention = secs(60)).play(|s| {
+    without_pages().with_stream(|it| it.local_retention = secs(40)).play(|s| {
         let (mut open, mut names) = (P1, Vec::new());
         for _ in 0..20 {
             s.save_everywhere();
@@ -88,7 +88,7 @@ fn releases_wait_for_a_leader_that_cannot_keep_up_with_rereading() {
         s.assume(!s.is_released(P1));
         names.iter().for_each(|(_, name)| spoil(s, name));
         s.set_store(Service { delay: ms(400), ..Service::GOOD });
-        s.wait(secs(80));
+        s.wait(secs(60));
         for (id, name) in names {
             let is_lost = s.is_released(id) && s.object_of(id) == Some(name);
             s.expect(Promise::Saved, !is_lost, "the only copy is damaged");

@@ -142,7 +142,11 @@ fn a_sweep_goes_by_a_catalogue_from_before_the_seal() {
 }
 
 /// The nodes are counted from the metadata leader.
-fn read_while_a_store_hangs(s: &mut Stage, partitions: usize, (stray, entry): (usize, usize)) {
+fn read_while_a_store_hangs(
+    s: &mut Stage,
+    (partitions, rest_s): (usize, u64),
+    (stray, entry): (usize, usize),
+) {
     let mut open = P1;
     for _ in 0..partitions {
         s.save(Van(1));
@@ -150,7 +154,7 @@ fn read_while_a_store_hangs(s: &mut Stage, partitions: usize, (stray, entry): (u
     }
     s.rolled(open);
     until_released(s, open);
-    s.wait(secs(2));
+    s.wait(secs(rest_s));
     let leader = s.leader(METADATA);
     let [stray, entry] = [stray, entry].map(|node| (leader + node) % 3);
     s.hang_store_for(stray);
@@ -162,10 +166,14 @@ fn read_while_a_store_hangs(s: &mut Stage, partitions: usize, (stray, entry): (u
 
 #[test]
 fn a_reader_does_not_wait_again_and_again_for_a_node_whose_store_hangs() {
-    for (page_partitions, nodes) in [(1000, (1, 1)), (40, (1, 1)), (1, (1, 1)), (1, (0, 1)), (1, (1, 2))] {
-        let scenario = archiving(3, 1).with_nodes(|config| config.control.page_partitions = page_partitions);
-        let variant = format!("pages of {page_partitions}, nodes {nodes:?}");
-        scenario.variant(variant).play(|s| read_while_a_store_hangs(s, 90, nodes));
+    for page_partitions in [1000, 40, 1] {
+        for (nodes, rest_s) in [((1, 1), 2), ((0, 1), 0), ((0, 1), 2), ((1, 0), 0), ((1, 2), 0), ((1, 2), 2)]
+        {
+            let scenario =
+                archiving(3, 1).with_nodes(|config| config.control.page_partitions = page_partitions);
+            let variant = format!("pages of {page_partitions}, nodes {nodes:?}, after {rest_s} s");
+            scenario.variant(variant).play(|s| read_while_a_store_hangs(s, (90, rest_s), nodes));
+        }
     }
 }
 
@@ -174,7 +182,7 @@ fn a_reader_does_not_wait_again_and_again_for_a_node_whose_store_hangs() {
 #[should_panic(expected = "it has yet to get to the end")]
 fn known_issue_a_reader_waits_for_pages_at_a_metadata_leader_whose_store_hangs() {
     let scenario = archiving(3, 1).with_nodes(|config| config.control.catalogue_every = secs(1));
-    scenario.play(|s| read_while_a_store_hangs(s, 3, (0, 0)));
+    scenario.play(|s| read_while_a_store_hangs(s, (3, 2), (0, 0)));
 }
 
 /// A listing may cost a store as much as all that it holds, and readers then wait behind the uploads.
@@ -248,4 +256,47 @@ fn a_search_for_a_time_skips_no_page_whose_records_are_dated_after_its_seal() {
             s.map().lineage(&from, (PartitionId(0), 10), &mut tidelog_tiering::Pinned::new()).is_err();
         s.expect(Promise::Saved, needs_it, "it skips a record of that time");
     });
+}
+
+/// The pages are in the order of seals. P2 is open for long, so it gives the missing one the lowest id but one.
+#[test]
+fn a_reader_gets_all_that_comes_before_a_missing_page_and_then_an_error() {
+    for (page_partitions, is_p2_late) in [(1, true), (1, false), (4, true), (4, false)] {
+        let scenario = archiving(3, 2).with_nodes(|config| config.control.page_partitions = page_partitions);
+        scenario.losing_records().variant(format!("pages of {page_partitions}, late: {is_p2_late}")).play(
+            |s| {
+                let (mut open, mut writes) = ([P1, P2], Vec::new());
+                let vans = open.map(|id| s.van_in(id));
+                let turns =
+                    (0..24).map(|turn| usize::from(if is_p2_late { turn == 10 } else { turn % 2 == 1 }));
+                for side in turns {
+                    let write = s.send(vans[side]);
+                    writes.push((s.saved(write), write));
+                    open[side] = s.rolled(open[side]);
+                }
+                s.until("there are pages", |world| world.map().page_of(writes[15].0).is_some());
+                let missing = s.map().page_of(writes[10].0).unwrap();
+                writes.retain(|(id, _)| s.map().page_of(*id).is_some_and(|page| page < missing));
+                let name = tidelog_tiering::Name::Page(missing).to_string();
+                let bytes = s.replace_object(&name, None);
+                // No node has the page in memory.
+                s.nodes().for_each(|node| s.kill(node));
+                s.nodes().for_each(|node| s.start(node));
+                s.wait(secs(3));
+                let reader = s.read_to_end_through(0, HashRange::ALL);
+                let stopped = format!("{:?}", s.stopped(reader));
+                s.expect(Promise::Saved, stopped.contains(&name), format_args!("it ends with {stopped}"));
+                writes.iter().for_each(|(_, write)| s.delivered(reader, *write));
+
+                s.replace_object(&name, Some(bytes));
+                let reader = s.read_to_end_through(0, HashRange::ALL);
+                let stopped = s.stopped(reader);
+                s.expect(
+                    Promise::Recovery,
+                    stopped == Progress::Finished,
+                    format_args!("it ends with {stopped:?}"),
+                );
+            },
+        );
+    }
 }

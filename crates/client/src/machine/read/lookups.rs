@@ -1,8 +1,11 @@
 //! Questions about lineage that are waiting for their answers.
+//!
+//! One that is refused for a bad page of the map is asked again of the history before that page. The refusal is kept until the
+//! reader can get no further.
 
 use tidelog_protocol::timing::RETRY;
-use tidelog_protocol::wire::{CallId, Request};
-use tidelog_protocol::{HashRange, Instant, PartitionId};
+use tidelog_protocol::wire::{CallId, Refusal, Request, Response};
+use tidelog_protocol::{HashRange, Instant, PartitionId, RangeMap, marks};
 
 use super::position::Position;
 use crate::machine::{Answer, Endpoints};
@@ -13,21 +16,31 @@ const MAX_KNOWN: usize = 16_384;
 
 #[derive(Debug, Default)]
 pub(super) struct Lookups {
-    /// Each call, and the range that its answer places. One that only looks ahead has none.
-    open: Vec<(CallId, Option<HashRange>)>,
+    open: Vec<Lookup>,
     look_ahead_from: Instant,
+    bad_page: Option<Refusal>,
+    /// The hashes that have nothing to read before that page.
+    stuck: RangeMap<bool>,
+}
+
+#[derive(Debug)]
+struct Lookup {
+    call: CallId,
+    range: HashRange,
+    /// An answer from the very first id places the range. Any other only looks ahead.
+    after: Option<PartitionId>,
+    is_of_earlier_history: bool,
 }
 
 impl Lookups {
     /// Asks where the hashes of `range` are. It gives false if that has to wait.
     pub fn place(&mut self, range: HashRange, position: &Position, endpoints: &mut Endpoints) -> bool {
-        if self.open.iter().any(|(_, asked)| asked.is_some_and(|asked| asked.covers(range))) {
+        if self.open.iter().any(|it| it.after.is_none() && it.range.covers(range)) {
             return true;
         }
         let has_room = self.open.len() < MAX_OPEN;
         if has_room {
-            let request = Request::Lineage { from: position.checkpoint(range), after: PartitionId(0) };
-            self.open.push((endpoints.call(request), Some(range)));
+            self.ask((range, None), false, position, endpoints);
         }
         has_room
     }
@@ -40,7 +53,7 @@ impl Lookups {
         position: &Position,
         endpoints: &mut Endpoints,
     ) -> Instant {
-        let is_asked = self.open.iter().any(|(_, places)| places.is_none());
+        let is_asked = self.open.iter().any(|it| it.after.is_some());
         let Some(range) = position.hull().filter(|_| !is_asked && position.known_count() < MAX_KNOWN) else {
             return Instant::NEVER;
         };
@@ -50,20 +63,65 @@ impl Lookups {
         // A node whose map is behind cannot list what is missing, and is not to be asked in a tight loop.
         self.look_ahead_from = now + RETRY;
         let after = PartitionId(first.0.saturating_sub(1));
-        self.open.push((endpoints.call(Request::Lineage { from: position.checkpoint(range), after }), None));
+        self.ask((range, Some(after)), false, position, endpoints);
         Instant::NEVER
     }
 
     /// An answer that has come, and the range that it places.
-    pub fn take_answer(&mut self, endpoints: &mut Endpoints) -> Option<(Answer, Option<HashRange>)> {
-        let mut calls = self.open.iter().enumerate();
-        let (index, answer) =
-            calls.find_map(|(index, (call, _))| Some((index, endpoints.take_answer(*call)?)))?;
-        Some((answer, self.open.remove(index).1))
+    pub fn take_answer(
+        &mut self,
+        position: &Position,
+        endpoints: &mut Endpoints,
+    ) -> Option<(Answer, Option<HashRange>)> {
+        loop {
+            let mut calls = self.open.iter().enumerate();
+            let (index, answer) =
+                calls.find_map(|(index, it)| Some((index, endpoints.take_answer(it.call)?)))?;
+            let Lookup { range, after, is_of_earlier_history, .. } = self.open.remove(index);
+            match &answer {
+                Err(refusal) if refusal.is_of_a_bad_page() && !is_of_earlier_history => {
+                    marks::reached("reader put off the error of a bad page");
+                    self.bad_page = Some(refusal.clone());
+                    self.ask((range, after), true, position, endpoints);
+                    continue;
+                }
+                Ok(Response::Lineage(page)) if after.is_none() => {
+                    self.stuck.set(range, is_of_earlier_history && page.partitions.is_empty())
+                }
+                _ => {}
+            }
+            return Some((answer, after.is_none().then_some(range)));
+        }
+    }
+
+    /// The refusal that is being put off, if one is.
+    pub fn bad_page(&self) -> Option<&Refusal> {
+        self.bad_page.as_ref()
+    }
+
+    /// Whether it is of no use to ask where these hashes are.
+    pub fn is_stuck(&self, range: HashRange) -> bool {
+        self.bad_page.is_some() && self.stuck.lowest(range)
     }
 
     /// An answer holds only for the offsets that it was asked with, or higher ones.
     pub fn cancel_all(&mut self, endpoints: &mut Endpoints) {
-        self.open.drain(..).for_each(|(call, _)| endpoints.cancel(call));
+        self.open.drain(..).for_each(|it| endpoints.cancel(it.call));
+        (self.bad_page, self.stuck) = Default::default();
+    }
+
+    fn ask(
+        &mut self,
+        (range, after): (HashRange, Option<PartitionId>),
+        is_of_earlier_history: bool,
+        position: &Position,
+        endpoints: &mut Endpoints,
+    ) {
+        let (from, above) = (position.checkpoint(range), after.unwrap_or(PartitionId(0)));
+        let call = endpoints.call(match is_of_earlier_history {
+            true => Request::EarlierLineage(from, above),
+            false => Request::Lineage { from, after: above },
+        });
+        self.open.push(Lookup { call, range, after, is_of_earlier_history });
     }
 }

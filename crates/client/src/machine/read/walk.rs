@@ -222,12 +222,14 @@ impl Walk {
                 self.on_frame(now, conn, frame, endpoints, net);
             }
         }
-        while let Some((answer, places)) = self.lookups.take_answer(endpoints) {
+        while let Some((answer, places)) = self.lookups.take_answer(&self.position, endpoints) {
             match answer {
                 Ok(Response::Lineage(page)) => {
                     // Had retention deleted an object, the page would have said so.
                     self.position.on_lineage(page, places)?;
-                    places.map_or(Ok(()), |range| self.check_objects(range))?;
+                    places
+                        .filter(|_| self.lookups.bad_page().is_none())
+                        .map_or(Ok(()), |range| self.check_objects(range))?;
                 }
                 Err(Refusal::UnknownStream(_)) => return Err(Error::StreamDeleted(self.stream_name.clone())),
                 Err(refusal) => return Err(refusal.into()),
@@ -238,6 +240,7 @@ impl Walk {
         if self.must_replan {
             self.replan();
         }
+        self.check_pages()?;
         if self.quiet.turn(now, &mut self.feeds, endpoints) {
             self.sweep_at = AT_ONCE;
         }
@@ -309,6 +312,22 @@ impl Walk {
         bad.map_or(Ok(()), Err)
     }
 
+    /// Fails if some hashes are stuck at a bad page of the map, once the others have no history left that can be read.
+    fn check_pages(&self) -> Result<(), Error> {
+        let Some(refusal) = self.lookups.bad_page() else { return Ok(()) };
+        let can_go_on = |leg: &Leg| {
+            let is_bad = |known| self.feeds.get(leg).is_some_and(|feed| feed.bad_object(known).is_some());
+            self.position.known(leg.partition).is_some_and(|known| known.is_sealed() && !is_bad(known))
+        };
+        if self.position.ready().iter().any(can_go_on)
+            || !self.position.unplaced().all(|it| self.lookups.is_stuck(it))
+        {
+            return Ok(());
+        }
+        self.check_objects(HashRange::ALL)?;
+        if self.is_placed() { Ok(()) } else { Err(refusal.clone().into()) }
+    }
+
     /// Chooses the legs to have feeds for.
     fn replan(&mut self) {
         (self.must_replan, self.sweep_at) = (false, AT_ONCE);
@@ -356,7 +375,9 @@ impl Walk {
             }
         }
         for range in self.position.unplaced() {
-            self.lookups.place(range, &self.position, endpoints);
+            if !self.lookups.is_stuck(range) {
+                self.lookups.place(range, &self.position, endpoints);
+            }
         }
         self.unlisted
             .map_or(wake, |first| wake.min(self.lookups.look_ahead(now, first, &self.position, endpoints)))

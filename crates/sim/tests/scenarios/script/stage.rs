@@ -152,6 +152,11 @@ impl Stage {
         (self.world, self.traffic) = (check(real.start_backup_beside(backups, how)), None);
     }
 
+    /// From now on the script plays on the real cluster again, and the copy is gone.
+    pub fn return_to_the_original(&mut self) {
+        self.world = std::mem::replace(self.world.old(), World::new(Default::default(), 0));
+    }
+
     /// Demands a prefix of each van's records of the restored cluster, with all those in partitions that are `due`.
     #[track_caller]
     pub fn review_restore(&mut self, due: impl Fn(PartitionId) -> bool) {
