@@ -10,6 +10,9 @@ An empty partition without an object no longer cuts anything off either. One tha
 The descendants' tables still count the lost records, and nobody knows which numbers those had. So the map notes the hashes, and an heir keeps only each key's last number there: the next is stored, and any earlier one
 is `unknown`. It drops the rows of Kafka's producers, as after any loss. Slots keep their offsets, and consumers step over the gap.
 
+`partition force-seal` had that fault already: a resend of a reading that it had given up was answered `saved`. Each open descendant now notes the gap in its log, once, and holds its writes and reshards for that round:
+`no_number_in_a_partition_that_is_given_up_is_called_saved`. A leader does so when its own map shows the gap.
+
 **Tests** are in `given_up_history.rs`: `a_restore_keeps_what_follows_a_partition_that_had_lost_every_copy`, `after_a_restore_no_number_in_a_gap_is_called_saved_and_none_is_stored_twice`, one of a topic, and one of a
 partition that has just been given up. The simulator's checks now allow a gap at such a partition, and nowhere else.
 

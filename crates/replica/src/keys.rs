@@ -209,6 +209,20 @@ impl KeyTable {
         }
     }
 
+    /// Any of the numbers of the keys that are `affected` may be of a record that is lost.
+    pub fn note_gap(&mut self, affected: impl Fn(&[u8]) -> bool) {
+        let (mut place, mut changed) = (0, Vec::new());
+        while let Some(row) = Row::parse(&self.rows[place..]) {
+            let end = place + row.bytes();
+            if affected(row.key) {
+                changed.clear();
+                row.after_a_gap().write(&mut changed);
+                self.rows[place..end].copy_from_slice(&changed);
+            }
+            place = end;
+        }
+    }
+
     /// Whether it, or a table that it has rows from, may have forgotten a key.
     pub fn has_been_swept(&self) -> bool {
         self.clock > 0

@@ -8,6 +8,7 @@
 
 mod appender;
 mod feeds;
+mod gap;
 #[cfg(test)]
 mod golden;
 mod keys;

@@ -88,6 +88,8 @@ pub struct Outlook<'a> {
     pub had_key_expiry: bool,
     /// Where a forced seal or a restore may have lost records of its stream.
     pub lossy_hashes: Option<&'a RangeMap<bool>>,
+    /// Where a sealed partition of its stream has been given up, the highest partition id that there was by then.
+    pub gaps: Option<&'a RangeMap<u64>>,
     /// The cluster's time, if this node has heard it.
     pub time: Option<TimeOfDay>,
     /// One of its replicas has no memory for more keys, or its key table is full.

@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidelog_consensus::Committed;
 use tidelog_protocol::{Block, Decision, Digest, Ending, Intent, IntentId, LogPosition, Offset, Timestamp};
-use tidelog_protocol::{Partition, PartitionId, codec, marks};
+use tidelog_protocol::{HashFunction, Partition, PartitionId, codec, marks};
 use tidelog_storage::Store;
 
 use crate::Spec;
+use crate::gap::Gap;
 use crate::keys::KeyTable;
 use crate::piece::{Piece, Reach, Source};
 use crate::producers::{Advances, ProducerTable};
@@ -63,6 +64,8 @@ pub(crate) enum Command {
         checks: SlotChecks,
         receipts: bytes::Bytes,
     },
+    /// An ancestor has been given up, so no number that these hashes' keys have had so far is called saved any more.
+    NoteGap(Gap, HashFunction),
 }
 
 impl Command {
@@ -214,6 +217,11 @@ impl State {
                 self.slots.adopt(&slot_rows, self.start, is_last);
                 self.inherited.extend(is_last.then_some((ANCESTORS, Reach::default())));
             }
+            Command::NoteGap(gap, hash) if self.has_yet_to_note(&gap) => {
+                marks::reached("a partition noted a gap in its history");
+                self.keys.note_gap(|key| gap.contains(hash.hash(key)));
+                self.inherited.insert(gap.source(), Reach::default());
+            }
             Command::Abort(id) => self.abort(id),
             Command::SweepKeys { now, silent_since } => {
                 self.keys.sweep(now, silent_since);
@@ -224,9 +232,11 @@ impl State {
                 self.slots.sweep(now, producers_silent_since);
             }
             Command::SweepSlots { now, silent_since } => self.slots.sweep(now, silent_since),
-            Command::Inherit(_) | Command::Open(..) | Command::Freeze(_) | Command::Seal(..) => {
-                marks::reached("late command ignored")
-            }
+            Command::Inherit(_)
+            | Command::Open(..)
+            | Command::Freeze(_)
+            | Command::Seal(..)
+            | Command::NoteGap(..) => marks::reached("late command ignored"),
         }
     }
 
@@ -252,6 +262,11 @@ impl State {
     /// Whether it is an heir that lacks some of its tables.
     pub fn is_adopting(&self, spec: &Spec) -> bool {
         spec.heir.is_some() && !self.inherited.contains_key(&ANCESTORS)
+    }
+
+    /// Its tables must not change once it has stopped.
+    pub fn has_yet_to_note(&self, gap: &Gap) -> bool {
+        self.phase == Phase::Open && !self.inherited.contains_key(&gap.source())
     }
 
     pub fn may_inherit(&self, piece: &Piece) -> bool {

@@ -57,9 +57,14 @@ impl Map {
         }
     }
 
+    /// Where a stream has had a sealed partition given up, the highest id that there was by then.
+    pub fn gaps(&self, stream: StreamId) -> Option<&RangeMap<u64>> {
+        self.safeguards.heirs.gaps.get(&stream)
+    }
+
     /// The hashes for which a partition's tables may count records that the log lacks.
     pub fn overcounted_hashes(&self, partition: &Partition) -> RangeMap<bool> {
-        let gaps = self.safeguards.heirs.gaps.get(&partition.stream).into_iter();
+        let gaps = self.gaps(partition.stream).into_iter();
         let runs = gaps.flat_map(|gaps| gaps.within(partition.range));
         runs.filter(|(_, last)| partition.id.0 <= **last).map(|(run, _)| run).collect()
     }

@@ -175,6 +175,7 @@ fn outlook<'a>(map: &'a Map, tables: &Tables, time: Option<TimeOfDay>, replica: 
         void_freeze: replica.frozen_by().filter(|intent| map.has_ended(*intent) && is_open()),
         key_expiry: stream.and_then(|stream| stream.settings.key_expiry),
         had_key_expiry: stream.is_some_and(|stream| stream.had_key_expiry),
+        gaps: map.gaps(replica.spec().stream),
         lossy_hashes: map.lossy_hashes(replica.spec().stream),
         refuses_new_keys: tables.refuses_new_keys(&replica.spec().replicas),
         room_for_receipts: tables.room_for_receipts,

@@ -4,7 +4,9 @@ use bytes::Bytes;
 use tidelog_protocol::codec;
 
 use super::Replica;
+use crate::gap::Gap;
 use crate::legacy::{Legacy, Tables};
+use crate::state::Command;
 
 const PIECES_IN_FLIGHT: u64 = 4;
 
@@ -18,6 +20,13 @@ impl Replica {
     pub fn adopt(&mut self, tables: Vec<Tables>) {
         if let (true, Some(lead)) = (self.wants_tables(), &mut self.lead) {
             lead.legacy = Some(Legacy::new(&self.spec, tables, self.tuning.piece_bytes));
+        }
+    }
+
+    /// Nothing else is proposed meanwhile, so the log soon drains.
+    pub(super) fn propose_gap(&mut self, gap: Gap) {
+        if self.lead.is_some() && self.group.can_propose() && self.group.entries_in_flight() == 0 {
+            self.group.propose(&codec::encode(&Command::NoteGap(gap, self.spec.hash)), Bytes::new());
         }
     }
 

@@ -16,6 +16,7 @@ use tidelog_protocol::{Digest, Ending, HashRange, Instant, IntentId, LogId, Offs
 
 pub use self::serving::{Backlog, FULL_ENTRY_BYTES};
 use crate::appender::Appender;
+use crate::gap::Gap;
 use crate::legacy::Legacy;
 use crate::reshard::{Resharding, Turn};
 use crate::slots::Gathering;
@@ -32,6 +33,7 @@ struct Lead {
     appender: Appender,
     resharding: Resharding,
     legacy: Option<Legacy>,
+    is_noting_a_gap: bool,
     gathering: Option<Gathering>,
     /// The partitions that wait to hear which of their keys this one has.
     askers: BTreeMap<PartitionId, HashRange>,
@@ -114,9 +116,14 @@ impl Replica {
         effects: &mut Vec<Effect>,
     ) {
         self.commit(around, effects);
-        // Its children would inherit only some of its tables.
+        let gap = outlook.gaps.and_then(|gaps| Gap::before(&self.spec, gaps));
+        let gap = gap.filter(|gap| self.state.has_yet_to_note(gap));
+        self.lead.iter_mut().for_each(|lead| lead.is_noting_a_gap = gap.is_some());
+        // Its children would inherit only some of its tables, or numbers that are lost.
         if self.state.is_adopting(&self.spec) {
             self.propose_tables();
+        } else if let Some(gap) = gap {
+            self.propose_gap(gap);
         } else if let Self { spec, tuning, state, group, lead: Some(lead), .. } = self {
             let now = around.now.instant;
             let mut turn = Turn { now, spec, tuning, term: lead.term, state, outlook, group, effects };
@@ -184,6 +191,7 @@ impl Replica {
                 appender,
                 resharding,
                 legacy: None,
+                is_noting_a_gap: false,
                 gathering: None,
                 askers,
                 confirming,

@@ -111,7 +111,7 @@ impl Replica {
     }
 
     pub(super) fn takes_writes(&self) -> bool {
-        self.lead.is_some()
+        self.lead.as_ref().is_some_and(|lead| !lead.is_noting_a_gap)
             && !self.is_in_mid_step()
             && self.state.phase == Phase::Open
             && !self.state.is_adopting(&self.spec)

@@ -173,16 +173,31 @@ fn after_a_restore_no_number_in_a_gap_is_called_saved_and_none_is_stored_twice()
     }
 }
 
-/// The open partitions have those numbers in their tables, and nothing tells them.
+/// The open partition has those numbers in its table, and so would its children.
 #[test]
-#[should_panic(expected = "is repeat, and not unknown")]
-fn known_issue_a_number_in_a_partition_that_is_given_up_is_still_called_saved() {
-    sole_copies().play(|s| {
-        lose_p1_and_go_on(s);
-        s.wait(secs(15));
-        force(s, P1);
-        expect_outcome(s, numbered(1, 1), "unknown");
-    });
+fn no_number_in_a_partition_that_is_given_up_is_called_saved() {
+    for rolls_first in [false, true] {
+        sole_copies().variant(format!("it rolls first: {rolls_first}")).play(|s| {
+            lose_p1_and_go_on(s);
+            s.wait(secs(15));
+            force(s, P1);
+            s.wait(ms(100));
+            let stream = s.map().stream_named(STREAM).unwrap().id;
+            let mut open = s.map().open_partitions(stream).next().unwrap().id;
+            if rolls_first {
+                open = s.rolled(open);
+            }
+            for (key_seq, outcome) in [(1, "unknown"), (4, "unknown"), (5, "stored"), (7, "refused")] {
+                expect_outcome(s, numbered(1, key_seq), outcome);
+            }
+            // It is noted only once.
+            let leader = s.leader(open);
+            s.stop(leader);
+            s.start(leader);
+            s.wait(secs(3));
+            expect_outcome(s, numbered(1, 5), "repeat");
+        });
+    }
 }
 
 /// The store has the operator's word, and not yet the empty object.
