@@ -66,7 +66,7 @@ impl Log {
         };
         let mut next = low;
         while next < high.min(state.content.tail.before() + 1) {
-            let kept = self.shared.read_back.borrow().around(state.serial, next);
+            let kept = self.shared.read_back.borrow_mut().around(state.serial, next);
             let Some(run) = kept.map_or_else(|| read(state, next), |run| Ok(Some(run)))? else {
                 return Ok(entries);
             };

@@ -9,6 +9,9 @@ use crate::error::if_intact;
 use crate::segment::{Chunk, SegmentFile};
 use crate::{Entry, Fatal};
 
+/// A replay or a follower takes a run within moments, and nobody asks for it again.
+const TICKS_TO_KEEP: u32 = 30;
+
 /// Consecutive chunks to read. There is at least one.
 #[derive(Clone)]
 pub struct Fetch {
@@ -42,6 +45,7 @@ struct Run {
     serial: u64,
     entries: Rc<[Entry]>,
     memory_bytes: usize,
+    idle_ticks: u32,
 }
 
 pub struct ReadBack {
@@ -61,10 +65,18 @@ impl ReadBack {
     }
 
     /// Some entries of the log with this serial, among which is the one at `index`.
-    pub fn around(&self, serial: u64, index: u64) -> Option<Rc<[Entry]>> {
+    pub fn around(&mut self, serial: u64, index: u64) -> Option<Rc<[Entry]>> {
         let has =
             |entries: &[Entry]| (entries[0].index..entries[0].index + entries.len() as u64).contains(&index);
-        self.runs.iter().rfind(|run| run.serial == serial && has(&run.entries)).map(|run| run.entries.clone())
+        let run = self.runs.iter_mut().rfind(|run| run.serial == serial && has(&run.entries))?;
+        run.idle_ticks = 0;
+        Some(run.entries.clone())
+    }
+
+    /// Lets go of the runs that nobody has asked for lately.
+    pub fn tick(&mut self) {
+        self.runs.iter_mut().for_each(|run| run.idle_ticks += 1);
+        self.runs.retain(|run| run.idle_ticks < TICKS_TO_KEEP);
     }
 
     pub fn keep(&mut self, fetch: &Fetch, entries: Rc<[Entry]>) {
@@ -72,7 +84,12 @@ impl ReadBack {
         while let Some(oldest) = self.runs.pop_front_if(|_| bytes > self.budget) {
             bytes -= oldest.memory_bytes;
         }
-        self.runs.push_back(Run { serial: fetch.serial, entries, memory_bytes: fetch.memory_bytes });
+        self.runs.push_back(Run {
+            serial: fetch.serial,
+            entries,
+            memory_bytes: fetch.memory_bytes,
+            idle_ticks: 0,
+        });
     }
 
     /// Queues it, unless it is on its way.
@@ -93,5 +110,24 @@ impl ReadBack {
     pub fn on_finished(&mut self, fetch: &Fetch) {
         self.reading_bytes -= fetch.memory_bytes;
         self.pending.remove(&(fetch.serial, fetch.at()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entries_that_were_read_back_are_let_go_once_nobody_asks_for_them() {
+        let mut kept = ReadBack::new(1 << 20);
+        for serial in [1, 2] {
+            let fetch = Fetch { partition: PartitionId(1), serial, chunks: Vec::new(), memory_bytes: 1 };
+            kept.keep(&fetch, [Entry { index: 7, ..Entry::default() }].into());
+        }
+        for _ in 0..60 {
+            kept.tick();
+            assert!(kept.around(1, 7).is_some());
+        }
+        assert!(kept.around(2, 7).is_none());
     }
 }
