@@ -4,6 +4,40 @@
 The numbers are the checklist's. **Held** means only as far as that line is checked: the checklist says what is left out.
 Each run before f03cd7d had nine or ten scenarios at once on eight cores, which that fills, of a machine that was busy building. The programs after 0aab3ce were release builds without LTO.
 
+## 72537a56, seed 7020645
+
+All 196 scenarios were run once, nine at a time on 32 cores of a machine that was busy building, and 193 passed. None failed its set-up. The folders were in memory, but for 14 scenarios on syncs, restarts and damage.
+[Thirty-two new ones](../audit/PROMISES.md#losses-of-power) were then played on the same program, with seeds 7101, 7102 and 7106. No saved record was seen lost, doubled or reordered, but for the losses that scenarios bring about.
+
+| verdict | promises |
+|---|---|
+| broken | 24, 46, 58 and 83 |
+| not checked | 15 at its count. 15, 16 and 119 at their speeds |
+| held | all others. That now includes 17 at its counts, 41 and 52 at their times, and 1 and 2 through losses of power that take back what was not synced |
+
+| failed | promise | what was seen |
+|---|---|---|
+| `overload`, `overload-under-fire` | 24 | With syncs of 300 ms, the producers had saved 22,955 of 24,000 records, and 6,380 of 7,680, when they were stopped after 120 s. It is the regression of c6a3b730. So the floods' logs were not judged. These scenarios now also demand that what is there has no gap or repeat. |
+| `partitions-deleted-beneath-a-node`, which is new | 46, 58 | A node whose `segment-P` files were deleted exited at its next write to one, in both runs. The documents say that such a file is repaired. Nothing was lost. |
+| `kafka-reset-connections` | 83 | librdkafka without idempotence waited 7.8 s after a reset. It is a known issue. |
+| `rights-through-every-protocol`, which is new | none | Its driver crashed while it counted refusals. That was mended, and it passed with the next seed. |
+
+**The losses of power bite.** `power-loss-after-faked-syncs` sees its loss. And with a copy of the harness in which no sync of the folder covered a new segment's name, `power-losses-of-sole-replicas` failed.
+
+### A second reading of the changes since cb27d75
+
+| change | verdict |
+|---|---|
+| `damaged-shared-files` passes over an empty file | As strict: an empty file has nothing to damage, and the scenario still demands that the damage can be seen. |
+| Its lines are built as they are sent | **It had changed the load.** Lines trickled into entries too small for shared files, which is the likely reason why seed 6140272 missed its set-up. Each batch is one write again. With that seed and three more, every node needed five or six shared files, where two are demanded. |
+| One link can be cut twice | As strict. A cut's rule still comes before those of a slow link. |
+| A reader may have had the lost first copy of a record that Kafka's producer without an id sent again | The old form was wrong, but **the new one excused too much**: any second copy before the declaration, even with nothing lost. It now takes a declared loss, and an offset that the log lacks and that the reader has not had. |
+| Kinesis readers list the shards every 3 s in `life-after-…` | **It could hide wrong `ChildShards`.** They now list them once, after a restore, as the documents tell a consumer to. |
+| `life-after-…` and the other disasters | A value that was read changed counted as a lost record, and was passed over. It now fails. |
+| `readers-beside-hung-reads` gives Kinesis 10 s a request, and 60 s in all | The 10 s stand, since 1.5 s was nobody's promise. It now has 30 s in all, and each key's order is checked. **It passed at 0aab3ce,** where only an open partition held a reader. It now reads 4 MB of one too, and fails there. Kinesis took up to 15 s. |
+| The watcher of syncs looks for the marks of a write that a kill cut off | As strict. It counts only marks that are in the file, and only after a later sync. The three `faked-syncs-…` still see their early acks. |
+| `kafka-reset-connections` is on librdkafka's defaults | Stricter. |
+
 ## c6a3b730, seed 6140271
 
 All 195 scenarios were run once, 12 at a time on 32 cores, at load averages of up to 232, and 191 passed. The folders were in memory, but for the 13 scenarios on syncs, restarts and damage that had a disk.
