@@ -275,6 +275,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A planned stop doubled the records of Kafka's producers](bugs/a-planned-stop-doubled-kafka-records.md)
   - [A quota counted bytes twice](bugs/a-quota-counted-bytes-twice.md)
   - [A reader never connected if that took 0.65 s](bugs/far-readers-never-connected.md)
+  - [A slot took no writes while its partitions kept rolling](bugs/a-slot-fell-behind-its-partitions.md)
   - [A reader of another topic could seize a Kafka group](bugs/a-stranger-seized-a-kafka-group.md)
   - [A reader waited in silence on a holder that gave nothing](bugs/a-reader-waited-on-a-holder-that-gave-nothing.md)
   - [A restore said that less was lost than was](bugs/a-restore-said-that-less-was-lost-than-was.md)

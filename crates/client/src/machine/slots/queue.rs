@@ -179,6 +179,8 @@ impl<T> Queue<T> {
     pub fn follow(&mut self, route: PartitionId) {
         if self.partition != route && (self.sent == 0 || self.trouble.is_some()) {
             self.partition = route;
+            // Otherwise its pauses could grow longer than a partition lives.
+            self.backoff.reset();
             self.begin_round();
         }
     }
@@ -338,5 +340,23 @@ impl<T> Queue<T> {
 
     fn serial_of(&self, place: usize) -> u32 {
         self.front.wrapping_add(place as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use tidelog_protocol::timing::RETRY;
+
+    use super::*;
+
+    #[test]
+    fn long_pauses_at_a_parent_are_not_carried_on_to_its_child() {
+        let mut queue = Queue::<()>::new(StreamId(1), Place::new("readings", 0), KeyHash(0), 7);
+        let (now, random) = (Instant(0), &mut Random::seed_from_u64(0));
+        (0..9).for_each(|_| queue.pause(now, true, random));
+        queue.follow(PartitionId(2));
+        queue.pause(now, true, random);
+        assert!(queue.probe_at(Duration::ZERO) <= now + RETRY);
     }
 }
