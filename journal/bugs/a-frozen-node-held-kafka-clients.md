@@ -27,3 +27,8 @@ With one node's connections reset for 20 s, the longest write fell from 7.8 s to
 [can reorder records](a-planned-stop-doubled-kafka-records.md), which is worse than the wait. Listing the node under a new id moves slots just as much, and to drop that id later would double what was in flight.
 Besides, KafkaJS sends an empty request and reports success when one address has two ids, as a test's proxy showed. On librdkafka's defaults, the audit's `kafka-reset-connections` passed two seeds of three,
 and in the third only that producer was late, at 6.2 s. A client that writes to no other node is not known to be idempotent there, and waits too.
+
+**A second reader** found that this had brought the first bug back. Twelve seconds after the resets had ended, a node was frozen, and six of eight idempotent producers stood still, since it was the only one that they used.
+After a mere kill, one of eight did: librdkafka asks twice then too. So a node now prompts a client three seconds after it has taken all its slots, and takes none while one of the client's nodes is lost.
+The same runs then waited at most 1.3 s at the freeze. The tests are `test_a_client_that_was_led_to_one_node_is_soon_made_to_ask_again` and `test_a_client_that_keeps_asking_about_a_lost_node_is_not_led_to_one`.
+The cost is that a client gets stuck again while the resets last: its longest write was 2.8 s, and not 0.5. A freeze within those three seconds still holds it.

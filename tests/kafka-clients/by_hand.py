@@ -68,9 +68,9 @@ class Connection:
     def producer_id(self):
         return struct.unpack(">ihqh", self.ask(22, 0, pack("hi", -1, 60000)))[2]
 
-    def begin_produce(self, topic, records, slot=0):
+    def begin_produce(self, topic, records, slot=0, version=3):
         slots = array([pack("i", slot) + blob(records)])
-        self.send(0, 3, pack("hhi", -1, -1, 30000) + array([text(topic) + slots]))
+        self.send(0, version, pack("hhi", -1, -1, 30000) + array([text(topic) + slots]))
 
     def produced(self):
         """The error code and the offset."""

@@ -22,6 +22,8 @@ const NEWS_FOR: Duration = Duration::from_secs(4);
 /// A client that keeps asking the same question this often, for this long, cannot use the answer.
 const ASKS_AGAIN_WITHIN: Duration = Duration::from_millis(2500);
 const STUCK_AFTER: Duration = Duration::from_millis(900);
+/// A client that uses a single node cannot be prompted if that one freezes. So it is soon made to ask again.
+const LED_FOR: Duration = Duration::from_secs(3);
 
 /// KafkaJS would join its group afresh, and repeat what it had not committed. It has a single entry node anyway.
 const FIRST_FETCH_TO_PROMPT: i16 = 12;
@@ -47,6 +49,8 @@ pub(crate) struct Prompts {
     checked_at: Option<Instant>,
     /// A checksum of the topics that it last asked about, and since when it has kept asking about those.
     question: Option<(u64, Instant)>,
+    /// When it was last told that this node leads everything, unless it has been prompted since.
+    pub led_at: Option<Instant>,
     /// The batch that was refused for the last one, until it comes again, and when that was.
     batch: Option<((StreamId, u32), Sequence, Instant)>,
 }
@@ -119,6 +123,9 @@ pub(crate) fn should_refuse_batch(cx: &Context, slot: (StreamId, u32), sequence:
 fn should_prompt(cx: &Context, first_version: i16) -> bool {
     if cx.version < first_version {
         return false;
+    }
+    if lock(&cx.connection.prompts).led_at.take_if(|at| at.elapsed() >= LED_FOR).is_some() {
+        return true;
     }
     let mut seen = lock(&cx.session.departures.0);
     if seen.looked_at.is_none_or(|at| at.elapsed() >= ACK_TIMEOUT) {

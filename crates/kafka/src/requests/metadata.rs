@@ -38,9 +38,12 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
     let question = names.fold(0, |sum, name| sum ^ XxHash3_64::oneshot(name.as_bytes()));
     let is_stuck = lock(&cx.connection.prompts).on_question(Instant::now(), question);
     let mut cluster = cx.cluster().await;
+    // A node that is lost is reason enough to keep asking, and its slots have moved already.
+    let is_stuck = is_stuck && cluster.passed_over.is_empty();
     if cx.version <= LATEST_OF_KAFKAJS {
         cluster.keep_one_entry_node();
     } else if is_stuck {
+        lock(&cx.connection.prompts).led_at = Some(Instant::now());
         cluster.lead_from_here();
     }
     let names_topics = request.topics.as_ref().is_some_and(|named| !named.is_empty());
