@@ -25,3 +25,32 @@ The first test above failed if its client was held up for as long as the node li
 If B stores it, nothing that A does later is right: to store the first reorders it, to refuse it has it sent again and reorders it too, and to drop it loses it. So B would have to hold every producer's first batch until it knew that
 no node had an earlier one on its way, and no node can know what is still in the network. Fencing older connections only chooses the refusal. A refusal by B, as [KafkaJS gets](kafkajs-reused-its-numbers.md), shows nothing either:
 librdkafka sends the second again without waiting for the first, and a batch behind it overtakes it. Never moving a slot would avoid it, but a node that stops must give its slots up, and no node knows whom a client has for leader now.
+
+## A planned stop need not move a slot under a batch
+
+**A second reader** tested that argument. It holds for a node that is slow or frozen without limit, and the expected failure stays. But at a planned stop we choose when clients learn of a move.
+librdkafka's log showed three ways in which we chose badly, and [each is now avoided](../../crates/kafka/src/moves.rs):
+
+| what happened | now |
+|---|---|
+| One refusal made the client move all its slots, while other refusals were on their way | A stopping node leaves such requests unanswered. Hung up on, the client puts them all back in order before it asks |
+| It redialled the restarted node and sent its retry there, just before it was told to move | A restarted node greets nobody for a second |
+| It moved back to the node that had stopped before, while its stand-in's last batch waited for a handover | A restarted node holds each connection's first such write for half a second |
+
+Three clusters shared one core, with syncs of 20 ms, ten producers each and 36 stops in all. 18,896 of 450,000 records were out of order before, and 48 of 534,000 after, all at one stop. None was lost or doubled.
+The tests are `test_a_node_that_is_told_to_stop_answers_every_write_that_it_stores`, which now allows no refusal, and `test_a_node_that_has_come_back_lets_its_stand_in_store_earlier_batches`.
+
+**What failed on the way.** Without the second row 5,006 were still out of order, since the hold kept the retry waiting while the client moved.
+
+**Cost.** Those waits. The hold lasts for connections made within eleven minutes of a restart, so a program that connects for each record is slow for that long. A stop that takes its whole 3 s keeps such producers waiting too.
+
+**What is left.** A client that asks who leads for some other reason, between a node's leaving its peers and its hanging up: that was the 48. A stand-in that needs over half a second. And a move to a node that has joined, or was only slow.
+
+**Another second reader** looked for a way to do without the timers, by switching each row on in turn. Five clusters shared one core, with syncs of 60 ms, and each had 60 stops and 410,000 records.
+
+| rows | none | the first | the first two | all, but the hold only while another node is away | all |
+|---|---|---|---|---|---|
+| out of order | 7,323 | 10,203 | 6 | 14 | 0 |
+
+With syncs of 20 ms, four cores and 45 stops, that was 32, 11, 25, 12 and 0. So the second row does most, and only the whole hold removed the rest. All three stay.
+An idempotent producer or a consumer pays only the second, and only at that node. Neither timer brings a write near five seconds.

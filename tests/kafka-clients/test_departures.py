@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import struct
 import time
 
 import pytest
@@ -10,7 +11,7 @@ from by_hand import Connection, batch
 from confluent_kafka import Producer
 from nodes import Nodes
 from programs import Site, wait_for
-from test_failover import paused
+from test_failover import is_open, paused
 
 NOT_LEADER_OR_FOLLOWER = 6
 
@@ -22,7 +23,7 @@ def site(tmp_path_factory, tmp_path):
 
 
 def test_a_node_that_is_told_to_stop_answers_every_write_that_it_stores(site):
-    """A producer that is not idempotent would send the others again."""
+    """A producer without an id would send the others again. A refusal could make it overtake itself."""
     topic, connection, saved = site.create("drained", 1), Connection(site.nodes), []
     with contextlib.suppress(ConnectionError):
         for n in range(10**6):
@@ -32,10 +33,50 @@ def test_a_node_that_is_told_to_stop_answers_every_write_that_it_stores(site):
             if n == 100:
                 os.kill(site.nodes.nodes[0]["pid"], signal.SIGTERM)
             if n >= 50:
-                error, _ = connection.produced()
-                assert error in [0, NOT_LEADER_OR_FOLLOWER]
-                saved += [str(n - 50)] * (error == 0)
+                assert connection.produced()[0] == 0
+                saved.append(str(n - 50))
     assert [it["value"] for it in site.nodes.json("consume", topic, "--until-end") if "key" in it] == saved
+
+
+def test_a_node_that_has_come_back_lets_its_stand_in_store_earlier_batches(site):
+    """A producer without an id moves, away or back, without waiting for them."""
+    topic = site.create("back", 1)
+    site.nodes.kill(0)
+    wait_for(lambda: not is_open(site.nodes.nodes[0]["kafka"]), lambda: "it is still running")
+    began = time.monotonic()
+    site.nodes.up()
+    Connection(site.nodes).ask(18, 0, b"")
+    assert time.monotonic() - began >= 1
+    wait_for(lambda: Connection(site.nodes).produce(topic, batch("any"))[0] == 0, lambda: "no write is taken")
+    connection, began = Connection(site.nodes), time.monotonic()
+    connection.produce(topic, batch("later"))
+    assert time.monotonic() - began >= 0.5
+
+
+def test_a_client_that_was_led_to_one_node_is_soon_made_to_ask_again(site):
+    """If that node froze, no other could prompt it."""
+    topic, connection = site.create("led", 12), Connection(site.nodes)
+    producer = connection.producer_id()
+    first = batch("first", producer, 0)
+
+    def error():
+        connection.begin_produce(topic, first, version=8)
+        return struct.unpack_from(">h", connection.receive(), 14 + len(topic))[0]
+
+    error()
+    wait_for(lambda: len(connection.leaders(topic, 12)) == 1, lambda: "it is not led", 30)
+    wait_for(lambda: error() == NOT_LEADER_OR_FOLLOWER, lambda: "it is not prompted", 30)
+
+
+def test_a_client_that_keeps_asking_about_a_lost_node_is_not_led_to_one(site):
+    topic, connection = site.create("spread", 12), Connection(site.nodes)
+    assert connection.produce(topic, batch("first", connection.producer_id(), 0))[0] == 0
+    with paused(site.nodes.nodes[1]):
+        until = time.monotonic() + 2
+        wait_for(
+            lambda: connection.count_brokers(topic) < 3 and time.monotonic() > until, lambda: "it is listed"
+        )
+        wait_for(lambda: len(connection.leaders(topic, 12)) == 2, lambda: "one node leads all", 30)
 
 
 def test_idempotent_librdkafka_leaves_a_frozen_node_long_before_its_requests_time_out(site):

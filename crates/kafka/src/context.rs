@@ -1,6 +1,7 @@
 //! What a request's handler is given beside the request.
 
 use std::net::IpAddr;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 
 use kafka_protocol::ResponseError;
@@ -24,6 +25,8 @@ pub(crate) struct Connection {
     pub begin_write: BeginWrite,
     pub prompts: Mutex<Prompts>,
     pub contests: Mutex<Contests>,
+    /// It was made soon after a restart, and has not written yet.
+    pub may_be_moving_back: AtomicBool,
     pub groups: Mutex<GroupState>,
     pub readers: Readers,
     /// For what is small, when its credential's rooms are full.

@@ -10,6 +10,7 @@
 //! | `sasl` | who is asking |
 //! | `requests` | what each request means |
 //! | `gaps` | how a producer is told that its batches are out of order |
+//! | `moves` | how a producer without an id keeps its order when its slots move |
 //! | `contests` | how KafkaJS is made to show whether a batch is new |
 //! | `claims` | when a key may go to another slot than the topic's choice |
 //! | `settings` | what Kafka calls a stream's settings |
@@ -30,6 +31,7 @@ mod error;
 mod gaps;
 mod group_state;
 mod groups;
+mod moves;
 mod readers;
 mod records;
 mod requests;
@@ -43,7 +45,7 @@ mod wire;
 
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -68,20 +70,36 @@ const READ_BUFFER_BYTES: usize = 4 << 10;
 /// Asks the node for its view of the cluster, which it lacks until it has joined one.
 pub type FindBrokers = Box<dyn Fn() -> BoxFuture<'static, Option<Brokers>> + Send + Sync>;
 
-/// Keeps a stopping node running until what it gives is dropped. It gives nothing once that is too late.
-pub type BeginWrite = Box<dyn Fn() -> Option<Box<dyn Send + Sync>> + Send + Sync>;
+/// Keeps a stopping node running until what it gives is dropped.
+pub type BeginWrite = Box<dyn Fn() -> Result<Box<dyn Send + Sync>, TooLate> + Send + Sync>;
+
+/// Why a write must not begin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TooLate {
+    /// The node is about to hang up.
+    Stopping,
+    /// The request may have waited through a long pause.
+    Stale,
+}
 
 /// What all of a node's Kafka connections share.
 pub struct Service {
     deputy: Deputy<Session>,
     /// With it, clients must authenticate.
     key: Option<ClusterKey>,
+    /// Unless this is the node's first run.
+    restarted_at: Option<Instant>,
 }
 
 impl Service {
     /// Acts through `client`. Given a node's identity, it asks each client for a credential.
     /// Its limits follow from the node's `memory_bytes`.
-    pub fn new(client: &Client, identity: Option<&NodeIdentity>, memory_bytes: usize) -> Self {
+    pub fn new(
+        client: &Client,
+        identity: Option<&NodeIdentity>,
+        memory_bytes: usize,
+        is_restart: bool,
+    ) -> Self {
         let pool = PoolOptions { buffer_bytes: memory_bytes / 16, ..PoolOptions::default() };
         let options = ClientOptions { call_timeout: PATIENCE, pool, ..ClientOptions::default() };
         let (rooms, readers) = (Rooms::of_node(memory_bytes), Arc::new(ReaderRooms::of_node(memory_bytes)));
@@ -90,6 +108,7 @@ impl Service {
             // Clients are spread over the nodes already, so another entry node would only add a hop.
             deputy: Deputy::with(client.with(options).pinned(), identity.cloned(), session),
             key: identity.map(|identity| identity.cluster_key().clone()),
+            restarted_at: is_restart.then(Instant::now),
         }
     }
 
@@ -103,6 +122,9 @@ impl Service {
         (find_brokers, begin_write): (FindBrokers, BeginWrite),
         until_refused: impl FnOnce(CredentialId) -> BoxFuture<'static, ()>,
     ) {
+        if let Some(restarted_at) = self.restarted_at {
+            moves::let_clients_leave(restarted_at).await;
+        }
         let serving = async {
             let mut input = BufReader::with_capacity(READ_BUFFER_BYTES, input);
             let mut contests = Contests::default();
@@ -124,6 +146,7 @@ impl Service {
                 readers,
                 prompts,
                 contests: contests.into(),
+                may_be_moving_back: self.restarted_at.is_some_and(moves::may_be_moving_back).into(),
                 room: session.rooms.for_connection(),
             };
             let refused = async { until_refused(caller?).map(Some).await };

@@ -97,6 +97,11 @@ impl KafkaNode {
     pub fn begin_write(&self) -> Option<impl Send + Sync + use<>> {
         self.writes.begin(std::time::Instant::now())
     }
+
+    /// Whether it lets no more writes begin, and will hang up when they have ended.
+    pub fn is_stopping(&self) -> bool {
+        self.writes.is_stopping()
+    }
 }
 
 /// The port, while it is being served.

@@ -53,6 +53,10 @@ impl Writes {
         state.under_way == 0
     }
 
+    pub fn is_stopping(&self) -> bool {
+        self.lock().is_stopping
+    }
+
     fn lock(&self) -> MutexGuard<'_, State> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }

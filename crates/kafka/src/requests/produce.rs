@@ -23,7 +23,7 @@ use crate::error::{Error, Result};
 use crate::records::Batch;
 use crate::session::Session;
 use crate::topic::Topic;
-use crate::{PATIENCE, lock};
+use crate::{PATIENCE, TooLate, lock, moves};
 
 /// After one that takes this long to copy, other connections have their turn.
 const LONG_BATCH: Duration = Duration::from_micros(200);
@@ -34,7 +34,13 @@ const PATIENCE_FOR_ORDER: Duration = Duration::from_secs(4);
 pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     let label = arrival.label;
     let (mut cx, request) = arrival.decode::<ProduceRequest>().await?;
-    cx.write = (cx.connection.begin_write)();
+    moves::let_earlier_batches_land(&cx, &request).await;
+    cx.write = match (cx.connection.begin_write)() {
+        Err(TooLate::Stopping) if moves::needs_hang_up(&request) => {
+            return Ok(Box::pin(std::future::pending()));
+        }
+        write => write.ok(),
+    };
     let is_listening = lock(&cx.connection.contests).on_request();
     let mut topics = Vec::with_capacity(request.topic_data.len());
     for data in request.topic_data {

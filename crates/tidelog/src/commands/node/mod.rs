@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::builder::BoolishValueParser;
 use tidelog_client::Client;
+use tidelog_kafka::TooLate;
 use tidelog_protocol::Address;
 use tidelog_security::NodeIdentity;
 use tidelog_server::{IdentityFile, KafkaConnection, KafkaService, NodeConfig, Options, Routes, Security};
@@ -134,16 +135,20 @@ pub fn run(mut args: Args) -> Result<()> {
     // The services on the other ports are clients of the cluster like any other, which find it through this node.
     let (client, identity) = (Client::new(options.listen.as_str())?, options.security.identity());
     let memory_bytes = options.node.memory_bytes;
-    let (routes, kafka) =
-        (routes(&client, identity, memory_bytes, names), kafka(&client, identity, memory_bytes));
-    tidelog_server::run(options, routes, kafka)
+    let routes = routes(&client, identity, memory_bytes, names);
+    let is_restart = options.dir.join("manifest-0").exists();
+    let service = tidelog_kafka::Service::new(&client, identity, memory_bytes, is_restart);
+    tidelog_server::run(options, routes, kafka(Arc::new(service)))
 }
 
-fn kafka(client: &Client, identity: Option<&NodeIdentity>, memory_bytes: usize) -> KafkaService {
-    let service = Arc::new(tidelog_kafka::Service::new(client, identity, memory_bytes));
+fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
     Arc::new(move |KafkaConnection { input, output, peer, node }| {
         let writing = node.clone();
-        let begin_write = Box::new(move || writing.begin_write().map(|write| Box::new(write) as _));
+        let begin_write = Box::new(move || match writing.begin_write() {
+            Some(write) => Ok(Box::new(write) as _),
+            None if writing.is_stopping() => Err(TooLate::Stopping),
+            None => Err(TooLate::Stale),
+        });
         let gate = node.clone();
         let brokers = Box::new(move || Box::pin(node.clone().brokers()) as _);
         Box::pin(
