@@ -19,3 +19,5 @@ The test is `only_a_consumer_that_has_missed_records_is_out_of_range_after_a_res
 
 **Cost.** A few bytes for each slot in every sealed file, a new request, and a second search for such a consumer. If no ancestor can say where a slot ended, the jump is taken to begin at zero:
 a consumer that was behind is then served from the jump and told nothing, since the error would make most clients skip more. Jumps from before version 3 are not known.
+
+**A second reader** added `only_a_consumer_that_has_missed_records_is_out_of_range_after_a_forced_seal`, which passed.

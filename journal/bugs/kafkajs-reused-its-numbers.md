@@ -43,3 +43,6 @@ A Sarama that does neither, on a Produce version up to 7, can have such a retry 
   hold those for KafkaJS's longest backoff, 30 s. `test_a_kafkajs_record_is_stored_if_it_is_sent_while_one_just_like_it_waits_to_be_retried` is expected to fail.
 - A record whose time KafkaJS sets is one with a failed record just like it. Its caller was told of one success, and the log has one such record, at that offset.
 - The very request that follows a refusal is given up too, and overtaken on its way to the leader. It is then doubled, as before.
+
+**A second reader** went through the rules, and found no way to a refusal without a failed request before it: a batch with the next numbers is contested only if its row has a displaced one. A retry that is the same bytes
+is never contested, which covers Java, librdkafka and franz-go. A KafkaJS whose `maxRetryTime` is under 100 ms is refused until its retries run out. This was read, and not run.

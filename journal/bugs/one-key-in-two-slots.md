@@ -52,3 +52,9 @@ Kafka's batches are refused once, with an error that they retry, when native pro
 
 **What is left.** Lists are bounded, so the side that fills one still shuts the other's new keys out of that slot, loudly: `known_issue_kafkas_producers_may_place_new_keys_beside_any_number_of_native_ones`.
 Until the upgrade's read has ended, old keys are as they were in version 2. A claim that a forced seal or a restore loses is forgotten, even if the key's record survives in another partition.
+
+**A second reader** raced both kinds for 400 keys in eight topics, with a merge and a kill at the first native write, and upgraded a cluster of 0aab3ce with writes and an interruption. No key got two slots.
+librdkafka alone wrote 1.5 million keys to a topic, as fast after a refused native write as before, and a native producer 300,000. Three limits were wider than the README said, and it now says so:
+- If Kafka's producers came first, a key is listed where it lands and at its home. 40,000 keys shut native producers out of 64 slots, and 30,000 out of 1,024. 25,000 and 20,000 did not.
+- One key of librdkafka's among 2,000 native records had 517 refused. To refuse it alone needs an ack that clients of 0aab3ce cannot read.
+- After an interrupted upgrade the cluster is healthy, and its old keys are unguarded: `known_issue_an_old_key_keeps_its_slot_before_the_upgrade_has_read_it`. The map would have to note that the read has ended, which was not tried.

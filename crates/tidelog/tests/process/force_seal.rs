@@ -8,7 +8,10 @@ use crate::support::{TestCluster, eventually, numbered};
 
 /// A stream of one partition, on nodes that the metadata group can do without. Gives its id and nodes.
 fn doomed() -> (TestCluster, Value, Vec<usize>) {
-    let mut cluster = TestCluster::with_stream(3, 1);
+    doom(TestCluster::with_stream(3, 1))
+}
+
+pub fn doom(mut cluster: TestCluster) -> (TestCluster, Value, Vec<usize>) {
     cluster.add_nodes(3).unwrap();
     cluster.up().unwrap();
     let (id, nodes) = eventually("the partition is on at most one bootstrap node", || {
@@ -25,7 +28,7 @@ fn doomed() -> (TestCluster, Value, Vec<usize>) {
 }
 
 /// Asks without `--accept-loss` until the cluster agrees that the partition is stuck, and then with it.
-fn force(cluster: &TestCluster, id: &Value, lost: usize) {
+pub fn force(cluster: &TestCluster, id: &Value, lost: usize) {
     eventually("the partition is given up for lost", || {
         let answer =
             cluster.tidelog(&format!("partition force-seal s {id} --json")).fails(1, "").json().pop()?;

@@ -90,8 +90,7 @@ async fn the_first_native_write_finds_the_keys_that_are_in_other_partitions() {
     assert_eq!(topic.put_in_slot_1(&ours, true).await, Err(AppendError::Unclaimed));
 }
 
-#[tokio::test]
-async fn a_key_from_before_the_upgrade_is_not_put_in_a_second_slot() {
+async fn at_version_2() -> TestCluster {
     let mut cluster = TestCluster::planned(1);
     cluster.start(0).unwrap();
     let admin = Client::new(&cluster.addresses()).unwrap().admin().only(&cluster.addresses().as_str().into());
@@ -100,6 +99,12 @@ async fn a_key_from_before_the_upgrade_is_not_put_in_a_second_slot() {
         .call(Request::Bootstrap(Bootstrap { version: Version(2), ..bootstrap_for(&[node]).unwrap() }))
         .await
         .unwrap();
+    cluster
+}
+
+#[tokio::test]
+async fn a_key_from_before_the_upgrade_is_not_put_in_a_second_slot() {
+    let cluster = at_version_2().await;
     let topic = Topic::on(&cluster).await;
     let [theirs, ours, new] = topic.vans();
     assert_eq!(topic.claim(0, None, ClaimStep::Take).await, SlotClaim::NotKept);
@@ -109,4 +114,16 @@ async fn a_key_from_before_the_upgrade_is_not_put_in_a_second_slot() {
     assert_eq!(topic.claim(0, Some(&ours), ClaimStep::Take).await, SlotClaim::Refused);
     assert!(!topic.takes_native(&theirs).await && topic.takes_native(&new).await);
     assert_eq!(topic.claim(0, Some(&theirs), ClaimStep::Take).await, SlotClaim::Granted);
+}
+
+/// The command is interrupted once it has switched the version on.
+#[tokio::test]
+#[should_panic(expected = "a key is in two slots")]
+async fn known_issue_an_old_key_keeps_its_slot_before_the_upgrade_has_read_it() {
+    let cluster = at_version_2().await;
+    let topic = Topic::on(&cluster).await;
+    let [theirs] = topic.vans();
+    topic.put_in_slot_1(&theirs, false).await.unwrap();
+    topic.client.admin().upgrade(Version::SAFEGUARDS).await.unwrap();
+    assert!(!topic.takes_native(&theirs).await, "a key is in two slots");
 }

@@ -1,8 +1,9 @@
-//! A slot's offsets jump at a restore. Retention then deletes the records before the jump, and it is still no gap.
+//! A slot's offsets jump at a restore or a forced seal. Retention then deletes the records before the jump, and it is still no gap.
 
 use tidelog_client::{Client, Fetch, FetchError, ReaderMemory};
 use tidelog_protocol::{Partitioner, Slots};
 
+use crate::force_seal::{doom, force};
 use crate::support::{PATIENCE, TestCluster, eventually};
 
 /// As many go to each of two slots, so that a slot's offsets are below its partition's.
@@ -70,4 +71,22 @@ async fn only_a_consumer_that_has_missed_records_is_out_of_range_after_a_restore
         [fetch(&new, 10).await, fetch(&new, first + 5).await],
         [Err(FetchError::OutOfRange), Ok(first + 5)]
     );
+}
+
+#[tokio::test]
+async fn only_a_consumer_that_has_missed_records_is_out_of_range_after_a_forced_seal() {
+    let cluster = TestCluster::running(3);
+    cluster.tidelog("stream create s --slots 2 --partitions 1").succeeds();
+    save(&cluster, 10);
+    roll(&cluster);
+    let (mut cluster, id, nodes) = doom(cluster);
+    let (_, survivor) = cluster.led(0);
+    nodes.iter().filter(|node| **node != survivor).for_each(|node| cluster.kill(*node).unwrap());
+    force(&cluster, &id, 2);
+    cluster.up().unwrap();
+
+    expire_all(&cluster);
+    save(&cluster, 1);
+    assert!(fetch(&cluster, 10).await.unwrap() > 10);
+    assert_eq!(fetch(&cluster, 9).await, Err(FetchError::OutOfRange));
 }
