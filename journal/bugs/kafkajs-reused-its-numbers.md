@@ -46,3 +46,13 @@ A Sarama that does neither, on a Produce version up to 7, can have such a retry 
 
 **A second reader** went through the rules, and found no way to a refusal without a failed request before it: a batch with the next numbers is contested only if its row has a displaced one. A retry that is the same bytes
 is never contested, which covers Java, librdkafka and franz-go. A KafkaJS whose `maxRetryTime` is under 100 ms is refused until its retries run out. This was read, and not run.
+
+## A task that sent the same record too soon
+
+The first case that is left needed no more than two tasks, 100 ms apart. But a send that has failed once comes back within 360 ms on KafkaJS's defaults, and a retry that is refused has failed twice, so it takes about 600.
+A batch is now taken for a retry only 400 ms after the refusal. Before that it is refused too, and then both come back unchanged and are stored.
+The test is `a_batch_is_not_taken_for_a_retry_before_one_like_it_has_had_time_to_come_back`. It costs a producer with a shorter `initialRetryTime` a retry or two more.
+
+**What is left** is a refused record that takes longer to return: it had failed before, its `initialRetryTime` is longer, or its process stalled. The expected failure shows that.
+**An error cannot replace the drop.** Its requests are those of `test_an_ordinary_retry_of_kafkajs_is_stored_once_though_it_has_a_new_time`, so both get the same answer. An error that is retried only repeats the question.
+One that is not would fail every retry of a stored batch whose times KafkaJS sets, at every lost answer, and callers would send those again and double them. What is dropped has the key, value and headers of a stored record, and only another time.

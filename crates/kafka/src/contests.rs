@@ -17,6 +17,9 @@ const MEMORY: Duration = Duration::from_secs(60);
 const MAX_REMEMBERED: usize = 1 << 14;
 /// What comes sooner than this after a refused batch was queued behind it, and is no retry. KafkaJS waits 300 ms by default.
 const LEAST_BACKOFF: Duration = Duration::from_millis(100);
+/// By default, a send that has failed once is back within 360 ms, and one that has failed twice takes longer. What is
+/// refused as a retry has failed twice. So a batch like it that comes sooner is another task's, and the first may yet return.
+const FIRST_BACKOFF: Duration = Duration::from_millis(400);
 /// How much longer one try may take to arrive than another, beside half the time between them.
 const JITTER: Duration = Duration::from_millis(100);
 const LATEST_API_VERSIONS_OF_KAFKAJS: i16 = 2;
@@ -64,7 +67,7 @@ impl Print {
         let moved = self.latest_time.0.checked_sub(earlier.latest_time.0).map(Duration::from_millis);
         let is_like_a_clock =
             |it: Duration| it >= LEAST_BACKOFF && it.abs_diff(waited) <= JITTER + waited / 2;
-        waited >= LEAST_BACKOFF && moved.is_some_and(|it| it.is_zero() || is_like_a_clock(it))
+        waited >= FIRST_BACKOFF && moved.is_some_and(|it| it.is_zero() || is_like_a_clock(it))
     }
 }
 
@@ -115,23 +118,33 @@ impl Contests {
 mod tests {
     use super::*;
 
+    fn print(start: Instant, time: u64, after_ms: u64) -> Print {
+        let arrived_at = start + Duration::from_millis(after_ms);
+        Print { records: 7, times: time, latest_time: Timestamp(time), arrived_at }
+    }
+
+    #[test]
+    fn a_batch_is_not_taken_for_a_retry_before_one_like_it_has_had_time_to_come_back() {
+        let (mut contests, start) = (Contests::default(), Instant::now());
+        contests.on_contested(vec![print(start, 1000, 0)]);
+        assert_eq!(contests.caution(&print(start, 1200, 200), true).times, Times::Unknown);
+        contests.on_contested(vec![print(start, 1200, 200)]);
+        let again = [(1000, 360), (1200, 560)].map(|(time, after_ms)| print(start, time, after_ms));
+        assert_eq!(again.map(|it| contests.caution(&it, true).times), [Times::Own; 2]);
+    }
+
     #[test]
     fn times_are_set_afresh_only_if_they_move_as_a_clock_does_and_none_has_come_back() {
         let (mut contests, start) = (Contests::default(), Instant::now());
-        let print = |time, after_ms| Print {
-            records: 7,
-            times: time,
-            latest_time: Timestamp(time),
-            arrived_at: start + Duration::from_millis(after_ms),
-        };
+        let print = |time, after_ms| print(start, time, after_ms);
         contests.on_contested(vec![print(1000, 0)]);
         let mut times = |(time, after_ms)| contests.caution(&print(time, after_ms), true).times;
         assert_eq!(
-            [(1000, 1), (1010, 10), (1001, 300), (9000, 300), (700, 300)].map(&mut times),
+            [(1000, 1), (1010, 10), (1001, 600), (9000, 600), (700, 600)].map(&mut times),
             [Times::Unknown; 5]
         );
         assert_eq!(
-            [(1300, 310), (1000, 320), (1330, 330)].map(times),
+            [(1600, 610), (1000, 620), (1630, 630)].map(times),
             [Times::Afresh, Times::Own, Times::Unknown]
         );
     }
