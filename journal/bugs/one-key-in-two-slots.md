@@ -57,4 +57,36 @@ Until the upgrade's read has ended, old keys are as they were in version 2. A cl
 librdkafka alone wrote 1.5 million keys to a topic, as fast after a refused native write as before, and a native producer 300,000. Three limits were wider than the README said, and it now says so:
 - If Kafka's producers came first, a key is listed where it lands and at its home. 40,000 keys shut native producers out of 64 slots, and 30,000 out of 1,024. 25,000 and 20,000 did not.
 - One key of librdkafka's among 2,000 native records had 517 refused. To refuse it alone needs an ack that clients of 0aab3ce cannot read.
-- After an interrupted upgrade the cluster is healthy, and its old keys are unguarded: `known_issue_an_old_key_keeps_its_slot_before_the_upgrade_has_read_it`. The map would have to note that the read has ended, which was not tried.
+- After an interrupted upgrade the cluster is healthy, and its old keys are unguarded: `known_issue_an_old_key_keeps_its_slot_before_the_upgrade_has_read_it`.
+
+## An upgrade that was interrupted
+
+The map now [notes the topics](../../crates/control/src/map/version.rs) that it has when the version is switched on, and the read strikes each off when it has claimed its keys. Until then the cluster is not healthy, and says what to run.
+The test is `an_upgrade_that_was_interrupted_leaves_the_cluster_unhealthy_until_it_is_run_again`. The map's format and one request are new. The simulator's operator reads no topic, so its waits for health pass over this problem.
+
+**What is left.** The old key is still unguarded meanwhile, as it was in version 2, so the expected failure stays. It is not silent: the read reports how many keys both sides have written. To guard it, a slot must refuse
+every key that it has not listed until the whole history has been read, since any may be an old one of the other side's. That would stop a fleet for hours at each upgrade, and for good after an upgrade by the command of 0.2, which reads nothing.
+Reading first would only shorten that: no claim can be kept before the switch, and an interruption can come just after it.
+
+## A claim that was lost, and a record that was not
+
+A claim is in the key's home, and its record elsewhere. A restore that lacked the first and had the second let a native producer take the key.
+
+**Fix.** A slot lists every stray that lands in it, claimed or not. A partition that may follow a loss [doubts its claims](../../crates/replica/src/legacy.rs), and gathers those lists before its first native write.
+The same mistake was in the gateway, which remembered a claim for ever. It now remembers it only while the partition that gave it is open.
+
+**Tests.** `a_key_keeps_its_slot_if_a_restore_loses_its_claim_and_not_its_record` and `test_a_node_does_not_rely_on_a_claim_that_a_forced_seal_has_lost`.
+
+**Cost.** A third list, so up to 3 MB for each topic and replica, and new formats. Such a partition takes no native write while any other of the topic is down, so seal all the lost ones.
+If some slot has had more strays than it lists, native producers are then refused their new keys there. A topic that only librdkafka writes goes over to claims for each key. A key is asked about again after each reshard of its home.
+
+**What is left.** A claim that was made by the upgrade's read has no list where its record is, until the key is written again. Run `tidelog upgrade --to 3` again after a loss, which reads the topics anew.
+And a gateway takes up to a second to hear of the seal, or longer if it is cut off.
+
+## The bound
+
+Strays used to share a list with the keys whose home they landed in, which is why 25,000 was the limit when librdkafka came first. They no longer do: `a_stray_takes_no_room_from_the_keys_whose_home_it_lands_in`.
+
+To lift the bound itself was not tried. It is a refusal that says why, and never a second slot. A slot cannot tell a new key from one of the other side's without remembering all of one side's, and it cannot know which side will stay small.
+A Bloom filter would still refuse some keys that nobody has. The sound design is to keep these lists as the table of `key_seq` is kept: bounded by `--memory`, and sent to children in pieces before writes pause.
+That charges every topic of native producers alone about 64 MB a replica for four million vans, for the sake of a producer that may never come, and the bound would only move.

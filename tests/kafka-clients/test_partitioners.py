@@ -1,6 +1,8 @@
 """Each key goes to native producers, or to Kafka's that place keys in their own way."""
 
+import contextlib
 import json
+import subprocess
 import time
 
 import pytest
@@ -87,3 +89,22 @@ def test_a_key_does_not_wait_for_a_partition_that_it_is_not_put_in(site):
             producer.produce(topic, "x", van, partition=0, on_delivery=lambda it, _: errors.append(it))
         assert producer.flush(90) == 0
     assert errors == [None] * len(VANS)
+
+
+def test_a_node_does_not_rely_on_a_claim_that_a_forced_seal_has_lost(site):
+    topic = site.create("forced", 16384, "--replicas", 1)
+    site.nodes.produce(topic, [("lorry", "native")])
+    partition = site.nodes.json("stream", "describe", topic)[0]["partitions"][0]
+    # Each node remembers the claims that it has made.
+    assert write_by_crc32(site, topic) == [None] * len(VANS)
+    site.nodes.kill([it["listen"] for it in site.nodes.nodes].index(partition["replicas"][0]))
+
+    def force():
+        with contextlib.suppress(subprocess.CalledProcessError):
+            return site.nodes.json("partition", "force-seal", topic, partition["id"], "--accept-loss")
+
+    wait_for(force, lambda: "it is not sealed")
+    site.nodes.up()
+    site.nodes.produce(topic, [(van, "native") for van in VANS])
+    time.sleep(1)
+    assert write_by_crc32(site, topic) == ["INVALID_RECORD"] * len(VANS)

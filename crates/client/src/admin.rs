@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use tidelog_protocol::wire::{
     AdminChange, AdminRequest, AdminResponse, Amendment, CallId, ClusterStatus, Description, End,
-    HistoryPage, Identity, Nonce, PartitionStatus, Request, Reshard, ReshardOutcome, Response, Risk,
+    HistoryPage, Identity, Nonce, PartitionStatus, Request, Reshard, ReshardOutcome, Response, Risk, Routes,
 };
 use tidelog_protocol::{
     Address, Credential, CredentialId, Grant, HashFunction, Hidden, Located, PartitionId, Stream,
@@ -83,13 +83,18 @@ impl Admin {
 
     /// The stream with this name, from a node's own map. It spares the metadata group, and may be a moment behind.
     pub async fn stream(&self, name: &str) -> Result<Stream, Error> {
-        let Response::Resolve(stream, _) = self.call(Request::Resolve(name.into())).await? else {
-            return Err(Error::Protocol);
-        };
-        Ok(stream)
+        Ok(self.routes(name).await?.0)
     }
 
-    /// The same, from the metadata group.
+    /// The same, with its open partitions.
+    pub async fn routes(&self, name: &str) -> Result<(Stream, Routes), Error> {
+        let Response::Resolve(stream, routes) = self.call(Request::Resolve(name.into())).await? else {
+            return Err(Error::Protocol);
+        };
+        Ok((stream, routes))
+    }
+
+    /// A stream, from the metadata group.
     pub async fn stream_afresh(&self, name: &str) -> Result<Stream, Error> {
         let Response::Resolve(stream, _) = self.call(Request::ResolveAfresh(name.into())).await? else {
             return Err(Error::Protocol);

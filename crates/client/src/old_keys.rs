@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tidelog_protocol::wire::{ClaimStep, Refusal};
+use tidelog_protocol::wire::{AdminChange, ClaimStep, Refusal};
 use tidelog_protocol::{KeyHash, Slots};
 
 use crate::{AppendError, Client, Error, ReaderOptions, SlotClaim, SlotWriter};
@@ -27,6 +27,8 @@ impl Keys {
 impl Client {
     /// Reads a topic to its end, and claims each key for the kind of producer that has placed it, so that the other is
     /// refused it. One that both have written is left to native producers. Returns how many such keys it has found.
+    ///
+    /// The cluster is not healthy until that has been done for each topic that it had before version 3.
     pub async fn claim_old_keys(&self, topic: &str) -> Result<usize, Error> {
         let mut reader = self.reader(topic, ReaderOptions { until_end: true, ..Default::default() }).await?;
         let (topic, mut native, mut strays) = (reader.stream().clone(), Keys::default(), Keys::default());
@@ -71,6 +73,7 @@ impl Client {
                 Err(error) => return unfinished(&error.to_string()),
             }
         }
+        self.admin().change(AdminChange::OldKeysClaimed(topic.id)).await?;
         Ok(shared)
     }
 }

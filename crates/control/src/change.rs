@@ -177,6 +177,8 @@ pub enum Edit {
     ReplaceSettings(StreamId, StreamSettings, Option<tidelog_protocol::Digest>),
     /// Has the leader take the object store over. From [`Version::SAFEGUARDS`] on.
     TakeOverStore,
+    /// Notes that a topic's slots know the keys that it had before [`Version::SAFEGUARDS`].
+    OldKeysClaimed(StreamId),
 }
 
 /// A stream that is about to be made.

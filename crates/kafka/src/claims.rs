@@ -15,7 +15,7 @@ use kafka_protocol::ResponseError;
 use tidelog_client::{AppendError, SlotBatch, SlotClaim, SlotWriter};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::ClaimStep;
-use tidelog_protocol::{KeyHash, Partitioner, StreamId};
+use tidelog_protocol::{KeyHash, PartitionId, Partitioner, StreamId};
 
 use crate::error::{Error, Result};
 use crate::topic::Topic;
@@ -30,7 +30,8 @@ const SHORT_TRIES_FOR: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(crate) struct Claims {
     topics: Mutex<BTreeMap<StreamId, Known>>,
-    granted: Mutex<BTreeSet<(StreamId, KeyHash)>>,
+    /// Each with the partition that had its home then. A forced seal of that one may lose the claim.
+    granted: Mutex<BTreeMap<(StreamId, KeyHash), PartitionId>>,
 }
 
 #[derive(Default)]
@@ -119,14 +120,16 @@ impl Claims {
     async fn claim_keys(
         &self,
         writer: &SlotWriter,
-        Topic { stream, slots }: &Topic,
+        Topic { stream, slots, routes }: &Topic,
         keys: &[KeyHash],
         timeout: Duration,
     ) -> std::result::Result<bool, AppendError> {
         let mut new = keys.to_vec();
         new.sort_unstable();
         new.dedup();
-        new.retain(|key| !lock(&self.granted).contains(&(stream.id, *key)));
+        new.retain(|key| {
+            lock(&self.granted).get(&(stream.id, *key)).is_none_or(|by| Some(*by) != *routes.get(*key))
+        });
         let homes = new.chunk_by(|a, b| slots.of_hash(*a) == slots.of_hash(*b));
         let mut left: Vec<_> = homes.flat_map(|keys| keys.chunks(SlotWriter::MAX_CLAIMED_KEYS)).collect();
         for step in [ClaimStep::Ask, ClaimStep::Take] {
@@ -147,7 +150,9 @@ impl Claims {
         if granted.len() + new.len() > MAX_KEYS {
             granted.clear();
         }
-        granted.extend(new.into_iter().take(MAX_KEYS).map(|key| (stream.id, key)));
+        granted.extend(
+            new.into_iter().take(MAX_KEYS).filter_map(|key| Some(((stream.id, key), (*routes.get(key))?))),
+        );
         Ok(true)
     }
 

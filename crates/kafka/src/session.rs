@@ -7,7 +7,8 @@ use std::time::Instant;
 use kafka_protocol::ResponseError;
 use tidelog_client::{Admin, Client, SlotWriter};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::{Stream, StreamId};
+use tidelog_protocol::wire::Routes;
+use tidelog_protocol::{RangeMap, Stream, StreamId};
 
 use crate::claims::Claims;
 use crate::departures::Departures;
@@ -65,21 +66,25 @@ impl Session {
     /// The topic as this node knows it.
     pub async fn look_up(&self, name: &str) -> Result<Topic> {
         check_name(name)?;
-        self.remember(name, self.admin.stream(name).await)
+        self.remember(name, self.admin.routes(name).await)
     }
 
     /// The topic as it is now, from the metadata group.
     pub async fn topic_afresh(&self, name: &str) -> Result<Topic> {
         check_name(name)?;
-        self.remember(name, self.admin.stream_afresh(name).await)
+        self.remember(name, self.admin.stream_afresh(name).await.map(|it| (it, Routes::default())))
     }
 
     fn remember(
         &self,
         name: &str,
-        found: std::result::Result<Stream, tidelog_client::Error>,
+        found: std::result::Result<(Stream, Routes), tidelog_client::Error>,
     ) -> Result<Topic> {
-        let found = found.map_err(Error::from).and_then(Topic::try_from);
+        let found = found.map_err(Error::from).and_then(|(stream, Routes { partitions, .. })| {
+            let mut routes = RangeMap::default();
+            partitions.into_iter().for_each(|(range, id)| routes.set(range, Some(id)));
+            Ok(Topic { routes: routes.into(), ..stream.try_into()? })
+        });
         let mut topics = lock(&self.topics);
         topics.remove(name);
         if topics.len() >= MAX_TOPICS {
@@ -93,7 +98,7 @@ impl Session {
         lock(&self.topics).remove(name);
     }
 
-    pub fn on_misplaced_keys(&self, Topic { stream, slots }: &Topic) {
+    pub fn on_misplaced_keys(&self, Topic { stream, slots, .. }: &Topic) {
         if lock(&self.warned).insert(stream.id) {
             tracing::warn!(
                 topic = stream.name,

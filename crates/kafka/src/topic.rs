@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kafka_protocol::ResponseError;
-use tidelog_protocol::{Slots, Stream};
+use tidelog_protocol::{PartitionId, RangeMap, Slots, Stream};
 
 use crate::error::{Error, Result};
 
@@ -12,6 +12,8 @@ use crate::error::{Error, Result};
 pub(crate) struct Topic {
     pub stream: Arc<Stream>,
     pub slots: Slots,
+    /// Its open partitions, as far as they were looked up with it.
+    pub routes: Arc<RangeMap<Option<PartitionId>>>,
 }
 
 impl TryFrom<Stream> for Topic {
@@ -20,7 +22,11 @@ impl TryFrom<Stream> for Topic {
     fn try_from(stream: Stream) -> Result<Self> {
         let no_slots =
             || Error::new(ResponseError::InvalidTopicException, "the stream was made without --slots");
-        Ok(Self { slots: stream.hash.slots().ok_or_else(no_slots)?, stream: stream.into() })
+        Ok(Self {
+            slots: stream.hash.slots().ok_or_else(no_slots)?,
+            stream: stream.into(),
+            routes: Arc::default(),
+        })
     }
 }
 

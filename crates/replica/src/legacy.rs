@@ -65,30 +65,35 @@ impl State {
 impl Legacy {
     pub fn new(spec: &Spec, tables: Vec<Tables>, piece_bytes: usize) -> Self {
         let (mut keys, mut slots) = (VecDeque::new(), Vec::new());
+        let may_follow_a_loss = spec.heir.is_some_and(|it| it.may_follow_a_loss);
+        let mut pass_on = |mut table: SlotTable, count: usize| {
+            if may_follow_a_loss {
+                table.doubt_claims();
+            }
+            let step = piece_bytes / SlotTable::ROW_BYTES + 1;
+            let piece = |first| table.rows_for(spec.slots_within(spec.range), first..count.min(first + step));
+            slots.extend((0..=count).step_by(step).map(piece));
+        };
+        // No ancestor may have a table for some of its slots.
+        if may_follow_a_loss && spec.hash.slots().is_some() {
+            pass_on(SlotTable::new(spec.slots_within(spec.range), 0), 0);
+        }
         for Tables { range, overcounted, mut bytes } in tables {
             let mut rest = &bytes[..];
             while let Some(row) = Row::parse(rest).filter(|_| !rest.starts_with(&SLOTS_FOLLOW)) {
                 rest = &rest[row.bytes()..];
             }
             if let Some(Ok(rows)) = rest.strip_prefix(&SLOTS_FOLLOW).map(codec::decode) {
-                let (mut table, step) =
-                    (SlotTable::new(spec.slots_within(range), 0), piece_bytes / SlotTable::ROW_BYTES + 1);
+                let mut table = SlotTable::new(spec.slots_within(range), 0);
                 table.inherit(&rows);
                 // A producer's row would call a lost batch saved. Without one it is forgotten, as after any loss.
                 let count = if overcounted.ranges().next().is_some() { 0 } else { table.row_count() };
-                let piece =
-                    |first| table.rows_for(spec.slots_within(spec.range), first..count.min(first + step));
-                slots.extend((0..=count).step_by(step).map(piece));
+                pass_on(table, count);
             }
             bytes.truncate(bytes.len() - rest.len());
             keys.push_back((bytes, overcounted));
         }
-        Self {
-            keys,
-            slots,
-            may_follow_a_loss: spec.heir.is_some_and(|it| it.may_follow_a_loss),
-            is_done: false,
-        }
+        Self { keys, slots, may_follow_a_loss, is_done: false }
     }
 
     /// The next entry, until the last has been given.

@@ -83,6 +83,10 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
             require(map.has_safeguards(), || "that needs a newer cluster version".into())?;
             Ok(Edit::TakeOverStore)
         }
+        AdminChange::OldKeysClaimed(topic) => {
+            require(map.has_safeguards(), || "that needs a newer cluster version".into())?;
+            Ok(Edit::OldKeysClaimed(topic))
+        }
         AdminChange::Upgrade(version) => upgrade(survey, version),
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::{ClusterStatus, NodeStatus, StoreStatus};
-use tidelog_protocol::{Address, ClusterId, FastMap, Instant, LogId, NodeId};
+use tidelog_protocol::{Address, ClusterId, FastMap, Instant, LogId, NodeId, Version};
 
 use super::archiving;
 use super::census::Census;
@@ -144,6 +144,14 @@ pub(super) fn problems(survey: &Survey, census: &Census) -> Vec<String> {
         }
     }
     problems.extend(census.problems(survey));
+    problems.extend(map.unread_topics().map(|topic| {
+        format!(
+            "an old key of topic `{}` can be put in a second slot until `tidelog upgrade --to {}` has ended: \
+             run it again if it was interrupted",
+            topic.name,
+            Version::SAFEGUARDS
+        )
+    }));
     problems
 }
 

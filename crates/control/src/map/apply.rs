@@ -122,6 +122,10 @@ impl Map {
             Ok(Edit::Revoke(id)) => self.keyring.revoke(*id),
             Ok(Edit::UseStore(url)) => self.use_store(url),
             Ok(Edit::TakeOverStore) => self.ask_for_takeover(),
+            Ok(Edit::OldKeysClaimed(topic)) => {
+                self.safeguards.unread_topics.remove(topic);
+                Ok(())
+            }
             Ok(Edit::Upgrade(version)) => self.upgrade(*version),
             Ok(Edit::Kinesis(id, change, at)) => self.change_kinesis(*id, change, *at),
             Ok(Edit::Condemn(id)) => self.condemn(*id, nonce, applied),
@@ -213,6 +217,7 @@ impl Map {
         self.safeguards.kept_endings.retain(|_, (stream, _)| *stream != id);
         self.safeguards.heirs.lossy.remove(&id);
         self.safeguards.heirs.gaps.remove(&id);
+        self.safeguards.unread_topics.remove(&id);
         for id in lineage.all() {
             self.remove(id, applied);
         }

@@ -1,7 +1,7 @@
 //! The cluster's version. It only rises, and every node in the map speaks it.
 
-use tidelog_protocol::Version;
 use tidelog_protocol::wire::Refusal;
+use tidelog_protocol::{Stream, Version};
 
 use super::{Map, NodeInfo};
 
@@ -25,9 +25,16 @@ impl Map {
         }
         if !self.has_safeguards() && version >= Version::SAFEGUARDS {
             self.safeguards.heirs.first.0 = self.last_partition.0 + 1;
+            let topics = self.streams().filter(|it| it.hash.slots().is_some_and(|slots| slots.count() > 1));
+            self.safeguards.unread_topics = topics.map(|it| it.id).collect();
         }
         self.version = version;
         Ok(())
+    }
+
+    /// The topics from before [`Version::SAFEGUARDS`] whose slots have yet to be told which keys they had by then.
+    pub(crate) fn unread_topics(&self) -> impl Iterator<Item = &Stream> {
+        self.safeguards.unread_topics.iter().filter_map(|id| self.stream(*id))
     }
 
     /// The nodes that may run again.

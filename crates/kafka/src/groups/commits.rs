@@ -65,7 +65,7 @@ async fn commit(
 }
 
 fn add(
-    Topic { stream, slots }: &Topic,
+    Topic { stream, slots, .. }: &Topic,
     partition: &OffsetCommitRequestPartition,
     offsets: &mut Offsets,
 ) -> Result<()> {

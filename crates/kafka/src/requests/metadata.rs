@@ -122,7 +122,7 @@ fn refusal(name: TopicName, id: Uuid, error: ResponseError) -> MetadataResponseT
 }
 
 /// The leader epoch stays -1, so that no client checks for a truncation that cannot happen.
-fn describe(cluster: &Cluster, Topic { stream, slots }: &Topic) -> MetadataResponseTopic {
+fn describe(cluster: &Cluster, Topic { stream, slots, .. }: &Topic) -> MetadataResponseTopic {
     let slot = |slot| {
         let leader = cluster.leader(slot, slots.count()).id;
         MetadataResponsePartition::default()

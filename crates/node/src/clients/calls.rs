@@ -67,7 +67,10 @@ impl Clients {
             // The controller's node may still run a build that could not read it.
             Request::Admin(AdminRequest::Change(
                 _,
-                AdminChange::AmendStream(..) | AdminChange::ReplaceSettings(..) | AdminChange::TakeOverStore,
+                AdminChange::AmendStream(..)
+                | AdminChange::ReplaceSettings(..)
+                | AdminChange::TakeOverStore
+                | AdminChange::OldKeysClaimed(_),
                 _,
             )) if !map.has_safeguards() => cx.reply(
                 call,

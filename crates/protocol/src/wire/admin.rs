@@ -88,6 +88,8 @@ pub enum AdminChange {
     /// Says that this is the real cluster, and no backup of it, so that it is to have the object store. From
     /// [`Version::SAFEGUARDS`] on.
     TakeOverStore,
+    /// Says that this topic's keys from before [`Version::SAFEGUARDS`] have all been claimed. From that version on.
+    OldKeysClaimed(crate::StreamId),
 }
 
 /// New settings, and those that they were made from.

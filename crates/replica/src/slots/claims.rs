@@ -72,29 +72,36 @@ impl Claims {
         Ok(Some(ClaimStep::TAKEN))
     }
 
-    /// Lists the strays of a batch that is about to be stored in `slot`, unless their homes know of them.
+    /// Lists the strays of a batch that is about to be stored in `slot`.
     pub(super) fn admit_strays(
         &mut self,
         (slot, batch): (u32, &Batch<'_>),
         (slots, table): (Slots, &SlotTable),
         drafting: Drafting,
     ) -> Result<(), AckStatus> {
-        match (self.begin(table, drafting.has_safeguards), batch.has_unclaimed_keys()) {
-            (_, false) => return Ok(()),
+        let is_unclaimed = batch.has_unclaimed_keys();
+        if !self.begin(table, drafting.has_safeguards) {
             // A client's word is no proof of the cluster's version. If it is true, this node will soon hear so.
-            (false, true) => return Err(AckStatus::Busy),
-            (true, true) => {}
+            return if is_unclaimed { Err(AckStatus::Busy) } else { Ok(()) };
         }
         match self.placer(slot).stage {
+            _ if !is_unclaimed => {}
             Stage::Fenced | Stage::Native => return Err(AckStatus::Unclaimed),
             Stage::Taken | Stage::TakenEverywhere => {}
-            // A forced seal has made it forget.
             Stage::Unguarded | Stage::Undecided => self.change(Change::Reach(Stage::Taken)),
         }
         for (record, _) in Records(batch.records).flatten().filter(|(it, _)| it.explicit_hash && !it.null_key)
         {
             let key = slots.place(slots.of_key(record.key), record.key);
-            self.give((slots, slot), Side::Kafka, key, drafting.refuses_new_rows);
+            let Some(change) = self.placer(slot).landing((slots, slot), key, drafting.refuses_new_rows)
+            else {
+                continue;
+            };
+            self.change(change);
+            // A gathering could only come to the same, and would end the gateways' hold on the whole topic.
+            if is_unclaimed && change == Change::Overflow(slot) {
+                self.change(Change::GiveRest(slot, Side::Kafka));
+            }
         }
         Ok(())
     }
@@ -159,7 +166,10 @@ impl Claims {
             }
         }
         for key in strays.into_iter().flatten() {
-            self.give((slots, slots.of_hash(key)), Side::Kafka, key, false);
+            // Both sides may have written it before the upgrade had read the topic.
+            if !self.placer(slots.of_hash(key)).refuses(Side::Kafka, key) {
+                self.give((slots, slots.of_hash(key)), Side::Kafka, key, false);
+            }
         }
         self.change(Change::Gathered);
     }

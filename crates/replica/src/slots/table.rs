@@ -162,6 +162,12 @@ impl SlotTable {
         self.summary.take();
     }
 
+    /// Has its slots take no stray unclaimed, and no native write until they have gathered their strays again.
+    pub fn doubt_claims(&mut self) {
+        self.slots.iter_mut().for_each(|slot| slot.placer.stage = Stage::Fenced);
+        self.summary.take();
+    }
+
     /// Each jump, after its slot.
     pub fn jumps(&self) -> Vec<(u32, Jump)> {
         self.numbers().flat_map(|slot| self.slot(slot).jumps.iter().map(move |it| (slot, *it))).collect()

@@ -5,7 +5,7 @@ use tidelog_client::{AppendError, Client, SlotBatch, SlotClaim, SlotWriter, Writ
 use tidelog_protocol::wire::{Bootstrap, ClaimStep, Request, Reshard};
 use tidelog_protocol::{KeyHash, Record, Stream, Timestamp, Version};
 
-use crate::support::{PATIENCE, TestCluster};
+use crate::support::{PATIENCE, TestCluster, eventually};
 
 /// Two slots, in a partition each.
 struct Topic {
@@ -17,6 +17,10 @@ struct Topic {
 impl Topic {
     async fn on(cluster: &TestCluster) -> Self {
         cluster.tidelog("stream create s --slots 2 --partitions 2 --replicas 1").succeeds();
+        Self::of(cluster).await
+    }
+
+    async fn of(cluster: &TestCluster) -> Self {
         let client = Client::new(&cluster.addresses()).unwrap();
         Self { stream: client.admin().stream("s").await.unwrap(), writer: client.slot_writer(), client }
     }
@@ -90,6 +94,37 @@ async fn the_first_native_write_finds_the_keys_that_are_in_other_partitions() {
     assert_eq!(topic.put_in_slot_1(&ours, true).await, Err(AppendError::Unclaimed));
 }
 
+/// The store has the partition that the record is in, and not the one with the claim. It may have that one's parent.
+#[tokio::test]
+async fn a_key_keeps_its_slot_if_a_restore_loses_its_claim_and_not_its_record() {
+    for has_parent in [true, false] {
+        let (mut old, mut new) = (TestCluster::planned(1), TestCluster::planned(1));
+        let url = format!("file://{}", old.folder().join("store").display());
+        old.up_with(&["--object-store".into(), url.clone()]).unwrap();
+        let topic = Topic::on(&old).await;
+        let [theirs, ours, other] = topic.vans();
+        let [home, landing] = [0, 1].map(|place| old.open()[place]["id"].clone());
+        assert!(topic.takes_native(&ours).await);
+        if has_parent {
+            old.reshard(&format!("roll s {home}"));
+        }
+        assert_eq!(topic.claim(0, Some(&theirs), ClaimStep::Take).await, SlotClaim::Granted);
+        topic.put_in_slot_1(&theirs, false).await.unwrap();
+        old.reshard(&format!("roll s {landing}"));
+        eventually("they are archived", || {
+            let description = old.tidelog("stream describe s --lineage --json").json();
+            let archived = description["partitions"].as_array()?.iter().filter(|it| it["archived"] == true);
+            (archived.count() > usize::from(has_parent)).then_some(())
+        });
+        old.kill_all().unwrap();
+
+        new.up_with(&["--restore".into(), url]).unwrap();
+        let topic = Topic::of(&new).await;
+        assert!(!topic.takes_native(&theirs).await, "a key is in two slots");
+        assert!(topic.takes_native(&ours).await && topic.takes_native(&other).await);
+    }
+}
+
 async fn at_version_2() -> TestCluster {
     let mut cluster = TestCluster::planned(1);
     cluster.start(0).unwrap();
@@ -114,6 +149,23 @@ async fn a_key_from_before_the_upgrade_is_not_put_in_a_second_slot() {
     assert_eq!(topic.claim(0, Some(&ours), ClaimStep::Take).await, SlotClaim::Refused);
     assert!(!topic.takes_native(&theirs).await && topic.takes_native(&new).await);
     assert_eq!(topic.claim(0, Some(&theirs), ClaimStep::Take).await, SlotClaim::Granted);
+}
+
+#[tokio::test]
+async fn an_upgrade_that_was_interrupted_leaves_the_cluster_unhealthy_until_it_is_run_again() {
+    let cluster = at_version_2().await;
+    let topic = Topic::on(&cluster).await;
+    cluster.tidelog("stream create gone --slots 2 --replicas 1").succeeds();
+    topic.client.admin().upgrade(Version::SAFEGUARDS).await.unwrap();
+    cluster.tidelog("stream create new --slots 2 --replicas 1").succeeds();
+    topic.client.admin().delete_stream("gone").await.unwrap();
+    let unread = async || {
+        let problems = topic.client.admin().status().await.unwrap().problems;
+        problems.into_iter().filter(|it| it.contains("upgrade --to 3")).collect::<Vec<_>>()
+    };
+    assert!(matches!(&unread().await[..], [only] if only.contains("`s`")));
+    cluster.tidelog("upgrade --to 3").succeeds();
+    assert_eq!(unread().await, [""; 0]);
 }
 
 /// The command is interrupted once it has switched the version on.

@@ -8,6 +8,9 @@
 //! - Until then, a gateway takes the whole topic, and strays are only listed where they land. The first native write
 //!   then waits while its leader [gathers](super::gathering) those lists, which ends that.
 //!
+//! A claim and its record are in different partitions, so a forced seal or a restore can lose one and keep the other. So
+//! every stray is listed where it lands, and a partition that follows a loss gathers those lists again.
+//!
 //! Lists are bounded. The side that fills one gets all the slot's keys that the other has not listed.
 
 use std::collections::BTreeSet;
@@ -15,7 +18,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{HashRange, KeyHash, Slots};
 
-/// How far a slot has got. It only rises.
+/// How far a slot has got. It only rises, until something is lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Stage {
     /// Its partition has had no entry since the cluster got its safeguards.
@@ -50,6 +53,10 @@ pub(super) enum Change {
     List(u32, Side, KeyHash),
     /// A slot's unlisted keys are that side's.
     GiveRest(u32, Side),
+    /// A stray has landed in a slot, which lists it.
+    Land(u32, KeyHash),
+    /// More have landed there than it can list.
+    Overflow(u32),
 }
 
 /// One slot's part.
@@ -57,8 +64,11 @@ pub(super) enum Change {
 pub(crate) struct Placer {
     pub(super) stage: Stage,
     rest: Option<Side>,
-    /// For each side. Kafka's has the strays that have landed here too.
+    /// For each side, its keys whose home this is.
     lists: Option<Box<[BTreeSet<KeyHash>; 2]>>,
+    /// The strays that have been stored here, until there are too many.
+    landed: BTreeSet<KeyHash>,
+    has_overflowed: bool,
 }
 
 impl Side {
@@ -72,7 +82,9 @@ impl Change {
     pub fn slot(self) -> Option<u32> {
         match self {
             Self::Reach(_) | Self::Gathered => None,
-            Self::List(slot, ..) | Self::GiveRest(slot, _) => Some(slot),
+            Self::List(slot, ..) | Self::GiveRest(slot, _) | Self::Land(slot, _) | Self::Overflow(slot) => {
+                Some(slot)
+            }
         }
     }
 }
@@ -90,6 +102,8 @@ impl Placer {
                 let side = *self.rest.get_or_insert(side);
                 self.lists.iter_mut().for_each(|lists| lists[side as usize].clear());
             }
+            Change::Land(_, key) => self.landed.extend((!self.has_overflowed).then_some(key)),
+            Change::Overflow(_) => (self.landed, self.has_overflowed) = (BTreeSet::new(), true),
         }
     }
 
@@ -99,6 +113,10 @@ impl Placer {
         theirs.rest.into_iter().for_each(|side| self.apply(Change::GiveRest(0, side)));
         for side in [Side::Native, Side::Kafka] {
             theirs.list(side).iter().for_each(|key| self.apply(Change::List(0, side, *key)));
+        }
+        theirs.landed.iter().for_each(|key| self.apply(Change::Land(0, *key)));
+        if theirs.has_overflowed {
+            self.apply(Change::Overflow(0));
         }
     }
 
@@ -124,14 +142,25 @@ impl Placer {
         (!self.has(side, key)).then_some(change)
     }
 
-    /// Kafka's keys whose homes are in `range`, unless it has had too many to list.
+    /// What notes that a stray is stored in this slot, if anything is needed.
+    pub(super) fn landing(
+        &self,
+        (slots, slot): (Slots, u32),
+        key: KeyHash,
+        is_short: bool,
+    ) -> Option<Change> {
+        let is_full = is_short || self.landed.len() >= slots.listed_keys();
+        let change = if is_full { Change::Overflow(slot) } else { Change::Land(slot, key) };
+        (!self.has_overflowed && !self.landed.contains(&key)).then_some(change)
+    }
+
+    /// Its strays whose homes are in `range`, unless it has had too many to list.
     pub fn strays(&self, range: HashRange) -> Option<impl Iterator<Item = KeyHash>> {
-        (self.rest != Some(Side::Kafka))
-            .then(|| self.list(Side::Kafka).range(range.first()..=range.last()).copied())
+        (!self.has_overflowed).then(|| self.landed.range(range.first()..=range.last()).copied())
     }
 
     pub fn count_listed(&self) -> usize {
-        self.list(Side::Native).len() + self.list(Side::Kafka).len()
+        self.list(Side::Native).len() + self.list(Side::Kafka).len() + self.landed.len()
     }
 
     fn list(&self, side: Side) -> &BTreeSet<KeyHash> {

@@ -3,6 +3,7 @@ use tidelog_protocol::{
     HashFunction, HashRange, PartitionId, Partitioner, ProducerId, Record, Slots, StreamId, codec,
 };
 
+use super::{Change, Side};
 use crate::Spec;
 use crate::slots::{Drafting, SlotTable, Stamper};
 
@@ -180,6 +181,22 @@ fn the_side_that_fills_its_list_gets_the_keys_that_are_left() {
     }
     assert!(ours.refuses_native(&first) && ours.claim_key(&first, ClaimStep::Take).is_ok());
     assert_eq!(ours.table.slot(0).placer.count_listed(), 1);
+}
+
+#[test]
+fn a_stray_takes_no_room_from_the_keys_whose_home_it_lands_in() {
+    let mut partition = partition(true);
+    let at_home_in_1 =
+        (0..).map(|n| format!("lorry-{n}")).find(|it| slots().of_key(it.as_bytes()) == 1).unwrap();
+    for (number, van) in vans(slots().listed_keys()).iter().enumerate() {
+        partition.put_unclaimed(van, number).unwrap();
+    }
+    partition.gather();
+    let key = slots().place(1, at_home_in_1.as_bytes());
+    assert_eq!(
+        partition.table.slot(1).placer.giving((slots(), 1), Side::Kafka, key, false),
+        Some(Change::List(1, Side::Kafka, key))
+    );
 }
 
 #[test]
