@@ -32,3 +32,12 @@ and in the third only that producer was late, at 6.2 s. A client that writes to 
 After a mere kill, one of eight did: librdkafka asks twice then too. So a node now prompts a client three seconds after it has taken all its slots, and takes none while one of the client's nodes is lost.
 The same runs then waited at most 1.3 s at the freeze. The tests are `test_a_client_that_was_led_to_one_node_is_soon_made_to_ask_again` and `test_a_client_that_keeps_asking_about_a_lost_node_is_not_led_to_one`.
 The cost is that a client gets stuck again while the resets last: its longest write was 2.8 s, and not 0.5. A freeze within those three seconds still holds it.
+
+## Two waits that had no known cause
+
+**A rolling upgrade** had a write wait 5.12 s in the audit. A run of the same seed that was kept had only the producer without an id late, by up to 9.4 s across faults, while native writes took 0.3.
+Its log shows it dialling a node that was back only ten seconds after its last try. So it is the pause above, which restarts grow as resets do, and `resets_hold_librdkafka restarts` shows it.
+A node could lead nothing for ten seconds after its return. That was not tried: in a quick round every node is that young, and nodes that disagreed about it would move slots to and fro, which reorders.
+
+**On a thin link,** four runs of 27 waited 5.0 to 10.5 s. That script's two producers share their keys, so most of librdkafka's batches are [refused](one-key-in-two-slots.md). After each refusal it raises its epoch,
+and first sends nothing until every node has answered. So nobody could prompt it, while the thin node claimed keys for one batch after another. With keys of its own, the longest of 15 runs was 3.6 s.

@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
 """One node's Kafka connections are reset every half second for 20 s. librdkafka's pause before it dials grows to 10 s.
 
-An idempotent producer is led elsewhere meanwhile. This one has no id.
+An idempotent producer is led elsewhere meanwhile. This one has no id. With `restarts`, the nodes are killed in turn instead, and
+each is back a second later. The client pauses just the same, after it has been told that the node leads again.
 
 Right (P4): no write waits over 5 s, on the client's defaults. The seconds before the fault are the control.
 Needs confluent-kafka, and the right to run `ss --kill`.
 """
 
 import subprocess
+import sys
 import threading
 import time
 
@@ -23,6 +25,14 @@ def resets(cluster):
     for _ in range(40):
         hang_up(cluster.nodes[0])
         time.sleep(0.5)
+
+
+def restarts(cluster):
+    for node in cluster.nodes * 5:
+        cluster.kill(node)
+        time.sleep(1)
+        cluster.restart(node)
+        cluster.wait_healthy()
 
 
 def worst_wait(producer, trouble):
@@ -43,7 +53,7 @@ def main():
         cluster.create("readings", 12, "--partitions", 3)
         producer = Producer({"bootstrap.servers": cluster.bootstrap, "log_level": 0})
         need(worst_wait(producer, lambda: time.sleep(3)) < 5, "the control was slow")
-        worst = worst_wait(producer, lambda: resets(cluster))
+        worst = worst_wait(producer, lambda: (restarts if "restarts" in sys.argv else resets)(cluster))
     return worst > 5, f"a write waited {worst:.1f} s; {load()}"
 
 
