@@ -12,7 +12,7 @@ overloaded only once its memory was full, which one producer's window never make
   Partitions take turns. What does not fit waits in front of the log, where it holds up no vote, and beyond one allowance it is refused.
 - **Followers count.** While its own disk is behind, a node's round also waits for its followers to store the round before. A follower that has fallen behind catches up only as its disk has room.
 - **[Light callers go first](../../crates/replica/src/replica/overtaking.rs).** Up to 16 kB of a partition's queue, from the connections that have least in it, need no turn. One connection's batches keep their order.
-- **Elections.** When a replica loses its leader, a node that is behind takes as little as it can for five rounds. And a candidate's patience now counts from when its request can leave:
+- **Elections.** When it loses a leader or a peer, a busy node takes as little as it can for ten syncs, and 3 s at most. And a candidate's patience now counts from when its request can leave:
   it used to give up its term just before the votes came.
 - **A node that is behind reports overload,** so nothing merges.
 
@@ -43,8 +43,8 @@ As that second flood began, before any kill, one small write waited 6.2 s.
 ## What is left
 
 The five seconds are for a producer that asks little. One that offers more than the disks take waits behind its own records.
-A disk that *becomes* narrow under a flood first has to work off what it was given, which is up to 100 MB as before. One of under 2 MB/s keeps about 3 MB queued.
-`known_issue_disks_that_become_narrow_under_a_flood_first_work_off_their_queues` shows the first. To stop proposing as soon as a round is overdue would shorten that wait, and has not been tried.
+A disk that *becomes* narrow under a flood first has to work off what it was given before its round was overdue, which is 150 ms of the flood. One of under 2 MB/s keeps about 3 MB queued.
+So from 48 MB/s to 7 a small write waits 2.9 s, to 6 it waits 4.4 s, and to 1 over 10 s: `known_issue_disks_that_become_narrow_under_a_flood_first_work_off_their_queues`.
+To size the next round by what the disk had stored in the late one changed nothing. A shorter round would make every hiccup of a quick disk an overload.
 
-With syncs of 300 ms and a flood, a failover still misses the limit on some seeds: `known_issue_failover_in_a_flood_on_slow_syncs_sometimes_takes_over_five_seconds`.
-The shorter rounds met it on all of 14, but were too slow for the audit, whose `overload-under-fire` now takes 99 s where it once took 82.
+[A second reader](floods-that-got-round-the-pace.md) found other floods that got round the pace.

@@ -98,8 +98,8 @@ pub struct Outlook<'a> {
     pub room_for_receipts: Option<usize>,
     /// How much the node's disk has room for. An entry may be larger, if there is any.
     pub room_bytes: usize,
-    /// It has lately had too little.
-    pub is_disk_behind: bool,
+    /// It has lately kept records waiting.
+    pub is_disk_busy: bool,
     /// So much of what the lightest callers have waiting needs no room.
     pub light_bytes: usize,
     /// The cluster is at [`SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS) or later.

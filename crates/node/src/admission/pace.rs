@@ -8,7 +8,9 @@
 //!   one with next to nothing in it, since a large entry takes two syncs.
 //! - Most of a disk's queue comes from other leaders. So while a node's own disk is behind, its round also lasts until its
 //!   followers have stored the round before. Otherwise one slow follower holds nobody back.
+//! - During an election, and once a round is overdue, leaders get less than the allowance, which is kept for afterwards.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidelog_protocol::timing::{RECENT, REQUEST_TIMEOUT};
@@ -19,13 +21,20 @@ use super::Budget;
 
 /// How long a round may take, however quick the syncs are.
 const SHORT_ROUND: Duration = Duration::from_millis(150);
+/// A shorter round holds nobody up.
+const NOTICEABLE_ROUND: Duration = Duration::from_millis(100);
 /// A round is given the time of two syncs only up to this.
 const LONG_ROUND: Duration = Duration::from_millis(700);
 /// A disk that stores less than this while it is waited for is taken to have slow syncs.
 const LEAST_BYTES_PER_MS: u64 = 2000;
 /// A node leads about one in so many of its replicas. The rest of its allowance is for the other leaders.
 const REPLICAS_FOR_EACH_LED: usize = 3;
-const ROUNDS_AN_ELECTION: u32 = 5;
+/// Two votes, two entries and what was queued before them. Each may wait for a sync that has just begun.
+const SYNCS_AN_ELECTION: u32 = 10;
+/// How long records give way to one. What looked like a long sync may have been a pause of the whole node.
+const GIVING_WAY: RangeInclusive<Duration> = SHORT_ROUND.saturating_mul(5)..=RECENT;
+/// However many partitions wait, each has this much for its light callers.
+const LEAST_LIGHT_BYTES: usize = 1 << 10;
 /// With so many allowances queued, a follower drops records that a majority has already, and then all records.
 const ALLOWANCES_TO_CATCH_UP: usize = 4;
 const ALLOWANCES_TO_FOLLOW: usize = 16;
@@ -75,6 +84,8 @@ pub(crate) struct Pace {
     /// Records have had to wait in this round.
     has_held_back: bool,
     behind_until: Instant,
+    /// A round has lately been long and full, whether or not anything had to wait.
+    busy_until: Instant,
     gives_way_until: Instant,
 }
 
@@ -90,6 +101,7 @@ impl Pace {
             earlier: Vec::new(),
             has_held_back: false,
             behind_until: Instant::default(),
+            busy_until: Instant::default(),
             gives_way_until: Instant::default(),
         }
     }
@@ -116,7 +128,11 @@ impl Pace {
             if self.is_behind_in(&round, now) {
                 self.behind_until = now + RECENT;
             }
-            if self.time_syncs(own_time, stored_bytes, round.most_bytes) {
+            if own_time >= NOTICEABLE_ROUND && round.most_bytes > self.budget.least_allowance() {
+                self.busy_until = now + RECENT;
+            }
+            let gave_way = round.began < self.gives_way_until;
+            if self.time_syncs(own_time, stored_bytes, round.most_bytes) && !gave_way {
                 // A sync may have begun just before the entries came, here or at a follower.
                 let began_idle = round.at_start.written == round.at_start.durable + 1;
                 let less_a_sync = took.saturating_sub(self.empty_round);
@@ -125,9 +141,6 @@ impl Pace {
                     round.most_bytes,
                 );
             }
-        }
-        if now < self.gives_way_until {
-            self.allowance_bytes = self.budget.least_allowance();
         }
         self.earlier = std::mem::take(&mut self.latest);
         (self.round, self.proposed_bytes, self.has_held_back) = (None, 0, false);
@@ -173,13 +186,30 @@ impl Pace {
         self.allowance_bytes = fitting.min(self.budget.most_allowance()).max(self.budget.least_allowance());
     }
 
-    /// How much more the leaders here may propose in this round.
-    pub fn room_bytes(&self) -> usize {
-        (self.allowance_bytes / REPLICAS_FOR_EACH_LED).saturating_sub(self.proposed_bytes)
+    /// What the leaders here may propose in this round. One that is overdue shows that the allowance is out of date.
+    fn share_bytes(&self, now: Instant) -> usize {
+        let most_bytes = if now < self.gives_way_until {
+            self.budget.least_allowance()
+        } else if self.round.is_some_and(|round| now - round.began > self.longest_round()) {
+            self.budget.first_allowance()
+        } else {
+            usize::MAX
+        };
+        self.allowance_bytes.min(most_bytes) / REPLICAS_FOR_EACH_LED
     }
 
-    /// So much may be proposed for a partition's light callers, room or no room.
-    pub fn light_bytes(&self) -> usize {
+    /// How much of that is left.
+    pub fn room_bytes(&self, now: Instant) -> usize {
+        self.share_bytes(now).saturating_sub(self.proposed_bytes)
+    }
+
+    /// So much may be proposed for a partition's light callers, room or no room, while so many `partitions` wait for room.
+    /// In a fleet every caller is light, so together they get no more than a second share.
+    pub fn light_bytes_among(&self, now: Instant, partitions: usize) -> usize {
+        (self.share_bytes(now) / partitions.max(1)).max(LEAST_LIGHT_BYTES).min(self.light_bytes())
+    }
+
+    fn light_bytes(&self) -> usize {
         self.budget.least_allowance() / 24
     }
 
@@ -196,11 +226,11 @@ impl Pace {
         }
     }
 
-    /// A replica here has lost its leader. If the disk is behind, the election gets rounds that are as short as can be.
-    pub fn on_leader_lost(&mut self, now: Instant) {
-        if self.is_behind(now) {
-            self.gives_way_until = now + SHORT_ROUND.max(self.empty_round * 4 / 3) * ROUNDS_AN_ELECTION;
-            self.allowance_bytes = self.budget.least_allowance();
+    /// A replica here has lost its leader, or the node a peer. On a busy disk, elections get rounds that are as short as can be.
+    pub fn expect_elections(&mut self, now: Instant) {
+        if self.is_busy(now) {
+            let syncs = self.empty_round.saturating_mul(SYNCS_AN_ELECTION);
+            self.gives_way_until = now + syncs.clamp(*GIVING_WAY.start(), *GIVING_WAY.end());
         }
     }
 
@@ -223,10 +253,15 @@ impl Pace {
         now < self.behind_until || self.round.is_some_and(|round| self.is_behind_in(&round, now))
     }
 
+    /// Whether it is behind, or its rounds are long and full. Records then wait, if only for their partitions' earlier entries.
+    pub fn is_busy(&self, now: Instant) -> bool {
+        now < self.busy_until || self.is_behind(now)
+    }
+
     /// A disk that has suddenly become narrow has its queue before any record waits for room.
     fn is_behind_in(&self, round: &Round, now: Instant) -> bool {
         let age = now - round.began;
-        (self.has_held_back && age >= SHORT_ROUND * 2 / 3) || self.is_swamped(round.most_bytes, age)
+        (self.has_held_back && age >= NOTICEABLE_ROUND) || self.is_swamped(round.most_bytes, age)
     }
 
     fn is_swamped(&self, queued_bytes: usize, age: Duration) -> bool {
@@ -241,16 +276,20 @@ mod tests {
 
     /// Three leaders that always have more share a disk. Gives the time and the bytes of each round.
     fn flood(pace: &mut Pace, sync: Duration, bytes_per_ms: usize) -> Vec<(Duration, usize)> {
+        flood_of(pace, |bytes| sync + ms(1) * (bytes / bytes_per_ms) as u32)
+    }
+
+    fn flood_of(pace: &mut Pace, time_for: impl Fn(usize) -> Duration) -> Vec<(Duration, usize)> {
         let mut now = at(0);
         let round = |write: u64| {
-            let bytes = pace.room_bytes() * 3;
+            let bytes = pace.room_bytes(now) * 3;
             pace.on_proposed(now, (PartitionId(1), write), bytes / 3);
             pace.on_held_back();
             pace.on_turn_ended(
                 now,
                 DiskProgress { written: write, durable: write - 1, unsynced_bytes: bytes, stored_bytes: 0 },
             );
-            let took = sync + ms(1) * (bytes / bytes_per_ms) as u32;
+            let took = time_for(bytes);
             now = now + took;
             pace.on_turn_begun(
                 now,
@@ -287,11 +326,46 @@ mod tests {
         assert!(rounds.iter().all(|(took, bytes)| *took < ms(750) && *bytes > 15 << 20), "{rounds:?}");
     }
 
+    /// Storage places large entries, in a sync of their own, once a few megabytes are queued.
+    #[test]
+    fn a_large_entrys_second_sync_is_not_taken_for_a_queue() {
+        let mut pace = pace();
+        flood(&mut pace, ms(300), 200_000);
+        let syncs = |bytes| if bytes > 2 << 20 { 2 } else { 1 };
+        let rounds = flood_of(&mut pace, |bytes| ms(300) * syncs(bytes) + ms(1) * (bytes / 200_000) as u32);
+        assert!(rounds.iter().all(|(_, bytes)| *bytes > 10 << 20), "{rounds:?}");
+    }
+
     #[test]
     fn a_quick_disk_is_not_behind() {
         let mut pace = pace();
         flood(&mut pace, ms(1), 10_000_000);
         assert!(!pace.is_behind(at(0)));
+    }
+
+    #[test]
+    fn records_give_way_only_briefly_after_a_long_pause() {
+        let (mut pace, woken) = (pace(), at(60_000));
+        let disk = |durable| DiskProgress { written: 1, durable, unsynced_bytes: 1 << 20, stored_bytes: 0 };
+        let room_bytes = pace.room_bytes(at(0));
+        pace.on_turn_ended(at(0), disk(0));
+        pace.on_held_back();
+        pace.on_turn_begun(woken, disk(1), |_, _| false);
+        pace.expect_elections(woken);
+        assert!(pace.room_bytes(woken) < room_bytes);
+        pace.on_turn_begun(woken + RECENT, disk(1), |_, _| false);
+        assert_eq!(pace.room_bytes(woken + RECENT), room_bytes);
+    }
+
+    #[test]
+    fn records_give_way_after_a_long_and_full_round_in_which_none_waited_for_room() {
+        let mut pace = pace();
+        let disk = |durable| DiskProgress { written: 1, durable, unsynced_bytes: 1 << 20, stored_bytes: 0 };
+        pace.on_turn_ended(at(0), disk(0));
+        pace.on_turn_begun(at(600), disk(1), |_, _| false);
+        let room_bytes = pace.room_bytes(at(600));
+        pace.expect_elections(at(600));
+        assert!(!pace.is_behind(at(600)) && pace.room_bytes(at(600)) < room_bytes);
     }
 
     #[test]

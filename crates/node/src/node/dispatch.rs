@@ -314,6 +314,9 @@ impl Node {
             if matches!(event, PeerEvent::Restarted(_)) && self.last_words.on_restarted(peer) {
                 self.last_words.save(&mut self.cx.store);
             }
+            if !self.cx.peers.health().is_reachable(peer) {
+                self.cx.pace.expect_elections(self.cx.now.instant);
+            }
             let tell = |group: &mut Group| {
                 if let PeerEvent::Restarted(_) = event {
                     group.on_peer_restarted(peer);

@@ -27,7 +27,7 @@ impl Partitions {
         let (now, mut replayed_bytes) = (cx.now.instant, 0);
         self.share_out_room(map, cx);
         for id in self.replicas.take_due(now) {
-            let room_bytes = if self.replicas.any_awaits_room() { 0 } else { cx.pace.room_bytes() };
+            let room_bytes = if self.replicas.any_awaits_room() { 0 } else { cx.pace.room_bytes(now) };
             let replaying = self.replicas.get(id).filter(|replica| replica.group.is_replaying(now));
             match replaying.map(Replica::bytes) {
                 None => self.advance_replica(id, room_bytes, map, cx),
@@ -47,10 +47,10 @@ impl Partitions {
 
     /// Those that have been held back propose one entry each, in turn, for as long as the disk has room.
     fn share_out_room(&mut self, map: &Map, cx: &mut Context) {
-        while cx.pace.room_bytes() > 0
+        while cx.pace.room_bytes(cx.now.instant) > 0
             && let Some(id) = self.replicas.take_next_for_room()
         {
-            self.advance_replica(id, cx.pace.room_bytes().min(FULL_ENTRY_BYTES), map, cx);
+            self.advance_replica(id, cx.pace.room_bytes(cx.now.instant).min(FULL_ENTRY_BYTES), map, cx);
         }
     }
 
@@ -71,15 +71,17 @@ impl Partitions {
         let outlook = outlook(map, &self.tables, cx.time_of_day(map), replica);
         let outlook = Outlook {
             room_bytes,
-            is_disk_behind: cx.pace.is_behind(now),
-            light_bytes: cx.pace.light_bytes(),
+            is_disk_busy: cx.pace.is_busy(now),
+            light_bytes: cx.pace.light_bytes_among(now, replicas.awaiting_room.len()),
             ..outlook
         };
         let unsynced_bytes = cx.store.unsynced_bytes();
         replica.advance(outlook, &mut cx.around(), &mut self.effects);
         if replica.group.can_propose() {
             let last = replica.group.applied().index + replica.group.entries_in_flight();
-            cx.pace.on_proposed(now, (id, last), cx.store.unsynced_bytes().saturating_sub(unsynced_bytes));
+            let bytes = cx.store.unsynced_bytes().saturating_sub(unsynced_bytes);
+            cx.pace.on_proposed(now, (id, last), bytes);
+            hosted.next_turn = hosted.next_turn.max(replicas.awaiting_room.turn_after(bytes));
         }
         self.tables.have_changed |= replica.table_bytes() != table_bytes;
         replicas.waiting_bytes += replica.waiting_bytes();
@@ -95,7 +97,7 @@ impl Partitions {
             self.feeds.on_supply_changed(now, id);
         }
         if before.leader.is_some() && seen.leader.is_none() {
-            cx.pace.on_leader_lost(now);
+            cx.pace.expect_elections(now);
         }
         if seen.is_leading && !before.is_leading {
             cx.counters.elections_won += 1;

@@ -13,6 +13,7 @@ mod released;
 mod replicas;
 mod supply;
 mod tables;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -3,10 +3,12 @@
 //! A node may have thousands, so only those that something has happened to are advanced.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 
 use tidelog_protocol::{FastMap, Instant, NodeId, PartitionId};
-use tidelog_replica::{PartitionRequest, Phase, Replica};
+use tidelog_replica::{FULL_ENTRY_BYTES, PartitionRequest, Phase, Replica};
+
+use super::turns::{Turn, Turns};
 
 #[derive(Default)]
 pub(super) struct Replicas {
@@ -15,8 +17,8 @@ pub(super) struct Replicas {
     pub ready: Vec<PartitionId>,
     /// Those to advance when the store next syncs.
     awaiting_disk: Vec<PartitionId>,
-    /// Those that wait for room on the disk, in the order of their turns.
-    awaiting_room: VecDeque<PartitionId>,
+    /// Those that wait for room on the disk.
+    pub awaiting_room: Turns,
     timers: BinaryHeap<Reverse<(Instant, PartitionId)>>,
     /// The memory held by requests that wait at any of them.
     pub waiting_bytes: usize,
@@ -27,6 +29,8 @@ pub(super) struct Hosted {
     pub is_ready: bool,
     awaits_disk: bool,
     awaits_room: bool,
+    /// It gets room no sooner than this.
+    pub next_turn: Turn,
     /// Its earliest entry in `timers`.
     wake_at: Instant,
     /// When to turn it into a file, once the map shows it sealed.
@@ -35,6 +39,13 @@ pub(super) struct Hosted {
     pub is_finalizing: bool,
     /// What its readers and the controller last had reason to believe.
     pub seen: Visible,
+}
+
+impl Hosted {
+    /// About what it would propose in one turn.
+    fn wanted_bytes(&self) -> usize {
+        self.replica.waiting_bytes().min(FULL_ENTRY_BYTES)
+    }
 }
 
 /// What others can notice of a replica, its records aside.
@@ -83,11 +94,21 @@ impl Replicas {
     }
 
     pub fn insert(&mut self, id: PartitionId, replica: Replica) {
-        let (is_ready, awaits_disk, awaits_room, is_finalizing, seen) = Default::default();
+        let (is_ready, awaits_disk, awaits_room, next_turn, is_finalizing, seen) = Default::default();
         let (wake_at, finalize_at) = (Instant::NEVER, Instant::NEVER);
         self.hosted.insert(
             id,
-            Hosted { replica, is_ready, awaits_disk, awaits_room, wake_at, finalize_at, is_finalizing, seen },
+            Hosted {
+                replica,
+                is_ready,
+                awaits_disk,
+                awaits_room,
+                next_turn,
+                wake_at,
+                finalize_at,
+                is_finalizing,
+                seen,
+            },
         );
     }
 
@@ -120,12 +141,12 @@ impl Replicas {
     }
 
     pub fn any_awaits_room(&self) -> bool {
-        !self.awaiting_room.is_empty()
+        self.awaiting_room.len() > 0
     }
 
-    /// The one that has waited longest for room.
+    /// The one whose turn it is to have room.
     pub fn take_next_for_room(&mut self) -> Option<PartitionId> {
-        let id = self.awaiting_room.pop_front()?;
+        let id = self.awaiting_room.pop(|id| self.hosted.get(&id).map_or(0, Hosted::wanted_bytes))?;
         self.hosted.entry(id).and_modify(|hosted| hosted.awaits_room = false);
         Some(id)
     }
@@ -159,7 +180,7 @@ impl Replicas {
         }
         let is_held_back = hosted.replica.is_held_back() && !hosted.is_finalizing;
         if is_held_back && !std::mem::replace(&mut hosted.awaits_room, true) {
-            self.awaiting_room.push_back(id);
+            self.awaiting_room.push(id, hosted.next_turn, hosted.wanted_bytes());
         }
         let wake_at = hosted.replica.wake_at().min(hosted.finalize_at);
         if wake_at < hosted.wake_at {

@@ -178,6 +178,19 @@ impl Writes {
         std::iter::from_fn(move || Some((ConnId(take_varint(&mut rest).ok()?), Batch::take(&mut rest).ok()?)))
     }
 
+    /// The batches of some connections, byte for byte. A client may have spelt its numbers at more length than we would.
+    pub fn only(&self, is_in: impl Fn(ConnId) -> bool) -> Self {
+        let (mut rest, mut encoded) = (&self.encoded[..], Vec::new());
+        while let (start, Ok(conn)) = (rest, take_varint(&mut rest))
+            && Batch::take(&mut rest).is_ok()
+        {
+            if is_in(ConnId(conn)) {
+                encoded.extend_from_slice(&start[..start.len() - rest.len()]);
+            }
+        }
+        Self { partition: self.partition, encoded: encoded.into() }
+    }
+
     /// Whether it only asks what became of earlier batches.
     pub fn is_probe(&self) -> bool {
         self.iter().next().is_some_and(|(_, batch)| batch.is_probe())

@@ -60,6 +60,8 @@ pub struct Replica {
     propose_at: Instant,
     /// They would have gone already, if the node's disk had room.
     is_held_back: bool,
+    /// They were lately too many to look through. None is then kept beyond the hold time, even if the queue moves.
+    may_hide_light_callers: bool,
     /// The ending that the map has published, once this log is known to reach it.
     published: Option<Ending>,
 }
@@ -84,6 +86,7 @@ impl Replica {
             hold_time: REQUEST_TIMEOUT,
             propose_at: Instant::NEVER,
             is_held_back: false,
+            may_hide_light_callers: false,
             published: None,
         }
     }

@@ -16,9 +16,10 @@ const MOST_BATCHES: usize = 1024;
 type Queue = VecDeque<(Instant, PartitionRequest)>;
 
 /// Moves to the front the questions, and the batches of the lightest callers, up to `most_bytes` in all. Says how many
-/// requests those make.
-pub(super) fn bring_light_forward(waiting: &mut Queue, most_bytes: usize) -> usize {
+/// requests those make, and whether it has looked at the whole queue.
+pub(super) fn bring_light_forward(waiting: &mut Queue, most_bytes: usize) -> (usize, bool) {
     let (callers, seen) = lightest_callers(waiting, most_bytes);
+    let has_seen_all = seen == waiting.len();
     let (mut light, mut heavy) = (Vec::new(), Vec::new());
     for (since, request) in waiting.drain(..seen) {
         let is_light = |conn| callers.contains(&(request.caller.node, conn));
@@ -38,7 +39,7 @@ pub(super) fn bring_light_forward(waiting: &mut Queue, most_bytes: usize) -> usi
         marks::reached("light caller went ahead of a busy disk's queue");
     }
     light.into_iter().chain(heavy).rev().for_each(|request| waiting.push_front(request));
-    count
+    (count, has_seen_all)
 }
 
 /// Those callers, and how many requests it has looked at.
@@ -65,10 +66,40 @@ fn lightest_callers(waiting: &Queue, most_bytes: usize) -> (BTreeSet<(NodeId, Co
 }
 
 fn part_of(request: &PartitionRequest, writes: &Writes, is_in: impl Fn(ConnId) -> bool) -> PartitionRequest {
-    let mut encoded = Vec::new();
-    for (conn, batch) in writes.iter().filter(|(conn, _)| is_in(*conn)) {
-        encoded.extend_from_slice(&Writes::one(conn, &batch).encoded);
+    PartitionRequest { caller: request.caller, hops: request.hops, task: Task::Write(writes.only(is_in)) }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::wire::Caller;
+    use tidelog_protocol::{BootId, PartitionId};
+
+    use super::*;
+
+    /// Its first number is a zero in two bytes.
+    fn padded_batch(record_bytes: u8) -> Vec<u8> {
+        [&[7; 16][..], &[0x80, 0], &[0, 1, 1, 0, 0, 0, 0, record_bytes], &vec![0; record_bytes.into()]]
+            .concat()
     }
-    let writes = Writes { partition: writes.partition, encoded: encoded.into() };
-    PartitionRequest { caller: request.caller, hops: request.hops, task: Task::Write(writes) }
+
+    /// A replica counts what waits, and stops if it takes out less than it put in.
+    #[test]
+    fn a_request_that_is_divided_keeps_its_bytes_and_each_callers_order() {
+        let mut encoded = Vec::new();
+        for (conn, record_bytes) in [(1, 100), (2, 5), (1, 3), (2, 4)] {
+            Writes::append(ConnId(conn), &padded_batch(record_bytes), &mut encoded);
+        }
+        let (bytes, writes) = (encoded.len(), Writes { partition: PartitionId(1), encoded: encoded.into() });
+        let caller = Caller { node: NodeId(1), boot: BootId(1), conn: ConnId::SEVERAL, relay: None };
+        let request = PartitionRequest { caller, hops: 0, task: Task::Write(writes) };
+        let mut waiting = Queue::from([(Instant(0), request)]);
+        assert_eq!(bring_light_forward(&mut waiting, 50), (1, true));
+        let parts = waiting.iter().filter_map(|(_, request)| match &request.task {
+            Task::Write(writes) => Some(writes),
+            Task::Ask(..) => None,
+        });
+        let sizes = parts.clone().flat_map(Writes::iter).map(|(_, batch)| batch.records.len());
+        assert_eq!(Vec::from_iter(sizes), [5, 4, 100, 3]);
+        assert_eq!(parts.map(|writes| writes.encoded.len()).sum::<usize>(), bytes);
+    }
 }

@@ -15,6 +15,8 @@ use crate::{Effect, Outlook, PartitionRequest, Phase, Question, Task};
 const SYNCS_A_COMMIT: u32 = 4;
 /// How much may wait for one partition before producers are told to slow down.
 const MAX_WAITING_BYTES: usize = 8 << 20;
+/// Requests of up to this size have a little more, so that a light caller gets in while heavy ones keep the queue full.
+const SMALL_REQUEST_BYTES: usize = 4 << 10;
 /// An entry takes no more batches once it is this large.
 pub const FULL_ENTRY_BYTES: usize = 256 << 10;
 /// Batches gather while this many entries are in flight, so entries grow with the load.
@@ -49,7 +51,8 @@ impl Lead {
 impl Replica {
     /// Queues a request for the next [`advance`](Self::advance), or gives it back if too much is waiting.
     pub fn submit(&mut self, now: Instant, request: PartitionRequest) -> Option<PartitionRequest> {
-        if self.waiting_bytes >= MAX_WAITING_BYTES {
+        let slack_bytes = if request.bytes() <= SMALL_REQUEST_BYTES { MAX_WAITING_BYTES / 8 } else { 0 };
+        if self.waiting_bytes >= MAX_WAITING_BYTES + slack_bytes {
             marks::reached("partition's queue is full");
             return Some(request);
         }
@@ -134,14 +137,18 @@ impl Replica {
             self.begin_confirming();
             let mut room_bytes = outlook.room_bytes;
             while room_bytes > 0 && self.takes_writes() && self.has_room_for_an_entry(around) {
+                if self.is_braked() {
+                    self.bring_light_forward(outlook.light_bytes.min(self.full_entry_bytes() / 2));
+                }
                 let bytes =
                     self.propose_entry(room_bytes.min(self.full_entry_bytes()), outlook, around, effects);
                 room_bytes = room_bytes.saturating_sub(bytes);
                 // A queue that moves is worth waiting in. Refusing one batch has all later ones sent again.
-                self.waiting.front_mut().into_iter().for_each(|(since, _)| *since = now);
+                if !(self.is_slowed(outlook) && self.may_hide_light_callers) {
+                    self.waiting.front_mut().into_iter().for_each(|(since, _)| *since = now);
+                }
             }
-            if self.takes_writes() && !self.waiting.is_empty() && (room_bytes == 0 || outlook.is_disk_behind)
-            {
+            if self.takes_writes() && !self.waiting.is_empty() && (room_bytes == 0 || outlook.is_disk_busy) {
                 self.serve_light_callers(outlook, around, effects);
                 self.is_held_back = room_bytes == 0 && self.has_room_for_an_entry(around);
             }
@@ -180,12 +187,18 @@ impl Replica {
         (sync_time >= SLOW_SYNC).then(|| *since + sync_time / 2)
     }
 
+    /// Whether its writes are being slowed, so that a state transfer can catch up.
+    fn is_braked(&self) -> bool {
+        self.lead.as_ref().is_some_and(|lead| lead.resharding.most_entries.is_some())
+    }
+
+    fn is_slowed(&self, outlook: Outlook<'_>) -> bool {
+        outlook.is_disk_busy || self.is_braked()
+    }
+
     /// One entry must not by itself outrun a state transfer.
     fn full_entry_bytes(&self) -> usize {
-        match self.lead.as_ref().and_then(|lead| lead.resharding.most_entries) {
-            Some(_) => FULL_ENTRY_BYTES.min(self.tuning.piece_bytes / 2),
-            None => FULL_ENTRY_BYTES,
-        }
+        if self.is_braked() { FULL_ENTRY_BYTES.min(self.tuning.piece_bytes / 2) } else { FULL_ENTRY_BYTES }
     }
 
     fn has_room_for_an_entry(&self, around: &Surroundings<'_>) -> bool {
@@ -213,7 +226,7 @@ impl Replica {
         let (applied, before) = (self.group.applied().index, self.group.entries_in_flight());
         let may_go = |lead: &Lead| lead.overtaken_at <= applied && lead.has_room_for_answers();
         if self.lead.as_ref().is_some_and(may_go)
-            && let count @ 1.. = self.bring_light_forward(outlook)
+            && let count @ 1.. = self.bring_light_forward(outlook.light_bytes)
         {
             let bytes = self.waiting.iter().take(count).map(|(_, request)| request.bytes()).sum();
             self.propose_entry(bytes, outlook, around, effects);
@@ -223,20 +236,22 @@ impl Replica {
         }
     }
 
-    fn bring_light_forward(&mut self, outlook: Outlook<'_>) -> usize {
-        let (requests, count) =
-            (self.waiting.len(), bring_light_forward(&mut self.waiting, outlook.light_bytes));
+    fn bring_light_forward(&mut self, most_bytes: usize) -> usize {
+        let requests = self.waiting.len();
+        let (count, has_seen_all) = bring_light_forward(&mut self.waiting, most_bytes);
+        self.may_hide_light_callers = !has_seen_all;
         self.waiting_bytes += (self.waiting.len() - requests) * size_of::<PartitionRequest>();
         count
     }
 
-    /// While the disk is behind, light callers are not refused for the heavy ones' queue.
+    /// While the disk is busy or the brake is on, light callers are not refused for the heavy ones' queue.
     fn refuse_overdue(&mut self, now: Instant, outlook: Outlook<'_>, effects: &mut Vec<Effect>) {
         let hold_time = self.hold_time;
         let is_overdue = |(since, _): &mut (Instant, PartitionRequest)| *since + hold_time <= now;
         let mut spared = Vec::new();
-        if outlook.is_disk_behind && self.takes_writes() && self.waiting.front_mut().is_some_and(is_overdue) {
-            let count = self.bring_light_forward(outlook);
+        if self.is_slowed(outlook) && self.takes_writes() && self.waiting.front_mut().is_some_and(is_overdue)
+        {
+            let count = self.bring_light_forward(outlook.light_bytes);
             spared.extend(self.waiting.drain(..count).map(|(_, request)| request));
         }
         while let Some((_, request)) = self.waiting.pop_front_if(is_overdue) {

@@ -19,6 +19,7 @@ fn at_full_size(nodes: usize, partitions: u32) -> Scenario {
 struct Flood {
     heavy: Vec<Producer>,
     light: Producer,
+    record_bytes: usize,
     records_a_step: u32,
     steps: u32,
     writes: Vec<WriteId>,
@@ -29,7 +30,23 @@ impl Flood {
         let mut gateway = || s.add_gateway(&[STREAM], Default::default(), None)[0];
         let (heavy, light) = ((0..gateways).map(|_| gateway()).collect(), gateway());
         s.wait(secs(3));
-        Self { heavy, light, records_a_step: megabytes_per_s * 5 / 4, steps: 0, writes: Vec::new() }
+        Self {
+            heavy,
+            light,
+            record_bytes: RECORD_BYTES,
+            records_a_step: megabytes_per_s * 5 / 4,
+            steps: 0,
+            writes: Vec::new(),
+        }
+    }
+
+    /// The same bytes, in so many times as many records.
+    fn divided_by(self, parts: u32) -> Self {
+        Self {
+            record_bytes: RECORD_BYTES / parts as usize,
+            records_a_step: self.records_a_step * parts,
+            ..self
+        }
     }
 
     /// Gives the light gateway's writes.
@@ -38,7 +55,7 @@ impl Flood {
         while s.now() < end {
             self.steps += 1;
             for n in (self.steps * self.records_a_step..).take(self.records_a_step as usize) {
-                let reading = Reading { padding_bytes: RECORD_BYTES, ..Van(n % 4000).into() };
+                let reading = Reading { padding_bytes: self.record_bytes, ..Van(n % 4000).into() };
                 self.writes.extend(s.write(self.heavy[n as usize % self.heavy.len()], reading, None));
             }
             light_writes.extend(s.write(self.light, Van(4000 + self.steps), None));
@@ -48,7 +65,7 @@ impl Flood {
     }
 
     fn saved_bytes(&self, s: &Stage) -> usize {
-        self.writes.iter().filter(|write| s.answer(**write).is_some()).count() * RECORD_BYTES
+        self.writes.iter().filter(|write| s.answer(**write).is_some()).count() * self.record_bytes
     }
 }
 
@@ -86,21 +103,40 @@ fn a_node_dies_while_narrow_disks_are_flooded() {
 
 #[test]
 fn a_node_dies_while_disks_with_slow_syncs_are_flooded() {
-    a_node_dies_on_slow_syncs(1);
-}
-
-/// It stops at the first seed that misses the limit.
-#[test]
-#[should_panic(expected = "a small write waits")]
-fn known_issue_failover_in_a_flood_on_slow_syncs_sometimes_takes_over_five_seconds() {
-    a_node_dies_on_slow_syncs(30);
-}
-
-fn a_node_dies_on_slow_syncs(seeds: usize) {
-    at_full_size(5, 16).on_seeds(seeds).play(|s| {
+    at_full_size(5, 16).on_seeds(4).play(|s| {
         let flood = Flood::start(s, 4, 48);
         s.slow_all_disks(ms(300));
         a_node_dies_in_a_flood(s, flood, 50);
+    });
+}
+
+/// Their queues are full, though the disks have room: each has only so many entries in flight.
+#[test]
+fn a_node_dies_while_a_few_partitions_on_slow_syncs_are_flooded() {
+    at_full_size(3, 4).on_seeds(3).play(|s| {
+        let flood = Flood::start(s, 4, 48);
+        s.slow_all_disks(ms(300));
+        a_node_dies_in_a_flood(s, flood, 30);
+    });
+}
+
+/// No gateway has much for any one partition, so each is a light caller.
+#[test]
+fn a_node_dies_while_a_fleet_floods_many_partitions() {
+    at_full_size(3, 256).play(|s| {
+        let flood = Flood::start(s, 64, 12).divided_by(4);
+        s.nodes().for_each(|node| s.throttle_disk(node, 3000));
+        a_node_dies_in_a_flood(s, flood, 5);
+    });
+}
+
+/// A partition's queue has more batches than its leader looks through for light callers.
+#[test]
+fn a_node_dies_while_a_fleet_floods_a_few_partitions() {
+    at_full_size(3, 4).play(|s| {
+        let flood = Flood::start(s, 32, 8).divided_by(16);
+        s.nodes().for_each(|node| s.throttle_disk(node, 3000));
+        a_node_dies_in_a_flood(s, flood, 8);
     });
 }
 
@@ -185,18 +221,47 @@ fn a_candidate_whose_disk_was_busy_waits_for_its_votes() {
     });
 }
 
-/// What the disks were given while they were quick is in the log already.
-#[test]
-#[should_panic(expected = "a small write waits")]
-fn known_issue_disks_that_become_narrow_under_a_flood_first_work_off_their_queues() {
-    at_full_size(3, 4).play(|s| {
+fn disks_become_narrow_under_a_flood(partitions: u32, bytes_per_ms: u64) {
+    at_full_size(3, partitions).play(|s| {
         let mut flood = Flood::start(s, 4, 48);
         flood.go_on(s, secs(1));
-        s.nodes().for_each(|node| s.throttle_disk(node, 1000));
+        s.nodes().for_each(|node| s.throttle_disk(node, bytes_per_ms));
         let light_writes = flood.go_on(s, secs(3));
         flood.go_on(s, secs(5));
         let wait = longest_wait(s, &light_writes);
         s.expect(Promise::Overload, wait <= secs(5), "a small write waits for over 5 s");
+        s.nodes().for_each(|node| s.repair_disk(node));
+    });
+}
+
+#[test]
+fn leaders_stop_proposing_when_disks_become_narrow_under_a_flood() {
+    disks_become_narrow_under_a_flood(64, 7000);
+}
+
+/// What the disks were given before their round was overdue is in the log already, and is ten seconds' work.
+#[test]
+#[should_panic(expected = "a small write waits")]
+fn known_issue_disks_that_become_narrow_under_a_flood_first_work_off_their_queues() {
+    disks_become_narrow_under_a_flood(4, 1000);
+}
+
+/// Its records are too large to count as light, and its partition has nothing else.
+#[test]
+fn a_quiet_stream_does_not_wait_for_an_entry_of_every_flooded_partition() {
+    at_full_size(3, 128).play(|s| {
+        s.create_stream("quiet", 3, Default::default()).expect("all is well");
+        let quiet = s.add_gateway(&["quiet"], Default::default(), None)[0];
+        let (mut flood, mut writes) = (Flood::start(s, 4, 24), Vec::new());
+        s.nodes().for_each(|node| s.throttle_disk(node, 3000));
+        flood.go_on(s, secs(4));
+        for van in 0..8 {
+            writes.extend(s.write(quiet, Reading { padding_bytes: 20_000, ..Van(van).into() }, None));
+            flood.go_on(s, ms(500));
+        }
+        flood.go_on(s, secs(5));
+        let wait = longest_wait(s, &writes);
+        s.expect(Promise::Overload, wait <= secs(5), format_args!("a write waits for {wait:?}"));
         s.nodes().for_each(|node| s.repair_disk(node));
     });
 }

@@ -63,6 +63,56 @@ fn keys_change_faster_than_whole_pieces_can_carry_them() {
     }
 }
 
+/// The heavy producer's own queue is many seconds' worth of what the pieces carry. As on a real node, a full batch has about a piece's rows.
+#[test]
+fn a_light_producer_goes_on_while_a_heavy_one_waits_for_the_pieces() {
+    let scenario = Scenario::of(3, 1)
+        .with_nodes(|node| (node.tuning.piece_bytes, node.storage) = (4096, Default::default()));
+    scenario.reaches("writes outran a key table's pieces").play(|s| {
+        let [heavy, light] = [(); 2].map(|()| s.add_gateway(&[STREAM], Default::default(), None)[0]);
+        save_keys(s, 5000, 0);
+        s.slow_all_disks(ms(50));
+        let (split, mut light_writes) = (s.split(P1), Vec::new());
+        for step in 0..4000 {
+            if split.has_reached(Step::Published, s) {
+                break;
+            }
+            for n in (step * 12..).take(12) {
+                s.write(
+                    heavy,
+                    Reading { padding_bytes: 2000, ..numbered(n % 5000, u64::from(1 + n / 5000)) },
+                    None,
+                );
+            }
+            if step % 20 == 0 {
+                light_writes.extend(s.write(light, Van(5000 + step), None));
+            }
+            s.wait(ms(5));
+        }
+        s.slow_all_disks(ms(1));
+        s.succeeds(&split);
+        light_writes.iter().for_each(|write| _ = s.saved(*write));
+        let wait = light_writes.iter().filter_map(|write| s.wait_of(*write)).max().unwrap_or_default();
+        s.expect(Promise::Overload, wait <= secs(2), format_args!("a small write waits for {wait:?}"));
+    });
+}
+
+/// To slow writes to what these carry would as good as stop them.
+#[test]
+fn writes_do_not_wait_for_pieces_of_a_few_rows() {
+    Scenario::of(3, 1).with_nodes(|node| node.tuning.piece_bytes = 100).play(|s| {
+        save_keys(s, 20, 0);
+        s.slow_all_disks(ms(50));
+        let (split, end) = (s.split(P1), s.now() + secs(2));
+        let writes = outrun_the_pieces(s, |world| world.now() >= end);
+        let are_saved =
+            s.comes_true(secs(5), |world| writes.iter().rev().all(|it| world.answer(*it).is_some()));
+        s.expect(Promise::Majority, are_saved, "writes wait for the pieces");
+        s.slow_all_disks(ms(1));
+        s.ends(&split);
+    });
+}
+
 #[test]
 fn a_child_stops_answering_while_writes_wait_for_its_pieces() {
     let scenario = Scenario::of(5, 1).with_nodes(|node| node.tuning.piece_bytes = 4096);

@@ -1,0 +1,33 @@
+# Some floods got round the pace, and kept light writers waiting
+
+**Found by** a second reader of [the pace](votes-queued-behind-records.md) and of [the brake on reshards](large-key-tables-held-writes-up.md), who changed the flood's shape in the simulator.
+It had only been four gateways with large records. Nothing was lost, doubled or reordered. The waits are those of a writer that asks little, and all are simulated.
+
+| the flood | before | cause | fix | after |
+|---|---|---|---|---|
+| a death, with syncs of 300 ms | up to 6 s | Only nodes that lost a leader gave way, and for too short a time. The others kept the voters' disks full. | Any busy node that loses a peer gives way, for ten syncs. | 2.8 to 4.4 s |
+| the same, in four partitions | over 5 s | Entries in flight were the limit, so the disk did not count as behind. The queue was full, and refused everyone. | Long, full rounds make a disk *busy*, which lets light callers go first. Small requests have 1 MB more. | 2.8 to 4.4 s |
+| 64 gateways, 256 partitions, 3 MB/s | over 9 s | Every caller was light, and had 16 kB in each partition that needed no room. | All light callers have one share together, and at least 1 kB in each partition. | 2.3 s |
+| 32 gateways, 4 partitions, small records | over 5 s | A leader looks through 1,024 batches for light callers, and the queue was many times that. | Such a queue keeps nothing beyond the hold time. | 1.4 s |
+| a quiet stream's records of 20 kB, beside 128 flooded partitions | over 5 s | It waited for a full entry of every other partition. | [Turns](../../crates/node/src/partitions/turns.rs) go by bytes. | 1.6 s |
+| disks that go from quick to 7 MB/s | 6.7 s | Leaders went on proposing by the old allowance. | They stop once a round is overdue. | 2.9 s |
+| keys that outrun a reshard's pieces | 4.6 s, and 15 s with tiny records | Under the brake, light callers stood in the heavy ones' queue. | They have the first half of each entry. | 0.3 s, and 3.3 s |
+
+The scenarios are in `busy_disks.rs`, and the last is `a_light_producer_goes_on_while_a_heavy_one_waits_for_the_pieces`.
+
+**A pause counted as a slow sync.** A node that was behind, slept for a minute and woke without its leaders would have taken next to nothing for over six minutes.
+It now gives way for 3 s at most, and then has its old allowance back: `records_give_way_only_briefly_after_a_long_pause`.
+
+## What failed on the way
+
+- **Giving way wholly, or for longer,** did not shorten the failover while only some nodes did it.
+- **Turns by what a partition had proposed** left the quiet stream at 6.3 s, and by what it asked for when it joined, at 6.9 s. A refused partition comes back with one small batch, and has a large one by its turn.
+- **With pieces of 4 KiB and tiny records,** a producer that is refused sends a hundred pieces' worth in one batch, and two reshards of three were rolled back.
+  A real piece holds about as many rows as a full batch, so the scenario now has that proportion.
+
+## Cost
+
+- After a death in a flood on slow syncs, heavy producers get next to nothing for 3 s. Over the nine seconds after it, the cluster saves about as much as before.
+- A peer that keeps coming and going has a busy node give way each time.
+- Producers that queue over a thousand batches at a slowed partition are refused sooner, and send more again.
+- Among many flooded partitions, a caller with over 1 kB in one of them may no longer count as light.
