@@ -26,7 +26,7 @@ It takes its map only from nodes of its own cluster. While that map may have gon
 | what goes | the decision | the fresh check |
 |---|---|---|
 | An object of a partition that has expired or been deleted | A catalogue that this leader wrote, and that [follows from the one before](bugs/a-backup-of-the-cluster-destroyed-the-archive.md) | Nothing takes its place. One that is later than a restore's map stays, and so does one of a history that [a takeover](bugs/a-backup-that-started-first-took-the-store.md) superseded. |
-| Another object of a partition that is kept | The same | That catalogue shows the partition as archived, so the leader has seen the object that it names. |
+| Another object of a partition that is kept | The same | That catalogue shows the partition as archived, and the object that it names has just been seen. |
 | An old catalogue | The same | There are four later ones, and a copy of each. |
 | A salvage list | The same, of a restored cluster | The list is of an earlier cluster. |
 | An object, by an upload of the same name | Attempts are never begun twice, and none begins before the leader has added to the chain, not even that of a page. | A reader compares the digest. A salvage writes under the map's name only if that object is missing. |

@@ -12,3 +12,5 @@ It gives the error once no hash has history left that can be read. A partition w
 **Cost.** A new request, from cluster version 3 on. Each listing is asked twice while a page is bad, and the error comes later. Clients of release 0.2 still fail early.
 
 **Rejected.** Leaving the page out of an ordinary listing: a search by time, or a group's lag, would skip its partitions in silence. Those still fail at once.
+
+**On the way.** A split's parent with one child in the bad page first counted as a dead end before a listing had placed the other child: `readers_get_all_that_comes_before_a_missing_page_of_splits_and_merges`.

@@ -4,7 +4,7 @@
 //! attempt as ended and does not name it. No later catalogue can name it either, so this needs no clock, and it
 //! is safe however late a request lands. An object that is written late is found by the next sweep.
 //!
-//! While a sealed partition is kept, no object of it goes until another has been archived in its place.
+//! While a sealed partition is kept, no object of it goes until another has been archived in its place, and is still there.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -13,6 +13,7 @@ use tidelog_control::{Attempt, Map, MapPage, Standing};
 use tidelog_protocol::marks;
 
 use crate::bucket::LISTING_LENGTH;
+use crate::catalogue::has;
 use crate::horizon::Horizon;
 use crate::name::{CATALOGUE_COPIES, CATALOGUES, DATA, PAGES, SALVAGE};
 use crate::{Bucket, Error, Name, record};
@@ -101,7 +102,13 @@ impl Sweep<'_> {
                 if self.horizons.iter().any(|it| it.is_before((id, attempt), named.is_some())) {
                     return Ok(false);
                 }
-                let is_garbage = named.is_none_or(|it| it.is_some_and(|object| object.attempt != attempt));
+                let is_garbage = match named {
+                    None => true,
+                    Some(None) => false,
+                    Some(Some(own)) => {
+                        own.attempt != attempt && has(self.bucket, Name::Data(id, own.attempt)).await?
+                    }
+                };
                 if is_garbage && named.is_some() {
                     marks::reached("the object of a failed upload was swept");
                 }

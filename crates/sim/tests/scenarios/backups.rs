@@ -288,3 +288,28 @@ fn history_that_a_clone_has_deleted_is_served_again_once_its_objects_are_put_bac
         );
     });
 }
+
+#[test]
+fn restores_that_follow_a_takeover_keep_what_it_superseded() {
+    scenario().play(|s| {
+        let backups = Vec::from_iter(s.nodes().map(|node| s.back_up(node)));
+        s.save_everywhere();
+        s.rolled(P1);
+        until_released(s, P1);
+        stop_and_back_up(s);
+        let theirs = s.objects_in("data/");
+        s.replace_object("none", None);
+        s.start_backup_beside(&backups);
+        s.rolled(P1);
+        expect_problem(s, "--take-over-store");
+        s.administer(AdminChange::TakeOverStore);
+        until_released(s, P1);
+        // Each cluster is still running when the next takes its store.
+        for rest in [ms(0), secs(3), secs(3)] {
+            s.restore_beside(3);
+            s.wait(rest);
+        }
+        let is_kept = |name: &String| s.objects_in("data/").contains(name);
+        s.expect(Promise::Saved, theirs.iter().all(is_kept), "the last copy of some records is gone");
+    });
+}

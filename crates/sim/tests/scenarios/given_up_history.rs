@@ -163,6 +163,10 @@ fn after_a_restore_no_number_in_a_gap_is_called_saved_and_none_is_stored_twice()
                 s.wait(secs(2));
             }
             restore_without(s, holder, is_salvaged);
+            if is_given_up {
+                s.nodes().for_each(|node| s.cut_power(node));
+                s.restore_beside(3);
+            }
             s.write_through(0);
             for (key_seq, outcome) in
                 [(1, "unknown"), (4, "unknown"), (5, "stored"), (5, "repeat"), (7, "refused")]

@@ -1,6 +1,8 @@
 //! The store has, or is about to have, the last copy of some records.
 
+use tidelog_control::Attempt;
 use tidelog_sim::{Host, Service};
+use tidelog_tiering::Name;
 
 use crate::object_store::{archiving, expect_problem, until_released};
 use crate::script::*;
@@ -177,5 +179,22 @@ fn a_restore_that_is_tried_again_keeps_nothing_for_its_first_try() {
         s.administer(tidelog_protocol::wire::AdminChange::DeleteStream(STREAM.into()));
         let is_swept = s.comes_true(secs(5), |world| world.objects_in("data/").is_empty());
         s.expect(Promise::Recovery, is_swept, "a deleted stream's object stays");
+    });
+}
+
+/// An upload that was given up has landed after all, and the store has lost the object that took its place.
+#[test]
+fn a_failed_uploads_object_stays_while_the_partitions_own_is_missing() {
+    without_pages().losing_records().play(|s| {
+        s.save_everywhere();
+        s.rolled(P1);
+        until_released(s, P1);
+        let (name, other) = (s.object_of(P1).unwrap(), Name::Data(P1, Attempt(0)).to_string());
+        let bytes = s.replace_object(&name, None);
+        s.replace_object(&other, Some(bytes.clone()));
+        s.wait(secs(5));
+        s.expect(Promise::Saved, s.objects_in("data/").contains(&other), "the last copy is gone");
+        s.replace_object(&name, Some(bytes));
+        s.until("it is swept", |world| !world.objects_in("data/").contains(&other));
     });
 }

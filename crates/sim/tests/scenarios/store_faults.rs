@@ -300,3 +300,41 @@ fn a_reader_gets_all_that_comes_before_a_missing_page_and_then_an_error() {
         );
     }
 }
+
+/// Merged children wait for both their parents, and the page may have any part of the lineage.
+#[test]
+fn readers_get_all_that_comes_before_a_missing_page_of_splits_and_merges() {
+    for (place, eager) in (0..6).flat_map(|place| [(place, false), (place, true)]) {
+        let scenario = archiving(3, 3).with_nodes(|config| config.control.page_partitions = 3);
+        scenario.losing_records().variant(format!("page {place}, eager: {eager}")).play(|s| {
+            let (stream, mut writes) = (s.map().stream_named(STREAM).unwrap().id, Vec::new());
+            for turn in 0..30 {
+                let open = Vec::from_iter(s.map().open_partitions(stream).map(|it| it.id));
+                for id in &open {
+                    let write = s.send(s.van_in(*id));
+                    writes.push((s.saved(write), write));
+                }
+                let at = (turn * 7 + place) % open.len();
+                let reshard = match open.get(at + 1) {
+                    Some(next) if open.len() > 3 => s.merge(open[at], *next),
+                    _ if open.len() < 5 && turn % 3 > 0 => s.split(open[at]),
+                    _ => s.roll(open[at]),
+                };
+                s.succeeds(&reshard);
+            }
+            s.until("there are pages", |world| world.map().pages().count() > 7);
+            let missing = s.map().pages().nth(place).unwrap();
+            writes.retain(|(id, _)| s.map().page_of(*id).is_some_and(|page| page < missing));
+            let name = tidelog_tiering::Name::Page(missing).to_string();
+            let bytes = s.replace_object(&name, None);
+            s.nodes().for_each(|node| s.kill(node));
+            s.nodes().for_each(|node| s.start(node));
+            s.wait(secs(3));
+            let reader = s.read(ReaderOptions { eager, ..ReaderOptions::default() });
+            let stopped = format!("{:?}", s.stopped(reader));
+            s.expect(Promise::Saved, stopped.contains(&name), format_args!("it ends with {stopped}"));
+            writes.iter().for_each(|(_, write)| s.delivered(reader, *write));
+            s.replace_object(&name, Some(bytes));
+        });
+    }
+}

@@ -108,13 +108,11 @@ fn print_for_people(Restored { cluster, catalogued_at, salvaged_nodes, losses }:
     let mut losses: Vec<_> = losses.iter().collect();
     losses.sort_by_key(|it| (&it.stream, it.range));
     let (unlikely, certain): (Vec<_>, Vec<_>) = losses.into_iter().partition(|it| it.has_majority);
-    print_losses("Any records that these hashes had from these offsets on may be lost:", &certain)?;
-    if !certain.is_empty() {
-        output::line(
-            "\nWhere a sealed partition had lost every copy, those after it are kept, so its keys have a gap. \
-             `tidelog stream describe --lineage` shows which partitions have no records.",
-        )?;
-    }
+    print_losses(
+        "A sealed partition that had lost every copy leaves a gap, and later ones are kept: `tidelog stream describe --lineage` \
+         shows which have no records.\nAny records that these hashes had from these offsets on may be lost:",
+        &certain,
+    )?;
     print_losses(
         "These hashes have lost nothing, unless a salvaged folder was an old snapshot or copy. Then they may have, \
          from these offsets on:",

@@ -142,6 +142,11 @@ impl Position {
         self.next.lowest(leg.range).max(self.known(leg.partition).map_or(0, |known| known.start))
     }
 
+    /// Whether `leg` is sealed, and all of it has been delivered.
+    pub fn has_read(&self, leg: Leg) -> bool {
+        self.known(leg.partition).and_then(|known| known.end).is_some_and(|end| end <= self.first_needed(leg))
+    }
+
     /// Whether `leg` is still to come: some of its hashes have yet to get there, and none has set off.
     pub fn is_ahead(&self, leg: Leg) -> bool {
         let Some(known) = self.known(leg.partition) else { return false };
@@ -232,7 +237,7 @@ impl Position {
             let children = known.children.iter().filter(|child| **child > leg.partition);
             let onward: RangeMap<bool> =
                 children.filter_map(|child| Some(self.known(*child)?.range)).collect();
-            known.end.is_some_and(|end| end <= self.first_needed(*leg)) && onward.lowest(leg.range)
+            self.has_read(*leg) && onward.lowest(leg.range)
         });
         legs
     }

@@ -304,20 +304,23 @@ impl Walk {
 
     /// Fails if some hashes of `range` can go no further, because an object is missing or damaged.
     fn check_objects(&self, range: HashRange) -> Result<(), Error> {
-        let mut feeds = self.feeds.iter().filter(|(leg, _)| range.covers(leg.range));
-        let bad = feeds.find_map(|(leg, feed)| {
-            let known = self.position.known(leg.partition)?;
-            Some(Error::BadObject { partition: leg.partition, object: feed.bad_object(known)?.into() })
-        });
-        bad.map_or(Ok(()), Err)
+        let mut legs = self.feeds.keys().filter(|leg| range.covers(leg.range));
+        legs.find_map(|leg| self.dead_end(*leg)).map_or(Ok(()), Err)
+    }
+
+    /// A leg that has been read to its end lacks only its children, and a listing may yet give some of those.
+    fn dead_end(&self, leg: Leg) -> Option<Error> {
+        let object = self.feeds.get(&leg)?.bad_object(self.position.known(leg.partition)?)?;
+        let is_final = !self.position.has_read(leg) || self.lookups.is_stuck(leg.range);
+        is_final.then(|| Error::BadObject { partition: leg.partition, object: object.into() })
     }
 
     /// Fails if some hashes are stuck at a bad page of the map, once the others have no history left that can be read.
     fn check_pages(&self) -> Result<(), Error> {
         let Some(refusal) = self.lookups.bad_page() else { return Ok(()) };
         let can_go_on = |leg: &Leg| {
-            let is_bad = |known| self.feeds.get(leg).is_some_and(|feed| feed.bad_object(known).is_some());
-            self.position.known(leg.partition).is_some_and(|known| known.is_sealed() && !is_bad(known))
+            self.position.known(leg.partition).is_some_and(|known| known.is_sealed())
+                && self.dead_end(*leg).is_none()
         };
         if self.position.ready().iter().any(can_go_on)
             || !self.position.unplaced().all(|it| self.lookups.is_stuck(it))
