@@ -21,4 +21,11 @@ Test: `no_write_ahead_file_of_another_node_gives_entries_or_hides_ours`.
 A file that was written before version 3 may hold no id, and still passed. Once a node's writes name it, they all do. So a file that ends in a nameless write, numbered after one that names the node, now counts as lost too.
 The same test has that case. A start reads two more writes of each file for it.
 
-**Left,** as a `known_issue_…` test beside that one. Before the upgrade neither file has an id. A gap in the numbers is no proof, since damage leaves one too, and a file that is wrongly disowned takes the node's own last entries with it.
+**Before the upgrade** neither file had an id. Each write now ends with a note of it, which release 0.2 reads as any other note, so that a node can still go back. That costs about 17 bytes a write.
+Test: `no_write_ahead_file_of_another_node_passes_for_ours_before_the_upgrade`.
+
+A file that release 0.2 wrote is judged by [its place](../../crates/storage/src/wal/scan/strangers.rs). Each of a node's files begins where another ends. One that does not, and never names the node, counts as lost if it has the numbers of another file's writes,
+or needs earlier writes of which there is no trace though no file is damaged. Test: `a_write_ahead_file_that_names_nobody_is_disowned_if_it_is_out_of_place`. A start below version 3 reads two more writes of each file for it.
+
+**Left,** as a `known_issue_…` test beside those: a file of release 0.2 whose numbers fit. One of 210 plantings did. If they fit exactly, no byte tells it from the node's own. If they leave a small gap, so does a lost write, and a file that
+is wrongly disowned takes the node's own last entries with it. Nor is a nameless write after a named one any proof below version 3, since the node may have gone back to 0.2 for a while.

@@ -11,12 +11,16 @@ Test: `a_chunk_is_made_whole_from_stubs_that_have_each_lost_another_entry`.
 **Cost.** A new question between nodes, from cluster version 3 on, and one round trip for each chunk.
 
 **A stub and a written-out copy** that were damaged in the same chunk still did not repair each other, since the second lent all its entries or none. It now lends its bytes. The stub takes from them
-whatever parses, for the entries that it lacks, and the chunk's checksum judges the result. Without the chunk's index, buckets are found by their checksums.
+whatever parses, for the entries that it lacks, and the chunk's checksum judges the result.
 Test: `a_damaged_stub_and_a_damaged_chunk_that_is_written_out_repair_each_other`.
 
-**Left.** An entry is lost once the stub has lost some of it, and the other copy has too: a record of it, or the table up to its line. Damage that takes the index together with
-a bucket hides the buckets after it. Some of those bytes may still be on one disk or the other, and nothing pieces them together:
-`known_issue_a_stub_and_a_chunk_that_have_each_lost_other_bytes_of_one_entry_do_not_repair_each_other`.
+**One entry that was damaged on both** was still lost, though each of its bytes was on one of them. That went for two stubs too. A stub now keeps the intact sectors of a damaged entry, and lends them.
+It [fills the gaps](../../crates/storage/src/segment/remnants.rs) from the written-out copy, record by record. A record is found there by the offset and time before it, or else by where the next one begins. That needs neither the index nor a bucket's checksum.
+Tests: `a_stub_and_a_chunk_that_have_each_lost_other_bytes_of_one_entry_repair_each_other`, `two_stubs_that_have_each_lost_other_sectors_of_one_entry_repair_each_other`, and 4,000 random cases in `patchwork.rs`.
+It changes what a replica lends, within cluster version 3, and costs nothing unless an entry is lost.
+
+**Left.** It is a search, and can miss. The first form failed 294 of 20,000 random cases with one run of damage in each copy, mostly because zeros parse as records. The last fails 10 of 100,000.
+With more damage a record can lose all that it is found by: `known_issue_a_record_that_has_lost_both_its_ends_and_what_follows_is_not_found`. Trying every place for every such record would find it, but the tries multiply.
 
 ## Two races with a seal
 

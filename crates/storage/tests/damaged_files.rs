@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use common::{ended, entries, events, open, read_all, records_of, seeded, settle};
-use tidelog_protocol::{Block, HashRange, LogId, PartitionId, Version};
+use tidelog_protocol::{Block, HashRange, LogId, PartitionId, Version, Versions};
 use tidelog_storage::{
     Disk, Entry, Event, FileName, Layout, MemoryDisk, Options, Part, Progress, RealDisk, Repair, Store,
     Upkeep,
@@ -80,10 +80,14 @@ fn ticks(store: &mut Store) -> bool {
 
 /// Blanks two sectors in the middle of an entry, which is more than parity makes up for.
 fn lose_entry(disk: &MemoryDisk, entry: &Entry) {
+    lose_sectors(disk, entry, 1500);
+}
+
+fn lose_sectors(disk: &MemoryDisk, entry: &Entry, skip: usize) {
     for name in shared_files(disk) {
         disk.tamper(name, |file| {
             let find = |skip: usize| file.windows(32).position(|bytes| *bytes == entry.block[skip..][..32]);
-            if let Some(at) = find(1500).or(find(1600)) {
+            if let Some(at) = find(skip).or(find(skip + 100)) {
                 file[at / 512 * 512..][..1024].fill(0);
             }
         });
@@ -130,12 +134,23 @@ fn a_damaged_stub_and_a_damaged_chunk_that_is_written_out_repair_each_other() {
 
 /// The bytes that the chunk has lost are of a record that the stub still has, in sectors beside those that it has lost.
 #[test]
-#[should_panic(expected = "a copy is not whole")]
-fn known_issue_a_stub_and_a_chunk_that_have_each_lost_other_bytes_of_one_entry_do_not_repair_each_other() {
+fn a_stub_and_a_chunk_that_have_each_lost_other_bytes_of_one_entry_repair_each_other() {
     repair_stub_and_chunk(|file, _| {
         let find = |bytes: &[u8]| file.windows(32).position(|it| it == bytes);
         log_entries()[305].block[3200..].chunks_exact(32).find_map(find).unwrap()
     });
+}
+
+#[test]
+fn two_stubs_that_have_each_lost_other_sectors_of_one_entry_repair_each_other() {
+    let mut stores = [1500, 3000].map(|skip| {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut store = sealed(&disk);
+        lose_sectors(&disk, &log_entries()[305], skip);
+        assert!(!is_whole(&mut store));
+        store
+    });
+    repair_each_other(&mut stores);
 }
 
 /// `place` says where the written-out file is damaged, given that file and the chunk in it.
@@ -156,6 +171,11 @@ fn repair_stub_and_chunk(place: impl Fn(&[u8], Range<usize>) -> usize) {
         file[at..][..32].fill(0);
     });
     assert!(!is_whole(&mut stores[0]));
+    repair_each_other(&mut stores);
+}
+
+#[track_caller]
+fn repair_each_other(stores: &mut [Store; 2]) {
     for node in [0, 1, 0] {
         let (mut repair, mut answer) = (stores[node].plan_repair(ID, None).unwrap(), None);
         for _ in 0..100 {
@@ -292,37 +312,59 @@ fn another_nodes_file_does_not_change_whose_folder_it_is() {
     }
 }
 
+/// A build's newest version, and its cluster's.
+type Release = (Version, Version);
+const UPGRADED: Release = (Version::SAFEGUARDS, Version::SAFEGUARDS);
+const NOT_UPGRADED: Release = (Version::SAFEGUARDS, Version::DIRECT_WRITES);
+const OLD_BUILD: Release = (Version::DIRECT_WRITES, Version::DIRECT_WRITES);
+
 #[test]
 fn no_write_ahead_file_of_another_node_gives_entries_or_hides_ours() {
-    plant_each_write_ahead_file(Version::SAFEGUARDS, Version::SAFEGUARDS);
-    plant_each_write_ahead_file(Version::SAFEGUARDS, Version::DIRECT_WRITES);
+    for theirs in [UPGRADED, NOT_UPGRADED, OLD_BUILD] {
+        plant_each_write_ahead_file(UPGRADED, theirs, [1, 120, 493]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "passes for ours")]
-fn known_issue_another_nodes_write_ahead_file_passes_for_ours_before_the_upgrade() {
-    plant_each_write_ahead_file(Version::DIRECT_WRITES, Version::DIRECT_WRITES);
+fn no_write_ahead_file_of_another_node_passes_for_ours_before_the_upgrade() {
+    plant_each_write_ahead_file(NOT_UPGRADED, NOT_UPGRADED, [1, 120, 493]);
+    plant_each_write_ahead_file(OLD_BUILD, NOT_UPGRADED, [1, 120, 493]);
 }
 
-fn plant_each_write_ahead_file(our_version: Version, their_version: Version) {
+#[test]
+fn a_write_ahead_file_that_names_nobody_is_disowned_if_it_is_out_of_place() {
+    plant_each_write_ahead_file(OLD_BUILD, OLD_BUILD, (1..490).step_by(48));
+    plant_each_write_ahead_file(NOT_UPGRADED, OLD_BUILD, [1, 60, 120]);
+}
+
+/// The two nodes have made the same number of writes of the same sizes, so the file has a place among ours.
+#[test]
+#[should_panic(expected = "passes for ours")]
+fn known_issue_an_old_builds_write_ahead_file_passes_for_ours_if_its_numbers_fit() {
+    plant_each_write_ahead_file(OLD_BUILD, OLD_BUILD, [493]);
+}
+
+/// Our folder has each of these `lengths` in turn, in entries.
+fn plant_each_write_ahead_file(ours: Release, theirs: Release, lengths: impl IntoIterator<Item = usize>) {
     let options = Options { wal_bytes: 1 << 20, ..OPTIONS.without_shared_files() };
-    let folder = |seed, version, id, entries: &[Entry]| {
-        let disk = Arc::new(MemoryDisk::new());
-        let mut store = open(&disk, options, &mut seeded(seed));
+    let folder = |seed, (newest, version), id, entries: &[Entry]| {
+        let (disk, versions) = (Arc::new(MemoryDisk::new()), Versions { newest, ..options.versions });
+        let mut store = open(&disk, Options { versions, ..options }, &mut seeded(seed));
         store.raise_version(version);
         fill(&mut store, id, entries);
         disk
     };
-    let theirs = folder(2, their_version, PartitionId(2), &log_entries());
-    for stray in theirs.list().unwrap().into_iter().filter(|file| matches!(file, FileName::Wal(_))) {
-        // Our own writes are all in the first file.
-        let ours = folder(1, our_version, ID, &log_entries()[..1]);
-        ours.tamper(FileName::Wal(1), |file| *file = theirs.read(stray, 0, usize::MAX).unwrap());
-        assert_eq!(
-            open(&ours, options, &mut seeded(3)).logs(),
-            [LogId::Partition(ID)],
-            "{stray} passes for ours"
-        );
+    let (entries, files) = (log_entries(), |disk: &MemoryDisk| disk.list().unwrap().into_iter());
+    let theirs = folder(2, theirs, PartitionId(2), &entries);
+    for length in lengths {
+        for stray in files(&theirs).filter(|file| matches!(file, FileName::Wal(_))) {
+            let ours = folder(1, ours, ID, &entries[..length]);
+            let Some(last) = files(&ours).rfind(|file| matches!(file, FileName::Wal(_))) else { panic!() };
+            ours.tamper(last, |file| *file = theirs.read(stray, 0, usize::MAX).unwrap());
+            let logs = open(&ours, options, &mut seeded(3)).logs();
+            assert!(!logs.contains(&LogId::Partition(PartitionId(2))), "{stray} passes for ours");
+            assert!(length > 1 || logs == [LogId::Partition(ID)], "{stray} hides ours");
+        }
     }
 }
 

@@ -226,7 +226,12 @@ impl Index {
     }
 
     /// An entry's line in the table. Its records are added to `records`.
-    fn row<'a>(&self, entry: &'a Entry, end_offset: &mut Offset, records: &mut Vec<Stored<'a>>) -> Row<'a> {
+    pub(super) fn row<'a>(
+        &self,
+        entry: &'a Entry,
+        end_offset: &mut Offset,
+        records: &mut Vec<Stored<'a>>,
+    ) -> Row<'a> {
         let row = |block| Row { term: entry.term, command: &entry.command, block };
         let Some(block) = Block::parse(&entry.block).ok().filter(|block| block.first_offset >= *end_offset)
         else {

@@ -1,17 +1,21 @@
 //! Making one chunk out of stubs that have each lost some of its entries.
 //!
-//! Such a replica can rebuild none of the chunk's bytes, since those are sorted across all entries. So it lends the entries.
+//! Such a replica can rebuild none of the chunk's bytes, since those are sorted across all entries. So it lends the entries,
+//! and what is left of those that are damaged.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidelog_protocol::{codec, marks};
 
-use super::remnants::guess_entries;
+use super::remnants::{MAX_GUESSES, Remnants, overlay};
 use super::{Chunk, Effort, SegmentFile, Stub};
 use crate::error::if_intact;
+use crate::wal::Scraps;
 use crate::{Entry, Fatal};
 
-/// A chunk's entries in order, with gaps for those that are damaged.
-pub type Remaining = Vec<Option<Entry>>;
+/// A chunk's entries in order, with gaps for those that are damaged, and what is left of those by their places.
+pub type Remaining = (Vec<Option<Entry>>, BTreeMap<usize, Scraps>);
 
 /// What a replica has of a chunk's entries, or else the bytes of a chunk that is written out and damaged.
 pub type Lent = (Remaining, Bytes);
@@ -20,37 +24,195 @@ pub type Lent = (Remaining, Bytes);
 pub struct Patchwork {
     pub chunk: Chunk,
     stub: Stub,
-    entries: Remaining,
+    entries: Vec<Option<Entry>>,
+    scraps: BTreeMap<usize, Scraps>,
 }
 
 pub fn remaining_entries(file: &SegmentFile, chunk: &Chunk) -> Result<Lent, Fatal> {
     if let Some(entries) = if_intact(chunk.recover_entries(file))? {
-        return Ok((entries.into_iter().map(Some).collect(), Bytes::new()));
+        return Ok(((entries.into_iter().map(Some).collect(), BTreeMap::new()), Bytes::new()));
     }
     Ok(match Stub::read(file, chunk.region, Effort::Read)? {
         Some(stub) => (stub.remaining_entries(&*file.disk)?, Bytes::new()),
-        None => (Vec::new(), file.read(chunk.region.at, chunk.region.bytes as usize)?.into()),
+        None => (Remaining::default(), file.read(chunk.region.at, chunk.region.bytes as usize)?.into()),
     })
 }
 
 impl Patchwork {
     pub fn new(file: &SegmentFile, chunk: Chunk, stub: Stub) -> Result<Self, Fatal> {
-        Ok(Self { chunk, entries: stub.remaining_entries(&*file.disk)?, stub })
+        let (entries, scraps) = stub.remaining_entries(&*file.disk)?;
+        Ok(Self { chunk, stub, entries, scraps })
     }
 
     /// Takes in what another replica has, and gives the chunk's bytes once they match its checksum.
     pub fn add(&mut self, file: &SegmentFile, theirs: &[u8]) -> Option<Vec<u8>> {
-        let (theirs, damaged) = codec::decode::<Lent>(theirs).ok()?;
+        let ((theirs, scraps), damaged) = codec::decode::<Lent>(theirs).ok()?;
         if theirs.len() == self.entries.len() {
             // What is here already may be intact, and yet from a file that is not ours.
             for (ours, theirs) in self.entries.iter_mut().zip(theirs).filter(|(_, theirs)| theirs.is_some()) {
                 *ours = theirs;
             }
+            for (place, theirs) in scraps {
+                let ours = self.scraps.get_mut(&place).into_iter().flatten();
+                ours.zip(theirs).for_each(|(ours, theirs)| *ours = theirs.or(*ours));
+            }
         }
-        let mut guesses = guess_entries(file, &self.chunk, &damaged, &self.entries).into_iter().flatten();
-        let entries = self.entries.iter().map(|ours| ours.clone().or(guesses.next().flatten()));
-        let whole = self.stub.assemble(file, entries.collect::<Option<_>>()?)?;
+        // For the same reason, the scraps may be worse than none.
+        let none = self.scraps.iter().map(|(place, it)| (*place, vec![None; it.len()])).collect();
+        let whole =
+            self.assemble(file, &self.scraps, &damaged).or_else(|| self.assemble(file, &none, &damaged))?;
         marks::reached("storage: stub repaired with another replica's entries");
-        Some(whole.bytes)
+        Some(whole)
+    }
+
+    fn assemble(
+        &self,
+        file: &SegmentFile,
+        scraps: &BTreeMap<usize, Scraps>,
+        damaged: &[u8],
+    ) -> Option<Vec<u8>> {
+        let first = scraps.get(&0).cloned().unwrap_or_default();
+        let mut remnants = Remnants::of(file, &self.chunk, damaged, &self.entries, &first);
+        let first_index = (self.chunk.last_index + 1).checked_sub(self.entries.len() as u64)?;
+        let mut guesses = Vec::new();
+        for (place, entry) in self.entries.iter().enumerate() {
+            let mut ways = Vec::from_iter(entry.clone());
+            if let Some(scraps) = scraps.get(&place).filter(|_| ways.is_empty()) {
+                ways = match scraps.contains(&None) {
+                    true => remnants.as_ref()?.guess(first_index + place as u64, scraps),
+                    false => Vec::from_iter(overlay(scraps, &[])),
+                };
+            }
+            let likeliest = ways.first()?;
+            remnants.iter_mut().for_each(|it| it.pass(likeliest));
+            guesses.push(ways);
+        }
+        // One run of damage leaves at most one entry in question.
+        let tries = guesses.iter().map(Vec::len).max()?.min(MAX_GUESSES);
+        let pick = |number: usize| guesses.iter().map(|ways| ways[number % ways.len()].clone()).collect();
+        (0..tries).find_map(|number| self.stub.assemble(file, pick(number))).map(|whole| whole.bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+    use std::sync::Arc;
+
+    use rand::{Rng, SeedableRng};
+    use tidelog_protocol::{Block, BlockWriter, KeyHash, PartitionId, Random, Record, Timestamp};
+
+    use super::*;
+    use crate::{Disk, MemoryDisk};
+
+    fn entries(random: &mut Random) -> Vec<Entry> {
+        let mut next_offset = 5000;
+        let entry = |index: u64| {
+            let mut block = BlockWriter::new(next_offset, 0);
+            for _ in 0..random.random_range(1..12) {
+                let (mut value, mut encoded) = (vec![0; random.random_range(0..400)], Vec::new());
+                random.fill(&mut value[..]);
+                let (hash, created_at) = (KeyHash(random.random()), Some(Timestamp(random.random())));
+                let created_at = created_at.filter(|_| random.random());
+                Record { created_at, ..Record::new(hash, b"van", &value) }.encode_into(&mut encoded);
+                block.push(&encoded);
+            }
+            next_offset = block.next_offset();
+            let command = random.random::<[u8; 6]>().to_vec().into();
+            Entry { index, term: 2, command, block: block.finish(Timestamp(900 + index * 70)) }
+        };
+        (10..18).map(entry).collect()
+    }
+
+    /// Whether the chunk's `damage` takes any byte that `gap` takes from the encoding of the entry at `place`.
+    fn is_lost_in_both(
+        chunk: &[u8],
+        damage: &Range<usize>,
+        entries: &[Entry],
+        place: usize,
+        gap: &Range<usize>,
+    ) -> bool {
+        let (entry, meets) =
+            (&entries[place], |at: Range<usize>| at.start < damage.end && damage.start < at.end);
+        let block = Block::parse(&entry.block).unwrap();
+        let mut at = codec::encoded_bytes(entry) - block.records.len();
+        let command_at = find(chunk, &entry.command);
+        let mut is_lost = gap.start < at && meets(command_at - 2..command_at + 11);
+        for (_, _, record) in block.iter() {
+            let (lost, theirs) = (gap.start.max(at)..gap.end.min(at + record.len()), find(chunk, record));
+            is_lost |= !lost.is_empty() && meets(theirs + lost.start - at..theirs + lost.end - at);
+            at += record.len();
+        }
+        is_lost
+    }
+
+    #[test]
+    fn an_entry_is_made_whole_where_a_stub_and_a_chunk_have_lost_different_bytes() {
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+        let file = SegmentFile::open(&disk, PartitionId(1));
+        for seed in 0..4000 {
+            let mut random = Random::seed_from_u64(seed);
+            let (entries, mut whole) = (entries(&mut random), Vec::new());
+            let chunk = Chunk::encode(&file, None, &entries, 1, &mut whole);
+            let mut run = |within: usize, bytes: usize| {
+                let end = random.random_range(1..within + bytes);
+                end.saturating_sub(bytes)..end.min(within)
+            };
+            let place = seed as usize % entries.len();
+            let (gap, damage) = (
+                run(codec::encoded_bytes(&entries[place]), 984),
+                run(whole.len(), [1, 32, 512, 4096][seed as usize / 8 % 4]),
+            );
+            if is_lost_in_both(&whole, &damage, &entries, place, &gap) {
+                continue;
+            }
+            let mut damaged = whole.clone();
+            match random.random() {
+                true => damaged[damage.clone()].fill(0),
+                false => random.fill(&mut damaged[damage.clone()]),
+            }
+            let mended = mend(&file, chunk, damaged, entries, (place, gap.clone()));
+            assert!(
+                mended == Some(whole),
+                "seed {seed}: {gap:?} of entry {place}, and {damage:?} of the chunk"
+            );
+        }
+    }
+
+    /// Nothing is left to find the record by, though the middle that the stub lacks is still there.
+    #[test]
+    #[should_panic(expected = "it is not mended")]
+    fn known_issue_a_record_that_has_lost_both_its_ends_and_what_follows_is_not_found() {
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+        let (file, mut damaged) = (SegmentFile::open(&disk, PartitionId(1)), Vec::new());
+        let entries = entries(&mut Random::seed_from_u64(0));
+        let chunk = Chunk::encode(&file, None, &entries, 1, &mut damaged);
+        let records = Block::parse(&entries[3].block).unwrap().iter();
+        let record = records.map(|(.., it)| it).max_by_key(|it| it.len()).unwrap();
+        let [ours, theirs] = [&codec::encode(&entries[3]), &damaged].map(|it| find(it, record));
+        damaged[theirs - 20..][..40].fill(0);
+        damaged[theirs + record.len() - 20..][..40].fill(0);
+        let mended = mend(&file, chunk, damaged, entries.clone(), (3, ours + 30..ours + 60));
+        assert!(mended.is_some(), "it is not mended");
+    }
+
+    /// Gives the `damaged` chunk to a stub that has lost one `gap` of the entry at `place`.
+    fn mend(
+        file: &SegmentFile,
+        chunk: Chunk,
+        damaged: Vec<u8>,
+        entries: Vec<Entry>,
+        (place, gap): (usize, Range<usize>),
+    ) -> Option<Vec<u8>> {
+        let mut entries = Vec::from_iter(entries.into_iter().map(Some));
+        let mut scraps = Vec::from_iter(codec::encode(&entries[place].take()?).into_iter().map(Some));
+        scraps[gap].fill(None);
+        let (stub, scraps) = (Stub::new(&chunk, None, Vec::new()), BTreeMap::from([(place, scraps)]));
+        let lent: Lent = (Remaining::default(), damaged.into());
+        Patchwork { chunk, stub, entries, scraps }.add(file, &codec::encode(&lent))
+    }
+
+    fn find(bytes: &[u8], part: &[u8]) -> usize {
+        bytes.windows(part.len()).position(|it| it == part).unwrap()
     }
 }

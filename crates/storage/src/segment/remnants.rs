@@ -1,97 +1,255 @@
-//! Making what can be made of a chunk that is written out and damaged. Nothing here is checked, so only a checksum of
-//! the whole chunk can say whether it is right.
+//! Making what can be made of a chunk that is written out and damaged, for a stub that has lost some of its entries.
+//!
+//! An entry is put together from the bytes that the stub has left of it, and for the others from its line in the table and
+//! its records, wherever those are found. Nothing here is checked, so only a checksum of the whole chunk can say whether
+//! it is right.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
-use tidelog_protocol::{Block, HashRange, Record, Timestamp, codec};
+use tidelog_protocol::{Block, BlockWriter, Offset, Record, Timestamp, codec};
 
 use super::chunk::{Row, Shape};
-use super::order::Stored;
-use super::patchwork::Remaining;
 use super::{Chunk, Index, Pieces};
 use crate::Entry;
 use crate::piece::{self, CHECKSUM_BYTES};
+use crate::wal::Scraps;
 
-/// The entries that `bytes` seem to hold. Those that are `known` stand in for an index that is damaged.
-pub fn guess_entries(
-    file: &impl Pieces,
-    chunk: &Chunk,
-    bytes: &[u8],
-    known: &Remaining,
-) -> Option<Remaining> {
-    let (index, mut rest) = bytes.split_at_checked(chunk.index_bytes as usize)?;
-    let index = piece::open(index, file.seed(chunk.region.at)).and_then(codec::decode::<Index>).ok();
-    let mut buckets = Vec::new();
-    loop {
-        let at = chunk.region.at + (bytes.len() - rest.len()) as u64;
-        let size = match &index {
-            Some(index) => index.buckets.get(buckets.len()).map(|(_, size)| *size as usize),
-            None => size_of_bucket(rest, file.seed(at)),
-        };
-        let Some(size) = size else { break };
-        buckets.push((at, rest.split_off(..size)?));
-    }
-    // Their count is known, whatever has become of it here.
-    rest.split_off(..codec::encoded_bytes(&known.len()))?;
-    let rows: Vec<Row> = known.iter().map_while(|_| codec::take(&mut rest).ok()).collect();
-    let index =
-        index.or_else(|| rows.iter().zip(known).find_map(|(row, entry)| index_of(row, entry.as_ref()?)))?;
+/// The most ways of reading one entry that are tried.
+pub const MAX_GUESSES: usize = 16;
 
-    let (mut records, mut damaged) = (BTreeMap::new(), Vec::new());
-    for (number, (at, bucket)) in buckets.into_iter().enumerate() {
-        let Ok(mut body) = piece::open(bucket, file.seed(at)) else {
-            damaged.push((number, bucket));
-            continue;
-        };
-        while let Ok(record) = index.take_record(&mut body) {
-            records.insert((record.saved_at, record.offset), record);
-        }
-    }
-    // A record may begin anywhere after the damage. Little else has a hash of the bucket's, and an entry's time and offset.
-    for (number, bucket) in damaged {
-        let found = (0..bucket.len()).filter_map(|at| index.take_record(&mut &bucket[at..]).ok());
-        for record in found.filter(|it| index.overlapping(HashRange::only(it.hash)).contains(&number)) {
-            records.entry((record.saved_at, record.offset)).or_insert(record);
-        }
-    }
-    let entry = |Row { term, command, block }: Row| {
-        let own: Vec<Stored> = match block {
-            Shape::Sorted { place, count } => {
-                let (first, time) = index.absolute(place);
-                records
-                    .range((time, first)..(time, first.checked_add(count.into())?))
-                    .map(|(_, it)| *it)
-                    .collect()
+type Place = (Timestamp, Offset);
+
+/// The bytes of a damaged chunk, and where its records seem to be.
+pub struct Remnants<'a> {
+    bytes: &'a [u8],
+    index: Index,
+    starts: BTreeMap<Place, BTreeSet<usize>>,
+    /// Each ends where some record does that was not found.
+    holes: Vec<Range<usize>>,
+    /// Where the next entry's line begins.
+    row_at: usize,
+}
+
+impl<'a> Remnants<'a> {
+    /// `known` are the chunk's entries, with gaps, and `first` is what is left of the first of them.
+    pub fn of(
+        file: &impl Pieces,
+        chunk: &Chunk,
+        bytes: &'a [u8],
+        known: &[Option<Entry>],
+        first: &Scraps,
+    ) -> Option<Self> {
+        let (index, bytes) = bytes.split_at_checked(chunk.index_bytes as usize)?;
+        let index = piece::open(index, file.seed(chunk.region.at)).and_then(codec::decode::<Index>).ok();
+        let blocks = Vec::from_iter(known.iter().flatten().filter_map(|it| Block::parse(&it.block).ok()));
+        let buckets_end = index.as_ref().map(|it| it.bytes(0..it.buckets.len()) as usize);
+        let index = index.or_else(|| {
+            let own =
+                || Block::parse(&overlay(first, &[])?.block).ok().map(|it| (it.first_offset, it.saved_at));
+            Some(Index { base: elect_base(bytes, &blocks).or_else(own)?, buckets: Vec::new() })
+        })?;
+
+        let buckets_end = buckets_end.or_else(|| find_table(file, chunk, bytes, known.len()));
+        let table_at = buckets_end.unwrap_or(bytes.len());
+        let found = find_records(bytes.get(..table_at)?, &index, chunk, &blocks);
+        let spans = found.iter().cloned().chain(std::iter::once(table_at..table_at));
+        let (mut starts, mut holes) = (Vec::from_iter(found.iter().map(|span| span.start)), Vec::new());
+        // The first record after a hole may only seem to be one, so it does not close the hole.
+        let (mut sure, mut previous_end) = (0..0, 0);
+        for span in spans {
+            if ends_before(span.start).all(|end| end != sure.end) {
+                holes.extend(ends_before(span.start).map(|end| sure.start..end));
+                starts.extend([previous_end, previous_end + CHECKSUM_BYTES]);
             }
-            Shape::Verbatim(_) => Vec::new(),
-        };
-        let block = index.block(block, &mut &own[..]).ok()?;
-        Some(Entry { index: 0, term, command: Bytes::copy_from_slice(command), block })
-    };
-    Some(rows.into_iter().map(entry).collect())
-}
-
-/// Where the first record ends that is followed by the checksum of all before it.
-fn size_of_bucket(bytes: &[u8], seed: u64) -> Option<usize> {
-    let mut rest = bytes;
-    loop {
-        codec::take_steps(&mut rest).ok()?;
-        Record::take(&mut rest).ok()?;
-        let size = bytes.len() - rest.len() + CHECKSUM_BYTES;
-        if piece::open(bytes.get(..size)?, seed).is_ok() {
-            return Some(size);
+            if ends_before(span.start).any(|end| end == previous_end || end == sure.end) {
+                sure = span.clone();
+            }
+            previous_end = span.end;
         }
+        let mut places = BTreeMap::<_, BTreeSet<_>>::new();
+        let rests = starts.into_iter().filter_map(|start| bytes.get(start..));
+        for mut rest in rests.filter(|rest| !is_blank(rest)) {
+            if let Ok((offset, time)) = codec::take_steps(&mut rest).map(|it| index.absolute(it)) {
+                places.entry((time, offset)).or_default().insert(bytes.len() - rest.len());
+            }
+        }
+        let row_at = table_at + codec::encoded_bytes(&known.len());
+        Some(Self { bytes, index, starts: places, holes, row_at })
+    }
+
+    /// Goes on to the next entry, given this one.
+    pub fn pass(&mut self, entry: &Entry) {
+        self.row_at += codec::encoded_bytes(&self.index.row(entry, &mut 0, &mut Vec::new()));
+    }
+
+    /// What the next entry may be.
+    pub fn guess(&self, index: u64, scraps: &Scraps) -> Vec<Entry> {
+        let row = self.bytes.get(self.row_at..).and_then(|mut rest| codec::take::<Row>(&mut rest).ok());
+        let is_verbatim = matches!(row, Some(Row { block: Shape::Verbatim(_), .. }));
+        let outline = row.and_then(|row| self.outline(row, index, scraps.len())).unwrap_or_default();
+        let Some(entry) = overlay(scraps, &outline) else { return Vec::new() };
+        let Ok(block) = Block::parse(&entry.block) else { return vec![entry] };
+        let Some(at) = scraps.len().checked_sub(block.records.len()) else { return Vec::new() };
+        let header = &entry.block[..entry.block.len() - block.records.len()];
+        let whole = |records: Vec<u8>| Entry { block: [header, &records].concat().into(), ..entry.clone() };
+        let sorted = self.guess_records(&block, &scraps[at..]).into_iter().map(whole);
+        sorted.chain(is_verbatim.then(|| entry.clone())).collect()
+    }
+
+    /// An entry's encoding of so many bytes, with zeros for its records.
+    fn outline(&self, Row { term, command, block }: Row, index: u64, bytes: usize) -> Option<Vec<u8>> {
+        let entry = |block| Entry { index, term, command: Bytes::copy_from_slice(command), block };
+        let (place, count) = match block {
+            Shape::Verbatim(block) => return Some(codec::encode(&entry(Bytes::copy_from_slice(block)))),
+            Shape::Sorted { place, count } => (place, Some(count).filter(|it| *it as usize <= bytes)?),
+        };
+        let (first_offset, saved_at) = self.index.absolute(place);
+        let mut header = BlockWriter::new(first_offset, 0);
+        (0..count).for_each(|_| header.push(&[]));
+        let mut block = header.finish(saved_at).to_vec();
+        // The block and its length fill what is left.
+        let room = (bytes + 1).checked_sub(codec::encoded_bytes(&entry(Bytes::new())))?;
+        block.resize((0..room).rfind(|size| size + codec::encoded_bytes(size) <= room)?, 0);
+        Some(codec::encode(&entry(block.into())))
+    }
+
+    /// Ways to fill the gaps in a block's records.
+    fn guess_records(&self, block: &Block, scraps: &[Option<u8>]) -> Vec<Vec<u8>> {
+        let mut guesses = vec![Vec::new()];
+        for offset in block.first_offset..block.end_offset() {
+            let extend = |so_far: &Vec<u8>| {
+                let next = self.guess_record((block.saved_at, offset), &scraps[so_far.len()..]);
+                Vec::from_iter(next.into_iter().map(|record| [&so_far[..], &record].concat()))
+            };
+            guesses = guesses.iter().flat_map(extend).take(MAX_GUESSES).collect();
+            if guesses.is_empty() {
+                break;
+            }
+        }
+        guesses.retain(|records| records.len() == scraps.len());
+        guesses
+    }
+
+    /// What the record may be with which `scraps` begin.
+    fn guess_record(&self, place: Place, scraps: &[Option<u8>]) -> Vec<Vec<u8>> {
+        let (mut bytes, mut at) = (Vec::from_iter(scraps.iter().map(|it| it.unwrap_or(0))), 0);
+        let gap = |run: &[Option<u8>]| {
+            at += run.len();
+            run[0].is_none().then_some(at - run.len()..at)
+        };
+        let gaps = Vec::from_iter(scraps.chunk_by(|a, b| a.is_some() == b.is_some()).filter_map(gap));
+        let mut with = |theirs: &[u8]| {
+            let mut end = bytes.len();
+            for gap in &gaps {
+                let filling = theirs.get(gap.start..gap.end.min(theirs.len())).unwrap_or_default();
+                bytes[gap.start..][..filling.len()].copy_from_slice(filling);
+                if filling.len() < gap.len() {
+                    end = gap.start + filling.len();
+                    break;
+                }
+            }
+            Record::take(&mut &bytes[..end]).ok().map(|(_, encoded)| encoded.to_vec())
+        };
+        if let Some(record) = with(&[]) {
+            return vec![record];
+        }
+        let starts = self.starts.get(&place).into_iter().flatten();
+        let found = Vec::from_iter(starts.filter_map(|start| with(&self.bytes[*start..])));
+        if !found.is_empty() {
+            return found;
+        }
+        // Its beginning is damaged there, so it can be found only by its end.
+        let spans = self.holes.iter().flat_map(|hole| {
+            (hole.start.max(hole.end.saturating_sub(scraps.len()))..hole.end).map(|start| start..hole.end)
+        });
+        let fitting =
+            |span: Range<usize>| with(self.bytes.get(span.clone())?).filter(|it| it.len() == span.len());
+        spans.filter_map(fitting).take(MAX_GUESSES).collect()
     }
 }
 
-/// An index without buckets, from an entry and its line in the table.
-fn index_of(row: &Row, entry: &Entry) -> Option<Index> {
-    let (Shape::Sorted { place: (offset, time), .. }, block) = (&row.block, Block::parse(&entry.block).ok()?)
-    else {
-        return None;
+/// The entry that `scraps` are of, with `theirs` or else zeros in the gaps.
+pub fn overlay(scraps: &Scraps, theirs: &[u8]) -> Option<Entry> {
+    let byte = |(at, ours): (usize, &Option<u8>)| ours.or(theirs.get(at).copied()).unwrap_or(0);
+    codec::decode(&Vec::from_iter(scraps.iter().enumerate().map(byte))).ok()
+}
+
+/// Where in `buckets` records seem to be, in order. A record may begin anywhere
+/// after damage, so it counts if it is one of those in the `known` blocks, or else if it lies next to another.
+fn find_records(buckets: &[u8], index: &Index, chunk: &Chunk, known: &[Block]) -> Vec<Range<usize>> {
+    let known: BTreeMap<_, _> =
+        known.iter().flat_map(Block::iter).map(|(offset, _, it)| (offset, it)).collect();
+    let (mut found, mut at) = (Vec::new(), 0);
+    while at < buckets.len() {
+        let (mut rest, start) = (&buckets[at..], at);
+        at += 1;
+        let Ok(record) = index.take_record(&mut rest) else { continue };
+        let (end, ours) = (buckets.len() - rest.len(), known.get(&record.offset));
+        if ours == Some(&record.encoded) {
+            at = end;
+        } else if ours.is_some()
+            || is_blank(&buckets[start..end])
+            || !(index.base.0..chunk.end_offset).contains(&record.offset)
+        {
+            continue;
+        }
+        found.push((ours.is_some(), start..end));
+    }
+    let starts: BTreeSet<_> = found.iter().map(|(_, span)| span.start).chain([buckets.len()]).collect();
+    let ends: BTreeSet<_> = found.iter().map(|(_, span)| span.end).chain([0]).collect();
+    let has_neighbour = |span: &Range<usize>| {
+        ends_before(span.start).any(|end| ends.contains(&end))
+            || [span.end, span.end + CHECKSUM_BYTES].iter().any(|start| starts.contains(start))
     };
-    let base =
-        (block.first_offset.wrapping_sub(*offset), Timestamp(block.saved_at.0.wrapping_sub(*time as u64)));
-    Some(Index { base, buckets: Vec::new() })
+    found
+        .into_iter()
+        .filter(|(is_known, span)| *is_known || has_neighbour(span))
+        .map(|(_, span)| span)
+        .collect()
+}
+
+/// Zeros would pass for the beginning of a record, as far as its hash.
+fn is_blank(bytes: &[u8]) -> bool {
+    bytes.starts_with(&[0; 10])
+}
+
+/// Where the record before `start` can end. A bucket's checksum may lie between.
+fn ends_before(start: usize) -> impl Iterator<Item = usize> {
+    std::iter::once(start).chain(start.checked_sub(CHECKSUM_BYTES))
+}
+
+/// Where the entry table begins, if it is intact. `bytes` are those after the index.
+fn find_table(file: &impl Pieces, chunk: &Chunk, bytes: &[u8], rows: usize) -> Option<usize> {
+    let (count, first) = (codec::encode(&rows), chunk.region.at + u64::from(chunk.index_bytes));
+    (0..bytes.len()).rfind(|at| {
+        let table = &bytes[*at..];
+        table.starts_with(&count)
+            && codec::take::<Vec<Row>>(&mut { table }).is_ok()
+            && piece::open(table, file.seed(first + *at as u64)).is_ok()
+    })
+}
+
+/// What the offsets and times in `bytes` are relative to, by the most of the `known` records.
+fn elect_base(bytes: &[u8], known: &[Block]) -> Option<(Offset, Timestamp)> {
+    let places = |block: &Block<'_>| {
+        Vec::from_iter(block.iter().map(|(offset, _, it)| (it.to_vec(), (offset, block.saved_at))))
+    };
+    let known: BTreeMap<_, _> = known.iter().flat_map(places).collect();
+    let (mut votes, mut at) = (BTreeMap::<_, usize>::new(), 0);
+    let relative = Index { base: Default::default(), buckets: Vec::new() };
+    while at < bytes.len() {
+        let mut rest = &bytes[at..];
+        at += 1;
+        if let Ok(record) = relative.take_record(&mut rest)
+            && let Some((offset, time)) = known.get(record.encoded)
+        {
+            let base =
+                (offset.wrapping_sub(record.offset), Timestamp(time.0.wrapping_sub(record.saved_at.0)));
+            *votes.entry(base).or_default() += 1;
+            at = bytes.len() - rest.len();
+        }
+    }
+    votes.into_iter().max_by_key(|(_, votes)| *votes).map(|(base, _)| base)
 }

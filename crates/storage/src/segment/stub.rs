@@ -14,6 +14,7 @@ use std::ops::Range;
 
 use tidelog_protocol::{Offset, codec, marks};
 
+use super::patchwork::Remaining;
 use super::{Chunk, Pieces, Region, SegmentFile};
 use crate::disk::SECTOR_BYTES;
 use crate::error::{ReadError, WriteError, if_intact};
@@ -115,9 +116,16 @@ impl Stub {
         self.assemble(file, entries).ok_or(ReadError::Damaged)
     }
 
-    /// Each of its entries that can be read or put right.
-    pub fn remaining_entries(&self, disk: &dyn Disk) -> Result<Vec<Option<Entry>>, Fatal> {
-        self.entries.iter().map(|entry| if_intact(entry.recover(disk))).collect()
+    /// Each of its entries that can be read or put right, and what is left of the others.
+    pub fn remaining_entries(&self, disk: &dyn Disk) -> Result<Remaining, Fatal> {
+        let (mut entries, mut scraps) = Remaining::default();
+        for (place, location) in self.entries.iter().enumerate() {
+            entries.push(if_intact(location.recover(disk))?);
+            if entries[place].is_none() {
+                scraps.insert(place, location.scraps(disk)?);
+            }
+        }
+        Ok((entries, scraps))
     }
 
     /// The chunk, if these are its entries.

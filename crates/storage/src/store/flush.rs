@@ -52,9 +52,10 @@ impl Store {
             self.writer = Some(writer);
             return;
         };
-        // A write that found no room has it already.
-        if self.version() >= Version::SAFEGUARDS && !matches!(batch.ops.last(), Some(Op::Owner(_))) {
-            batch.ops.push(Op::Owner(self.node()));
+        // A write that found no room has it already. Older builds, which tests play, name nobody.
+        let name = Op::naming(self.node(), self.version());
+        if self.shared.options.versions.newest >= Version::SAFEGUARDS && batch.ops.last() != Some(&name) {
+            batch.ops.push(name);
         }
         let write = self.durable() + 1;
         self.syncs_of_write = writer.syncs_for(&batch);

@@ -57,16 +57,15 @@ impl Replay {
     }
 
     fn apply(&mut self, write: u64, op: Op, options: &Options) {
+        let owner = op.owner();
+        self.owners.extend(owner.map(|node| (node, write)));
         match op {
             Op::Basics(basics) => {
                 self.pins.insert(Subject::Basics, (write, self.travelled_bytes));
-                self.owners.insert(basics.node, write);
                 self.basics = Some(basics);
             }
-            Op::Owner(node) => {
-                self.owners.insert(node, write);
-                self.has_named_writes = true;
-            }
+            Op::Owner(_) => self.has_named_writes = true,
+            Op::Note(..) if owner.is_some() => {}
             Op::Note(key, value) => {
                 self.basics
                     .as_mut()

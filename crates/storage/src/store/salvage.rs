@@ -175,7 +175,14 @@ fn replay_own(
         let is_other = |node: &NodeId| loaded.as_ref().is_some_and(|(manifest, _)| manifest.node != *node);
         let write =
             replay.owners.iter().find(|(node, _)| is_other(node)).map(|(_, write)| scan.file_of(*write));
-        let Some(stranger) = write.transpose()?.flatten() else { return Ok((scan, replay)) };
+        let Some(stranger) = write.transpose()?.flatten() else {
+            let unnamed = loaded.as_ref().filter(|_| !replay.has_named_writes);
+            let odd = unnamed.map(|(manifest, _)| scan.out_of_place(manifest.node)).transpose()?;
+            let Some(odd) = odd.flatten() else { return Ok((scan, replay)) };
+            tracing::warn!(file = %odd.name(), "a write-ahead file is out of place, and is taken for lost");
+            strangers.push(odd);
+            continue;
+        };
         let is_known = |file: &WalFile| Ok(disk.fingerprint(file.name())? == file.fingerprint);
         if files.iter().map(is_known).collect::<Result<Vec<_>, Fatal>>()?.contains(&true) {
             marks::reached("storage: another node's write-ahead file");

@@ -7,7 +7,10 @@ use tidelog_protocol::codec;
 use super::sectors::{self, BODY_BYTES, PREFIX_BYTES, Sector};
 use crate::disk::SECTOR_BYTES;
 use crate::error::ReadError;
-use crate::{Disk, Entry, FileName};
+use crate::{Disk, Entry, Fatal, FileName};
+
+/// A damaged entry's encoding, with gaps for the bytes that are lost.
+pub type Scraps = Vec<Option<u8>>;
 
 /// Where an entry's encoding lies in a shared file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +61,19 @@ impl Location {
             codec::take(&mut payload.get(start..)?).ok()
         });
         if corrected.is_some() { Ok(corrected) } else { self.read_from(read) }
+    }
+
+    /// The bytes of the entry that are in intact sectors.
+    pub fn scraps(self, disk: &dyn Disk) -> Result<Scraps, Fatal> {
+        let (name, span) = self.span();
+        let mut read = disk.read(name, span.start, (span.end - span.start) as usize)?;
+        read.resize((span.end - span.start) as usize, 0);
+        let body = |sector| match sectors::bodies(sector) {
+            Some(body) => body.into_iter().map(Some).collect(),
+            None => vec![None; BODY_BYTES],
+        };
+        let bodies = read.chunks(SECTOR_BYTES).flat_map(body);
+        Ok(bodies.skip(self.bodies().start % BODY_BYTES).take(self.bytes as usize).collect())
     }
 
     fn read_from<E>(self, read: impl Fn(u64, usize) -> Result<Vec<u8>, E>) -> Result<Option<Entry>, E> {

@@ -19,7 +19,7 @@ pub mod sectors;
 mod writer;
 
 pub use growth::Growth;
-pub use location::Location;
+pub use location::{Location, Scraps};
 pub use manifest::{Manifest, WalFile};
 pub use op::{Batch, Op};
 pub use queue::{Hold, Queue, Subject};

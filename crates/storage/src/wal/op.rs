@@ -2,12 +2,15 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{LogId, NodeId, PartitionId};
+use tidelog_protocol::{LogId, NodeId, PartitionId, Version, codec};
 
 use crate::basics::{Basics, References};
 use crate::content::{Image, StoredSnapshot};
 use crate::segment::Chunk;
 use crate::{Entry, HardState};
+
+/// What stands for [`Op::Owner`] while the folder may go back to a build that cannot read that.
+const OWNER_NOTE: &str = "owner";
 
 /// One change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,7 +43,7 @@ pub enum Op {
         last_term: u64,
         chunks: Vec<Chunk>,
     },
-    /// Whose write this is. It ends each one, from [`Version::SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS) on.
+    /// Whose write this is. It ends each one, from [`Version::SAFEGUARDS`] on.
     Owner(NodeId),
 }
 
@@ -60,6 +63,23 @@ impl Batch {
 }
 
 impl Op {
+    /// What ends each write of `node`.
+    pub fn naming(node: NodeId, version: Version) -> Self {
+        match version >= Version::SAFEGUARDS {
+            true => Self::Owner(node),
+            false => Self::Note(OWNER_NOTE.into(), codec::encode(&node).into()),
+        }
+    }
+
+    /// The node whose write it shows this to be.
+    pub fn owner(&self) -> Option<NodeId> {
+        match self {
+            Self::Basics(Basics { node, .. }) | Self::Owner(node) => Some(*node),
+            Self::Note(key, value) if key == OWNER_NOTE => codec::decode(value).ok(),
+            _ => None,
+        }
+    }
+
     /// Roughly its size on disk.
     pub fn bytes(&self) -> usize {
         32 + match self {

@@ -1,15 +1,17 @@
 //! Finding the writes again after a restart, and judging whether any that was synced is gone.
 
+mod strangers;
+
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidelog_protocol::{FastMap, NodeId, codec, marks};
+use tidelog_protocol::{FastMap, codec, marks};
 
 use super::files::{Files, Head};
 use super::manifest::WalFile;
 use super::sectors::{self, Sector};
-use super::{Batch, Manifest, Op, Writer};
+use super::{Batch, Manifest, Writer};
 use crate::disk::SECTOR_BYTES;
 use crate::{Disk, Fatal, FileName, Options};
 
@@ -33,6 +35,8 @@ pub struct Scan {
     is_copy: bool,
     /// A file is short or missing, or the last write is garbled.
     is_cut: bool,
+    /// The files that are short, blank or garbled, and so may have lost writes.
+    blemished: Vec<WalFile>,
 }
 
 impl Extent {
@@ -47,7 +51,14 @@ impl Extent {
 
 impl Scan {
     pub fn new(disk: Arc<dyn Disk>, files: &[WalFile]) -> Result<Self, Fatal> {
-        let mut scan = Self { disk, extents: BTreeMap::new(), last: None, is_copy: false, is_cut: false };
+        let mut scan = Self {
+            disk,
+            extents: BTreeMap::new(),
+            last: None,
+            is_copy: false,
+            is_cut: false,
+            blemished: Vec::new(),
+        };
         for file in files {
             scan.index(*file)?;
         }
@@ -84,34 +95,6 @@ impl Scan {
     /// The file that a whole write is in.
     pub fn file_of(&self, write: u64) -> Result<Option<WalFile>, Fatal> {
         Ok(self.find(write)?.map(|(_, extent)| extent.file))
-    }
-
-    /// The files that end in a write which names nobody, though `node` had by then begun to name itself in each.
-    pub fn nameless(&self, node: NodeId) -> Result<Vec<WalFile>, Fatal> {
-        let extents = || self.extents.iter().flat_map(|(write, all)| all.iter().map(move |it| (*write, *it)));
-        let (oldest, newest) =
-            (self.first_in_each_file(extents())?, self.first_in_each_file(extents().rev())?);
-        let named =
-            oldest.iter().chain(&newest).filter(|(.., batch)| batch.ops.last() == Some(&Op::Owner(node)));
-        let Some(named_from) = named.map(|(_, write, _)| *write).min() else { return Ok(Vec::new()) };
-        let is_nameless =
-            |batch: &Batch| !batch.ops.iter().any(|op| matches!(op, Op::Owner(_) | Op::Basics(_)));
-        let nameless = newest.iter().filter(|(_, write, batch)| *write >= named_from && is_nameless(batch));
-        Ok(nameless.map(|(file, ..)| *file).collect())
-    }
-
-    /// For each file, the first of `writes` that is whole in it.
-    fn first_in_each_file(
-        &self,
-        writes: impl Iterator<Item = (u64, Extent)>,
-    ) -> Result<Vec<(WalFile, u64, Batch)>, Fatal> {
-        let mut found: Vec<(WalFile, u64, Batch)> = Vec::new();
-        for (write, extent) in writes {
-            if found.iter().all(|(file, ..)| *file != extent.file) {
-                found.extend(self.recover(write, &extent)?.map(|batch| (extent.file, write, batch)));
-            }
-        }
-        Ok(found)
     }
 
     /// Whether writes after the last whole one may have been durable.
@@ -169,12 +152,17 @@ impl Scan {
             marks::reached("storage: write-ahead file missing or replaced");
             self.is_copy = true;
         }
+        let (mut is_blank, mut is_damaged) = (true, false);
         for start in (0..file.bytes).step_by(READ_BYTES) {
             let wanted = READ_BYTES.min((file.bytes - start) as usize);
             let read = self.disk.read(name, start, wanted)?;
             self.is_cut |= read.len() < wanted;
+            is_damaged |= read.len() < wanted;
             for (at, sector) in (start..).step_by(SECTOR_BYTES).zip(read.as_chunks().0) {
-                let Sector::Written(label) = sectors::classify(sector) else { continue };
+                let sector = sectors::classify(sector);
+                is_damaged |= sector == Sector::Garbled;
+                let Sector::Written(label) = sector else { continue };
+                is_blank = false;
                 let Some(at) = at.checked_sub(u64::from(label.place) * SECTOR_BYTES as u64) else { continue };
                 let extent = Extent { file, at, sectors: label.sectors };
                 let known = self.extents.entry(label.write).or_default();
@@ -183,6 +171,7 @@ impl Scan {
                 }
             }
         }
+        self.blemished.extend((is_blank || is_damaged).then_some(file));
         Ok(())
     }
 

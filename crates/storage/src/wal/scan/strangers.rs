@@ -1,0 +1,76 @@
+//! Telling another node's write-ahead file from ours, where its writes do not say whose they are.
+
+use tidelog_protocol::NodeId;
+
+use super::{Extent, Scan};
+use crate::Fatal;
+use crate::wal::{Batch, Op, WalFile};
+
+impl Scan {
+    /// The files that end in a write which names nobody, though `node` had by then begun to name itself in each.
+    pub fn nameless(&self, node: NodeId) -> Result<Vec<WalFile>, Fatal> {
+        let (oldest, newest) =
+            (self.first_in_each_file(self.writes())?, self.first_in_each_file(self.writes().rev())?);
+        let named =
+            oldest.iter().chain(&newest).filter(|(.., batch)| batch.ops.last() == Some(&Op::Owner(node)));
+        let Some(named_from) = named.map(|(_, write, _)| *write).min() else { return Ok(Vec::new()) };
+        let is_nameless = |batch: &Batch| batch.ops.iter().all(|op| op.owner().is_none());
+        let nameless = newest.iter().filter(|(_, write, batch)| *write >= named_from && is_nameless(batch));
+        Ok(nameless.map(|(file, ..)| *file).collect())
+    }
+
+    /// For each file, the first of `writes` that is whole in it.
+    fn first_in_each_file(
+        &self,
+        writes: impl Iterator<Item = (u64, Extent)>,
+    ) -> Result<Vec<(WalFile, u64, Batch)>, Fatal> {
+        let mut found: Vec<(WalFile, u64, Batch)> = Vec::new();
+        for (write, extent) in writes {
+            if found.iter().all(|(file, ..)| *file != extent.file) {
+                found.extend(self.recover(write, &extent)?.map(|batch| (extent.file, write, batch)));
+            }
+        }
+        Ok(found)
+    }
+
+    /// A file with writes that are needed, which never names `node` and has no place among the others: each of ours
+    /// begins where another ends. No damage explains that, if it has the numbers of another's writes, or needs earlier
+    /// ones of which there is no trace.
+    pub fn out_of_place(&self, node: NodeId) -> Result<Option<WalFile>, Fatal> {
+        let Some(needed) = self.needed() else { return Ok(None) };
+        let firsts = self.first_in_each_file(self.writes().rev().filter(|(_, extent)| extent.at == 0))?;
+        let lasts = self.first_in_each_file(self.writes().rev())?;
+        for (file, last, _) in lasts.iter().filter(|(_, last, _)| needed.contains(last)) {
+            let Some((_, first, _)) = firsts.iter().find(|(other, ..)| other == file) else { continue };
+            let follows = lasts.iter().any(|(_, write, _)| write + 1 == *first);
+            if follows || firsts.iter().any(|(_, write, _)| *write == last + 1) {
+                continue;
+            }
+            let others = || self.writes().filter(|(_, extent)| extent.file != *file);
+            let is_alone = needed.start() < first
+                && others().all(|(write, _)| write < *needed.start())
+                && self.blemished.iter().all(|it| it == file);
+            let twins = others().filter(|(write, _)| (first..=last).contains(&write));
+            if (is_alone || !self.first_in_each_file(twins)?.is_empty()) && !self.names(*file, node)? {
+                return Ok(Some(*file));
+            }
+        }
+        Ok(None)
+    }
+
+    fn names(&self, file: WalFile, node: NodeId) -> Result<bool, Fatal> {
+        for (write, extent) in self.writes().rev().filter(|(_, extent)| extent.file == file) {
+            if self
+                .recover(write, &extent)?
+                .is_some_and(|it| it.ops.iter().any(|op| op.owner() == Some(node)))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn writes(&self) -> impl DoubleEndedIterator<Item = (u64, Extent)> {
+        self.extents.iter().flat_map(|(write, all)| all.iter().map(move |it| (*write, *it)))
+    }
+}
