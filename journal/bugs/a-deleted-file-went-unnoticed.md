@@ -15,5 +15,8 @@ Stopping the node would have been simpler for a lost write-ahead file. But a cle
 
 **Cost.** One listing of the folder in five seconds, and about twenty calls of `stat` and two small reads in each.
 
-**Left.** Rot in a snapshot or a write-ahead file is still found only at a start.
-A second reader confirmed that: `known_issue_rot_in_a_write_ahead_file_is_found_only_at_a_start`.
+Rot in a snapshot or a write-ahead file was still found only at a start. [That has its own fix](rot-waited-for-a-start.md).
+
+**A deleted segment stopped the node,** which the audit found. Whole pages are written through a descriptor of their own, which is opened by name, and a seal renames the file. Nothing was lost.
+Such a write now goes through the descriptor that is kept open, until the file is missed and repaired. A seal first makes the file again from that descriptor.
+Test: `a_segment_that_is_deleted_while_it_is_being_written_stops_no_node`.

@@ -41,3 +41,4 @@ a group together with that one's, and says how many they are. Test: `every_folde
 **Nor did it end the wait of a child that the map did not show yet** (seed 21921). The reshard's outcome was in the metadata group's log, uncommitted. So the stakes named the parent, and once the group was back, the child was open in
 its place and waited for the same node. The command now asks the nodes again after each round of seals, and seals whatever still waits only for what was given up. That takes it 150 ms longer.
 Test: `a_child_that_was_open_and_not_in_the_map_is_sealed_too`, which fails without it.
+A second reader tried a split, a merge and a new stream at the same point: `one_command_ends_the_wait_whichever_change_of_the_map_was_under_way`.

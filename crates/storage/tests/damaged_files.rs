@@ -248,6 +248,27 @@ fn a_file_that_is_deleted_under_a_running_node_is_missed() {
     }
 }
 
+/// Chunks of this size are whole pages, which are written through a descriptor of their own.
+#[test]
+fn a_segment_that_is_deleted_while_it_is_being_written_stops_no_node() {
+    for is_sealed in [false, true] {
+        let (folder, entries) = (tempfile::tempdir().unwrap(), &log_entries()[..80]);
+        let options =
+            Options { chunk_bytes: 80 << 10, large_entry_bytes: 64 << 10, ..OPTIONS.without_shared_files() };
+        let mut store = open(&Arc::new(RealDisk::open(folder.path()).unwrap()), options, &mut seeded(1));
+        fill(&mut store, ID, &entries[..40]);
+        std::fs::remove_file(folder.path().join(FileName::Segment(ID).to_string())).unwrap();
+        fill(&mut store, ID, &entries[40..]);
+        if is_sealed {
+            store.seal(&ended(ID, entries), Vec::new(), Bytes::new());
+            events(&mut store);
+            let (seen, _) = read_all(&mut store, ID, HashRange::ALL, 0, 1 << 20).unwrap();
+            assert!(store.has_sealed(ID) && seen == records_of(entries, HashRange::ALL, 0));
+        }
+        assert_eq!(ticks(&mut store), !is_sealed);
+    }
+}
+
 #[test]
 fn what_deleted_write_ahead_files_held_is_written_again() {
     let (folder, entries) = (tempfile::tempdir().unwrap(), &log_entries()[..3]);

@@ -1,6 +1,6 @@
 //! Groups that wait for a disk that will never come back, and the command that ends the wait.
 
-use tidelog_protocol::wire::{AdminRequest, AdminResponse, Request, Response};
+use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Request, Reshard, Response};
 use tidelog_storage::{Disk, FileName};
 
 use crate::bad_disks::{EVERY_KIND, Kept, Observer, roll_back};
@@ -338,4 +338,42 @@ fn a_child_that_was_open_and_not_in_the_map_is_sealed_too() {
         waits_for(s, lost);
         s.give_up_and_save(lost);
     });
+}
+
+/// Whatever the metadata group had yet to commit takes effect only once the command has revived it.
+#[test]
+fn one_command_ends_the_wait_whichever_change_of_the_map_was_under_way() {
+    let (hash, settings) = Default::default();
+    let creation = AdminChange::CreateStream { name: "more".into(), partitions: 2, hash, settings };
+    let reshards = [Reshard::Split(P1, None), Reshard::Merge(P1, P2)];
+    let plans = reshards.map(|it| AdminChange::Reshard(STREAM.into(), it));
+    let changes = plans.into_iter().flat_map(|it| [(it.clone(), false), (it, true)]);
+    for (change, is_opened) in changes.chain([(creation, false)]) {
+        Scenario::of(3, 2).variant(format!("{change:?} {is_opened}")).play(|s| {
+            s.assume_apart(P1, METADATA);
+            let [_, lost, rebooted] = s.members(METADATA);
+            let unheard = s.hold(outcomes());
+            if is_opened {
+                s.change(change.clone());
+                s.catch(unheard);
+            }
+            let uncommitted = s.hold(appends(METADATA));
+            s.lift(unheard);
+            if is_opened {
+                s.deliver(unheard)
+            } else {
+                _ = s.change(change.clone())
+            }
+            s.wait(ms(100));
+            s.wipe(lost);
+            s.cut_power(rebooted);
+            s.lift(uncommitted);
+            [lost, rebooted].into_iter().for_each(|node| s.start(node));
+            waits_for(s, lost);
+            s.give_up_and_save(lost);
+            s.wait(secs(5));
+            let waits = s.nodes().filter_map(|node| s.node(node)).any(|it| !it.waits().groups.is_empty());
+            s.expect(Promise::Recovery, !waits, "some group still waits");
+        });
+    }
 }

@@ -1,7 +1,7 @@
 //! A folder of the real file system.
 
 use std::fs::{self, File, Metadata, OpenOptions, TryLockError};
-use std::io;
+use std::io::{self, Seek};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -158,6 +158,16 @@ impl RealDisk {
         self.staging.aligned(bytes, |bytes| file.write_all_at(bytes, at))
     }
 
+    /// Makes a file again that has been deleted behind our back, from its descriptor.
+    fn undelete(&self, name: FileName) -> io::Result<()> {
+        let (deleted, mut copy) = (self.file(name, false)?, File::create(self.path_of(name))?);
+        let copied = (&*deleted)
+            .rewind()
+            .and_then(|()| io::copy(&mut &*deleted, &mut copy))
+            .and_then(|_| copy.sync_data());
+        copied.or_else(|error| fs::remove_file(self.path_of(name)).and(Err(error)))
+    }
+
     /// Makes a change to a file, and counts it against the quota if there is one. `growth` is given the file's length
     /// and what it takes up, and says the most that the change adds to that.
     fn charge(
@@ -243,8 +253,12 @@ impl Disk for RealDisk {
                 let file = self.file_to_change(name)?;
                 let is_aligned =
                     at.is_multiple_of(PAGE_BYTES as u64) && bytes.len().is_multiple_of(PAGE_BYTES);
-                if is_aligned && matches!(name, FileName::Segment(_) | FileName::Shared(_)) {
-                    return self.write_past_cache(name, at, bytes);
+                // A file that has been deleted behind our back can still be written, until it is missed.
+                if is_aligned
+                    && matches!(name, FileName::Segment(_) | FileName::Shared(_))
+                    && unless_missing(self.write_past_cache(name, at, bytes))?.is_some()
+                {
+                    return Ok(());
                 }
                 file.write_all_at(bytes, at)
             })
@@ -276,6 +290,9 @@ impl Disk for RealDisk {
 
     fn rename(&self, from: FileName, to: FileName) -> Result<(), WriteError> {
         self.change("rename", from, || {
+            if !self.path_of(from).try_exists()? {
+                self.undelete(from)?;
+            }
             fs::rename(self.path_of(from), self.path_of(to))?;
             self.forget(from);
             self.forget(to);

@@ -113,7 +113,11 @@ impl Comparison {
     }
 
     fn verdict(&self, shared: LogPosition) -> Compared {
-        if self.has_forked { Compared::Forked(shared) } else { Compared::Shared }
+        if !self.has_forked {
+            return Compared::Shared;
+        }
+        marks::reached("storage: a log has forked from its partition's records");
+        Compared::Forked(shared)
     }
 
     /// Goes back to the last committed entry that has records. A chunk that is damaged has none to save.
