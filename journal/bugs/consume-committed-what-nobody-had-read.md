@@ -33,4 +33,8 @@ nothing can be taken back: lines that are unread after 6 s are repeated and not 
 
 **A second reader** tore two committed lines at each try, with two members on one pipe. The pipe was full of the first one's lines, so the second waited for room, unseen. It wrote as soon as they
 were taken back, ahead of the rest of the line that the reader had begun. A member now doubles its pipe at the signal, so that such a writer shows itself, and takes nothing back from a full one:
-`a_writer_that_waits_for_room_does_not_get_into_the_middle_of_a_line`. If a full pipe cannot grow, its lines are repeated. Another writer that begins in the moment of taking back can still tear a line.
+`a_writer_that_waits_for_room_does_not_get_into_the_middle_of_a_line`. If a full pipe cannot grow, its lines are repeated.
+
+A writer that began in the moment of taking back could still tear a line. Our commands now hold a shared `flock` on the pipe while they write, and taking back needs it alone:
+`a_member_that_begins_to_write_while_lines_are_taken_back_tears_none` and `a_member_writes_nothing_while_another_takes_lines_back`. It costs three system calls for each flush.
+Other programs take no such lock, and nothing can be taken from a pipe's end alone: `known_issue_another_program_that_writes_while_lines_are_taken_back_tears_one`.

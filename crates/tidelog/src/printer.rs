@@ -11,7 +11,7 @@ use rustix::io::ioctl_fionread;
 use serde::Serialize;
 
 use crate::interrupt::Interrupt;
-use crate::pipe::{ReadEnd, enlarge, unread_bytes};
+use crate::pipe::{ReadEnd, Turn, enlarge, unread_bytes};
 
 /// A pipe takes this much whole or not at all.
 const ATOMIC_BYTES: usize = 4096;
@@ -87,7 +87,7 @@ impl Printer {
         if let Some(recent) = &mut self.recent
             && events(&self.stdout, 0).contains(PollFlags::OUT)
             && let Ok(bytes) =
-                ReadEnd::of(&self.stdout).and_then(|mut end| end.take_back(recent, &self.stdout))
+                ReadEnd::of(&self.stdout).and_then(|mut end| end.take_back(recent, &*self.stdout))
         {
             recent.truncate(recent.len() - bytes);
             self.written -= bytes as u64;
@@ -116,6 +116,8 @@ impl Printer {
         }
         let (stdout, lines, is_pipe) = (self.stdout.clone(), std::mem::take(&mut self.lines), self.is_pipe);
         let write = move || {
+            // Whoever may not open the pipe again writes all the same.
+            let _turn = is_pipe.then(|| Turn::to_write(&stdout));
             let may_go_on = || interrupt.as_ref().is_none_or(|it| wait_for_room(&stdout, is_pipe, it));
             write_lines(&stdout, &lines, may_go_on).map(|written| (written, lines))
         };

@@ -172,3 +172,20 @@ fn a_writer_that_waits_for_room_does_not_get_into_the_middle_of_a_line() {
         "a line is torn"
     );
 }
+
+/// The test holds the lock that a member does while it takes lines back.
+#[test]
+fn a_member_writes_nothing_while_another_takes_lines_back() {
+    let cluster = TestCluster::with_stream(1, 1);
+    cluster.save_numbers(0..10);
+    let (reader, writer) = std::io::pipe().unwrap();
+    let reader = std::fs::File::from(std::os::fd::OwnedFd::from(reader));
+    reader.lock().unwrap();
+    let args = ["consume", "s", "--json", "--group", "g", "--until-end"];
+    let mut member = cluster.command().args(args).stdout(writer).spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    assert_eq!(ioctl_fionread(&reader).unwrap(), 0);
+    reader.unlock().unwrap();
+    assert_eq!(BufReader::new(reader).lines().count(), 10);
+    assert!(member.wait().unwrap().success());
+}
