@@ -36,3 +36,6 @@ And a call that the application makes again, as the KPL does with an aggregate t
 **A second reader** found that a merge could drop the receipt of a record that had just been stored. Rows come oldest first, so a busy parent's full table pushed out all of a quiet one's, and a retry was stored again.
 A child now keeps its parents' rows apart until it opens, and then keeps the latest of each: `a_merges_child_keeps_the_latest_receipts_of_both_parents`. It costs a second table until then.
 It also sent every call to two real nodes at once, through 24 reshards each of a stream and a topic. Both got the same answers, and 891,000 records were stored once and in order. Upgrades were only read.
+
+A third found the same loss in a child's replica that starts from a snapshot in mid-merge, since a snapshot does not say whose rows are whose. Its rows are now kept apart too:
+`a_child_that_starts_from_a_snapshot_in_mid_merge_keeps_the_quiet_parents_receipts`.

@@ -82,7 +82,7 @@ impl ReceiptTable {
         self.index.find(self.hasher.hash_one(receipt), |it| row(it).receipt == receipt).map(row)
     }
 
-    /// Takes in written rows, from an entry or a snapshot.
+    /// Takes in written rows, from an entry.
     pub fn add(&mut self, mut encoded: &[u8]) {
         while let Some(row) = Row::take(&mut encoded) {
             if self.get(row.receipt) != Some(row) {
@@ -92,11 +92,12 @@ impl ReceiptTable {
         }
     }
 
+    /// The same from a parent, or from a snapshot.
     pub fn inherit(&mut self, parent: PartitionId, encoded: &[u8]) {
         if encoded.is_empty() || *self.first_parent.get_or_insert(parent) == parent {
             self.add(encoded);
         } else {
-            self.other_parent.get_or_insert_default().add(encoded);
+            self.other_parent.get_or_insert_default().inherit(parent, encoded);
         }
     }
 
@@ -110,10 +111,10 @@ impl ReceiptTable {
 
     /// Writes all its rows, oldest first. Two parents' rows go by turns, counted from their latest.
     pub fn all_encoded(&self) -> Vec<u8> {
-        let Some(other) = &self.other_parent else { return self.encoded(self.serials()) };
+        let tables = std::iter::successors(Some(self), |it| it.other_parent.as_deref());
         let mut out = Vec::new();
-        for age in (0..self.rows.len().max(other.rows.len())).rev() {
-            let rows = [&self.rows, &other.rows].into_iter().filter_map(|rows| rows.iter().nth_back(age));
+        for age in (0..tables.clone().map(|it| it.rows.len()).max().unwrap_or(0)).rev() {
+            let rows = tables.clone().filter_map(|it| it.rows.iter().nth_back(age));
             rows.for_each(|row| row.write(&mut out));
         }
         out

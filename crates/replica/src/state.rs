@@ -142,7 +142,8 @@ impl State {
     pub fn from_snapshot(mut bytes: &[u8]) -> Self {
         let mut state: Self = codec::take(&mut bytes).expect(UNREADABLE);
         if !bytes.is_empty() {
-            state.receipts.add(codec::decode(bytes).expect(UNREADABLE));
+            // It does not say whose they are, so a parent's later rows must not push them out.
+            state.receipts.inherit(PartitionId(0), codec::decode(bytes).expect(UNREADABLE));
         }
         state
     }
@@ -336,35 +337,45 @@ mod tests {
         state
     }
 
+    fn receipts_from(parent: u64, receipts: std::ops::Range<u64>) -> Piece {
+        let (mut rows, partition) = (Vec::new(), PartitionId(parent));
+        receipts.for_each(|it| Row { receipt: it, check: 0, partition, offset: it }.write(&mut rows));
+        let (from, to, slot_rows) = Default::default();
+        Piece { source: Source(partition, 1), from, to, rows: Piece::rows_with(&rows, Vec::new()), slot_rows }
+    }
+
     /// The quiet parent's one piece comes first, though its rows are later than nearly all of the busy one's.
     #[test]
     fn a_merges_child_keeps_the_latest_receipts_of_both_parents() {
-        let piece = |parent, receipts: std::ops::Range<u64>| {
-            let (mut rows, partition) = (Vec::new(), PartitionId(parent));
-            receipts.for_each(|it| Row { receipt: it, check: 0, partition, offset: it }.write(&mut rows));
-            let (from, to, slot_rows) = Default::default();
-            Piece {
-                source: Source(partition, 1),
-                from,
-                to,
-                rows: Piece::rows_with(&rows, Vec::new()),
-                slot_rows,
-            }
-        };
         for room_bytes in [usize::MAX, 100_000] {
             let mut child = State::default();
-            for piece in [piece(1, 0..10), piece(2, 100..40_000)] {
+            for piece in [receipts_from(1, 0..10), receipts_from(2, 100..40_000)] {
                 child.apply(LogPosition::default(), Inherit(piece), &[]);
                 child.receipts.forget(Instant(0), room_bytes);
             }
             let snapshot = codec::encode(&(&child, child.receipts_to_save().unwrap()));
             for mut child in [State::from_snapshot(&snapshot), child] {
-                child.apply(LogPosition::default(), Open(Vec::new(), vec![piece(2, 40_000..40_010)]), &[]);
+                child.apply(
+                    LogPosition::default(),
+                    Open(Vec::new(), vec![receipts_from(2, 40_000..40_010)]),
+                    &[],
+                );
                 child.receipts.forget(Instant(0), room_bytes);
                 assert!((0..10).chain(39_000..40_010).all(|it| child.receipts.get(it).is_some()));
                 assert!(child.receipts.get(100).is_none() && child.receipts.memory_bytes() <= room_bytes);
             }
         }
+    }
+
+    #[test]
+    fn a_child_that_starts_from_a_snapshot_in_mid_merge_keeps_the_quiet_parents_receipts() {
+        let mut child = State::default();
+        for piece in [receipts_from(1, 0..10), receipts_from(2, 100..200)] {
+            child.apply(LogPosition::default(), Inherit(piece), &[]);
+        }
+        child = State::from_snapshot(&codec::encode(&(&child, child.receipts_to_save().unwrap())));
+        child.apply(LogPosition::default(), Open(Vec::new(), vec![receipts_from(2, 200..33_000)]), &[]);
+        assert!((0..10).chain(3_000..33_000).all(|it| child.receipts.get(it).is_some()));
     }
 
     #[test]
