@@ -32,6 +32,7 @@ either a proof. If the name means a later stream, it reads that one. A start fro
 **Other ways.** `create` could have waited for every node, but then one dead node would keep a name from being used again. Asking only the metadata group would have stopped new readers whenever that is down.
 
 **Tests.** `a_node_that_is_cut_off_does_not_give_a_new_reader_a_deleted_stream` and `a_new_reader_needs_only_the_metadata_group_or_one_open_partition`.
+For Kinesis and a start by time, on real nodes: `test_a_node_that_is_alone_starts_no_reader_in_a_deleted_stream_whose_name_is_in_use`.
 
 **Cost.** One round of a partition's group when a reader opens. While neither the metadata group nor any open partition of the stream has a majority, a reader can start only from a checkpoint:
 a lone survivor cannot tell that from being cut off. Of a stream with over 64 partitions, only 64 are asked.
