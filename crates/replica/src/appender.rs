@@ -14,7 +14,7 @@ use tidelog_protocol::{
 };
 
 use crate::Outlook;
-use crate::keys::{Span, second_of};
+use crate::keys::Span;
 use crate::producers::{Advances, Row, RowCache};
 use crate::receipts;
 use crate::slots::{Drafting, Stamper};
@@ -223,7 +223,7 @@ impl Appender {
             number: self.drafts,
             refuses_new_rows: draft.refuses_new_keys,
             has_safeguards: around.store.version() >= Version::SAFEGUARDS,
-            second: second_of(around.now.wall),
+            second: (around.now.instant - Instant(0)).as_secs() as u32,
         }
     }
 

@@ -41,7 +41,7 @@ impl Contents {
 pub(super) struct Check {
     pub owner: u32,
     pub contents: Contents,
-    /// By the leader's clock.
+    /// By the row's own count of time, which each leader carries on.
     pub second: u32,
     /// It is a displaced batch, which only takes new numbers.
     pub is_renumbered: bool,
@@ -89,6 +89,11 @@ impl Checks {
         let all = self.reuse.as_ref().map_or(&[][..], |reuse| &reuse.displaced);
         let newest = &all[all.len().saturating_sub(MAX_DISPLACED)..];
         newest.iter().filter(move |it| it.second.abs_diff(second) <= DISPLACED_SECONDS)
+    }
+
+    /// When a batch was last displaced, if any is remembered.
+    pub(super) fn last_date(&self) -> Option<u32> {
+        self.reuse.as_ref()?.displaced.iter().map(|it| it.second).max()
     }
 
     pub(super) fn extra_bytes(&self) -> usize {

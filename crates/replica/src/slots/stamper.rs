@@ -23,6 +23,10 @@ pub(crate) struct Stamper {
     draft: SlotAdvances,
     checks: SlotChecks,
     pub claims: Claims,
+    /// When it judged its first batch.
+    first_second: Option<u32>,
+    /// For each row whose displaced batches it has dated, the date that it takes that second to be.
+    origins: FastMap<RowKey, u32>,
 }
 
 /// How things stand for one entry.
@@ -32,6 +36,7 @@ pub(crate) struct Drafting {
     pub refuses_new_rows: bool,
     /// The cluster's version allows checks and placers.
     pub has_safeguards: bool,
+    /// By the monotonic clock.
     pub second: u32,
 }
 
@@ -97,7 +102,11 @@ impl Stamper {
         // Whoever goes on from a row that has no owner gets a copy of it.
         let known = row(batch.owner()).or_else(|| row(0)).cloned();
         let forgotten = || table.slot(slot).forgotten.max(spec.forgotten_producers.lowest(slots.range(slot)));
-        let Drafting { number: draft, second, .. } = drafting;
+        // No two clocks need agree, so a row's time goes on from the last date that an earlier leader gave it.
+        let origin = self.origins.get(&(slot as u16, sequence.producer, batch.owner())).copied();
+        let origin = origin.or_else(|| known.as_ref()?.checks.last_date()).unwrap_or(0);
+        let elapsed = drafting.second - *self.first_second.get_or_insert(drafting.second);
+        let (draft, second) = (drafting.number, origin.saturating_add(elapsed));
         let (sent_before_as, caution) = (batch.sent_before_as(), batch.caution());
         let claim = Claim {
             sequence,
@@ -143,6 +152,10 @@ impl Stamper {
         let key = (slot as u16, sequence.producer);
         let placed = Placed { key, epoch: sequence.epoch, first: sequence.first, next, slot_offset };
         let row = Row::with(known.as_ref(), placed, check);
+        match row.checks.last_date() {
+            Some(_) => self.origins.insert(row.key(), origin),
+            None => self.origins.remove(&row.key()),
+        };
         self.ahead.insert(row.key(), (row, draft));
         self.draft.batches.push(placed);
         self.checks.batches.push(check);

@@ -90,3 +90,22 @@ fn a_batch_that_is_in_doubt_when_its_producer_raises_its_epoch_is_stored_once() 
         s.save_in_every_slot();
     });
 }
+
+#[test]
+fn a_batch_that_has_lost_its_numbers_is_known_to_a_leader_with_another_clock() {
+    Scenario::of(3, 1).with_slots(1).reaches("slot recognised a batch under other numbers").play(|s| {
+        let id = s.issue_producer_id();
+        s.add_slot_producer(Sending { id, loss: 0.5, timeout: secs(8), habits: Habits::KafkaJs, ..STEADY });
+        for skew_ms in [600_000, -600_000, 600_000, -600_000] {
+            s.wait(ms(300));
+            let leader = s.leader(P1);
+            s.skew_clock(Host::Node(leader), skew_ms);
+            s.wait(ms(300));
+            s.kill(leader);
+            s.successor(P1, leader);
+            s.skew_clock(Host::Node(leader), 0);
+            s.start(leader);
+            s.until_healthy();
+        }
+    });
+}

@@ -129,9 +129,9 @@ impl Row {
 
     /// Those that are displaced once it has a batch of this epoch that begins at `first`.
     fn displaced_by(&self, first: u32, second: u32) -> Vec<Displaced> {
-        let was_acked = |it: &Displaced| first != self.next && self.is_rival(it, first);
-        let loses_latest = first == self.firsts[0] || self.checks.displaced(second).any(was_acked);
-        let kept = self.checks.displaced(second).filter(|it| !was_acked(it)).copied();
+        let loses_latest = first == self.firsts[0] || self.rivals(first, second).next().is_some();
+        let acked = self.acked_rival(first, second);
+        let kept = self.checks.displaced(second).filter(|it| Some(*it) != acked).copied();
         kept.chain(self.batches(second).take(loses_latest.into())).collect()
     }
 
@@ -146,10 +146,18 @@ impl Row {
         unheard
     }
 
-    /// Whether `other` began at the same number as the latest batch, and ends just below `first`. If the producer goes
+    /// Those that began at the same number as the latest batch, and unlike it end just below `first`. If the producer goes
     /// on from there, the latest was a request that it had given up, and that arrived late.
-    fn is_rival(&self, other: &Displaced, first: u32) -> bool {
-        (other.first, other.next) == (self.firsts[0], first)
+    fn rivals(&self, first: u32, second: u32) -> impl Iterator<Item = &Displaced> {
+        let is_rival =
+            move |it: &&Displaced| first != self.next && (it.first, it.next) == (self.firsts[0], first);
+        self.checks.displaced(second).filter(is_rival)
+    }
+
+    /// The one whose ack the producer has had. Among several there is no telling, and any may come again.
+    fn acked_rival(&self, first: u32, second: u32) -> Option<&Displaced> {
+        let mut rivals = self.rivals(first, second);
+        rivals.next().filter(|_| rivals.next().is_none())
     }
 
     pub fn key(&self) -> RowKey {
@@ -277,7 +285,7 @@ impl Claim {
         let is_cut_anew =
             self.contents.first_record == *first_record && self.sequence.after(self.count).first != row.next;
         let has_other_records = first == row.firsts[0] && sums[0] != 0 && !is_cut_anew;
-        has_other_records || row.checks.displaced(self.second).any(|it| row.is_rival(it, first))
+        has_other_records || row.rivals(first, self.second).next().is_some()
     }
 
     fn is_same_as(self, other: &Displaced) -> bool {
@@ -287,9 +295,8 @@ impl Claim {
 
     /// Where it is, if it was stored and then lost its numbers.
     fn among_displaced(self, row: &Row) -> Option<u64> {
-        let first = self.sequence.first;
-        let is_same =
-            |it: &&Displaced| self.is_same_as(it) && (first == row.next || !row.is_rival(it, first));
+        let acked = row.acked_rival(self.sequence.first, self.second);
+        let is_same = |it: &&Displaced| self.is_same_as(it) && Some(*it) != acked;
         let found = row.checks.displaced(self.second).find(is_same)?;
         marks::reached("slot recognised a batch under other numbers");
         Some(found.slot_offset)

@@ -128,6 +128,17 @@ fn a_request_that_was_given_up_and_arrives_late_does_not_stop_its_producer() {
     assert_eq!(slot.send(2, "xyz"), Ok(Decision::Renumber(1)));
 }
 
+/// "a" fails, "b" is acknowledged, and "xyz", which failed before that, arrives late.
+#[test]
+fn a_failed_batch_is_not_forgotten_because_the_acknowledged_one_had_the_same_numbers() {
+    let mut slot = Slot::default();
+    assert_eq!([slot.send(0, "a"), slot.send(0, "b"), slot.send(0, "xyz"), slot.send(1, "c")], [APPEND; 4]);
+    assert_eq!(
+        [slot.send(2, "a"), slot.send(3, "xyz")],
+        [Ok(Decision::Renumber(0)), Ok(Decision::Renumber(2))]
+    );
+}
+
 #[test]
 fn numbers_alone_never_make_a_remembered_batch_a_repeat() {
     let mut slot = Slot::default();
