@@ -159,14 +159,27 @@ fn uploads(survey: &Survey) -> Option<Archival> {
                 && can_use_store(survey, *node)
                 && survey.liveness.has_file(survey.now, map, *node, entry)
         };
+        // This node will look for the object. If it were the uploader too, no other would have seen the store that has it.
+        let is_other = |node: &NodeId| *node != survey.liveness.me;
+        let has_other =
+            entry.partition.replicas.iter().any(|it| is_other(it) && may_upload(survey, *it, entry));
         // Leaders have the most to do, and the first replica is the one that leads.
         let holders = entry.partition.replicas.iter().rev().copied().filter(is_able);
+        let holders = holders.filter(|node| is_other(node) || !has_other);
         if let Some(node) = holders.min_by_key(|node| (map.slow().contains(node), queue_of(node).1)) {
             enqueue(queued.entry(node).or_default(), entry);
             begin.push((entry.partition.id, node));
         }
     }
     (!end.is_empty() || !begin.is_empty()).then_some(Archival::Uploads { end, begin })
+}
+
+/// Whether a holder can, or is likely to once it has reported.
+fn may_upload(survey: &Survey, node: NodeId, entry: &Entry) -> bool {
+    let is_yet_to_say = report_of(survey, node).is_some_and(|it| it.map_index < entry.holders_since);
+    survey.fitness(node) < Fitness::Slow
+        && can_use_store(survey, node)
+        && (is_yet_to_say || survey.liveness.has_file(survey.now, survey.map, node, entry))
 }
 
 /// Merges and drains seal a hundred large partitions within a second, and uploading them all at once would take the

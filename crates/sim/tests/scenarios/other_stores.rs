@@ -90,6 +90,36 @@ fn nothing_is_released_to_a_store_that_only_the_leader_sees() {
     });
 }
 
+/// It has the cluster's catalogues, so nothing in it gives it away.
+fn give_the_leader_a_replica_of_the_bucket(s: &mut Stage, partitions: u64) {
+    s.save_everywhere();
+    let leader = s.leader(METADATA);
+    s.give_own_store(leader, false);
+    // The leader will find objects missing that others have put in the store.
+    s.replace_object("none", None);
+    let ids = (1..=partitions).map(PartitionId);
+    ids.clone().for_each(|id| _ = s.rolled(id));
+    s.wait(secs(8));
+    s.share_store(leader);
+    for id in ids {
+        until_released(s, id);
+        expect_in_store(s, id);
+    }
+}
+
+#[test]
+fn nothing_is_released_to_a_replica_of_the_bucket_that_only_the_leader_sees() {
+    without_pages(3, 6).play(|s| give_the_leader_a_replica_of_the_bucket(s, 6));
+}
+
+/// No other node has the file, and none is asked to look for the object.
+#[test]
+#[should_panic(expected = "is released, and is not in the store")]
+fn known_issue_a_leader_that_is_the_only_holder_releases_to_a_replica_of_the_bucket() {
+    let scenario = without_pages(3, 6).with_stream(|it| it.replicas = 1);
+    scenario.play(|s| give_the_leader_a_replica_of_the_bucket(s, 6));
+}
+
 /// If it is busy for long enough before it first reaches the store, its map is as late as the real one.
 #[test]
 fn a_backup_that_is_started_beside_the_cluster_changes_nothing_in_the_store() {
