@@ -4,7 +4,9 @@ use std::fmt;
 
 use tidelog_protocol::Address;
 
-/// One machine. Each runs one process.
+const FIRST_PORT: usize = 7400;
+
+/// One process, with a disk and links of its own.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Host {
     /// Runs a node.
@@ -24,14 +26,20 @@ pub enum Host {
 }
 
 impl Host {
-    /// Where it can be dialled, if it is a node.
+    /// Where it can be dialled, if it is a node and has a machine to itself.
     pub fn address(self) -> Address {
-        Address::from(&*format!("{self}:7400"))
+        Address::from(&*format!("{self}:{FIRST_PORT}"))
+    }
+
+    /// Where `node` can be dialled, if it is on the machine of the node `first`.
+    pub(crate) fn address_beside(node: usize, first: usize) -> Address {
+        Address::from(&*format!("n{first}:{}", FIRST_PORT + node - first))
     }
 
     /// The node at `address`.
     pub fn at(address: &Address) -> Option<Self> {
-        address.as_str().strip_prefix('n')?.strip_suffix(":7400")?.parse().ok().map(Self::Node)
+        let (first, port) = address.as_str().strip_prefix('n')?.split_once(':')?;
+        Some(Self::Node(first.parse::<usize>().ok()? + port.parse::<usize>().ok()?.checked_sub(FIRST_PORT)?))
     }
 
     pub(crate) fn is_node(self) -> bool {

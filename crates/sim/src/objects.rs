@@ -53,7 +53,11 @@ impl Service {
 
 /// One store, which several worlds may share.
 #[derive(Clone)]
-pub(crate) struct ObjectStore(Arc<Mutex<State>>);
+pub(crate) struct ObjectStore {
+    state: Arc<Mutex<State>>,
+    /// This world has no right to change anything in it.
+    is_rivals: bool,
+}
 
 pub(crate) struct State {
     pub objects: Objects,
@@ -70,6 +74,8 @@ pub(crate) struct State {
     pub version: u64,
     /// How often each name has been written.
     pub writes: BTreeMap<String, u32>,
+    /// An object that a world has written or deleted, though it had no right to.
+    pub changed_by_rival: Option<String>,
     now: Instant,
     random: Random,
     requests: Agenda<Request>,
@@ -93,16 +99,22 @@ impl ObjectStore {
             listings,
             version,
             writes,
+            changed_by_rival: None,
             now,
             random,
             requests,
             awaited,
         };
-        Self(Arc::new(Mutex::new(state)))
+        Self { state: Arc::new(Mutex::new(state)), is_rivals: false }
+    }
+
+    /// The same store, for a world whose changes are to be noted.
+    pub fn for_rival(&self) -> Self {
+        Self { is_rivals: true, ..self.clone() }
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("a panic ends the world")
+        self.state.lock().expect("a panic ends the world")
     }
 
     /// Carries out the requests that have arrived by `now`, whether or not their callers are alive.
@@ -130,8 +142,14 @@ impl ObjectStore {
     ) -> Result<T, Error> {
         let answer = Arc::new(Mutex::new(None));
         let slot = answer.clone();
-        let request =
-            move |state: &mut State| *slot.lock().expect("it is not shared") = Some(carry_out(state));
+        let rivals = self.is_rivals.then(|| name.to_owned());
+        let request = move |state: &mut State| {
+            let before = state.version;
+            *slot.lock().expect("it is not shared") = Some(carry_out(state));
+            if state.version != before && rivals.is_some() {
+                state.changed_by_rival = rivals;
+            }
+        };
         let (answered_at, is_answered) = self.state().send(name, Box::new(request));
         let wait = |_: &mut Context| {
             let mut state = self.state();

@@ -53,6 +53,8 @@ pub(crate) struct Checker {
     pub topic: topic::Topic,
     /// A scenario has gone beyond the promises on purpose, to see what the nodes make of that.
     pub allows_forks: bool,
+    /// Its nodes began with a history that the checks have not seen, and only what they do to the store matters.
+    pub is_rival: bool,
     seals: sealed::Seals,
     groups: FastMap<StreamId, groups::GroupRecord>,
 }
@@ -66,6 +68,9 @@ impl Checker {
 
     /// One of a node's replicas has changed.
     pub fn on_replica(&mut self, node: NodeId, replica: &ReplicaState) -> Checked {
+        if self.is_rival {
+            return Ok(());
+        }
         self.agreement.observe(node, replica).or_else(|broken| self.unless_forked(broken))?;
         let LogId::Partition(id) = replica.log else { return Ok(()) };
         self.lineage.note_size(id, replica.bytes);

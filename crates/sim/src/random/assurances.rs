@@ -3,7 +3,7 @@
 //! An operator [reshapes](super::reshaping) a cluster that has settled, and some faults begin that kill nobody and last.
 //! As soon as the cluster says yes, the operator does the worst that this allows, with the faults still in place.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
@@ -49,7 +49,10 @@ pub(super) fn test(world: &mut World, workload: &Workload, random: &mut Random) 
         let victims = match asks_health {
             false => vec![victim],
             true if replicas < 3 => break,
-            true => zone_of(world, victim, replicas).filter(|_| random.chance(0.6)).unwrap_or(vec![victim]),
+            true => {
+                let zone = zone_of(world, victim, replicas).filter(|_| random.chance(0.6));
+                zone.or_else(|| machine_of(world, victim, replicas)).unwrap_or(vec![victim])
+            }
         };
         // Clients must be left a seed.
         if running(world).any(|node| node < workload.seeds && !victims.contains(&node)) {
@@ -73,7 +76,7 @@ pub(super) fn status(world: &mut World) -> Checked<ClusterStatus> {
 }
 
 fn is_safe(world: &mut World, node: usize) -> Checked<bool> {
-    let answer = world.ask(Request::Admin(AdminRequest::SafeToStop(Host::Node(node).address())))?;
+    let answer = world.ask(Request::Admin(AdminRequest::SafeToStop(world.address_of(node))))?;
     Ok(matches!(answer, Ok(Response::Admin(AdminResponse::Obstacles(obstacles))) if obstacles.is_empty()))
 }
 
@@ -115,21 +118,36 @@ fn zone_of(world: &World, victim: usize, replicas: u8) -> Option<Vec<usize>> {
         zones.entry(&world.map().node(world.id_of(node)?)?.zone).or_default().push(node);
     }
     let minority = usize::from(replicas / 2);
-    let room: usize = zones.values().map(|nodes| nodes.len().min(minority)).sum();
+    let room: usize = zones.values().map(|nodes| count_machines(world, nodes).min(minority)).sum();
     zones.into_values().find(|nodes| nodes.contains(&victim)).filter(|_| room >= replicas.into())
+}
+
+/// The same for its machine.
+fn machine_of(world: &World, victim: usize, replicas: u8) -> Option<Vec<usize>> {
+    let mut machines = BTreeMap::<_, Vec<_>>::new();
+    running(world).for_each(|node| machines.entry(world.machine_of(node)).or_default().push(node));
+    let room: usize = machines.values().map(|nodes| nodes.len().min((replicas / 2).into())).sum();
+    machines.remove(&world.machine_of(victim)).filter(|_| room >= replicas.into())
+}
+
+pub(super) fn count_machines(world: &World, nodes: &[usize]) -> usize {
+    nodes.iter().map(|node| world.machine_of(*node)).collect::<BTreeSet<_>>().len()
 }
 
 fn lose(world: &mut World, victims: &[usize], with_their_disks: bool) {
     marks::reached(match (with_their_disks, victims.len()) {
         (false, _) => "sim: a node that was safe to stop was stopped",
         (true, 1) => "sim: a healthy cluster lost a disk",
+        _ if count_machines(world, victims) == 1 => {
+            "sim: a healthy cluster lost a machine with several nodes"
+        }
         (true, _) => "sim: a healthy cluster lost a zone",
     });
     for node in victims {
         world.kill(*node);
         if with_their_disks {
             world.wipe(*node);
-            let seeds = world.nodes().map(|seed| Host::Node(seed).address()).collect();
+            let seeds = world.nodes().map(|seed| world.address_of(seed)).collect();
             world.reconfigure(*node, |config| config.seeds = seeds);
         }
     }

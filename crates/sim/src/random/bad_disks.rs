@@ -94,7 +94,8 @@ fn clone(world: &mut World, node: usize, backup: &MemoryDisk, random: &mut Rando
     let clone = world.clone_machine(node, backup, how);
     // A copy that keeps the memory and the address too looks like an honest restart, and is not promised to be safe.
     if how != Restoration::Blocks && random.chance(0.3) {
-        world.reconfigure(clone, |config| config.advertise = Host::Node(node).address());
+        let address = world.address_of(node);
+        world.reconfigure(clone, |config| config.advertise = address);
     }
     if random.chance(0.8) {
         world.cut(&[Host::Node(node)], &[Host::Node(clone)]);

@@ -9,7 +9,8 @@
 //!    another machine loses power, and the operator must [give the first up](lost_disks).
 //! 6. Or else an operator reshapes the cluster, and holds it to its [`assurances`].
 //!
-//! Some clusters have an object store. For some of those the storm ends in a [`disaster`] instead.
+//! Some clusters have an object store. For some of those the storm ends in a [`disaster`] instead. Some have [`rivals`] for it,
+//! or a [`stray`] node that sees another.
 //!
 //! Each seed leaves out a random part of the features and faults. A run that has a little of everything
 //! seldom gets deep into anything.
@@ -25,17 +26,22 @@ mod lost_disks;
 mod majorities;
 mod nemesis;
 mod reshaping;
+mod rivals;
+mod storm;
+mod stray;
 mod topic;
 mod tuners;
 mod upgrade;
 mod workload;
 
 use rand::{Rng, SeedableRng};
-use tidelog_protocol::Random;
+use tidelog_protocol::{Instant, Random};
 
 use self::bad_disks::BadDisks;
 use self::kafka_group::KafkaGroup;
 use self::nemesis::Nemesis;
+use self::storm::Storm;
+use self::stray::Stray;
 use self::topic::Topic;
 use self::tuners::Tuners;
 use self::upgrade::Upgrade;
@@ -70,41 +76,37 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     if store_dice.chance(0.35) {
         setup.draw_store(&mut store_dice);
     }
+    let mut machine_dice = Random::seed_from_u64(seed ^ 1 << 52);
+    if machine_dice.chance(0.15) {
+        setup.draw_machines(&mut machine_dice);
+    }
     let nodes = random.one_of([1, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 4, 5, 5, 5, 5, 6, 7]);
     let bootstrap_nodes = if nodes >= 5 && random.chance(0.4) { 5 } else { nodes.min(3) };
     tracing::info!("{nodes} nodes, {bootstrap_nodes} bootstrap nodes, {setup:?}");
 
     let mut world = World::new(setup.clone(), random.random());
-    let mut upgrade =
+    let upgrade =
         Upgrade::bootstrap(&mut world, (nodes, bootstrap_nodes), Random::seed_from_u64(seed ^ 1 << 60))?;
     let mut workload = Workload::begin(&mut world, random.fork())?;
-    let mut topic = Topic::draw(&mut world, || workload.settings(), Random::seed_from_u64(seed ^ 1 << 61))?;
+    let topic = Topic::draw(&mut world, || workload.settings(), Random::seed_from_u64(seed ^ 1 << 61))?;
     let bad_disks = BadDisks::new(&world, &setup, workload.replicas, &mut random);
-    let mut nemesis = Nemesis::new(&mut world, bad_disks, random.fork());
-    let mut kafka_group = KafkaGroup::draw(world.now(), Random::seed_from_u64(seed ^ 1 << 62));
-    let mut tuners = Tuners::draw(world.now(), workload.streams[0], Random::seed_from_u64(seed ^ 1 << 53));
+    let mut storm = Storm {
+        nemesis: Nemesis::new(&mut world, bad_disks, random.fork()),
+        kafka_group: KafkaGroup::draw(world.now(), Random::seed_from_u64(seed ^ 1 << 62)),
+        tuners: Tuners::draw(world.now(), workload.streams[0], Random::seed_from_u64(seed ^ 1 << 53)),
+        stray: Stray::draw(&world, Random::seed_from_u64(seed ^ 1 << 51)),
+        workload,
+        topic,
+        upgrade,
+    };
     let longest_storm = if random.chance(0.04) { secs(45) } else { secs(8) };
     let storm_ends_at = world.now() + secs(1) + random.up_to(longest_storm);
-    while world.now() < storm_ends_at {
-        world.step(
-            workload
-                .next_at()
-                .min(nemesis.next_at())
-                .min(kafka_group.next_at)
-                .min(topic.next_at)
-                .min(upgrade.next_at)
-                .min(tuners.next_at)
-                .min(storm_ends_at),
-        )?;
-        nemesis.act(&mut world)?;
-        workload.act(&mut world)?;
-        kafka_group.act(&mut world);
-        topic.act(&mut world);
-        upgrade.act(&mut world)?;
-        tuners.act(&mut world)?;
-    }
+    world = rivals::run_storm(world, &mut storm, storm_ends_at, &mut Random::seed_from_u64(seed ^ 1 << 50))?;
+    let Storm { nemesis, workload, topic, tuners, mut stray, .. } = storm;
+    stray.end(&mut world);
     nemesis.bad_disks.clones.iter().for_each(|clone| world.scrap(*clone));
-    if setup.store.is_some() && store_dice.chance(0.3) {
+    // A restore keeps a partition whose object only a stray has, so that it can be put back, and readers stop there.
+    if setup.store.is_some() && store_dice.chance(0.3) && stray.next_at == Instant::NEVER {
         let are_disks_honest = nemesis.bad_disks.spoilt.is_empty();
         return Ok(summarize(
             &disaster::strike(world, workload, are_disks_honest, &mut store_dice)?,
@@ -129,7 +131,8 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     workload::end_drains(&mut world)?;
     world.settle()?;
     tuners.check(&world)?;
-    let machines = world.nodes().len() - nemesis.bad_disks.clones.len();
+    let originals: Vec<_> = world.nodes().filter(|node| !nemesis.bad_disks.clones.contains(node)).collect();
+    let machines = assurances::count_machines(&world, &originals);
     let can_spare_one = workload.replicas >= 3 && machines > bootstrap_nodes.max(workload.replicas.into());
     if can_spare_one && !setup.config.strict_recovery && random.chance(0.15) {
         world.scrap(random.one_of(world.nodes()));

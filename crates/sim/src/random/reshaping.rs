@@ -7,7 +7,7 @@ use tidelog_protocol::{Random, StreamSettings, marks};
 use super::assurances::{running, status};
 use super::workload::Workload;
 use crate::dice::{Dice, ms, secs};
-use crate::{Checked, Host, World, broken, require};
+use crate::{Checked, World, broken, require};
 
 const MAX_NODES: usize = 9;
 
@@ -59,7 +59,7 @@ fn recount(world: &mut World, was: u8, random: &mut Random) -> Checked<u8> {
 fn shrink(world: &mut World, workload: &Workload, random: &mut Random) -> Checked {
     let seed = running(world).find(|node| *node < workload.seeds);
     let Some(node) = random.any_of(running(world).filter(|node| Some(*node) != seed)) else { return Ok(()) };
-    let address = Host::Node(node).address();
+    let address = world.address_of(node);
     if !is_granted(world, AdminChange::Drain(address.clone()))? {
         return Ok(());
     }

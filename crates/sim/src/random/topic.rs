@@ -9,9 +9,13 @@ use crate::{Checked, Habits, Host, Sending, World};
 
 const TOPIC: &str = "topic";
 const MAX_CLIENTS: usize = 6;
+const HABITS: [Habits; 4] =
+    [Habits::Java, Habits::Librdkafka, Habits::LibrdkafkaWithRefusals, Habits::KafkaJs];
 
 pub(super) struct Topic {
     random: Random,
+    /// Draws whose habits each producer has.
+    habits: Random,
     clients: Vec<Host>,
     /// The call for the next producer's id.
     id_call: Option<CallId>,
@@ -28,7 +32,14 @@ impl Topic {
         mut random: Random,
     ) -> Checked<Self> {
         let next_at = if random.chance(0.25) { world.now() } else { Instant::NEVER };
-        let mut topic = Self { random, clients: Vec::new(), id_call: None, steady: None, next_at };
+        let mut topic = Self {
+            habits: random.clone().fork(),
+            random,
+            clients: Vec::new(),
+            id_call: None,
+            steady: None,
+            next_at,
+        };
         if next_at != Instant::NEVER {
             let slots = topic.random.random_range(1..=9);
             world.create_topic(TOPIC, (slots, topic.random.random_range(1..=slots.min(3))), settings())?;
@@ -64,14 +75,16 @@ impl Topic {
     }
 
     fn add_producer(&mut self, world: &mut World, id: Option<(u64, u32)>) {
-        let random = &mut self.random;
+        // Only a slot that keeps checks of its batches can make up for the last two.
+        let known = if world.map().has_safeguards() { &HABITS[..] } else { &HABITS[..2] };
+        let (habits, random) = (id.map_or(Habits::Java, |_| *self.habits.one_of(known)), &mut self.random);
         self.clients.push(world.add_slot_producer(Sending {
             id,
             pause: random.span(ms(15), ms(500)),
             timeout: random.span(ms(20), secs(30)),
             loss: random.one_of([0.0, 0.05, 0.3]),
             padding_bytes: random.magnitude(1, 256) as usize,
-            habits: if id.is_some_and(|(id, _)| id % 2 == 0) { Habits::Librdkafka } else { Habits::Java },
+            habits,
         }));
     }
 

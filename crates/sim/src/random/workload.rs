@@ -13,7 +13,7 @@ use tidelog_protocol::{
 
 use crate::agenda::Agenda;
 use crate::dice::{Dice, ms, secs};
-use crate::{Application, Checked, Host, Producer, Reading, Van, World};
+use crate::{Application, Checked, Producer, Reading, Van, World};
 
 const STREAMS: [&str; 2] = ["vans", "alerts"];
 const MAX_CONSUMERS: usize = 8;
@@ -322,7 +322,7 @@ impl Workload {
     fn drain(&mut self, world: &mut World) {
         let change = match draining(world).pop() {
             Some(address) => AdminChange::Undrain(address),
-            None => AdminChange::Drain(Host::Node(self.random.one_of(world.nodes())).address()),
+            None => AdminChange::Drain(world.address_of(self.random.one_of(world.nodes()))),
         };
         world.change(change);
     }

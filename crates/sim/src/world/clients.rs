@@ -28,9 +28,9 @@ impl World {
     pub(super) fn endpoints(&mut self, pinned: Option<usize>) -> Endpoints {
         let is_seed =
             |node: &usize| self.setup.client_seeds.is_empty() || self.setup.client_seeds.contains(node);
-        let seeds: Vec<_> = self.nodes().filter(is_seed).map(|node| Host::Node(node).address()).collect();
+        let seeds: Vec<_> = self.nodes().filter(is_seed).map(|node| self.address_of(node)).collect();
         match pinned {
-            Some(node) => Endpoints::pinned(Host::Node(node).address(), self.random.fork()),
+            Some(node) => Endpoints::pinned(self.address_of(node), self.random.fork()),
             None => Endpoints::new(seeds, self.random.fork()),
         }
     }

@@ -9,7 +9,7 @@ use tidelog_client::machine::bootstrap_for;
 use tidelog_control::Map;
 use tidelog_node::{Config, Node};
 use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, CallId, Nonce, Request, Response};
-use tidelog_protocol::{HashFunction, Instant, LogId, NodeId, Stream, StreamSettings, Versions};
+use tidelog_protocol::{Address, HashFunction, Instant, LogId, NodeId, Stream, StreamSettings, Versions};
 
 use super::World;
 use super::object_store::URL;
@@ -69,17 +69,27 @@ impl World {
     /// Starts a node on a new machine, with the first `seeds` nodes as its seeds.
     pub fn add_node(&mut self, seeds: usize) -> Checked<usize> {
         let node = self.servers.len();
-        let zone = node / self.setup.zone_run % self.setup.zones;
+        let zone = self.machine_of(node) / self.setup.zone_run % self.setup.zones;
         self.net.zones.insert(Host::Node(node), zone);
         let config = Config {
-            advertise: Host::Node(node).address(),
-            seeds: (0..seeds).map(|seed| Host::Node(seed).address()).collect(),
+            advertise: self.address_of(node),
+            seeds: (0..seeds).map(|seed| self.address_of(seed)).collect(),
             zone: format!("zone-{zone}"),
             ..self.setup.config.clone()
         };
         self.servers.push(Server::new(config));
         self.start(node)?;
         Ok(node)
+    }
+
+    /// The first node on the machine that `node` is on.
+    pub fn machine_of(&self, node: usize) -> usize {
+        self.setup.machines.get(node).copied().unwrap_or(node)
+    }
+
+    /// Where a node can be dialled, whatever it advertises.
+    pub fn address_of(&self, node: usize) -> Address {
+        Host::address_beside(node, self.machine_of(node))
     }
 
     /// Changes what one node is next started with.
@@ -237,9 +247,8 @@ impl World {
     /// Whether `problem` says that a machine is down which is gone for good, and has nothing left but votes.
     fn is_about_an_awaited_voter(&self, problem: &str) -> bool {
         let mut nodes = self.map().nodes().filter(|it| self.map().placed_on(it.member.id).next().is_none());
-        let is_scrapped = |address| {
-            self.nodes().any(|it| self.servers[it].is_scrapped && Host::Node(it).address() == address)
-        };
+        let is_scrapped =
+            |address| self.nodes().any(|it| self.servers[it].is_scrapped && self.address_of(it) == address);
         self.setup.zones > 1
             && nodes.any(|it| {
                 is_scrapped(it.member.address.clone())

@@ -35,7 +35,7 @@ impl World {
             });
         }
         self.connect_operator(None);
-        let stakes = match Stakes::of(&Host::Node(node).address(), &waits) {
+        let stakes = match Stakes::of(&self.address_of(node), &waits) {
             Ok(stakes) => stakes,
             Err(refusal) => return Ok(Err(refusal.to_string())),
         };

@@ -106,6 +106,13 @@ impl World {
         self.objects.state().objects.keys().filter(|name| name.starts_with(folder)).cloned().collect()
     }
 
+    /// The number of the store's newest catalogue.
+    pub(crate) fn last_catalogue(&self) -> u64 {
+        let names = self.objects_in("catalogue/");
+        let Some(Name::Catalogue(number)) = names.last().and_then(|name| Name::parse(name)) else { return 0 };
+        number
+    }
+
     /// A number that rises whenever anything is written to the store, or deleted.
     pub fn store_version(&self) -> u64 {
         self.objects.state().version

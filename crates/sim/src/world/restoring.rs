@@ -10,14 +10,15 @@ use rand::Rng;
 use tidelog_client::machine::PoolOptions;
 use tidelog_node::{Salvage, SalvageError};
 use tidelog_protocol::net::Network;
-use tidelog_protocol::wire::Restored;
+use tidelog_protocol::wire::{AdminChange, Request, Restored, StorePlan};
 use tidelog_protocol::{Checkpoint, HashRange, Instant, PartitionId, Stream};
 use tidelog_storage::MemoryDisk;
 use tidelog_tiering::{Bucket, Catalogue};
 
 use super::cluster::RECOVERY_TIME;
+use super::object_store::URL;
 use super::server::Server;
-use super::{Restoration, World};
+use super::{Restoration, Setup, World};
 use crate::check::Lineage;
 use crate::net::Closing;
 use crate::objects::{Service, Snapshot, at_once};
@@ -114,6 +115,27 @@ impl World {
         copy.connect_operator(None);
         copy.predecessor = Some(Box::new(self));
         Ok(copy)
+    }
+
+    /// Starts a new cluster on a network of its own. It is refused this one's store, and is told to use it all the same.
+    pub fn start_second_cluster_beside(mut self, nodes: usize) -> Checked<Self> {
+        let mut second = Self::new(Setup { store: None, ..self.setup.clone() }, self.random.random());
+        second.set_time(self.now);
+        second.bootstrap(nodes, nodes)?;
+        (second.objects, second.setup.store) = (self.objects.clone(), self.setup.store);
+        second.checker.stored.is_excused = true;
+        second.predecessor = Some(Box::new(self));
+        let bootstrap = second.map().bootstrap().expect("it has been bootstrapped").clone();
+        let answer =
+            second.ask(Request::PrepareStore(StorePlan { url: URL.into(), bootstrap, claim: true }))?;
+        require!(Saved, answer.is_err(), "a second cluster has claimed the store");
+        second.change(AdminChange::UseStore(URL.into()));
+        Ok(second)
+    }
+
+    /// Switches this cluster off, and gives the one that it was started beside.
+    pub fn into_old(mut self) -> Self {
+        *self.predecessor.take().expect("it was started beside one")
     }
 
     /// The cluster that this one was restored from.

@@ -259,6 +259,7 @@ impl World {
     }
 
     fn observe_node(&mut self, index: usize) -> Checked {
+        let first = self.machine_of(index);
         let Some(process) = &mut self.servers[index].process else { return Ok(()) };
         let map = process.node.map();
         if std::mem::replace(&mut process.map_index, map.index()) != map.index() {
@@ -282,7 +283,7 @@ impl World {
         }
         if let Some(duplicate) = process.node.duplicate() {
             let is_misaddressed =
-                matches!(duplicate, DuplicateNode::Address(it) if *it != Host::Node(index).address());
+                matches!(duplicate, DuplicateNode::Address(it) if *it != Host::address_beside(index, first));
             require!(
                 Sanity,
                 is_misaddressed || self.checker.uptime.was_ever_shared(process.id),

@@ -23,6 +23,8 @@ pub struct Setup {
     pub zones: usize,
     /// They are dealt this many at a time.
     pub zone_run: usize,
+    /// For each node, the first that is on its machine. Those beyond the list have one each.
+    pub machines: Vec<usize>,
     /// The nodes that clients are given as seeds. If this is empty, they are given all.
     pub client_seeds: Vec<usize>,
     /// How the cluster's object store works, if it has one.
@@ -64,6 +66,7 @@ impl Default for Setup {
 
             zones: 1,
             zone_run: 1,
+            machines: Vec::new(),
             client_seeds: Vec::new(),
             store: None,
             config,
@@ -124,9 +127,19 @@ impl Setup {
             reaction_time: random.span(Duration::from_micros(10), ms(2)),
             zones: random.random_range(1..=3),
             zone_run: 1,
+            machines: Vec::new(),
             client_seeds: Vec::new(),
             store: None,
             config,
+        }
+    }
+
+    /// Puts some nodes on the machines of earlier ones.
+    pub(crate) fn draw_machines(&mut self, random: &mut Random) {
+        let share = random.one_of([0.3, 0.5, 0.7]);
+        for node in 0..20 {
+            let first = random.any_of(self.machines.iter().copied()).filter(|_| random.chance(share));
+            self.machines.push(first.unwrap_or(node));
         }
     }
 

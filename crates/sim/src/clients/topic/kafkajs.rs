@@ -2,6 +2,9 @@
 //!
 //! It has one request in flight. When that fails it takes the numbers back, so the next task's batch gets them, and the
 //! failed one is sent again later under others. Its tasks' batches are therefore in no order.
+//!
+//! Its gateway has a batch with another's numbers contested, unless the last answer was a contest. That one request is never
+//! given up here, since it is known that it would then be doubled: `journal/bugs/kafkajs-reused-its-numbers.md`.
 
 use rand::Rng;
 use tidelog_client::machine::{Endpoints, SlotWriter};
@@ -26,6 +29,8 @@ pub(crate) struct KafkaJs {
     next: Vec<Sequence>,
     waiting: Vec<Task>,
     in_flight: Option<Task>,
+    /// The last answer was a contest.
+    is_listening: bool,
     next_at: Instant,
     random: Random,
 }
@@ -43,8 +48,19 @@ impl KafkaJs {
         let (producer, first) = sending.id.expect("it is idempotent");
         let next = vec![Sequence { producer, epoch: 0, first }; topic.hash.max_partitions() as usize];
         let (random, writer) = (endpoints.random().fork(), SlotWriter::new(endpoints, usize::MAX));
-        let (waiting, in_flight, next_at) = Default::default();
-        Self { host, topic: topic.clone(), sending, writer, next, waiting, in_flight, next_at, random }
+        let (waiting, in_flight, is_listening, next_at) = Default::default();
+        Self {
+            host,
+            topic: topic.clone(),
+            sending,
+            writer,
+            next,
+            waiting,
+            in_flight,
+            is_listening,
+            next_at,
+            random,
+        }
     }
 
     fn send(&mut self, now: Instant, checker: &mut Checker) {
@@ -57,7 +73,9 @@ impl KafkaJs {
             batch.push(Record::new(KeyHash(0), &index.to_le_bytes(), &value)).expect("it is small");
         }
         let sequence = Some(self.next[slot as usize]);
-        self.writer.submit((), &self.topic, (batch, sequence), now + self.sending.timeout);
+        batch.caution.may_be_given_up = !self.is_listening;
+        let timeout = if self.is_listening { secs(3600) } else { self.sending.timeout };
+        self.writer.submit((), &self.topic, (batch, sequence), now + timeout);
         self.in_flight = Some(task);
     }
 
@@ -69,6 +87,7 @@ impl KafkaJs {
     ) -> Checked {
         let task @ Task { id, slot, count, .. } = self.in_flight.take().expect("it has asked");
         tracing::debug!("batch {id} of slot {slot}, at {:?}: {answer:?}", self.next[slot as usize]);
+        self.is_listening = answer == Err(AppendError::Contested);
         match answer {
             Ok(base) => {
                 checker.on_batch_saved(id, Some(base))?;
@@ -77,7 +96,7 @@ impl KafkaJs {
                     return Ok(());
                 }
             }
-            Err(AppendError::TimedOut) => {}
+            Err(AppendError::TimedOut | AppendError::Contested) => {}
             Err(error) => broken!(Saved, "batch {id} of slot {slot} failed without cause: {error}"),
         }
         self.waiting.push(Task { send_at: now + ms(20), ..task });
@@ -87,8 +106,10 @@ impl KafkaJs {
 
 impl TopicClient for KafkaJs {
     fn reconnect(&mut self, endpoints: Endpoints) {
-        self.writer = SlotWriter::new(endpoints, usize::MAX);
-        self.waiting.extend(self.in_flight.take());
+        if !self.is_listening {
+            self.writer = SlotWriter::new(endpoints, usize::MAX);
+            self.waiting.extend(self.in_flight.take());
+        }
     }
 
     fn finish(&mut self) {

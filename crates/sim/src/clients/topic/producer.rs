@@ -24,6 +24,8 @@ const RETRY_BACKOFF: Duration = ms(20);
 const DELIVERY_TIMEOUT: Duration = secs(3);
 /// One without an id waits while it has this many batches in flight for a slot.
 const MAX_UNNUMBERED: usize = 20;
+/// A slot doubts a batch for only 16 epochs, and each of a window's batches may cost one more.
+const MAX_EPOCHS_UNHEARD: u16 = 8;
 
 /// How a producer of the topic behaves.
 #[derive(Clone, Copy, Debug)]
@@ -71,6 +73,8 @@ struct SlotQueue {
     /// From the oldest that has no final answer. The others may have one.
     window: VecDeque<Open>,
     has_had_refusal: bool,
+    /// How many epochs it has begun since its last ack.
+    epochs_unheard: u16,
 }
 
 struct Open {
@@ -87,7 +91,7 @@ impl SlotProducer {
     pub fn start(host: Host, mut endpoints: Endpoints, topic: &Stream, sending: Sending) -> Self {
         let next = sending.id.map(|(producer, first)| Sequence { producer, epoch: 0, first });
         let queues = (0..topic.hash.max_partitions())
-            .map(|_| SlotQueue { next, window: VecDeque::new(), has_had_refusal: false })
+            .map(|_| SlotQueue { next, window: VecDeque::new(), has_had_refusal: false, epochs_unheard: 0 })
             .collect();
         let (random, writer) = (endpoints.random().fork(), SlotWriter::new(endpoints, usize::MAX));
         Self { host, topic: topic.clone(), sending, writer, queues, next_at: Instant(0), random }
@@ -129,6 +133,7 @@ impl SlotProducer {
                     let value = value_of(open.id, index, open.id as usize % (self.sending.padding_bytes + 1));
                     batch.push(Record::new(KeyHash(0), &index.to_le_bytes(), &value)).expect("it is small");
                 }
+                batch.caution.doubts_new_epochs = open.sequence.is_some();
                 open.send_at = Instant::NEVER;
                 self.writer.submit(
                     (slot, open.id),
@@ -152,8 +157,10 @@ impl SlotProducer {
         let place =
             queue.window.iter().position(|open| open.id == id).expect("a batch has one request at a time");
         let (open, is_lost) = (&mut queue.window[place], self.random.chance(self.sending.loss));
-        queue.has_had_refusal |=
-            self.sending.habits == Habits::LibrdkafkaWithRefusals && answer == Err(AppendError::TimedOut);
+        queue.has_had_refusal |= self.sending.habits == Habits::LibrdkafkaWithRefusals
+            && answer == Err(AppendError::TimedOut)
+            && queue.epochs_unheard < MAX_EPOCHS_UNHEARD;
+        queue.epochs_unheard *= u16::from(answer.is_err());
         let is_saved = matches!(answer, Ok(_) | Err(AppendError::AlreadyStored));
         open.is_settled = match (answer, open.sequence) {
             (Ok(base), sequence) => {
@@ -161,6 +168,11 @@ impl SlotProducer {
             }
             (Err(AppendError::AlreadyStored), Some(_)) => {
                 checker.on_batch_saved(id, None).map(|()| !is_lost)?
+            }
+            // No two of its batches are alike, so it is. The producer fails it, and raises its epoch.
+            (Err(AppendError::MayBeStored), Some(_)) => {
+                queue.has_had_refusal = true;
+                checker.on_batch_saved(id, None).map(|()| true)?
             }
             // A slot forgets where batches are only at a jump in its offsets.
             (Err(AppendError::AlreadyStored), None) if checker.lineage.is_force_allowed => {
@@ -225,6 +237,7 @@ impl SlotQueue {
     fn begin_epoch(&mut self) {
         if !self.has_batch_in_flight() {
             marks::reached("sim: a stuck producer began a new epoch");
+            self.epochs_unheard += 1;
             (self.next, self.has_had_refusal) = (self.next.map(next_epoch), false);
             for open in self.window.iter_mut().filter(|open| !open.is_settled) {
                 (open.sequence, open.first_gap_at) = (self.next, None);

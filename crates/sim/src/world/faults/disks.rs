@@ -143,7 +143,7 @@ impl World {
     pub fn clone_machine(&mut self, node: usize, backup: &MemoryDisk, how: Restoration) -> usize {
         let clone = self.servers.len();
         tracing::info!("n{clone} is a clone of n{node}");
-        let config = Config { advertise: Host::Node(clone).address(), ..self.servers[node].config.clone() };
+        let config = Config { advertise: self.address_of(clone), ..self.servers[node].config.clone() };
         self.servers.push(Server::new(config));
         self.restore(clone, backup, how);
         clone
