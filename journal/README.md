@@ -312,6 +312,9 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Losing a zone made each entry node dial most of the cluster](bugs/a-lost-zone-had-everyone-dialled.md)
   - [Nodes were called down because their reports stopped at a cut](bugs/reports-stopped-at-a-cut.md)
   - [Nothing told one cluster from another](bugs/clients-strayed-into-another-cluster.md)
+  - [KafkaJS's retries were stored twice under another clock, or after a late request](bugs/a-displaced-batch-was-forgotten.md)
+  - [A leader released files to a replica of the bucket](bugs/a-leader-released-files-to-a-replica-of-the-bucket.md)
+  - [History was never spread over new machines](bugs/history-stayed-on-a-shared-machine.md)
   - [A batch could switch on a topic's claims too soon](bugs/a-batch-could-switch-on-claims-too-soon.md)
   - [A record in doubt was lost, stored again, and read twice](bugs/a-lost-record-in-doubt-was-stored-again.md)
   - [A stored batch was failed after a forced seal](bugs/a-stored-batch-was-failed-after-a-forced-seal.md)

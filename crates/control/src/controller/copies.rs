@@ -152,7 +152,8 @@ pub(super) fn wanted_copies(survey: &Survey, entry: &Entry) -> usize {
 pub(super) fn keepers(survey: &Survey, holders: &[NodeId], wanted: usize) -> Vec<NodeId> {
     let (first, later) = holders.split_at(wanted.min(holders.len()));
     let mut kept = first.to_vec();
-    survey.sites().spread_out(&mut kept, later);
+    // One that has given way for its zone may be wanted again for its machine. No new copy could stand in for it.
+    survey.sites().spread_out(&mut kept, &[later, first].concat());
     kept
 }
 

@@ -104,3 +104,16 @@ fn a_drain_waits_until_the_last_change_of_voters_is_over() {
         }
     });
 }
+
+/// A copy gave way to a new one for its zone, and was not counted when a later choice needed its machine.
+#[test]
+fn history_is_spread_over_new_machines_in_uneven_zones() {
+    let scenario = Scenario::of(5, 6).on_machines(&[0, 0, 0, 3, 4]).in_zones(2).bootstrapped_by(3);
+    scenario.with_stream(|it| it.replicas = 5).play(|s| {
+        s.save_everywhere();
+        (1..=6).for_each(|id| _ = s.rolled(tidelog_protocol::PartitionId(id)));
+        (0..2).for_each(|_| s.join());
+        s.wait(secs(30));
+        s.until_healthy();
+    });
+}

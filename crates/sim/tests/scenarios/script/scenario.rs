@@ -67,6 +67,12 @@ impl Scenario {
         self
     }
 
+    /// Puts each of the first nodes on the machine of the node that is given for it.
+    pub fn on_machines(mut self, machines: &[usize]) -> Self {
+        self.setup.machines = machines.into();
+        self
+    }
+
     /// Deals them out this many at a time, so that neighbours by address share a zone.
     pub fn in_runs_of(mut self, nodes: usize) -> Self {
         self.setup.zone_run = nodes;
