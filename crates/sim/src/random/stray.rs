@@ -30,6 +30,7 @@ impl Stray {
                 self.stir(world);
             }
         }
+        // It is a known issue that a leader there may be the only witness of an object.
         if let Some(node) = self.at_replica.take_if(|node| world.leader_of(LogId::Metadata) == Some(*node)) {
             world.share_store(node);
         }
