@@ -42,6 +42,22 @@ A *narrow* link here has under 1 MB/s, or a window of 1 KiB with a round trip of
 The scenario `a_starved_cluster_is_offered_three_times_what_it_can_take` also still misses its floor of 300 a second on a few extra seeds. In the one that we looked at, the first
 second had 268 and the next 861, so it was late and did not collapse.
 
+## After the review of release 0.2
+
+The search gained shared machines, nodes that see other stores, backups and second clusters on the same store, and KafkaJS's numbers. Most of these runs had the new faults far more often than usual.
+
+| seeds | with | failed | cause |
+|---|---|---|---|
+| 3,000 from 3000000 | none of them | none | |
+| 600 from 3010000, then 1,500 from 3020000 | shared machines | 1, then none | [history stayed on a shared machine](bugs/history-stayed-on-a-shared-machine.md) |
+| 389 from 3010000, then 700 twice | a topic | 20, then 2, then none | [a displaced batch was forgotten](bugs/a-displaced-batch-was-forgotten.md), and its limit of 16 epochs. Others came of a simulated gateway that did not contest batches as the real one does. |
+| 100 from 3010000 | a leader that may see a replica of the bucket | 3 so | [it released files there](bugs/a-leader-released-files-to-a-replica-of-the-bucket.md). Part of that is still open. |
+| 600 from 3010000, and 1,500 from 3020000 | other stores | 4, and 2 | A restore keeps a partition whose object only a stray has, and readers get an error there. Below version 3, such an object is never uploaded again. The search now leaves both out. |
+| 600 from 3010000, and over 200 from 3020000 | a rival cluster | none, and 2 | 3020112: a backup that was made after the upgrade to version 3, and before the first stamp, took the store. The search now waits for a stamp. 3020227: the simulated gateway, as above. |
+| 1,500 from 3040000 | all, as often as usual | none | |
+
+Seed 5001244 fails on `72537a56`, with a failover of over five seconds. One of two disks that are left takes 412 ms for each job, which is a known issue. But the cluster had said that it could spare the third node.
+
 ## How often each rare branch ran
 
 From the 1,008,000 seeds of `6a6eedd`. They came to 11.6 million simulated seconds, 17.5 million faults, 874 million writes and 29 million partitions, and took 20 minutes on 128 cores.
