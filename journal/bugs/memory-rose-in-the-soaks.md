@@ -23,3 +23,27 @@ A run of 20 minutes with both fixes, on a later commit and a busier machine, had
 **Cost.** A producer that asks late costs a read of the file. The soak that kills nodes was not profiled, and these two start afresh with each process, so its rise must be something else that a node loads, or its disks still filling.
 
 **A second reader** put the line back in the README's known issues. Three megabytes in twenty minutes is less than before, but it is still a rise, and the soak that kills nodes has no explanation yet.
+
+## Both soaks, profiled
+
+Each ran once more on a very busy machine, with a stack noted for each 32 KiB, at 0.3 of its rate and producers, with 60,000 keys and 64 MB of retention. Both passed. These are means over nine nodes and a day, in MB:
+
+| day | 2 | 3 | 5 | 7 | 9 | 10 | 11 |
+|---|---|---|---|---|---|---|---|
+| `soak.toml`: the process, without its code | 26.3 | 26.3 | 26.1 | 25.4 | 23.4 | 22.4 | 24.9 |
+| its heap | 11.4 | 11.9 | 11.0 | 10.1 | 9.6 | 8.5 | 9.9 |
+| of that, records that were read back for a replay | 2.0 | 1.8 | 0.9 | 0.5 | 0.4 | 0.3 | 0.7 |
+| `soak-no-restarts.toml`: the process, without its code | 26.8 | 28.6 | 32.1 | 33.1 | 35.8 | | |
+| its heap | 8.4 | 8.8 | 10.1 | 10.5 | 10.9 | | |
+| of that, the map's log | 0.3 | 0.5 | 1.0 | 1.4 | 1.5 | | |
+
+**In the soak that kills nodes, memory went down and then up again.** Its faults come every 185 s and its days last 180, so each fault drifts through the day. What a node reads back at a start depends on how busy the
+cluster was when it was killed, and it then kept that, up to 4 MB, for as long as it ran. On days 8 to 10 all nodes are killed at night. Fresh clusters with their faults moved to where they fall around days 11 and 18 had 0.6 and 0.9 MB of those records
+on their second to fourth days, against 1.8 with the faults unmoved, so it goes by the hour of the kill and not by age. The middle third of the hour is the low one, and its last five minutes have no faults at all, so no node is fresh.
+That fits the rise that was seen, but this run was too short to show it: its thirds were 60.3, 61.6 and 60.0.
+
+**Entries that were read back now go** after 30 s without a use. Test: `entries_that_were_read_back_are_let_go_once_nobody_asks_for_them`. The figures above are from before that. A follower that stalls for longer costs another read.
+
+**Without restarts the heap gained 2.5 MB from the second day to the ninth.** Half is the map's own log. It is cut after 256 KiB of changes, which are so small that this is thousands of entries and about half an hour. It was left as it is.
+Most of the rest is room that is kept from the busiest moment: in other logs' queues of entries (0.6, and given back above 4,096 spare places), and in the table of replicas (0.2). No other stack gained a tenth.
+The process gained 9 MB meanwhile, so over two thirds is the allocator's, and that was still rising when the run ended. The largest node's thirds were 60.5, 71.5 and 71.6.
