@@ -41,3 +41,7 @@ A node could lead nothing for ten seconds after its return. That was not tried: 
 
 **On a thin link,** four runs of 27 waited 5.0 to 10.5 s. That script's two producers share their keys, so most of librdkafka's batches are [refused](one-key-in-two-slots.md). After each refusal it raises its epoch,
 and first sends nothing until every node has answered. So nobody could prompt it, while the thin node claimed keys for one batch after another. With keys of its own, the longest of 15 runs was 3.6 s.
+With a frozen node, one such refusal holds it until its requests time out: `a_refusal_holds_librdkafka` is expected to fail.
+
+**What failed.** A sound node hung up on an idempotent producer that had fallen silent at a loss, since that makes it ask who leads too. It was still held in four runs of ten, probably because it put its one question to the frozen node.
+To prompt it again, a node would have to hang up on new connections, which may be those of a producer without an id. So that was not kept.

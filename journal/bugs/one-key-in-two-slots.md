@@ -63,6 +63,8 @@ librdkafka alone wrote 1.5 million keys to a topic, as fast after a refused nati
 
 The map now [notes the topics](../../crates/control/src/map/version.rs) that it has when the version is switched on, and the read strikes each off when it has claimed its keys. Until then the cluster is not healthy, and says what to run.
 The test is `an_upgrade_that_was_interrupted_leaves_the_cluster_unhealthy_until_it_is_run_again`. The map's format and one request are new. The simulator's operator reads no topic, so its waits for health pass over this problem.
+A restore from a store of version 2 raises the version too, and nothing read its topics or said so. They are now noted in the same way, but as a warning, since whatever waits for a restore to be healthy knows of no upgrade:
+`a_restore_that_raises_the_version_warns_until_its_topics_have_been_read`.
 
 **What is left.** The old key is still unguarded meanwhile, as it was in version 2, so the expected failure stays. It is not silent: the read reports how many keys both sides have written. To guard it, a slot must refuse
 every key that it has not listed until the whole history has been read, since any may be an old one of the other side's. That would stop a fleet for hours at each upgrade, and for good after an upgrade by the command of 0.2, which reads nothing.
@@ -85,7 +87,7 @@ And a gateway takes up to a second to hear of the seal, or longer if it is cut o
 
 ## The bound
 
-Strays used to share a list with the keys whose home they landed in, which is why 25,000 was the limit when librdkafka came first. They no longer do: `a_stray_takes_no_room_from_the_keys_whose_home_it_lands_in`.
+Strays used to share a list with the keys whose home they landed in, which is why 25,000 was the limit when librdkafka came first. They no longer do, and native producers now get into 64 slots after 55,000: `a_stray_takes_no_room_from_the_keys_whose_home_it_lands_in`.
 
 To lift the bound itself was not tried. It is a refusal that says why, and never a second slot. A slot cannot tell a new key from one of the other side's without remembering all of one side's, and it cannot know which side will stay small.
 A Bloom filter would still refuse some keys that nobody has. The sound design is to keep these lists as the table of `key_seq` is kept: bounded by `--memory`, and sent to children in pieces before writes pause.

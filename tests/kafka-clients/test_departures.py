@@ -5,6 +5,7 @@ import os
 import signal
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from by_hand import Connection, batch
@@ -22,19 +23,22 @@ def site(tmp_path_factory, tmp_path):
         yield site
 
 
-def test_a_node_that_is_told_to_stop_answers_every_write_that_it_stores(site):
+@pytest.mark.parametrize("has_id", [False, True], ids=["without an id", "idempotent"])
+def test_a_node_that_is_told_to_stop_answers_every_write_that_it_stores(site, has_id):
     """A producer without an id would send the others again. A refusal could make it overtake itself."""
     topic, connection, saved = site.create("drained", 1), Connection(site.nodes), []
+    producer = connection.producer_id()
     with contextlib.suppress(ConnectionError):
         for n in range(10**6):
             # The node may be gone while its last answers are still unread.
             with contextlib.suppress(ConnectionError):
-                connection.begin_produce(topic, batch(str(n)))
+                connection.begin_produce(topic, batch(str(n), producer, n) if has_id else batch(str(n)))
             if n == 100:
                 os.kill(site.nodes.nodes[0]["pid"], signal.SIGTERM)
             if n >= 50:
-                assert connection.produced()[0] == 0
-                saved.append(str(n - 50))
+                error, _ = connection.produced()
+                assert error == 0 or (has_id and error == NOT_LEADER_OR_FOLLOWER)
+                saved += [str(n - 50)] * (error == 0)
     assert [it["value"] for it in site.nodes.json("consume", topic, "--until-end") if "key" in it] == saved
 
 
@@ -44,9 +48,12 @@ def test_a_node_that_has_come_back_lets_its_stand_in_store_earlier_batches(site)
     site.nodes.kill(0)
     wait_for(lambda: not is_open(site.nodes.nodes[0]["kafka"]), lambda: "it is still running")
     began = time.monotonic()
-    site.nodes.up()
-    Connection(site.nodes).ask(18, 0, b"")
-    assert time.monotonic() - began >= 1
+    with ThreadPoolExecutor() as pool:
+        started = pool.submit(site.nodes.up)
+        wait_for(lambda: is_open(site.nodes.nodes[0]["kafka"]), lambda: "it has not started")
+        Connection(site.nodes).ask(18, 0, b"")
+        assert time.monotonic() - began >= 1
+        started.result()
     wait_for(lambda: Connection(site.nodes).produce(topic, batch("any"))[0] == 0, lambda: "no write is taken")
     connection, began = Connection(site.nodes), time.monotonic()
     connection.produce(topic, batch("later"))

@@ -34,6 +34,7 @@ pub(super) fn cluster(survey: &Survey, census: &Census, deadline: Instant) -> Op
 
     let (warnings, leader) = (archiving::warnings(survey), address(map, liveness.me));
     let mut status = ClusterStatus { problems: abridged(problems), warnings, leader, ..outline(map) };
+    status.warnings.extend(abridged(unread_topics(map).filter(|_| is_restored(map)).collect()));
     if let Some(voters) = liveness.voters(now, map, LogId::Metadata) {
         status.voters = voters.iter().filter_map(|id| address(map, *id)).collect();
     }
@@ -144,15 +145,23 @@ pub(super) fn problems(survey: &Survey, census: &Census) -> Vec<String> {
         }
     }
     problems.extend(census.problems(survey));
-    problems.extend(map.unread_topics().map(|topic| {
+    problems.extend(unread_topics(map).filter(|_| !is_restored(map)));
+    problems
+}
+
+fn unread_topics(map: &Map) -> impl Iterator<Item = String> {
+    map.unread_topics().map(|topic| {
         format!(
-            "an old key of topic `{}` can be put in a second slot until `tidelog upgrade --to {}` has ended: \
-             run it again if it was interrupted",
+            "an old key of topic `{}` can be put in a second slot until `tidelog upgrade --to {}` has been run to its end",
             topic.name,
             Version::SAFEGUARDS
         )
-    }));
-    problems
+    })
+}
+
+/// Its unread topics are only warned of, since whatever waits for a restore to be healthy knows of no upgrade.
+fn is_restored(map: &Map) -> bool {
+    map.bootstrap().is_some_and(|it| it.restore_from.is_some())
 }
 
 fn node_problem(survey: &Survey, node: &NodeInfo) -> Option<String> {

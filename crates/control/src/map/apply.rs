@@ -69,7 +69,7 @@ impl Map {
             return;
         }
         self.bootstrap = Some(bootstrap.clone());
-        self.version = self.version.max(bootstrap.version);
+        self.raise_version(bootstrap.version);
         self.voters = bootstrap
             .voters
             .iter()

@@ -25,11 +25,18 @@ impl Map {
         }
         if !self.has_safeguards() && version >= Version::SAFEGUARDS {
             self.safeguards.heirs.first.0 = self.last_partition.0 + 1;
+        }
+        self.raise_version(version);
+        Ok(())
+    }
+
+    /// A restore does so too, if its nodes speak a later one than the catalogue has.
+    pub(super) fn raise_version(&mut self, version: Version) {
+        if !self.has_safeguards() && version >= Version::SAFEGUARDS {
             let topics = self.streams().filter(|it| it.hash.slots().is_some_and(|slots| slots.count() > 1));
             self.safeguards.unread_topics = topics.map(|it| it.id).collect();
         }
-        self.version = version;
-        Ok(())
+        self.version = self.version.max(version);
     }
 
     /// The topics from before [`Version::SAFEGUARDS`] whose slots have yet to be told which keys they had by then.

@@ -277,9 +277,8 @@ impl World {
         // Only an operator can deal with records that are set aside.
         let warnings = status.warnings.into_iter().filter(|warning| !warning.contains("set-aside-"));
         // Nor does the simulator's operator read the topic after an upgrade.
-        let problems =
-            status.problems.into_iter().filter(|problem| !problem.starts_with("an old key of topic"));
-        Ok(problems.chain(warnings).collect())
+        let all = status.problems.into_iter().chain(warnings);
+        Ok(all.filter(|it| !it.starts_with("an old key of topic")).collect())
     }
 
     /// Every stream but the topic, which has checks of its own.

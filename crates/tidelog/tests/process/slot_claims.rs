@@ -168,6 +168,30 @@ async fn an_upgrade_that_was_interrupted_leaves_the_cluster_unhealthy_until_it_i
     assert_eq!(unread().await, [""; 0]);
 }
 
+#[tokio::test]
+async fn a_restore_that_raises_the_version_warns_until_its_topics_have_been_read() {
+    let (mut old, mut new) = (at_version_2().await, TestCluster::planned(1));
+    let url = format!("file://{}", old.folder().join("store").display());
+    old.tidelog(&format!("init --object-store {url}")).succeeds();
+    let topic = Topic::on(&old).await;
+    let [theirs] = topic.vans();
+    topic.put_in_slot_1(&theirs, false).await.unwrap();
+    old.reshard(&format!("roll s {}", old.open()[1]["id"]));
+    eventually("it is archived", || {
+        let description = old.tidelog("stream describe s --lineage --json").json();
+        description["partitions"].as_array()?.iter().any(|it| it["archived"] == true).then_some(())
+    });
+    old.kill_all().unwrap();
+
+    new.up_with(&["--restore".into(), url]).unwrap();
+    let topic = Topic::of(&new).await;
+    let warns =
+        async || topic.client.admin().status().await.unwrap().warnings.concat().contains("upgrade --to 3");
+    assert!(warns().await);
+    new.tidelog("upgrade --to 3").succeeds();
+    assert!(!warns().await && !topic.takes_native(&theirs).await);
+}
+
 /// The command is interrupted once it has switched the version on.
 #[tokio::test]
 #[should_panic(expected = "a key is in two slots")]
