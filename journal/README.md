@@ -274,6 +274,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A name broke `/metrics`, and an unread log froze the node](bugs/a-name-broke-metrics-and-a-log-froze-the-node.md)
   - [A new node with a copied `advertise` evicted a running one](bugs/a-copied-address-evicted-a-running-node.md)
   - [A node that was cut off honoured a revoked credential for ever](bugs/a-cut-off-node-honoured-a-revoked-credential.md)
+  - [A Kafka batch that a restore had lost was read twice](bugs/a-lost-kafka-batch-was-read-twice.md)
   - [A planned stop doubled the records of Kafka's producers](bugs/a-planned-stop-doubled-kafka-records.md)
   - [A quota counted bytes twice](bugs/a-quota-counted-bytes-twice.md)
   - [A reader never connected if that took 0.65 s](bugs/far-readers-never-connected.md)

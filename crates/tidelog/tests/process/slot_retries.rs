@@ -4,7 +4,7 @@ use tidelog_client::{AppendError, Client, Sequence, SlotBatch};
 use tidelog_protocol::wire::{Caution, Times};
 use tidelog_protocol::{KeyHash, Record, Timestamp};
 
-use crate::support::{PATIENCE, TestCluster};
+use crate::support::{PATIENCE, TestCluster, eventually};
 
 #[tokio::test]
 async fn a_cautious_batch_is_neither_dropped_nor_doubled_by_a_guess() {
@@ -33,4 +33,34 @@ async fn a_cautious_batch_is_neither_dropped_nor_doubled_by_a_guess() {
     assert_eq!(send(("parked", 2), 0, second_try(Times::Own)).await, Ok(1));
     assert_eq!(send(("parked", 2), 1, first_try).await, Err(AppendError::MayBeStored));
     assert_eq!(send(("parked", 4), 1, first_try).await, Ok(2));
+}
+
+/// Its answer is lost with the cluster, so its producer sends it again.
+#[tokio::test]
+#[should_panic(expected = "a reader gets it twice")]
+async fn known_issue_a_batch_that_was_read_and_then_lost_is_not_stored_again() {
+    let (mut old, mut new) = (TestCluster::planned(1), TestCluster::planned(1));
+    let url = format!("file://{}", old.folder().join("store").display());
+    old.up_with(&["--object-store".into(), url.clone()]).unwrap();
+    old.tidelog("stream create s --slots 1 --replicas 1").succeeds();
+    let producer = Client::new(&old.addresses()).unwrap().slot_writer().producer_id().await.unwrap();
+    let send = async |cluster: &TestCluster, first: u32| {
+        let client = Client::new(&cluster.addresses()).unwrap();
+        let (topic, writer) = (client.admin().stream("s").await.unwrap(), client.slot_writer());
+        let mut batch = SlotBatch::new(topic.hash.slots().unwrap(), 0).unwrap();
+        batch.push(Record::new(KeyHash(0), b"van", format!("reading {first}").as_bytes())).unwrap();
+        writer.append(&topic, batch, Some(Sequence { producer, epoch: 0, first }), PATIENCE).await
+    };
+    send(&old, 0).await.unwrap();
+    old.reshard(&format!("roll s {}", old.open()[0]["id"]));
+    eventually("it is archived", || {
+        let description = old.tidelog("stream describe s --lineage --json").json();
+        description["partitions"].as_array()?.iter().any(|it| it["archived"] == true).then_some(())
+    });
+    send(&old, 1).await.unwrap();
+    assert!(old.tidelog("consume s --until-end").run().stdout.concat().contains("reading 1"));
+    old.kill_all().unwrap();
+
+    new.up_with(&["--restore".into(), url]).unwrap();
+    assert!(send(&new, 1).await.is_err(), "a reader gets it twice");
 }
