@@ -18,8 +18,17 @@ The scenarios are in `busy_disks.rs`, and the last is `a_light_producer_goes_on_
 **A pause counted as a slow sync.** A node that was behind, slept for a minute and woke without its leaders would have taken next to nothing for over six minutes.
 It now gives way for 3 s at most, and then has its old allowance back: `records_give_way_only_briefly_after_a_long_pause`.
 
+## Small nodes on slow syncs saved too little
+
+The audit's `overload` and `overload-under-fire` did not finish in their two minutes, with seed 7020645. Their nodes have 128 MiB, and so write 512 kB of the log in each sync.
+Large entries went round the log only once 2 MB were queued, which is four syncs, and the pace took those for a narrow disk. That limit now shrinks with the log:
+`a_small_node_places_large_entries_before_many_writes_have_queued`. A node with the default memory is as it was.
+
+Side by side on a very busy machine, one run each, all of `overload` took 111 s before, 96 s after, and 86 s with no pace at all. So the pace still costs such a node about a tenth.
+
 ## What failed on the way
 
+- **Rounds of four long syncs** were as quick as that, but a failover then took 5.4 s on one seed of 17.
 - **Giving way wholly, or for longer,** did not shorten the failover while only some nodes did it.
 - **Turns by what a partition had proposed** left the quiet stream at 6.3 s, and by what it asked for when it joined, at 6.9 s. A refused partition comes back with one small batch, and has a large one by its turn.
 - **With pieces of 4 KiB and tiny records,** a producer that is refused sends a hundred pieces' worth in one batch, and two reshards of three were rolled back.
