@@ -1,5 +1,6 @@
 //! A witness beside restarts of its own, changes of voters, and an operator's ordinary work.
 
+use tidelog_protocol::marks;
 use tidelog_protocol::wire::AdminChange;
 
 use crate::bad_disks::{EVERY_KIND, Kept, refuses_without};
@@ -75,6 +76,10 @@ fn a_witness_whose_own_disk_has_gone_back_does_not_vouch() {
             s.restore(b, &backups[0], Restoration::Rebooted);
             s.restore(witness, &backups[1], how);
             [b, witness].into_iter().for_each(|node| s.start(node));
+            // The witness is in doubt itself, so no leader would show that it had vouched.
+            let ((), reached) = marks::watch(|| s.wait(secs(3)));
+            let has_vouched = reached.contains_key("a witness vouched for a disk");
+            s.expect(Promise::Agreement, !has_vouched, "an old disk has been vouched for");
             refuses_without(s, a, Kept::Records);
         });
     }
