@@ -54,7 +54,8 @@ The search gained shared machines, nodes that see other stores, backups and seco
 | 100 from 3010000 | a leader that may see a replica of the bucket | 3 so | [it released files there](bugs/a-leader-released-files-to-a-replica-of-the-bucket.md). Part of that is still open. |
 | 600 from 3010000, and 1,500 from 3020000 | other stores | 4, and 2 | A restore keeps a partition whose object only a stray has, and readers get an error there. Below version 3, such an object is never uploaded again. The search now leaves both out. |
 | 600 from 3010000, and over 200 from 3020000 | a rival cluster | none, and 2 | 3020112: a backup that was made after the upgrade to version 3, and before the first stamp, took the store. The search now waits for a stamp. 3020227: the simulated gateway, as above. |
-| 1,500 from 3040000 | all, as often as usual | none | |
+| 1,500 from 3040000, and 1,500 from 3050000 | all, as often as usual | none | |
+| 900 from 3060000 | rivals and other stores | 2 | 3060542: `status` went on naming a missing object after another had replaced it. It seems that a node keeps such a report for any partition that is in a page. That is open. 3060721: a lost disk and losses of power stopped the cluster before its first catalogue, and the search tried to restore it. |
 
 Seed 5001244 fails on `72537a56`, with a failover of over five seconds. One of two disks that are left takes 412 ms for each job, which is a known issue. But the cluster had said that it could spare the third node.
 
