@@ -17,3 +17,11 @@ so no format changes, and it holds at any cluster version. A new coordinator cou
 
 **What is left.** Members themselves. A stream may always have about 5,000 in a shard, so that others cannot keep its members out, and nothing tells a hostile one from an honest one. That is up to 3 MB for each stream and shard
 while they send heartbeats, and a quarter of that in runs afterwards. Test: `known_issue_thousands_of_members_in_each_of_many_streams_outgrow_the_coordinators_memory`.
+
+**A second reader** found that **groups that were only left over could stop the one in use, for good.** Once another stream had filled the shard, a stream whose old groups had more than an eighth of the room began above its allowance.
+Every commit that cut anything was refused, which stops a member, and it met the same refusal at each start. What a stream has now counts up to a run for each partition in each group, beside that eighth.
+Test: `nor_do_left_over_groups_of_their_own_stream_stop_them_there`. The cost is that a hostile stream can climb to that much, by one allowance at each election.
+And progress that raised nothing was counted as a cut at the bounds of its member's share, so a member with nothing to commit could be refused. It no longer is.
+
+Many groups that all *grow* in a full shard can still be refused. Allowing each of them a run for every partition at once would give a hostile reader of a wide stream the half million runs that it had before.
+Test: `known_issue_dozens_of_groups_that_begin_on_a_wide_stream_are_refused_in_a_full_shard`.

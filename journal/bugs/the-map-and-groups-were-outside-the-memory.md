@@ -39,3 +39,6 @@ golden lines, and a replica applies the room in the entry and never its own.
 
 **A third reader** found that the first of those fixes had each join in a full shard look at every group, free of charge. One entry of short joins could take some 25 million steps, and a start would replay them.
 That work now counts towards the entry's weight and the next snapshot. Test: `so_does_one_that_may_look_at_every_group`.
+
+**Below version 3 a restore still dropped native groups,** six of 121 in `so_does_one_below_version_3`. How an entry is applied cannot change there, but its order can. Under those rules nothing grows once a stream is over its limit,
+so it is within it without its largest group. The coordinator now puts the largest last, and replicas of release 0.2 make them all too. It costs nothing.

@@ -90,7 +90,9 @@ impl Coordinator {
 
     /// Gives a restored cluster's shard its groups, and fences above all of the old cluster's. This must come
     /// before any request.
-    pub fn inherit(&mut self, first_fence: u64, groups: Commits) -> Order {
+    pub fn inherit(&mut self, first_fence: u64, mut groups: Commits) -> Order {
+        // Without safeguards none is made once its stream is over its limit, which only one group's growth can pass.
+        groups.native.sort_by_key(|(_, committed)| committed.run_count());
         let first = self.has_safeguards.then_some(Step::Safeguards);
         let steps: Vec<_> = first.into_iter().chain([Step::Inherit(first_fence, groups)]).collect();
         self.proposed = Some(vec![None; steps.len()]);

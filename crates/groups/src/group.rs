@@ -77,7 +77,9 @@ impl Group {
         match change {
             GroupChange::Heartbeat(Heartbeat { member, progress, holding, .. }) => {
                 let Some(Membership { owned, .. }) = self.memberships.get(member) else { return 0 };
-                let commits = progress.iter().flat_map(|(range, _)| owned.ranges_within(*range));
+                let commits = progress.iter().flat_map(|(range, next)| {
+                    owned.ranges_within(*range).filter(|part| self.committed.lowest(*part) < *next)
+                });
                 // What it lets go of is cut out of what it owns, and into what nobody does.
                 cuts(&self.committed, commits) + 2 * cuts(owned, owned.without(holding))
             }

@@ -69,9 +69,9 @@ impl Growth {
     /// How many more runs `stream` may have.
     fn spare(&mut self, stream: StreamId, shard: &CoordinatorShard, room: usize, partitions: usize) -> usize {
         let (groups, members, runs) = shard.census(stream);
-        // All of what it had does not count, or each election would let it grow again.
-        let allowance =
-            self.allowances.entry(stream).or_insert(Allowance { had: runs.min(room / 8), more: 0 });
+        // What it had counts only as far as honest groups could have it, or each election would let it grow again.
+        let had = runs.min(room / 8 + groups * partitions);
+        let allowance = self.allowances.entry(stream).or_insert(Allowance { had, more: 0 });
         let more = RUNS_PER_GROUP * groups + RUNS_PER_MEMBER * members + RUNS_PER_PARTITION * partitions;
         allowance.more = allowance.more.max(more);
         (allowance.had + allowance.more).saturating_sub(runs)

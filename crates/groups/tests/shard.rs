@@ -25,9 +25,13 @@ struct Shard {
 }
 
 impl Shard {
-    fn with_group() -> Self {
+    fn empty() -> Self {
         let (shard, now) = (CoordinatorShard::default(), Instant(0));
-        let mut shard = Self { coordinator: Coordinator::new(now, &shard, Shards(1)), shard, index: 0, now };
+        Self { coordinator: Coordinator::new(now, &shard, Shards(1)), shard, index: 0, now }
+    }
+
+    fn with_group() -> Self {
+        let mut shard = Self::empty();
         shard.change(GroupChange::Create(RangeMap::filled(10))).unwrap();
         shard
     }
@@ -334,6 +338,24 @@ fn a_restore_keeps_every_group_of_a_stream_that_had_no_room_for_more() {
     assert_eq!(shard.shard.groups().count(), 21);
 }
 
+/// There the step that takes a stream over its limit is the last. It need not be the last group's.
+#[test]
+fn so_does_one_below_version_3() {
+    let (mut old, mut start) = (Shard::with_group(), RangeMap::filled(10));
+    cuts(0, 1000).into_iter().for_each(|(range, next)| start.raise(range, next));
+    for n in 0..120 {
+        old.ask(GroupRequest::Change(key(&format!("job-{n}")), GroupChange::Create(start.clone()))).unwrap();
+    }
+    let heartbeat = committing(1, &old.join(1), 20);
+    old.heartbeat(Heartbeat { progress: cuts(0, 10_000), ..heartbeat });
+
+    let (mut new, (_, commits)) = (Shard::empty(), old.shard.commits());
+    let order = new.coordinator.inherit(1 << 40, commits.clone());
+    new.turn(vec![order]);
+    assert_eq!(new.shard.groups().count(), 121);
+    assert!(new.shard.commits().1 == commits);
+}
+
 const SMALL_ROOM_BYTES: usize = 32 << 10;
 
 fn small_shard() -> Shard {
@@ -413,6 +435,46 @@ fn honest_members_go_on_in_a_shard_that_another_stream_has_filled() {
         if members.len() == 20 {
             members.retain(|member, _| *member == round);
         }
+    }
+}
+
+/// A shard that another stream has filled, in which the stream has so many more groups that begin at `start`.
+fn full_shard_with_jobs(jobs: u64, start: RangeMap<Offset>) -> Shard {
+    let (mut shard, mut scraps) = (Shard::with_group(), RangeMap::filled(10));
+    cuts(0, 3000).into_iter().for_each(|(range, next)| scraps.raise(range, next));
+    let jobs = (0..jobs).map(|n| (key(&format!("job-{n}")), start.clone()));
+    for (key, start) in jobs.chain([(GroupKey { stream: StreamId(2), ..key("hostile") }, scraps)]) {
+        shard.ask(GroupRequest::Change(key, GroupChange::Create(start))).unwrap();
+    }
+    shard.coordinator.set_room(SMALL_ROOM_BYTES);
+    shard
+}
+
+/// An offset of its own in each partition.
+fn progress_in_each_partition() -> Vec<(HashRange, Offset)> {
+    HashRange::ALL.slices(PARTITIONS as u32).zip(100..).collect()
+}
+
+#[test]
+fn nor_do_left_over_groups_of_their_own_stream_stop_them_there() {
+    let (progress, mut start) = (progress_in_each_partition(), RangeMap::default());
+    progress.iter().for_each(|(range, next)| start.raise(*range, *next));
+    let mut shard = full_shard_with_jobs(100, start.clone());
+    let heartbeat = committing(1, &shard.join(1), 0);
+    shard.heartbeat(Heartbeat { progress, ..heartbeat });
+    assert_eq!(shard.committed(), start);
+}
+
+#[test]
+#[should_panic(expected = "an honest commit was refused")]
+fn known_issue_dozens_of_groups_that_begin_on_a_wide_stream_are_refused_in_a_full_shard() {
+    let mut shard = full_shard_with_jobs(100, RangeMap::default());
+    for n in 0..100 {
+        let mut send =
+            |it| shard.ask(GroupRequest::Change(key(&format!("job-{n}")), GroupChange::Heartbeat(it)));
+        let Ok(GroupResponse::Assigned(assignment)) = send(joining(n)) else { panic!("it was not let in") };
+        send(Heartbeat { progress: progress_in_each_partition(), ..committing(n, &assignment, 0) })
+            .expect("an honest commit was refused");
     }
 }
 
