@@ -4,6 +4,25 @@
 The numbers are the checklist's. **Held** means only as far as that line is checked: the checklist says what is left out.
 Each run before f03cd7d had nine or ten scenarios at once on eight cores, which that fills, of a machine that was busy building. The programs after 0aab3ce were release builds without LTO.
 
+## 8544d946, seed 7020716
+
+All 228 scenarios were run once, 13 at a time on the same busy machine, at load averages of up to about 280, and 223 passed. None failed its set-up.
+No log had a saved record lost, doubled or reordered, but for the losses that scenarios bring about.
+
+| verdict | promises |
+|---|---|
+| broken | 106 and 121, and 36 and 98 |
+| a time limit was missed, on an overloaded machine | 12, 29 |
+| not checked | 15 at its count. 15, 16 and 119 at their speeds |
+| held | all others. But 24, 46, 58 and 83 are not shown mended: their scenarios passed this time, and `partitions-deleted-beneath-a-node` did so before its fix, c0474f43. The three floods took 123 to 131 s in all, so they were only just in time |
+
+| failed | promise | what was seen |
+|---|---|---|
+| `life-after-two-restores` | 106, 121 | Running readers got a record of an idempotent Kafka producer twice. They had read it, a kill cut off its ack, the restore lost it, and the producer sent it again. The log has it once. It is now a known issue. |
+| `deep-lineage` | 36, 98 | While one node sent 1 Mbit/s, a group got nothing of most keys for 28 s, from a partition that this node held with two sound ones. The reader at the tail had those records at once. Members came and went every 4 s, so each may have begun again at that holder. That is a guess. The harness was not late. |
+| `delayed-syncs-busy` | 12 | A backlog from 35 s of slow syncs took 8.2 s to be saved once they were quick, at a load average of 258. |
+| `delayed-syncs-large`, `every-api-power-losses` | 29 | Readers had no checkpoint for 1.5 to 2 s, at 266 and 168. The harness itself was 0.7 to 2.2 s late in each gap, which is more than the limit was missed by. |
+
 ## 72537a56, seed 7020645
 
 All 196 scenarios were run once, nine at a time on 32 cores of a machine that was busy building, and 193 passed. None failed its set-up. The folders were in memory, but for 14 scenarios on syncs, restarts and damage.
