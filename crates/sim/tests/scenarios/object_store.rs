@@ -5,6 +5,8 @@ use tidelog_protocol::wire::AdminChange;
 use tidelog_protocol::{HashRange, PartitionId};
 use tidelog_sim::{Closing, Progress, Service};
 
+use tidelog_sim::Conditions;
+
 use crate::script::*;
 
 /// Partitions are released as soon as may be, and each but the last makes a page.
@@ -303,6 +305,33 @@ fn a_run_that_is_left_half_read_does_not_hold_up_the_next_reader() {
             "each reader waits a second for the last one's run",
         );
         readers.into_iter().for_each(|reader| s.resume(Host::Consumer(reader)));
+    });
+}
+
+/// The cache has room for one run. See `journal/bugs/a-slow-reader-kept-its-run.md`.
+#[test]
+fn a_slow_reader_does_not_keep_the_next_waiting_for_all_of_its_run() {
+    let scenario = archiving(3, 1).with_nodes(|config| {
+        (config.tiering.cache_bytes, config.tiering.page_bytes, config.tiering.chunk_bytes) =
+            (64, 1, 16 << 20);
+    });
+    scenario.play(|s| {
+        let writes: Vec<_> =
+            (0..1600).map(|van| s.send(Reading { padding_bytes: 1000, ..Van(van).into() })).collect();
+        writes.into_iter().for_each(|write| _ = s.answer_to(write));
+        s.rolled(P1);
+        s.until("no node has it", |it| {
+            it.nodes().all(|node| it.id_of(node).is_some_and(|id| !it.map().should_hold(id, P1)))
+        });
+        s.wait(secs(1));
+        s.set_conditions(Conditions { latency: ms(40), ..Conditions::FAIR });
+        // There are more of them than nodes.
+        for range in HashRange::ALL.slices(4) {
+            let reader = s.read(ReaderOptions { range, buffer_bytes: 4 << 10, ..ReaderOptions::default() });
+            let has_begun = s.comes_true(secs(3), |world| !world.output(reader).is_empty());
+            s.expect(Promise::Recovery, has_begun, "a reader waits for all of a slow reader's run");
+        }
+        s.set_conditions(Conditions::FAIR);
     });
 }
 

@@ -258,9 +258,9 @@ impl Reads {
         // This comes first, because making room for the next chunks may push this one out.
         let read = self.runs.read(now, &key, from, max_bytes);
         for (chunk, need) in chunks.zip(CHUNKS_AHEAD) {
-            let key = Key::Run(partition, chunk, range);
-            if self.runs.has(&key) {
-                self.runs.keep(now, &key);
+            let ahead = Key::Run(partition, chunk, range);
+            if self.runs.has(&ahead) {
+                self.runs.keep(now, &ahead, &key);
             } else if !self.blocked.is_empty()
                 || self.fetch_run(now, (partition, source), (chunk, range), need, jobs).is_err()
             {

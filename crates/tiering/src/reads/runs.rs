@@ -2,18 +2,20 @@
 //!
 //! A run may be 16 MiB, and is sent in a hundred steps. If new ones pushed out the least recently used, a few
 //! more readers than fit would each fetch a whole run for every step. So a run that is being read stays, and a
-//! new one waits for room.
+//! new one waits for room. But a slow reader could keep another waiting for hours, so it must earn its run's stay.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tidelog_protocol::timing::{BACKOFF, REQUEST_TIMEOUT};
 use tidelog_protocol::{HashRange, Instant, Offset, Page, PartitionId, marks};
 
 use super::Key;
 
 /// A reader that has taken nothing for this long has stalled or gone, and its run may make way.
 const KEPT_FOR: Duration = REQUEST_TIMEOUT;
+/// A reader that takes less than this keeps its run, if another needs the room, only for a turn of about [`BACKOFF`].
+const LEAST_BYTES_PER_MS: u64 = 256;
 
 /// How soon a reader will want a run.
 #[derive(Clone, Copy)]
@@ -36,6 +38,8 @@ struct Run {
     kept_until: Instant,
     /// Its reader has gone or is idle, and no other has asked for it since.
     is_abandoned: bool,
+    /// A reader is part of the way through it.
+    is_begun: bool,
 }
 
 impl Runs {
@@ -77,8 +81,16 @@ impl Runs {
             self.remove(&oldest.clone());
         }
         self.bytes += bytes;
-        self.runs
-            .insert(key, Run { pages: Vec::new(), bytes, kept_until: Instant::NEVER, is_abandoned: false });
+        self.runs.insert(
+            key,
+            Run {
+                pages: Vec::new(),
+                bytes,
+                kept_until: Instant::NEVER,
+                is_abandoned: false,
+                is_begun: false,
+            },
+        );
         Ok(())
     }
 
@@ -88,7 +100,7 @@ impl Runs {
         let bytes = pages.iter().map(|page| size_of::<(Key, Run)>() + page.bytes.len()).sum();
         self.bytes += bytes;
         let kept_until = if is_abandoned { now } else { now + KEPT_FOR };
-        self.runs.insert(key, Run { pages, bytes, kept_until, is_abandoned });
+        self.runs.insert(key, Run { pages, bytes, kept_until, is_abandoned, is_begun: false });
     }
 
     /// The last reader of these hashes has gone or is idle, so its runs may make way at once. A seek reads a little of many.
@@ -103,10 +115,12 @@ impl Runs {
         }
     }
 
-    /// Its reader is on its way to it.
-    pub fn keep(&mut self, now: Instant, key: &Key) {
+    /// Its reader is on its way to it, from the run that it is `reading`. It stays no longer than that one would.
+    pub fn keep(&mut self, now: Instant, key: &Key, reading: &Key) {
+        let until =
+            self.runs.get(reading).filter(|run| run.is_begun).map_or(Instant::NEVER, |run| run.kept_until);
         self.runs.entry(*key).and_modify(|run| {
-            (run.kept_until, run.is_abandoned) = (run.kept_until.max(now + KEPT_FOR), false)
+            (run.kept_until, run.is_abandoned) = (run.kept_until.max(until.min(now + KEPT_FOR)), false)
         });
     }
 
@@ -125,7 +139,10 @@ impl Runs {
             whole.part(from, max_bytes)
         };
         let is_last = run.pages.last().is_some_and(|last| last.next == page.next);
-        run.kept_until = if is_last { now } else { now + KEPT_FOR };
+        let earned = Duration::from_micros(page.bytes.len() as u64 * 1000 / LEAST_BYTES_PER_MS);
+        let paid_until = if run.is_begun { run.kept_until.max(now) } else { now + BACKOFF };
+        run.kept_until = if is_last { now } else { (paid_until + earned).min(now + KEPT_FOR) };
+        run.is_begun = !is_last;
         Some((page, is_last))
     }
 }
