@@ -246,7 +246,10 @@ impl World {
 
     /// Whether `problem` says that a machine is down which is gone for good, and has nothing left but votes.
     fn is_about_an_awaited_voter(&self, problem: &str) -> bool {
-        let mut nodes = self.map().nodes().filter(|it| self.map().placed_on(it.member.id).next().is_none());
+        let (map, replicas) = (self.map(), || self.nodes().flat_map(|node| self.replicas_on(node)));
+        let has_only_votes =
+            |id| map.placed_on(id).next().is_none() && replicas().any(|it| it.voters.contains(&id));
+        let mut nodes = map.nodes().filter(|it| has_only_votes(it.member.id));
         let is_scrapped =
             |address| self.nodes().any(|it| self.servers[it].is_scrapped && self.address_of(it) == address);
         self.setup.zones > 1
