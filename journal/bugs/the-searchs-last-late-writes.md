@@ -12,7 +12,7 @@ A review traced each seed that [the long searches](../searches.md#what-still-fai
 | A consumer got nothing for half a minute | Its pages were behind others that were too small to count as congestion. It subscribed again, and so added to them | A holder that keeps sending pages is not left unless another is better. Pages of a subscription that has ended count as congestion | `a_reader_on_a_narrow_link_does_not_ask_again_for_pages_that_are_on_their_way` |
 | A healthy cluster lost a machine, and stopped for good | A peer had met a clone of another node, and had yet to show that node its watermark. When it did, the node's groups had to hear every member | From version 3, `status` has a problem while a node holds such a watermark and is out of touch with its owner | `a_cluster_is_not_healthy_while_a_peer_has_yet_to_tell_a_node_of_its_copy` |
 
-The last adds a field to a node's notices. It is as late as those are, by up to a second, and `safe-to-stop` does not go by it. A node that has restarted four times behind a cut link raises it too.
+The last adds a field to a node's notices. It is as late as those are, by up to a second, and `safe-to-stop` goes by it too, since a second reader showed the same stop that way. A node that is down does not raise it. A node that has restarted four times behind a cut link raises it too.
 
 ## The checks
 
@@ -20,7 +20,7 @@ These four were wrong. None of their seeds could be replayed on this code, so ea
 
 - **The healed nodes had no copy of a sealed file,** which a record in doubt had to ask. They were a majority of its holders in the map, where it had just been moved. One of them must now have the file.
 - **An original stopped on a late hello from its scrapped clone,** as it must, and was never started again. The operator now does that, if no process has its identity.
-- **A dead voter was replaced just after 30 s,** because of the deliberate wait before votes are crowded into fewer zones. That one problem is now allowed that wait and 10 s.
+- **A dead voter was replaced just after 30 s,** because of the deliberate wait before votes are crowded into fewer zones. That one problem is now allowed that wait and 10 s, while the dead node still has a vote.
 - **A window of 1 KiB was not taken for a narrow link.** A consumer that has read 30,000 records may go on there too, while it is given 400 in every second.
 
 ## Faults that last

@@ -75,14 +75,18 @@ impl NoticeBoard {
         self.0.insert(from, (now, notices)).map(|(_, earlier)| earlier).unwrap_or_default()
     }
 
-    /// Adds them to `reply`, if that is a status. The problems only explain others, which outlast them.
+    /// Adds them to `reply`, if that is a status or says whether a node can be stopped. The problems only explain others,
+    /// which outlast them.
     pub fn add_to(&self, now: Instant, reply: &mut Result<Response, Refusal>) {
-        let Ok(Response::Admin(AdminResponse::Status(status))) = reply else { return };
         let all = |kind: fn(&Notices) -> &BTreeSet<String>| {
             let fresh = self.0.values().filter(|(at, _)| now - *at < RECENT);
             let all: BTreeSet<_> = fresh.flat_map(|(_, notices)| kind(notices)).collect();
             all.into_iter().take(MAX_NOTICES).cloned()
         };
+        if let Ok(Response::Admin(AdminResponse::Obstacles(obstacles))) = reply {
+            obstacles.extend(all(|it| &it.faults));
+        }
+        let Ok(Response::Admin(AdminResponse::Status(status))) = reply else { return };
         if !status.problems.is_empty() {
             status.problems.extend(all(|it| &it.problems));
         }

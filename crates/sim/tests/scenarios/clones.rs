@@ -207,6 +207,15 @@ fn a_copy_without_any_sign_makes_no_majority_with_one_member() {
 /// The peer shows its watermark when the two next meet, and the original must then hear every member before it votes.
 #[test]
 fn a_cluster_is_not_healthy_while_a_peer_has_yet_to_tell_a_node_of_its_copy() {
+    a_node_is_stopped_before_another_is_told_of_its_copy(|s, _| s.problem().unwrap().is_none());
+}
+
+#[test]
+fn no_node_is_safe_to_stop_while_a_peer_has_yet_to_tell_another_of_its_copy() {
+    a_node_is_stopped_before_another_is_told_of_its_copy(crate::health::is_safe_to_stop);
+}
+
+fn a_node_is_stopped_before_another_is_told_of_its_copy(is_allowed: fn(&mut Stage, usize) -> bool) {
     Scenario::of(5, 1).play(|s| {
         let ([a, b, _], voters) = (s.members(P1), s.members::<3>(METADATA));
         let replicas = s.members::<3>(P1);
@@ -220,7 +229,7 @@ fn a_cluster_is_not_healthy_while_a_peer_has_yet_to_tell_a_node_of_its_copy() {
         s.wait(secs(10));
         s.scrap(copy);
         s.wait(secs(5));
-        if s.problem().unwrap().is_some() {
+        if !is_allowed(s, b) {
             s.reconnect_all();
             s.until_healthy();
         }
