@@ -50,6 +50,9 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Forcing a seal: in the map, not in the group](force-seal.md)
 - Bugs:
   - [A lost zone was found one node at a time](bugs/a-lost-zone-was-found-node-by-node.md)
+  - [Across a cut that follows no zone, relays were tried in turn](bugs/relays-were-tried-in-turn.md)
+  - [Questions went to the wrong side of a cut for as long as it lasted](bugs/questions-never-left-the-wrong-side.md)
+  - [A slow reader of the object store kept others waiting for all of its run](bugs/a-slow-reader-kept-its-run.md)
   - [One cut link could leave a range dead](bugs/one-cut-link-stopped-a-reshard.md)
   - [A freeze was taken for the void one before it](bugs/new-freeze-taken-for-a-void-one.md)
   - [On slow disks no election ever finished](bugs/elections-outran-slow-disks.md)

@@ -26,7 +26,6 @@ We then made the same cuts in a cluster whose nodes name no zones, and found two
 - **One node in eight of the smaller side kept its Kafka port open,** since half of its twelve witnesses were on that side by chance. If three to six are lost, it now asks 48. It also asks them at once, and not at its next maintenance.
 
 The mutant that took out a probe's check of its acks' way is gone. Zones and the check at each forwarding node now cover for that rule, and no scenario that we could write failed without it.
+A second reader tried too, and got no further: the hint of who leads, and any answer but an ack, also have that link checked.
 
-**Left.** With 40 nodes cut from 40 others in no zones, about one write in a thousand waits 5 to 9 s. Relays are tried in turn, and each on the wrong side takes 1.4 s to find that out.
-Probes through several at once would cure it, but a refusal from one would then pause a producer that another is serving. Going straight to a peer that has never refused would send
-all traffic the long way after any slow election. Neither was built. `known_issue_a_wide_cut_that_follows_no_zone_can_hold_a_write_for_over_five_seconds` shows it.
+**Left.** With 40 nodes cut from 40 others in no zones, about one write in a thousand still waited 5 to 9 s, since [relays were tried in turn](relays-were-tried-in-turn.md).

@@ -24,3 +24,26 @@ are all thin, every leader would then be deposed in turn. So the frame must also
 
 **Cost.** A burst on an idle link leaves in steps that double from 128 kB, a turn for each. One frame is still indivisible, so whatever shares a link with a large record waits
 until that has crossed. On links that are all thin, a large record may cost a change of leader, and so cross twice.
+
+## What a second reader found
+
+The test of overload passed on its three seeds, and failed on several of the next thirty. These were the causes, and two more were found beside them.
+
+| what happened | cause | fix |
+|---|---|---|
+| Nothing of a flood was saved for 5 s, though the link was full of it | A producer whose batch had been refused as busy sent a probe, and then went on from where it was. All of that crossed the link only to meet the gap, and kept the lane so long that the resend was refused too | **None.** We had it send no more until it heard where to go on from, as Kafka's writer does. That cured this, but `a_node_dies_while_a_few_partitions_on_slow_syncs_are_flooded` then failed, so it was undone. `known_issue_a_record_is_sent_behind_a_batch_that_met_a_full_queue` shows it |
+| A light writer waited 6 to 11 s | The controller moved a leader for balance. The election took longer than the old leader waited, so that one wrote on, and the successor lost | No leader is moved for balance to a peer whose round trips have been 250 ms late within 3 s |
+| The same | A round trip of two large frames counted as lag, so followers tried to depose a leader that was serving well, across the same full links | While large frames arrive from a peer, each within 1.4 s, that is its limit, and not 0.7 s |
+| Two leaders whose links began to trickle together both stayed | Each one's long frame excused the other's | Only a peer that was slow before the frame began excuses it, and none in the same other zone |
+| Five replicas elected nobody while a link was full | The [last entries that a candidate needed](five-replicas-elected-nobody.md) waited in a lane, which the refusal that follows them emptied | They wait in no lane |
+
+The first three showed in `overload_on_thin_links_only_slows_the_flood_down` on more seeds, and the second and third share a unit test. The others have scenarios of their own, and each has a mutant.
+We first allowed a full link 2.1 s. That was worse than 0.7 s, since a leader with the only full links then stayed.
+
+**Cost.** Leaders are not evened out across links that are congested. A leader whose full link has round trips of 0.7 to 1.4 s stays until the controller finds it slow.
+
+**Left.** With 5 MB/s offered to links of 4 Mbit/s, a light writer still waits over 5 s in some runs (two of sixty, with the change that was undone). Each frame of 256 kB takes half a second, and an election needs many in a row.
+Only frames that can be interleaved would cure that. `known_issue_a_flood_of_thin_links_can_hold_a_light_writer_for_over_five_seconds` shows it.
+
+If a second node's links begin to trickle later than a first's, the first still excuses it, and its large record takes as long as it needs to cross. A follower cannot tell that from links that are all thin,
+where deposing each leader in turn would save nothing at all. `known_issue_a_second_leader_whose_links_trickle_is_excused_by_the_first` shows it.

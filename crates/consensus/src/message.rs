@@ -33,6 +33,11 @@ impl Message {
             if entries.first().is_some_and(|entry| entry.term < *term))
     }
 
+    /// Whether it is an append that says nothing of commits: a group's first, or the end of a log that an election waits for.
+    pub fn precedes_commits(&self) -> bool {
+        matches!(self.0, Body::Raft(_, Raft::Append { commit: 0, .. }))
+    }
+
     /// Which entries it carries, if it is an append.
     pub fn appending(&self) -> Option<Appending> {
         let Body::Raft(term, Raft::Append { after, entries, .. }) = &self.0 else { return None };

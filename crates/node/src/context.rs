@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use tidelog_consensus::Surroundings;
 use tidelog_control::Map;
+use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{
     AckStatus, Call, Caller, GroupRequest, NodeFrame, Refusal, Response, WriteAcks,
 };
@@ -131,7 +132,10 @@ impl Context {
                 Task::Write(writes) => {
                     self.answer(request.caller, WriteAcks::all(writes, &AckStatus::Referral(address)))
                 }
-                Task::Ask(..) => self.answer(request.caller, NodeFrame::Referral(address)),
+                Task::Ask(..) => {
+                    self.answer(request.caller, NodeFrame::Referral(address));
+                    self.redirect_sender(request, members);
+                }
             }
         }
         if request.is_at_entry_node() {
@@ -141,6 +145,17 @@ impl Context {
                 self.peers.health(),
             );
             self.check_doubted(&relays);
+        }
+    }
+
+    /// The refusal of a question names no partition, so the node that chose this replica would go on choosing it.
+    fn redirect_sender(&mut self, request: &PartitionRequest, members: &[NodeId]) {
+        if request.hops > 0
+            && request.caller.conn != ConnId::SEVERAL
+            && let Some(member) = self.router.referral(members, self.peers.health())
+        {
+            let hint = PeerMessage::Leader(LogId::Partition(request.partition()), member);
+            self.peers.post(request.caller.relay.unwrap_or(request.caller.node), hint);
         }
     }
 

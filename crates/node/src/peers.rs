@@ -77,6 +77,10 @@ impl Peers {
         is_reachable
     }
 
+    pub fn on_frame_ended(&mut self, from: NodeId, bytes: usize) {
+        self.detector.on_frame_ended(from, bytes);
+    }
+
     /// Has all that waits for `node` sent at the end of this turn.
     pub fn flush_soon(&mut self, node: NodeId) {
         self.transport.wake(node);
@@ -397,11 +401,12 @@ impl Peers {
     }
 
     /// The peers that are out of touch, and that were last heard in a run which the map has never had. Each would stop voting when
-    /// it was shown that, which may be just when it is needed.
+    /// it was shown that, which may be just when it is needed. Nothing counts on one that is down.
     pub fn untold_of_copies<'a>(&self, map: &'a Map) -> Vec<&'a Address> {
         let untold = self.transport.peer_watermarks.iter().filter_map(|(node, held)| {
             let info = map.node(*node).filter(|it| !it.superseded && !self.detector.is_connected(*node))?;
-            info.boots().all(|boot| boot != held.watermark.boot).then_some(&info.member.address)
+            let is_unknown = info.boots().all(|boot| boot != held.watermark.boot);
+            (is_unknown && !map.silent().contains(node)).then_some(&info.member.address)
         });
         untold.collect()
     }

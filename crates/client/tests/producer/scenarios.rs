@@ -266,6 +266,24 @@ fn having_been_busy_excuses_no_entry_node_that_finds_no_leader() {
 }
 
 #[test]
+#[should_panic(expected = "it can only meet the gap")]
+fn known_issue_a_record_is_sent_behind_a_batch_that_met_a_full_queue() {
+    let (mut world, producer) = start(1);
+    world.conditions.loss = 1.0;
+    world.submit(producer, Write::new("van", "x"));
+    world.run_ms(10);
+    let tag = world.batches().next().unwrap().1.tag;
+    world.tell(&ack(tag, AckStatus::Busy));
+    let second = world.submit(producer, Write::new("van", "y"));
+    world.run_ms(200);
+    let sent = world.batches().filter(|(_, batch)| !batch.records.is_empty()).count();
+    assert_eq!(sent, 1, "it can only meet the gap");
+    world.conditions.loss = 0.0;
+    world.run_ms(2000);
+    assert!(is_saved(&world, second));
+}
+
+#[test]
 fn the_waits_of_a_long_outage_excuse_no_later_silence() {
     let (mut world, producer) = start(2);
     let at = |hash| Write::new("", "x").hash(KeyHash(hash));

@@ -3,12 +3,20 @@
 //! A peer whose bytes keep coming is alive. But its link may be so thin that it should lead nothing, and no round trip
 //! can be timed until the frame ends. So it is *late* when its frame has taken as long as a silence may, and longer than any
 //! other peer's has lately. Without that last condition, on links that are all thin each leader in turn would be deposed
-//! before its first large entry had crossed.
+//! before its first large entry had crossed. Only a peer that may have led before it counts: one that was slow already when
+//! this frame began, and is not behind the same link to another zone. Or else two that trickle would excuse each other.
+//!
+//! A link that is merely *full* brings one large frame after another, and its round trips are as long as two of them. Writes still
+//! get through in good time, and an election across it would not. So such a peer is given more time before it is late.
 
 use std::time::Duration;
 
 use tidelog_protocol::Instant;
-use tidelog_protocol::timing::{DOWN_AFTER, HEARTBEAT, IDLE_TIMEOUT};
+use tidelog_protocol::timing::{DOWN_AFTER, HEARTBEAT, IDLE_TIMEOUT, RECENT};
+
+const LARGE_FRAME_BYTES: usize = 64 << 10;
+/// With more, a leader stays whose full links hold writes up for longer than an election would.
+const PATIENCE_WHEN_FULL: Duration = DOWN_AFTER.saturating_mul(2);
 
 #[derive(Default)]
 pub(super) struct Arrival {
@@ -16,6 +24,9 @@ pub(super) struct Arrival {
     frame: Option<(Instant, Instant)>,
     /// The longest that a frame has lately taken, if that was long, and when.
     longest: Option<(Duration, Instant)>,
+    /// Since when there has been such a frame.
+    slow_since: Instant,
+    full_until: Instant,
     answered_at: Instant,
 }
 
@@ -27,6 +38,7 @@ impl Arrival {
             self.frame.filter(|(_, latest)| now - *latest < DOWN_AFTER).map_or(now, |(began, _)| began);
         self.frame = Some((began, now));
         if now - began >= self.longest(now).unwrap_or(DOWN_AFTER) {
+            self.slow_since = if self.longest(now).is_some() { self.slow_since } else { now };
             self.longest = Some((now - began, now));
         }
         let is_due = now - self.answered_at >= HEARTBEAT;
@@ -36,17 +48,37 @@ impl Arrival {
         is_due
     }
 
+    /// A frame of so many `bytes` has ended, and is about to be read.
+    pub fn on_frame_ended(&mut self, now: Instant, bytes: usize) {
+        let took = self.frame.map_or(Duration::ZERO, |(began, _)| now - began);
+        if bytes >= LARGE_FRAME_BYTES && (HEARTBEAT..PATIENCE_WHEN_FULL).contains(&took) {
+            self.full_until = now + RECENT;
+        }
+    }
+
+    /// How long a frame or a round trip may take.
+    pub fn patience(&self, now: Instant) -> Duration {
+        if now < self.full_until { PATIENCE_WHEN_FULL } else { DOWN_AFTER }
+    }
+
     pub fn on_frame(&mut self) {
         self.frame = None;
     }
 
-    pub fn longest(&self, now: Instant) -> Option<Duration> {
+    /// Since when its frames have been slow, and the longest that one has taken.
+    pub fn slowness(&self, now: Instant) -> Option<(Instant, Duration)> {
+        Some((self.slow_since, self.longest(now)?))
+    }
+
+    fn longest(&self, now: Instant) -> Option<Duration> {
         self.longest.filter(|(_, at)| now - *at < IDLE_TIMEOUT).map(|(took, _)| took)
     }
 
-    /// `others` are the longest that the other peers' frames have lately taken.
-    pub fn is_late(&self, now: Instant, others: impl Iterator<Item = Duration>) -> bool {
-        let limit = others.map(|took| took * 2).fold(DOWN_AFTER, Duration::max);
-        self.frame.is_some_and(|(began, latest)| latest - began >= limit && now - latest < DOWN_AFTER)
+    /// `others` are the slownesses of the peers that could excuse it.
+    pub fn is_late(&self, now: Instant, others: impl Iterator<Item = (Instant, Duration)>) -> bool {
+        let Some((began, latest)) = self.frame else { return false };
+        let earlier = others.filter(|(since, _)| *since <= began);
+        let limit = earlier.map(|(_, took)| took * 2).fold(self.patience(now), Duration::max);
+        latest - began >= limit && now - latest < DOWN_AFTER
     }
 }

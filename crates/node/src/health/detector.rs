@@ -113,6 +113,11 @@ impl Detector {
         self.peers.get(&node).map_or(node == self.me && self.is_lagging, |peer| peer.lag.is_lagging())
     }
 
+    /// Whether `node` lags, or round trips to it have lately been spent in queues.
+    pub fn is_congested(&self, node: NodeId) -> bool {
+        self.is_lagging(node) || self.peers.get(&node).is_some_and(|peer| peer.latency.has_queued(self.now))
+    }
+
     fn is_presumed_dead(&self, node: NodeId) -> bool {
         self.silent.contains(&node) && node != self.me && !self.is_connected(node)
     }
@@ -279,6 +284,10 @@ impl Detector {
         }
     }
 
+    pub fn on_frame_ended(&mut self, node: NodeId, bytes: usize) {
+        self.peers.entry(node).and_modify(|peer| peer.arrival.on_frame_ended(self.now, bytes));
+    }
+
     /// Part of a frame has come from `node`. Its heartbeats and pings wait behind that, so the bytes stand in for both.
     /// Returns whether it is due an answer.
     pub fn on_bytes(&mut self, node: NodeId) -> bool {
@@ -331,15 +340,18 @@ impl Detector {
         self.is_lagging = lag::is_accused_by_most(at_work.map(|peer| &peer.lag));
         self.is_watching = false;
         let long_frames: Vec<_> =
-            self.peers.iter().filter_map(|(node, peer)| Some((*node, peer.arrival.longest(now)?))).collect();
+            self.peers.iter().filter_map(|(node, peer)| Some((*node, peer.arrival.slowness(now)?))).collect();
         for (&node, Peer { liveness, latency, lag, arrival, has_connection, .. }) in &mut self.peers {
             let silence = liveness.silent_for(now).saturating_sub(latency.allowance());
             let is_lost = !liveness.is_down && silence >= DOWN_AFTER;
             lost.extend(is_lost.then_some(node));
             let round_trip = latency.take_longest_round_trip().min(now - self.woke_at);
-            let others = long_frames.iter().filter(|(other, _)| *other != node).map(|(_, took)| *took);
-            let is_late =
-                round_trip >= usual.max(DOWN_AFTER + latency.allowance()) || arrival.is_late(now, others);
+            let others = long_frames
+                .iter()
+                .filter(|(other, _)| !self.zones.share_a_way(*other, node))
+                .map(|(_, it)| *it);
+            let is_late = round_trip >= usual.max(arrival.patience(now) + latency.allowance())
+                || arrival.is_late(now, others);
             if lag.judge(now, is_lost || is_late) && !is_lost && !liveness.is_down {
                 self.changed.push(node);
             }
@@ -485,6 +497,25 @@ mod tests {
                 detector.on_heartbeat(node, &timed_at(ms(round_trip_ms)));
             }
             assert_eq!(status_after(&mut detector, 0), status);
+        }
+    }
+
+    #[test]
+    fn a_peer_whose_link_is_full_is_congested_and_does_not_lag() {
+        for (frame_bytes, status) in [(256 << 10, Status::Up), (1000, Status::Slow)] {
+            let mut detector = Detector::new(NodeId(1), at(0));
+            for node in [PEER, NodeId(3)] {
+                detector.want(node, Interest::Raft);
+                detector.on_connected(node);
+            }
+            detector.set_time(at(500));
+            detector.on_bytes(PEER);
+            detector.set_time(at(1000));
+            detector.on_frame_ended(PEER, frame_bytes);
+            detector.on_heartbeat(PEER, &timed_at(ms(900)));
+            detector.on_heartbeat(NodeId(3), &timed_at(ms(1)));
+            assert_eq!(status_after(&mut detector, 0), status);
+            assert!(detector.is_congested(PEER) && !detector.is_congested(NodeId(3)));
         }
     }
 

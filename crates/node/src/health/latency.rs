@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tidelog_control::NOTICEABLE_DELAY;
-use tidelog_protocol::timing::{HEARTBEAT, REQUEST_TIMEOUT, RETRY};
+use tidelog_protocol::timing::{ACK_TIMEOUT, HEARTBEAT, RECENT, REQUEST_TIMEOUT, RETRY};
 use tidelog_protocol::{Instant, NodeId};
 
 use crate::message::{DiskTimes, Timing};
@@ -34,6 +34,8 @@ pub(super) struct Latency {
     longest_round_trip: Duration,
     /// What a round trip takes with no queue. It falls at once, and rises slowly.
     distance: Duration,
+    /// Until when it is remembered that a round trip was far longer than that.
+    queued_until: Instant,
     pub disk: DiskTimes,
     stands_out_since: Option<Instant>,
     pub has_stalled_disk: bool,
@@ -61,6 +63,9 @@ impl Latency {
         if let Some((stamp, held)) = timing.echo {
             self.round_trip = (now - Instant(stamp)).saturating_sub(held);
             self.longest_round_trip = self.longest_round_trip.max(self.round_trip);
+            if self.round_trip >= self.allowance() + ACK_TIMEOUT {
+                self.queued_until = now + RECENT;
+            }
             let rise = self.round_trip.saturating_sub(self.distance) / DISTANCE_GAIN;
             self.distance = self.round_trip.min(self.distance + rise);
             let delay = self.round_trip.saturating_add(timing.disk.write);
@@ -72,6 +77,10 @@ impl Latency {
     /// What to add to a timeout for this peer. It is bounded, so that a slow peer cannot put off being found dead.
     pub fn allowance(&self) -> Duration {
         self.distance.min(HEARTBEAT)
+    }
+
+    pub fn has_queued(&self, now: Instant) -> bool {
+        now < self.queued_until
     }
 
     /// The longest since the last call.

@@ -47,6 +47,11 @@ impl Zones {
         self.zone_of(node) == self.own
     }
 
+    /// Whether the two are one node, or are together in another zone.
+    pub(super) fn share_a_way(&self, one: NodeId, other: NodeId) -> bool {
+        one == other || (!self.is_near(one) && self.zone_of(one) == self.zone_of(other))
+    }
+
     /// A node of each zone that can be found lost.
     pub(super) fn one_of_each(&self) -> impl Iterator<Item = NodeId> {
         self.large.values().map(|nodes| nodes[0])

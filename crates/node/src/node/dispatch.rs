@@ -12,6 +12,7 @@ use tidelog_replica::{Answer, PartitionRequest, Task};
 use tidelog_tiering::Event;
 
 use super::Node;
+use super::scouting::is_scout;
 use crate::batching::{Leg, MAX_BACKLOG_BYTES, Traffic};
 use crate::context::Effect;
 use crate::departure::{Departure, KeptEndings};
@@ -148,6 +149,7 @@ impl Node {
         if !self.cx.learn_version(codec::take(&mut { body })?) {
             return Ok(());
         }
+        self.cx.peers.on_frame_ended(from, body.len());
         let envelope: Envelope = codec::take(&mut body)?;
         if self.cx.peers.on_envelope(from, &envelope) {
             self.greet_if_witness(from);
@@ -173,8 +175,12 @@ impl Node {
                 self.route(request);
             }
             PeerMessage::Answer(caller, answer) => {
-                if let Answer::Acks(acks) = &answer {
-                    self.learn_from_acks(from, acks);
+                match &answer {
+                    Answer::Acks(acks) => {
+                        self.learn_from_acks(from, acks);
+                        self.scout_if_relay_fails(from, caller, acks);
+                    }
+                    Answer::Frame(frame) => self.learn_from_answer(from, caller, frame),
                 }
                 self.answer(caller, answer);
             }
@@ -202,6 +208,8 @@ impl Node {
                 self.shards.ask(hops, call, *request, self.map.map(), &mut self.cx)
             }
             PeerMessage::NoCoordinator(shard) => self.shards.on_no_coordinator(shard, from, &mut self.cx),
+            // The election would wait behind all that fills the link, and hold writes up for many round trips.
+            PeerMessage::TransferLeadership(_, to) if self.cx.peers.health().is_congested(to) => {}
             PeerMessage::TransferLeadership(log, to) => {
                 self.with_group(log, |group, around| _ = group.transfer_leadership(Some(to), around))
             }
@@ -408,9 +416,14 @@ impl Node {
                     .into_iter()
                     .for_each(|it| self.take_hop(Hop::Nowhere, it));
             }
+            Standing::Open(_) if is_scout(&request) && request.hops == 0 && !members.contains(&cx.me) => {
+                let replicas = members.to_vec();
+                self.spread_scout(&request, &replicas);
+            }
             Standing::Open(_) | Standing::Reserved(..) => {
                 let own = replica.map(|replica| OwnReplica::of(&replica.group, cx.now.instant));
                 let hop = cx.router.next_hop(&request, members, own, cx.peers.health());
+                self.scout_if_in_doubt(&request, hop);
                 self.take_hop(hop, request);
             }
         }
@@ -430,7 +443,7 @@ impl Node {
         }
     }
 
-    fn take_hop(&mut self, hop: Hop, mut request: PartitionRequest) {
+    pub(super) fn take_hop(&mut self, hop: Hop, mut request: PartitionRequest) {
         let to = match hop {
             Hop::Nowhere => return self.cx.answer(request.caller, request.unavailable()),
             Hop::Here => {
@@ -515,6 +528,7 @@ impl Node {
         if caller.node == cx.me {
             return match answer {
                 _ if caller.boot != cx.store.boot() => {}
+                Answer::Frame(_) if caller.conn == ConnId::SEVERAL => {}
                 Answer::Frame(frame) => {
                     self.clients.on_answer(caller.conn, &frame);
                     self.batcher.hold_answer(caller.conn, *frame)

@@ -4,6 +4,7 @@ mod access;
 mod dispatch;
 mod doubts;
 mod inspect;
+mod scouting;
 
 use std::sync::Arc;
 use std::time::Duration;

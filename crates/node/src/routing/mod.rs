@@ -6,6 +6,7 @@
 mod cells;
 mod cuts;
 mod parking;
+mod scouting;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +19,7 @@ use tidelog_replica::PartitionRequest;
 
 pub(crate) use self::cells::Cells;
 pub(crate) use self::parking::Parking;
+use self::scouting::Scouting;
 use crate::health::{Detector, Status};
 use crate::message::MAX_HOPS;
 
@@ -78,6 +80,7 @@ pub(crate) struct Router {
     stand_in: Option<NodeId>,
     /// How many nodes that were no peers have been up for a check, and since when.
     strangers_checked: (Instant, usize),
+    scouting: Scouting,
 }
 
 impl Router {
@@ -96,6 +99,7 @@ impl Router {
             ways_back,
             stand_in,
             strangers_checked,
+            scouting: Scouting::default(),
         }
     }
 
@@ -111,6 +115,12 @@ impl Router {
         let likely_leader =
             |router: &Self| router.likely_leader_except(log, replicas, request.caller.node, health);
         match own {
+            None | Some(OwnReplica { leader: None, is_lost: true })
+                if request.is_at_entry_node()
+                    && let Some(relay) = self.scouting.proven(request.partition(), health) =>
+            {
+                Hop::Relay(relay)
+            }
             Some(OwnReplica { leader: Some(leader), .. }) if leader != self.me => {
                 self.forward(Some(leader), request, health)
             }
@@ -283,5 +293,6 @@ impl Router {
     pub fn maintain(&mut self, now: Instant) {
         self.refusals.retain(|_, at| now - *at < IDLE_TIMEOUT);
         self.ways_back.retain(|_, (_, at)| now - *at < RECENT);
+        self.scouting.maintain(now);
     }
 }

@@ -94,7 +94,9 @@ impl Link {
             self.lanes.clear(lane);
         }
         let is_full = self.holds_records() || !self.has_room_for_records();
-        if is_full && (has_records(&message) || self.waiting_since(lane).is_some()) {
+        // In a lane, the answer that follows such entries would drop them, each time.
+        let is_urgent = matches!(&message, PeerMessage::Raft(_, it) if it.precedes_commits());
+        if is_full && (has_records(&message) && !is_urgent || self.waiting_since(lane).is_some()) {
             marks::reached("records waited for a full link");
             self.lanes.push(now, lane, codec::encoded_bytes(&message), message);
         } else {

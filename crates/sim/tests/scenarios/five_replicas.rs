@@ -3,7 +3,8 @@
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use tidelog_node::Purpose;
-use tidelog_protocol::Random;
+use tidelog_protocol::wire::AdminChange;
+use tidelog_protocol::{Random, StreamSettings};
 use tidelog_sim::Damage;
 use tidelog_storage::{Disk, FileName};
 
@@ -76,6 +77,11 @@ fn the_longest_log_reaches_one_of_a_linked_majority_and_a_member_that_reaches_no
 
 #[test]
 fn a_longer_log_reaches_a_majority_only_with_one_that_is_longer_still() {
+    // The longest cannot pass its entries on if the two logs differ, or if they change the members.
+    [true, false].into_iter().for_each(a_longer_log_needs_the_longest);
+}
+
+fn a_longer_log_needs_the_longest(is_passed_on: bool) {
     five().play(|s| {
         let [longest, longer, a, b, c] = s.members(P1);
         lengthen(s, longest, &[longer]);
@@ -85,6 +91,9 @@ fn a_longer_log_reaches_a_majority_only_with_one_that_is_longer_still() {
         s.wait(ms(100));
         s.reconnect_all();
         keep_only(s, &[(a, b), (a, c), (b, c), (longer, a), (longer, longest)]);
+        if !is_passed_on {
+            s.hold(appends(P1).from(longest));
+        }
         restart(s, &[longest, longer, a, b, c]);
         s.write_through(a);
         s.save(Van(2));
@@ -236,5 +245,36 @@ fn links_come_and_go_under_traffic_while_tails_are_held_up() {
             }
             s.wait(ms(random.random_range(0..1500)));
         }
+    });
+}
+
+/// Its refusal follows its entries at once, and has a full link drop what the group has waiting there.
+#[test]
+fn a_longer_log_is_passed_on_over_a_link_that_is_full() {
+    five().play(|s| {
+        let settings = StreamSettings { replicas: 5, ..Default::default() };
+        let hash = Default::default();
+        s.administer(AdminChange::CreateStream { name: "flood".into(), partitions: 8, hash, settings });
+        let [longest, hub, other, ..] = s.members::<5>(P1);
+        lengthen(s, longest, &[]);
+        s.isolate(longest);
+        keep_only(s, &[(hub, other)]);
+        s.wait(secs(2));
+        let trap = s.hold(raft(P1));
+        s.reconnect(&[Host::Node(longest)], &[Host::Node(hub)]);
+        s.narrow(&[longest], &[hub], 5000);
+        let flooder = s.add_gateway(&["flood"], Default::default(), Some(longest))[0];
+        let flood = |s: &mut Stage, rounds: u32| {
+            for van in 0..rounds * 20 {
+                _ = s.write(flooder, Reading { padding_bytes: 50_000, ..Van(van).into() }, None);
+                s.wait(ms(5));
+            }
+        };
+        flood(s, 10);
+        s.lift(trap);
+        s.write_through(hub);
+        let write = s.send(Van(2));
+        flood(s, 50);
+        s.expect(Promise::Majority, s.answer(write).is_some(), "nobody leads while the link is full");
     });
 }

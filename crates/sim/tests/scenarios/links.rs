@@ -46,18 +46,20 @@ fn restarted_voters_can_hear_a_longer_log_that_cannot_be_elected() {
 
 #[test]
 fn a_lagging_follower_answers_many_heartbeats_at_once_over_a_slow_link() {
-    many_heartbeats_are_answered_at_once(4, 60_000);
+    many_heartbeats_are_answered_at_once(4, 60_000, 600);
     // A probe carries one entry, but that can be as large as a full append.
-    many_heartbeats_are_answered_at_once(1, 240_000);
+    many_heartbeats_are_answered_at_once(1, 240_000, 600);
+    // The link itself drops the repeats of a large one.
+    many_heartbeats_are_answered_at_once(1, 12_000, 40);
 }
 
-fn many_heartbeats_are_answered_at_once(missed_entries: usize, padding_bytes: usize) {
+fn many_heartbeats_are_answered_at_once(missed_entries: usize, padding_bytes: usize, bytes_per_ms: u64) {
     Scenario::of(3, 1).with_nodes(|config| config.storage = Default::default()).play(|s| {
         let [leader, follower, laggard] = s.members(P1);
         s.write_through(leader);
         s.kill(laggard);
         (0..missed_entries).for_each(|_| _ = s.save(Reading { padding_bytes, ..Van(1).into() }));
-        s.set_conditions(Conditions { bytes_per_ms: 600, ..Conditions::FAIR });
+        s.set_conditions(Conditions { bytes_per_ms, ..Conditions::FAIR });
         let answers = s.hold(acks(P1).from(laggard));
         s.start(laggard);
         s.wait(ms(200));
@@ -74,12 +76,18 @@ fn many_heartbeats_are_answered_at_once(missed_entries: usize, padding_bytes: us
 
 #[test]
 fn a_lagging_follower_answers_a_heartbeat_every_tick_over_a_slow_link() {
+    a_heartbeat_is_answered_every_tick(60, 4_000, 600);
+    // The link itself drops the repeats of a large append.
+    a_heartbeat_is_answered_every_tick(14, 1_000, 30);
+}
+
+fn a_heartbeat_is_answered_every_tick(missed_entries: usize, padding_bytes: usize, bytes_per_ms: u64) {
     Scenario::of(3, 1).with_nodes(|config| config.storage = Default::default()).play(|s| {
         let [leader, follower, laggard] = s.members(P1);
         s.write_through(leader);
         s.kill(laggard);
-        (0..60).for_each(|_| _ = s.save(Reading { padding_bytes: 4_000, ..Van(1).into() }));
-        s.set_conditions(Conditions { bytes_per_ms: 600, ..Conditions::FAIR });
+        (0..missed_entries).for_each(|_| _ = s.save(Reading { padding_bytes, ..Van(1).into() }));
+        s.set_conditions(Conditions { bytes_per_ms, ..Conditions::FAIR });
         let mut answers = vec![s.hold(acks(P1).from(laggard))];
         s.start(laggard);
         s.wait(ms(200));

@@ -1,6 +1,7 @@
 //! Cuts in a cluster that is large enough for relays, met by clients that cannot leave their node, as Kafka's cannot.
 //! See `journal/bugs/relays-went-the-dead-way.md`.
 
+use tidelog_protocol::wire::{Request, Response};
 use tidelog_sim::{Producer, WriteId};
 
 use crate::script::*;
@@ -102,10 +103,9 @@ fn writes_get_round_a_cut_that_follows_no_zone() {
     });
 }
 
-/// `journal/bugs/a-lost-zone-was-found-node-by-node.md`, under "Left". It ends at the first seed that shows it.
+/// `journal/bugs/relays-were-tried-in-turn.md`
 #[test]
-#[should_panic(expected = "a write waits for")]
-fn known_issue_a_wide_cut_that_follows_no_zone_can_hold_a_write_for_over_five_seconds() {
+fn a_wide_cut_that_follows_no_zone_holds_no_write_for_five_seconds() {
     Scenario::of(120, 32).on_seeds(30).play(|s| {
         let writes = write_across_a_cut(s);
         expect_no_long_wait(s, &writes);
@@ -181,7 +181,7 @@ fn nodes_that_are_cut_off_from_the_controllers_zone_alone_are_not_called_down() 
 /// `journal/bugs/a-lost-zone-was-found-node-by-node.md`
 #[test]
 fn a_cut_between_two_large_zones_holds_no_write_for_five_seconds() {
-    Scenario::of(120, 128).in_zones(ZONES).on_seeds(4).play(|s| {
+    Scenario::of(120, 128).in_zones(ZONES).on_seeds(60).play(|s| {
         let (one, other) = (zone(s, 0), zone(s, 1));
         let producers = pinned_to(s, &one);
         write_for(s, &producers, 2, 1);
@@ -241,5 +241,46 @@ fn an_entry_node_learns_who_leads_a_child_that_its_map_shows_as_reserved() {
         s.cut(&[Host::Node(entry_node)], &[Host::Node(follower)]);
         s.assume(!roll.has_reached(Step::Published, s));
         s.save(Van(1));
+    });
+}
+
+fn expect_ends_through(s: &mut Stage, entry_node: usize) {
+    let open: Vec<_> =
+        s.map().streams().flat_map(|it| s.map().open_partitions(it.id)).map(|it| it.id).collect();
+    s.connect_operator(Some(entry_node));
+    let calls: Vec<_> = open.into_iter().map(|partition| s.call(Request::End(partition))).collect();
+    let are_told = s.comes_true(secs(5), |world| {
+        calls.iter().all(|call| matches!(world.reply(*call), Some(Ok(Response::End(_)))))
+    });
+    s.expect(Promise::Majority, are_told, "a question goes to the wrong side of the cut again and again");
+}
+
+/// No write passes through it, whose refusal would show it the way. See `journal/bugs/questions-never-left-the-wrong-side.md`.
+#[test]
+fn a_question_leaves_a_replica_that_is_cut_off_from_the_others() {
+    Scenario::of(5, 1).play(|s| {
+        let ([leader, followers @ ..], entry_node) = (s.members::<3>(P1), s.outsider(P1));
+        expect_ends_through(s, entry_node);
+        s.cut(&hosts(&[leader]), &hosts(&followers));
+        expect_ends_through(s, entry_node);
+    });
+}
+
+#[test]
+fn a_question_leaves_a_follower_that_is_on_its_own_side_of_a_cut() {
+    Scenario::of(5, 1).play(|s| {
+        let ([leader, far, near], entry_node) = (s.members(P1), s.outsider(P1));
+        s.cut(&hosts(&[entry_node, near]), &hosts(&[leader, far]));
+        expect_ends_through(s, entry_node);
+    });
+}
+
+#[test]
+fn questions_get_round_a_cut_that_follows_no_zone() {
+    Scenario::of(60, 16).play(|s| {
+        let (one, other) = (zone(s, 0), zone(s, 1));
+        s.cut(&hosts(&one), &hosts(&other));
+        s.wait(secs(2));
+        expect_ends_through(s, one[5]);
     });
 }

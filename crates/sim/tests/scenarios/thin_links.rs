@@ -109,3 +109,82 @@ fn overload_on_thin_links_only_slows_the_flood_down() {
         });
     }
 }
+
+/// It ends at the first seed that shows it.
+#[test]
+#[should_panic(expected = "Majority")]
+fn known_issue_a_flood_of_thin_links_can_hold_a_light_writer_for_over_five_seconds() {
+    Scenario::of(3, 4).on_seeds(200).play(|s| {
+        s.create("light");
+        let flooder = s.write_through(0);
+        narrow_all(s, 500);
+        let (longest, _) = flood(s, flooder, 20);
+        s.expect(Promise::Majority, longest < secs(5), format_args!("a light writer waits {longest:?}"));
+    });
+}
+
+/// Has the links from `thin` trickle, and gives a van for each partition that one of them leads and no other is in.
+fn vans_led_by(s: &mut Stage, thin: [usize; 2]) -> [Vec<Van>; 2] {
+    let rest: Vec<_> = s.nodes().filter(|node| !thin.contains(node)).collect();
+    s.write_through(rest[0]);
+    s.save_everywhere();
+    let mut vans = [Vec::new(), Vec::new()];
+    let open: Vec<_> =
+        s.map().streams().flat_map(|it| s.map().open_partitions(it.id)).map(|it| it.id).collect();
+    for partition in open {
+        let [leader, followers @ ..] = s.members::<3>(partition);
+        if let Some(at) = thin.iter().position(|node| *node == leader)
+            && followers.iter().all(|node| rest.contains(node))
+        {
+            vans[at].push(s.van_in(partition));
+        }
+    }
+    s.narrow(&thin, &rest, 2);
+    vans
+}
+
+fn save_large(s: &mut Stage, vans: &[Van]) {
+    let writes: Vec<_> = vans.iter().map(|van| s.send(large(van.0, 100_000))).collect();
+    let are_saved = s.comes_true(secs(5), |world| writes.iter().all(|it| world.answer(*it).is_some()));
+    s.expect(Promise::Majority, are_saved, "a write waits for a leader whose links trickle");
+}
+
+fn widen(s: &mut Stage, thin: [usize; 2]) {
+    s.calm();
+    thin.into_iter().for_each(|node| s.break_connections(Host::Node(node), Closing::Reset));
+}
+
+/// Each has a long frame on its way, which must not excuse the other's.
+#[test]
+fn two_leaders_whose_links_begin_to_trickle_together_are_replaced() {
+    Scenario::of(5, 32).play(|s| {
+        let voters = s.members::<3>(METADATA);
+        let thin = [voters[0], s.outsider(METADATA)];
+        let vans = vans_led_by(s, thin);
+        save_large(s, &vans.concat());
+        widen(s, thin);
+    });
+}
+
+#[test]
+fn each_leader_in_a_zone_whose_link_trickles_is_replaced() {
+    Scenario::of(6, 16).in_zones(3).play(|s| {
+        let thin = [0, 3];
+        vans_led_by(s, thin).iter().for_each(|vans| save_large(s, vans));
+        widen(s, thin);
+    });
+}
+
+/// The first one's frame is still on its way, as it would be if every link were that thin.
+#[test]
+#[should_panic(expected = "a write waits for a leader whose links trickle")]
+fn known_issue_a_second_leader_whose_links_trickle_is_excused_by_the_first() {
+    Scenario::of(5, 32).play(|s| {
+        let thin = [s.members::<3>(METADATA)[0], s.outsider(METADATA)];
+        vans_led_by(s, thin).iter().for_each(|vans| {
+            save_large(s, vans);
+            s.wait(secs(1));
+        });
+        widen(s, thin);
+    });
+}
