@@ -4,6 +4,7 @@ use std::fs::{self, File, Metadata, OpenOptions, TryLockError};
 use std::io::{self, Seek};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
 
@@ -33,6 +34,8 @@ pub struct RealDisk {
     trash: Trash,
     staging: Staging,
     run_file: Option<Mutex<RunFile>>,
+    /// The node's loop asks this, and must not wait for a write to that file.
+    is_run_file_kept: AtomicBool,
 }
 
 struct Files {
@@ -68,6 +71,7 @@ impl RealDisk {
             trash,
             staging: Staging::default(),
             run_file: None,
+            is_run_file_kept: AtomicBool::new(false),
         })
     }
 
@@ -83,6 +87,13 @@ impl RealDisk {
         }
         self.run_file = Some(Mutex::new(RunFile::within(run_folder, &self.path)?));
         Ok(())
+    }
+
+    fn change_run_file<T>(&self, change: impl FnOnce(&mut RunFile) -> T) -> Option<T> {
+        let mut file = lock(self.run_file.as_ref()?);
+        let outcome = change(&mut file);
+        self.is_run_file_kept.store(file.is_kept(), Ordering::Release);
+        Some(outcome)
     }
 
     fn path_of(&self, name: FileName) -> PathBuf {
@@ -334,15 +345,15 @@ impl Disk for RealDisk {
     }
 
     fn recall(&self, node: NodeId) -> Recalled {
-        self.run_file.as_ref().map_or(Recalled::Nothing, |file| lock(file).recall(node))
+        self.change_run_file(|file| file.recall(node)).unwrap_or(Recalled::Nothing)
     }
 
     fn remember(&self, tally: Tally) -> Result<(), Fatal> {
-        self.run_file.as_ref().map_or(Ok(()), |file| lock(file).remember(tally))
+        self.change_run_file(|file| file.remember(tally)).unwrap_or(Ok(()))
     }
 
     fn remember_ends(&self, encoded: &[u8]) -> Result<(), Fatal> {
-        self.run_file.as_ref().map_or(Ok(()), |file| lock(file).remember_ends(encoded))
+        self.change_run_file(|file| file.remember_ends(encoded)).unwrap_or(Ok(()))
     }
 
     fn recall_ends(&self) -> Vec<u8> {
@@ -350,7 +361,7 @@ impl Disk for RealDisk {
     }
 
     fn can_remember(&self) -> bool {
-        self.run_file.as_ref().is_some_and(|file| lock(file).is_kept())
+        self.is_run_file_kept.load(Ordering::Acquire)
     }
 
     fn prefetch(&self, name: FileName, bytes: std::ops::Range<u64>) {
@@ -448,4 +459,26 @@ mod system {
     pub fn prefetch(_: &File, _: Range<u64>) {}
 
     pub fn evict(_: &File, _: Range<u64>) {}
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "it needs a second thread, and must not hang")]
+    fn the_loop_does_not_wait_for_a_write_to_the_run_file() {
+        let (data, run) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let mut disk = RealDisk::open(data.path()).unwrap();
+        disk.run_file = Some(Mutex::new(RunFile::within(run.path(), data.path()).unwrap()));
+        disk.recall(NodeId(7));
+        let (disk, (tell, told)) = (&disk, std::sync::mpsc::channel());
+        let answer = std::thread::scope(|scope| {
+            disk.change_run_file(|_| {
+                scope.spawn(move || tell.send(disk.can_remember()));
+                told.recv_timeout(std::time::Duration::from_secs(60))
+            })
+        });
+        assert_eq!(answer, Some(Ok(true)));
+    }
 }
