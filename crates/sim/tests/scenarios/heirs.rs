@@ -125,6 +125,29 @@ fn an_heir_takes_writes_though_no_ancestors_holder_is_left() {
     });
 }
 
+/// The first partition's holders were only away, so the reading is still in the log.
+#[test]
+#[should_panic(expected = "is stored, and not repeat")]
+fn known_issue_an_heir_that_went_on_without_a_table_stores_a_resend_again() {
+    in_small_pieces(Scenario::of(9, 1)).play(|s| {
+        save_numbers(s, 0..1);
+        let mut away = s.members::<3>(P1).to_vec();
+        let child = s.rolled(P1);
+        away.extend(s.members::<3>(child));
+        let voters = s.members::<3>(METADATA);
+        s.assume(voters.iter().filter(|voter| away.contains(voter)).count() <= 1);
+        away.iter().for_each(|node| s.cut_power(*node));
+        s.wait(secs(14));
+        s.administer(AdminChange::ForceSeal(STREAM.into(), child));
+        let alive = s.cast_one(s.nodes().filter(|node| !away.contains(node)));
+        s.write_through(alive);
+        s.save(numbered(1, 1));
+        s.nodes().filter(|node| away.contains(node)).for_each(|node| s.start(node));
+        s.wait(secs(10));
+        expect_outcome(s, numbered(0, 0), "repeat");
+    });
+}
+
 /// No record follows the jump, so nothing else would move a consumer on.
 #[test]
 fn consumers_reach_the_end_of_a_topic_that_is_quiet_after_a_forced_seal() {

@@ -212,3 +212,22 @@ fn a_batch_that_may_be_stored_under_an_earlier_epoch_is_neither_stored_nor_calle
     slot.epoch += EPOCHS_IN_DOUBT + 1;
     assert_eq!(slot.send(0, "bc"), APPEND);
 }
+
+#[test]
+#[should_panic(expected = "it is stored twice")]
+fn known_issue_a_batch_that_comes_again_after_many_new_epochs_is_stored_again() {
+    let mut slot =
+        Slot { caution: Caution { doubts_new_epochs: true, ..Caution::default() }, ..Slot::default() };
+    assert_eq!(slot.send(0, "a"), APPEND);
+    slot.epoch += EPOCHS_IN_DOUBT + 1;
+    assert_ne!(slot.send(0, "a"), APPEND, "it is stored twice");
+}
+
+#[test]
+#[should_panic(expected = "it is stored twice")]
+fn known_issue_a_displaced_batch_that_is_retried_much_later_is_stored_again() {
+    let mut slot = Slot::default();
+    assert_eq!([slot.send(0, "a"), slot.send(0, "b")], [APPEND; 2]);
+    slot.second = 600;
+    assert_ne!(slot.send(1, "a"), APPEND, "it is stored twice");
+}
