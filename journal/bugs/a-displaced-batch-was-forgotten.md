@@ -14,3 +14,4 @@ No format has changed.
 
 **What is left.** librdkafka's unanswered batch is doubted for 16 epochs, so that a producer whose batches are all alike gets through. One that raises its epoch more often than that with nothing stored in the slot,
 and changes nodes too, has it stored again. The search found that with a refusal every 25 ms. Its producers now stop at eight.
+Test: `known_issue_a_batch_that_comes_again_after_many_new_epochs_is_stored_again`.

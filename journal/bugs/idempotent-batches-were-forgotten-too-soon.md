@@ -18,7 +18,7 @@ Now a row counts how many numbers it has had without a gap, and a batch among th
 The test is `test_a_repeat_from_before_the_last_five_batches_is_called_saved`.
 
 **A second reader** found that a raised epoch doubles a batch through the *same* node too, if that node stored it in time and only the answer was lost. docs/kafka.md said otherwise.
-`test_a_batch_whose_answer_is_lost_is_stored_once_if_its_producer_raises_its_epoch` is expected to fail. No exact fix exists: the nodes see the same if the answer arrived, and the next batch is just like it.
+A test of that was expected to fail, until the change below. No exact fix exists: the nodes see the same if the answer arrived, and the next batch is just like it.
 To compare the records' times as well would make that rare, but would turn a double into an acknowledged record that is lost. Nodes could tell each other of the batches that they have timed out, which was not tried.
 
 ## It fails loudly now

@@ -6,3 +6,5 @@
 
 **Fix.** A claim that holds a restore is refused to a cluster that is not restored. The other way round, `--restore` refuses a claim that was made of an empty store.
 It costs nothing. The test is `an_empty_cluster_cannot_take_the_claim_of_a_restore`.
+
+The review's script can fail its own set-up, by dialling a node before that listens. The audit's `interrupted-restores` takes the same steps on real processes.

@@ -18,8 +18,9 @@ Times are left out of the checksum, since KafkaJS sets them at each try.
 the same bytes as a deliberate repeat, and to drop that would be worse. For the same reason, a record that is the same as a displaced one, and comes within the two minutes,
 is taken for its retry, even if its time differs.
 
-**A second reader** wrote what is left as two tests in `test_known_issues.py`, which are expected to fail. No slot can fix either. Each has a twin with the same requests in the same order,
-and the opposite right answer: a retry that KafkaJS gave a new time, and a record that was acknowledged and then sent again on purpose. A retry that comes over two minutes after its batch was displaced is doubled too.
+**A second reader** wrote what is left as two tests in `test_known_issues.py`, which were expected to fail until the change below. No slot can fix either. Each has a twin with the same requests in the same order,
+and the opposite right answer: a retry that KafkaJS gave a new time, and a record that was acknowledged and then sent again on purpose. A retry that comes over two minutes after its batch was displaced is doubled too:
+`known_issue_a_displaced_batch_that_is_retried_much_later_is_stored_again`.
 
 ## A refusal tells the twins apart
 

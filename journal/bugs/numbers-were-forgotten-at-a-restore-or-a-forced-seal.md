@@ -27,6 +27,7 @@ A salvage adds a catalogue with its folder's commits, if they are later. That ne
 An heir takes no writes until it has its tables, and waits for the store if only that has them. All but the groups needs cluster version 3.
 
 **What is left.** An heir goes on without a table whose holders have all been silent for 2 s, whose holders have not given it for a minute, or whose object is bad, and logs an error.
+A resend is then stored again, even if those holders were only away: `known_issue_an_heir_that_went_on_without_a_table_stores_a_resend_again`. To wait until that ancestor is given up too has not been tried.
 Objects from before version 3 have no table. Without a salvage nothing knows of a group that is younger than the catalogue.
 
 **A check that changed.** The simulator's review of a restored topic wrote as producer 1, at number 1,000, counting on that producer being forgotten (seed 4). It now uses an id that has no row.

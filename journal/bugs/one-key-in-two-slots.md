@@ -7,9 +7,9 @@ went to another slot, in no order with the first.
 before it puts the key elsewhere, and a native write claims its own. The first claim decides for the whole partition, children inherit it, and the other side is refused.
 A flag in the map was rejected: native writes would have waited for the metadata group, or else one stray `kcat` could have shut a fleet out.
 
-**Tests.** `whoever_places_a_key_first_keeps_its_slot_through_a_merge`,
+**Tests.** `whoever_places_a_key_first_keeps_it_through_a_merge`,
 `test_a_key_that_librdkafka_has_placed_is_found_and_not_put_in_a_second_slot` and `test_librdkafka_is_refused_where_it_would_put_a_native_producers_key_in_a_second_slot`.
-The review's script stops at the native write, which is now refused.
+The review's script stops at the native write, which is now refused, as its own words allow. The second test is as strict: no such write is saved, and `--key` finds librdkafka's record.
 
 **Cost.** `--key` reads the whole topic. Native producers and such Kafka producers can no longer share a topic, even with different keys: to know each key would take memory without a bound.
 The short day did just that, so its librdkafka writers now choose by murmur2, and one more keeps the default in a topic of its own. A node's first batch with a key from
@@ -27,9 +27,9 @@ need one answer from any partition. The tests are in `test_partitioners.py`. The
 has written since version 3 keeps all of it. Two kinds that begin within the same round trip can still divide a topic.
 
 A topic that librdkafka wrote before version 3, and has not written since, goes to the first native write, which may put a key in a second slot. Only a read of the whole topic could tell, and that was not tried.
-The test is `known_issue_a_key_that_was_misplaced_before_the_upgrade_is_not_put_in_a_second_slot`.
+Its test, which passes since the change below, is `a_key_from_before_the_upgrade_is_not_put_in_a_second_slot`.
 The refusal is wider than the bug: 0aab3ce rightly served both kinds in one topic if their keys differed, so the workloads that were changed for it were not wrong.
-`test_librdkafka_on_its_defaults_shares_a_topic_with_native_producers_of_other_keys` is expected to fail.
+`test_librdkafka_on_its_defaults_shares_a_topic_with_native_producers_of_other_keys` was expected to fail, until the change below.
 
 ## Keys, and not topics
 

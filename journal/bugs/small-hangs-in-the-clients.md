@@ -9,4 +9,4 @@
 | a `Delivery` never ended once its runtime had stopped | it kept its own sender alive | the driver's task answers every record as it ends | `a_record_gets_an_outcome_when_its_producers_runtime_stops` |
 | `consume --key` or `--from TIME` gave up in an outage | its first calls had the administrator's timeout | it tries again | `consume_waits_out_an_outage_wherever_it_starts` |
 
-**A second reader** added `test_known_issue_a_signal_handler_cannot_leave_a_group_while_a_read_waits`. That raises `RuntimeError`, as a call from another thread does.
+**A second reader** found that a signal handler could not leave a group while a read waited. [That is fixed too](ctrl-c-still-skipped-a-batch.md#leave-in-a-signal-handler).

@@ -28,6 +28,6 @@ replica had stops nothing. The operator can then force the seal, which leaves a 
 ## What is left
 
 Damage to the *end* of a log leaves no evidence: a cut file, or a lost write that was the last about that log. If it
-takes the same saved record from every replica that had it, the group still goes on.
+takes the same saved record from every replica that had it, the group still goes on. [A cut file has since been caught](cut-files-lost-records-in-silence.md).
 
 Scenario: `a_partition_that_has_lost_saved_records_everywhere_takes_no_writes`. Without the rule, it saves a new record.
