@@ -13,3 +13,4 @@ sends nothing for another second, the reader goes to another. That needs nothing
 **Cost.** An idle reader makes a call every 2 s for each partition, and at most two a second in all. Each has a leader confirmed.
 
 **What is left.** The tails are asked about in turn, so a reader of 100 idle partitions may take 50 s to find the one that is stuck.
+Test: `known_issue_a_reader_of_many_idle_tails_is_slow_to_leave_such_a_holder`.

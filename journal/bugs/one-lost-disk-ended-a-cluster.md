@@ -13,7 +13,8 @@ B and C had every record.
 - It is refused if the member is running, if nothing waits for it, or if a node's map is ahead of the metadata group's best log.
 
 **Tests.** `giving_up.rs` in the simulator's scenarios, and `a_node_is_given_up_and_no_checkpoint_skips_what_is_saved_afterwards` on real processes. One random run in about fifteen ends with it.
-The review's reproduction cannot pass, since it does not know the command. `one_disk_is_lost_and_another_folder_is_moved` takes the same steps.
+The review's reproduction cannot pass, since it does not know the command. `one_disk_is_lost_and_another_folder_is_moved` and the scenario after it take the same steps,
+and demand writes within 5 s of the command. With the command added, all three forms of the reproduction save their write and read every record.
 
 **Cost.** Two new requests. A forced seal answers `unknown` for records in doubt, and makes offsets jump, even where no disk had gone back. The member's folder can never rejoin.
 

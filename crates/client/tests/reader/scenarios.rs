@@ -309,6 +309,21 @@ fn a_reader_leaves_a_holder_that_answers_pings_and_has_nothing_of_the_tail() {
 }
 
 #[test]
+#[should_panic(expected = "it has yet to ask about that tail")]
+fn known_issue_a_reader_of_many_idle_tails_is_slow_to_leave_such_a_holder() {
+    let mut world = World::new(1, Lineage::new(1, 100, 100));
+    let reader = world.read(ReaderOptions::default());
+    world.run_ms(10_000);
+    let holder = world.cluster.serving().next().unwrap();
+    world.cluster.ailing.insert(holder, Ailment::Stranded);
+    for _ in 0..20 {
+        world.cluster.lineage.write(1);
+        world.run_ms(6000);
+        assert!(world.has_read_all(reader, ALL), "it has yet to ask about that tail");
+    }
+}
+
+#[test]
 fn a_reader_leaves_a_holder_that_gives_the_tail_only_a_page_now_and_then() {
     let mut world = World::new(1, Lineage::new(1, 1, 16));
     let reader = world.read(ReaderOptions { buffer_bytes: 2000, ..ReaderOptions::default() });

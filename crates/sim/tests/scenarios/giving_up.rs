@@ -83,6 +83,20 @@ fn one_disk_is_lost_and_another_folder_is_moved() {
 }
 
 #[test]
+fn one_disk_is_lost_and_another_node_changes_its_address() {
+    Scenario::of(3, 1).play(|s| {
+        let [a, b, _] = s.members(P1);
+        s.wipe(a);
+        s.save_everywhere();
+        s.stop(b);
+        let moved = s.move_machine(b);
+        [a, moved].into_iter().for_each(|node| s.start(node));
+        waits_for(s, a);
+        s.give_up_and_save(a);
+    });
+}
+
+#[test]
 fn a_node_that_was_given_up_stops_and_its_offsets_are_not_used_again() {
     Scenario::of(3, 1).losing_records().play(|s| {
         s.allow_forks();
