@@ -100,6 +100,25 @@ fn a_longer_log_needs_the_longest(is_passed_on: bool) {
     });
 }
 
+/// The later log does not go on from the other, so it cannot pass its tail to the candidate that it refuses.
+#[test]
+fn a_longer_log_reaches_a_majority_only_with_one_of_a_later_term() {
+    five().play(|s| {
+        let [longer, later, a, b, c] = s.members(P1);
+        lengthen(s, longer, &[]);
+        let rivals = [a, b, c].map(|node| s.hold(raft_to(Purpose::Campaign, P1).from(node)));
+        let first_entry = s.hold(appends(P1).from(later));
+        s.catch(first_entry);
+        s.wait(ms(50));
+        s.reconnect_all();
+        keep_only(s, &[(a, b), (a, c), (b, c), (longer, a), (longer, later)]);
+        restart(s, &[later, longer, a, b, c]);
+        rivals.into_iter().chain([first_entry]).for_each(|trap| s.lift(trap));
+        s.write_through(a);
+        s.save(Van(2));
+    });
+}
+
 #[test]
 fn two_are_dead_and_the_disk_of_a_third_is_slow() {
     five().play(|s| {

@@ -57,6 +57,9 @@ fn a_new_leader_goes_from_a_void_freeze_to_a_live_one_in_one_turn() {
         s.cut_power(heir);
         s.start(heir);
         s.wait(ms(100));
+        // It would rightly wait for the dead leader if it had yet to hear it, or had lost the second freeze with its power.
+        let has_caught_up = s.replicas_of(P2.into()).all(|(_, it)| !it.is_recovering);
+        s.assume(has_caught_up);
         s.kill(leader);
         s.successor(P2, leader);
         s.wait(ms(20));
