@@ -1,5 +1,6 @@
 //! What Kafka's real producers do that Kafka's rules do not ask of them.
 
+use tidelog_protocol::marks;
 use tidelog_protocol::wire::AdminChange;
 use tidelog_sim::{Habits, Sending};
 
@@ -71,7 +72,7 @@ fn a_slot_remembers_a_producer_for_longer_than_its_topics_keys() {
 
 #[test]
 fn a_batch_that_is_in_doubt_when_its_producer_raises_its_epoch_is_stored_once() {
-    Scenario::of(3, 1).with_slots(2).reaches("slot recognised a batch under a new epoch").play(|s| {
+    Scenario::of(3, 1).with_slots(2).play(|s| {
         let id = s.issue_producer_id();
         s.add_slot_producer(Sending {
             id,
@@ -79,15 +80,23 @@ fn a_batch_that_is_in_doubt_when_its_producer_raises_its_epoch_is_stored_once() 
             habits: Habits::LibrdkafkaWithRefusals,
             ..STEADY
         });
-        for _ in 0..3 {
+        let ((), reached) = marks::watch(|| {
+            for _ in 0..3 {
+                s.save_in_every_slot();
+                let leader = s.leader(P1);
+                let followers =
+                    s.members::<3>(P1).into_iter().filter(|node| *node != leader).collect::<Vec<_>>();
+                followers.iter().for_each(|node| s.pause(Host::Node(*node)));
+                s.wait(ms(250));
+                followers.iter().for_each(|node| s.resume(Host::Node(*node)));
+            }
             s.save_in_every_slot();
-            let leader = s.leader(P1);
-            let followers = s.members::<3>(P1).into_iter().filter(|node| *node != leader).collect::<Vec<_>>();
-            followers.iter().for_each(|node| s.pause(Host::Node(*node)));
-            s.wait(ms(250));
-            followers.iter().for_each(|node| s.resume(Host::Node(*node)));
-        }
-        s.save_in_every_slot();
+        });
+        // A batch that is not recognised is refused as one that may be stored, and so is not doubled either.
+        let is_refused = reached.contains_key("a batch that began an epoch was just like an earlier one");
+        s.expect(Promise::Saved, !is_refused, "a batch that is stored has failed at its producer");
+        let is_recognised = reached.contains_key("slot recognised a batch under a new epoch");
+        s.expect(Promise::Scenario, is_recognised, "no batch came again under a new epoch");
     });
 }
 
