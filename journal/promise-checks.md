@@ -4,6 +4,20 @@
 The numbers are the checklist's. **Held** means only as far as that line is checked: the checklist says what is left out.
 Each run before f03cd7d had nine or ten scenarios at once on eight cores, which that fills, of a machine that was busy building. The programs after 0aab3ce were release builds without LTO.
 
+## 6f53c2e5: the review's reproductions
+
+All 171 were run once, eight at a time on twelve cores of a busy machine, and 162 showed no bug. The log of each of the others was read.
+
+| verdict | what the reproduction showed |
+|---|---|
+| still there, and known issues (2) | Beside a thin link, a librdkafka whose keys are being refused [waited 16.4 s](bugs/a-frozen-node-held-kafka-clients.md#two-waits-that-had-no-known-cause). In a cut of a zone among 120 nodes, one Kafka write of 2,019 [waited 5.3 s](bugs/a-lost-zone-was-found-node-by-node.md). Neither was run again. |
+| a right fix that the script cannot pass (6) | The same six as [at cb27d75](#cb27d75-the-reviews-reproductions). Copies of the three that do not know `give-up` passed with that command added, and so did the KPL's with its header passed on. |
+| its own set-up failed (1) | The one on a cut restore dialled a node before that listened. A copy that waits 2 s passed. |
+
+Two that passed were slow all the same. With two of five replicas dead and a third's syncs taking 600 ms, a write waited 8 s. At 64 kbit/s with 5% loss, a backlog saved a quarter of what a paced producer did.
+
+A second reader also played four of the losses of power with a harsher harness, in which appends are torn and each file's size goes back by itself. All passed, with seed 8801.
+
 ## 8544d946, seed 7020716
 
 All 228 scenarios were run once, 13 at a time on the same busy machine, at load averages of up to about 280, and 223 passed. None failed its set-up.

@@ -39,7 +39,7 @@ The cost is that a client gets stuck again while the resets last: its longest wr
 Its log shows it dialling a node that was back only ten seconds after its last try. So it is the pause above, which restarts grow as resets do, and `resets_hold_librdkafka restarts` shows it.
 A node could lead nothing for ten seconds after its return. That was not tried: in a quick round every node is that young, and nodes that disagreed about it would move slots to and fro, which reorders.
 
-**On a thin link,** four runs of 27 waited 5.0 to 10.5 s. That script's two producers share their keys, so most of librdkafka's batches are [refused](one-key-in-two-slots.md). After each refusal it raises its epoch,
+**On a thin link,** four runs of 27 waited 5.0 to 10.5 s, and a later one 16.4. That script's two producers share their keys, so most of librdkafka's batches are [refused](one-key-in-two-slots.md). After each refusal it raises its epoch,
 and first sends nothing until every node has answered. So nobody could prompt it, while the thin node claimed keys for one batch after another. With keys of its own, the longest of 15 runs was 3.6 s.
 With a frozen node, one such refusal holds it until its requests time out: `a_refusal_holds_librdkafka` is expected to fail.
 

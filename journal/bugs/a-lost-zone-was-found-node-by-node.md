@@ -13,6 +13,7 @@ Acks for them go by way of a third zone. A node that has lost most of the cluste
 A node that has clients checks one node of each other zone every second, since it may have no other business there. So does any node, of a zone that it has lost.
 
 **Tests.** `no_broker_of_a_lost_zone_is_named_for_long` and `a_cut_between_two_large_zones_holds_no_write_for_five_seconds`. On 60 seeds of the second, the longest wait is now 2.7 s.
+With 120 real nodes on twelve very busy cores, every port of the cut zone closed, but one Kafka write of 2,019 still waited 5.3 s. That was not traced.
 
 **Cost.** Those pings, and a connection for them, where another zone has more than three nodes. When three nodes of one zone die together, the zone can seem lost for a second or so,
 and Kafka's clients may then change brokers for nothing.
