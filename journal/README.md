@@ -329,6 +329,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [One node's fault, or one flipped bit, stopped archiving for good](bugs/one-fault-stopped-archiving-for-good.md)
   - [A sweep deleted the twin of a missing object](bugs/a-sweep-deleted-the-twin-of-a-missing-object.md)
   - [A restore emptied all that followed a lost partition](bugs/a-restore-emptied-all-that-followed-a-lost-partition.md)
+  - [A restore left a gap that nobody had accepted](bugs/a-restore-left-a-gap-that-nobody-had-accepted.md)
   - [One record in doubt stopped every stale producer on its connection](bugs/one-record-in-doubt-stopped-its-siblings.md)
   - [One stream's reader froze the cluster, and restarts replayed it](bugs/one-reader-froze-the-cluster.md)
   - [One writer could have another's records dropped](bugs/producer-ids-could-be-forged.md)

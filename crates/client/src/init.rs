@@ -28,7 +28,7 @@ impl Admin {
         let has_another =
             nodes.are_all_in_a_cluster() && self.status().await?.store.is_some_and(|it| it.url != url);
         if !has_another {
-            nodes.claim(url, &bootstrap).await?;
+            nodes.claim(url, &bootstrap, Request::PrepareStore).await?;
         }
         let bootstrap = nodes.bootstrap(bootstrap).await?;
         self.change(AdminChange::UseStore(url.into())).await?;
@@ -48,8 +48,25 @@ impl Admin {
     /// at `url` has. The cluster that wrote them can then change nothing there. It says what was lost, unless it
     /// is repeated after an older build has written to the store.
     pub async fn restore(&self, url: &str) -> Result<(Bootstrap, Option<Restored>), Error> {
+        self.restore_by(url, false).await
+    }
+
+    /// The same, but it keeps what follows a sealed partition that the store lacks. Its keys then have a gap, and not a prefix.
+    pub async fn restore_with_gaps(&self, url: &str) -> Result<(Bootstrap, Option<Restored>), Error> {
+        self.restore_by(url, true).await
+    }
+
+    async fn restore_by(
+        &self,
+        url: &str,
+        accepts_gaps: bool,
+    ) -> Result<(Bootstrap, Option<Restored>), Error> {
         let nodes = Nodes::of(self).await?;
         let mut bootstrap = nodes.plan()?;
+        if accepts_gaps && bootstrap.version < Version::SAFEGUARDS {
+            return Err(Refusal::Invalid("these nodes' builds are too old to accept gaps".into()).into());
+        }
+        let request = if accepts_gaps { Request::PrepareStoreWithGaps } else { Request::PrepareStore };
         let restored = if nodes.0.iter().all(|(_, identity)| identity.bootstrap.is_none()) {
             bootstrap.restore_from = Some(url.into());
             let is_empty = || {
@@ -57,9 +74,9 @@ impl Admin {
                     "{url} has nothing to restore: these nodes claimed it when it was empty"
                 ))
             };
-            Some(nodes.claim(url, &bootstrap).await?.ok_or_else(is_empty)?)
+            Some(nodes.claim(url, &bootstrap, request).await?.ok_or_else(is_empty)?)
         } else if bootstrap.restore_from.as_deref() == Some(url) {
-            nodes.prepare(url, &bootstrap, nodes.0.first().map(|node| (node, false))).await?
+            nodes.prepare(url, &bootstrap, request, nodes.0.first().map(|node| (node, false))).await?
         } else {
             let cluster = bootstrap.cluster;
             let why =
@@ -89,15 +106,21 @@ impl Nodes {
     }
 
     /// Has every node try the store, and only then the first claim it. Every other must then see that claim.
-    async fn claim(&self, url: &str, bootstrap: &Bootstrap) -> Result<Option<Restored>, Error> {
+    async fn claim(
+        &self,
+        url: &str,
+        bootstrap: &Bootstrap,
+        request: fn(StorePlan) -> Request,
+    ) -> Result<Option<Restored>, Error> {
         let checks = self.0.iter().map(|node| (node, false));
-        let restored =
-            self.prepare(url, bootstrap, checks.chain(self.0.first().map(|node| (node, true)))).await?;
+        let restored = self
+            .prepare(url, bootstrap, request, checks.chain(self.0.first().map(|node| (node, true))))
+            .await?;
         // No other cluster may have the store now, so a node that would let one has not seen the claim.
         let stranger =
             Bootstrap { cluster: ClusterId(!bootstrap.cluster.0), restore_from: None, ..bootstrap.clone() };
         for node @ (_, identity) in self.0.iter().skip(1) {
-            match self.prepare(url, &stranger, [(node, false)]).await {
+            match self.prepare(url, &stranger, request, [(node, false)]).await {
                 Err(Error::BadStore { .. }) => {}
                 Err(error) => return Err(error),
                 Ok(_) => {
@@ -116,12 +139,13 @@ impl Nodes {
         &self,
         url: &str,
         bootstrap: &Bootstrap,
+        request: fn(StorePlan) -> Request,
         nodes: impl IntoIterator<Item = (&(Admin, Identity), bool)>,
     ) -> Result<Option<Restored>, Error> {
         let mut restored = None;
         for ((node, identity), claim) in nodes.into_iter().collect::<Vec<_>>() {
             let plan = StorePlan { url: url.into(), bootstrap: bootstrap.clone(), claim };
-            restored = match node.call(Request::PrepareStore(plan)).await {
+            restored = match node.call(request(plan)).await {
                 Ok(Response::PrepareStore(restored)) => restored,
                 Ok(_) => return Err(Error::Protocol),
                 Err(Error::Refused(Refusal::Invalid(why))) => {

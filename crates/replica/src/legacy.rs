@@ -66,17 +66,17 @@ impl Legacy {
     pub fn new(spec: &Spec, tables: Vec<Tables>, piece_bytes: usize) -> Self {
         let (mut keys, mut slots) = (VecDeque::new(), Vec::new());
         let may_follow_a_loss = spec.heir.is_some_and(|it| it.may_follow_a_loss);
-        let mut pass_on = |mut table: SlotTable, count: usize| {
+        let mut pass_on = |mut table: SlotTable| {
             if may_follow_a_loss {
                 table.doubt_claims();
             }
-            let step = piece_bytes / SlotTable::ROW_BYTES + 1;
+            let (count, step) = (table.row_count(), piece_bytes / SlotTable::ROW_BYTES + 1);
             let piece = |first| table.rows_for(spec.slots_within(spec.range), first..count.min(first + step));
             slots.extend((0..=count).step_by(step).map(piece));
         };
         // No ancestor may have a table for some of its slots.
         if may_follow_a_loss && spec.hash.slots().is_some() {
-            pass_on(SlotTable::new(spec.slots_within(spec.range), 0), 0);
+            pass_on(SlotTable::new(spec.slots_within(spec.range), 0));
         }
         for Tables { range, overcounted, mut bytes } in tables {
             let mut rest = &bytes[..];
@@ -86,9 +86,7 @@ impl Legacy {
             if let Some(Ok(rows)) = rest.strip_prefix(&SLOTS_FOLLOW).map(codec::decode) {
                 let mut table = SlotTable::new(spec.slots_within(range), 0);
                 table.inherit(&rows);
-                // A producer's row would call a lost batch saved. Without one it is forgotten, as after any loss.
-                let count = if overcounted.ranges().next().is_some() { 0 } else { table.row_count() };
-                pass_on(table, count);
+                pass_on(table);
             }
             bytes.truncate(bytes.len() - rest.len());
             keys.push_back((bytes, overcounted));

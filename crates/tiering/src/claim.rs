@@ -28,6 +28,7 @@ pub(crate) async fn prepare(
     racer: (NodeId, Timestamp),
     is_running: bool,
     allows_restore: bool,
+    accepts_gaps: bool,
 ) -> Result<Option<Restored>, Error> {
     let is_restore = bootstrap.restore_from.as_ref() == Some(url);
     for _ in 0..CLAIM_TRIES {
@@ -43,7 +44,7 @@ pub(crate) async fn prepare(
             }
             Some((_, ours)) if ours.cluster == bootstrap.cluster => return Ok(ours.restored),
             Some((number, old)) if is_restore => {
-                let (draft, ended_at) = restore(bucket, old, bootstrap, racer.1).await?;
+                let (draft, ended_at) = restore(bucket, old, bootstrap, racer.1, accepts_gaps).await?;
                 horizons = ended_at;
                 (number, draft)
             }
@@ -88,6 +89,7 @@ async fn restore(
     old: Catalogue,
     bootstrap: &Bootstrap,
     now: Timestamp,
+    accepts_gaps: bool,
 ) -> Result<(Catalogue, Vec<Horizon>), Error> {
     let (mut lists, catalogued) = (salvage::lists(bucket, old.cluster).await?, old.map()?);
     lists.retain(|list| !salvage::is_of_a_copy(&list.map, &catalogued));
@@ -108,7 +110,7 @@ async fn restore(
     let shards: Shards = old.shards.into_iter().map(|(shard, (_, commits))| (shard, (0, commits))).collect();
     let commits = shards.values().map(|(_, commits)| &**commits).collect();
     let horizons = Horizon::of(&map);
-    let (map, mut losses) = map.restored(bootstrap, (commits, &folders), now);
+    let (map, mut losses) = map.restored(bootstrap, (commits, &folders), now, accepts_gaps);
     losses.extend(missing_objects(bucket, &map).await?);
     // What earlier restores lost is lost still.
     let earlier = old.restored.into_iter().flat_map(|restored| restored.losses);

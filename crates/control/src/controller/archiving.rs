@@ -86,7 +86,8 @@ pub(super) fn warnings(survey: &Survey) -> Vec<String> {
         let Partition { id, stream, .. } = lost.partition;
         let name = map.stream(stream).map_or("", |it| &it.name);
         warnings.push(format!(
-            "no node that is up has partition {id} of `{name}`, so nothing after it is archived, or would be restored. \
+            "no node that is up has partition {id} of `{name}`, so nothing after it is archived, or would be restored without \
+             --accept-gaps. \
              Start a node that has it, or give it up with `tidelog partition force-seal {name} {id}`"
         ));
     }

@@ -66,7 +66,10 @@ fn assess_sealed(survey: &Survey, sealed: &Partition) -> Result<Vec<Risk>, Refus
     let lacks = |node| liveness.latest(now, map, node).is_some_and(|it| it.report.lacking.contains(&id));
     let lost = Vec::from_iter(sealed.replicas.iter().filter(|node| is_lost(survey, **node)));
     let has_no_copy = sealed.replicas.iter().all(|node| lost.contains(&node) || lacks(*node));
-    if lost.is_empty() || !has_no_copy || map.object(id).is_some() {
+    let is_down = |node: &NodeId| !survey.is_up(*node) || lost.contains(&node);
+    let is_out_of_reach = sealed.replicas.iter().any(is_down)
+        && sealed.replicas.iter().all(|node| is_down(node) || lacks(*node));
+    if !is_out_of_reach || map.object(id).is_some() {
         return Err(Refusal::Invalid(format!(
             "partition {id} is sealed already. It can be given up only once every copy of it is gone"
         )));
@@ -75,6 +78,9 @@ fn assess_sealed(survey: &Survey, sealed: &Partition) -> Result<Vec<Risk>, Refus
         return Err(Refusal::Invalid(
             "giving up a sealed partition needs cluster version 3: run `tidelog upgrade`".into(),
         ));
+    }
+    if lost.is_empty() || !has_no_copy {
+        return Err(Refusal::not_yet_gone(id));
     }
     let lost = lost.into_iter().filter_map(|node| Some(map.member(*node)?.address.clone())).collect();
     let reported = sealed.ending.map(|ending| sealed.start..ending.offset);

@@ -228,7 +228,7 @@ impl Map {
         }
     }
 
-    pub(super) fn has_live_holder(&self, partition: &Partition) -> bool {
+    fn has_live_holder(&self, partition: &Partition) -> bool {
         let is_there =
             |id: &NodeId| !self.silent.contains(id) && self.node(*id).is_some_and(|it| !it.superseded);
         partition.replicas.iter().any(is_there)

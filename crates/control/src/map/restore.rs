@@ -4,8 +4,8 @@
 //! the lineage and loses its records, and so does all that follows it, so that each key keeps a prefix. Fresh
 //! partitions then open over the same hashes.
 //!
-//! The exception is a sealed partition that has lost every copy. The old cluster may have gone on past it for days, so it
-//! is given up alone, and leaves a gap.
+//! The old cluster may have gone on for days past a sealed partition that had lost every copy. So an operator may accept
+//! gaps: each sealed partition that the store lacks is then given up alone.
 //!
 //! The old cluster went on after its last catalogue, and may be running still. So offsets, ids, attempts and
 //! groups' fences all jump by [`JUMP`]: none is used twice, and old checkpoints stay valid.
@@ -41,6 +41,7 @@ impl Map {
         bootstrap: &Bootstrap,
         (commits, folders): (Commits, &[Folder]),
         at: Timestamp,
+        accepts_gaps: bool,
     ) -> (Self, Vec<Loss>) {
         let applied = &mut Applied::default();
         let (salvage, intents) = (Salvage::new(&self, folders), self.intents().cloned().collect::<Vec<_>>());
@@ -52,9 +53,11 @@ impl Map {
         let ends =
             self.partitions.values().map(|it| it.partition.ending.map_or(it.partition.start, |it| it.offset));
         let start = ends.max().unwrap_or(0).saturating_add(JUMP);
-        let (endings, losses) = self.keep_what_is_stored(&salvage, &intents);
+        let (endings, losses, gaps) = self.keep_what_is_stored(&salvage, &intents, accepts_gaps);
 
         self.forget_the_old_cluster(bootstrap);
+        // Only now has it the new cluster's version.
+        gaps.into_iter().for_each(|id| self.note_gap(id));
         self.inheritance =
             Inheritance { first_fence: self.inheritance.first_fence + JUMP, commits: commits.into() };
         let mut nodes = bootstrap.voters.iter().map(|voter| voter.id).cycle();
@@ -98,23 +101,17 @@ impl Map {
         }
     }
 
-    /// Empties the partitions that cannot be kept. Returns how each open one is to end.
+    /// Empties the partitions that cannot be kept. Returns how each open one is to end, and last those that leave gaps.
     fn keep_what_is_stored(
         &mut self,
         salvage: &Salvage<'_>,
         settled: &[Intent],
-    ) -> (Vec<(PartitionId, Ending)>, Vec<Loss>) {
+        accepts_gaps: bool,
+    ) -> (Vec<(PartitionId, Ending)>, Vec<Loss>, Vec<PartitionId>) {
         let (mut cut_short, mut endings, mut losses) = (BTreeSet::new(), Vec::new(), Vec::new());
         let open = self.all_open().map(|entry| entry.partition.id);
         let unpublished: BTreeMap<_, _> = (open.chain(settled.iter().flat_map(Intent::parents)))
             .map(|id| (id, salvage.completeness(id, self, settled)))
-            .collect();
-        let unarchived = self.partitions.values().filter(|entry| !entry.is_archived);
-        let beyond_hope: BTreeSet<_> = unarchived
-            .map(|entry| &entry.partition)
-            .filter(|it| !unpublished.contains_key(&it.id))
-            .filter(|it| salvage.has_logs() || !self.has_live_holder(it))
-            .map(|it| it.id)
             .collect();
         let mut gaps = Vec::new();
         for entry in self.partitions.values_mut().filter(|entry| !entry.is_archived) {
@@ -134,8 +131,9 @@ impl Map {
                 None => Completeness::MayBeShort,
             };
             let is_whole = completeness != Completeness::MayBeShort;
-            if !is_whole && short_parents == 0 && beyond_hope.contains(&id) {
-                marks::reached("a restore went past a partition that had lost every copy");
+            let may_leave_a_gap = accepts_gaps && short_parents == 0 && !unpublished.contains_key(&id);
+            if !is_whole && may_leave_a_gap {
+                marks::reached("a restore left a gap");
                 gaps.push(id);
             } else if !is_whole {
                 cut_short.insert(id);
@@ -158,8 +156,7 @@ impl Map {
                 None => endings.push((id, ending)),
             }
         }
-        gaps.into_iter().for_each(|id| self.note_gap(id));
-        (endings, losses)
+        (endings, losses, gaps)
     }
 
     fn forget_the_old_cluster(&mut self, bootstrap: &Bootstrap) {

@@ -99,11 +99,6 @@ impl<'a> Salvage<'a> {
         salvage
     }
 
-    /// Whether any folder has been salvaged. What none of them has is then not going to turn up.
-    pub fn has_logs(&self) -> bool {
-        self.current.iter().any(|folder| !folder.logs.is_empty())
-    }
-
     /// The logs of one partition that could be read, the best last. By Raft's order, that has all that any other
     /// knows to be committed.
     pub fn logs(&self, id: PartitionId) -> Vec<&'a Salvaged> {

@@ -110,6 +110,9 @@ pub enum Request {
     /// As [`Lineage`](Self::Lineage), but it leaves out all that was sealed from the first missing or damaged page of the map on,
     /// whatever its id. Ask it only after a refusal that [says to](Refusal::is_of_a_bad_page).
     EarlierLineage(Checkpoint, PartitionId),
+    /// As [`PrepareStore`](Self::PrepareStore), for a restore that keeps what follows a sealed partition which the store lacks.
+    /// From [`Version::SAFEGUARDS`](crate::Version::SAFEGUARDS) on.
+    PrepareStoreWithGaps(StorePlan),
 }
 
 /// One node's view of some of the cluster's nodes.
@@ -206,10 +209,22 @@ impl Bootstrap {
     }
 }
 
-/// Older clients could not decode a new kind of refusal, so these words tell it apart.
+/// Older clients could not decode a new kind of refusal, so these words tell them apart.
 const ONLY_EARLIER: &str = "only earlier history can be listed";
 
+const NOT_YET_GONE: &str = "its holders are down, but not yet for long enough";
+
 impl Refusal {
+    /// A sealed partition can be given up soon, unless a holder returns.
+    pub fn not_yet_gone(id: PartitionId) -> Self {
+        Self::Invalid(format!("partition {id} cannot be given up: {NOT_YET_GONE}"))
+    }
+
+    /// Whether it is [that](Self::not_yet_gone).
+    pub fn is_not_yet_gone(&self) -> bool {
+        matches!(self, Self::Invalid(why) if why.ends_with(NOT_YET_GONE))
+    }
+
     /// A listing needs this page of the map, which is missing or damaged. A cluster with its `safeguards` can list what comes before.
     pub fn bad_page(name: impl std::fmt::Display, has_safeguards: bool) -> Self {
         let words = if has_safeguards { ONLY_EARLIER } else { "some history cannot be listed" };

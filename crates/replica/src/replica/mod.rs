@@ -12,7 +12,9 @@ use std::time::Duration;
 use rand::Rng;
 use tidelog_consensus::{Committed, Group, Round, Surroundings, Trust};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::{Digest, Ending, HashRange, Instant, IntentId, LogId, Offset, PartitionId, codec};
+use tidelog_protocol::{
+    Digest, Ending, HashRange, Instant, Intent, IntentId, LogId, Offset, PartitionId, codec,
+};
 
 pub use self::serving::{Backlog, FULL_ENTRY_BYTES};
 use crate::appender::Appender;
@@ -120,6 +122,9 @@ impl Replica {
     ) {
         self.commit(around, effects);
         let gap = outlook.gaps.and_then(|gaps| Gap::before(&self.spec, gaps));
+        // A frozen partition cannot note it. So it must thaw before it sends its table for any later intent.
+        let may_see = |intent: &&Intent| gap.is_none() || self.frozen_by().is_none_or(|id| id == intent.id);
+        let outlook = Outlook { intent: outlook.intent.filter(may_see), ..outlook };
         let gap = gap.filter(|gap| self.state.has_yet_to_note(gap));
         self.lead.iter_mut().for_each(|lead| lead.is_noting_a_gap = gap.is_some());
         // Its children would inherit only some of its tables, or numbers that are lost.

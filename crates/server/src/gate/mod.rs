@@ -96,8 +96,9 @@ impl Gate {
         let (allowed, is_unchanged) = (bearer.screen(frame, &mut refusals), !bearer.has_changed_batches);
         refusals.iter().for_each(|refusal| net.send(conn, refusal));
         if let Some(ClientFrame::Call(call, request)) = &allowed
-            && let Request::Bootstrap(bootstrap) | Request::PrepareStore(StorePlan { bootstrap, .. }) =
-                request
+            && let Request::Bootstrap(bootstrap)
+            | Request::PrepareStore(StorePlan { bootstrap, .. })
+            | Request::PrepareStoreWithGaps(StorePlan { bootstrap, .. }) = request
             && self.node.map().bootstrap().is_none()
             && let Err(why) = self.node.may_found(now.instant, bootstrap, net)
         {

@@ -184,15 +184,16 @@ impl<'a> Bearer<'a> {
                 if may_write { Ok(()) } else { self.on_name(Right::Produce, None) }
             }
             // There is no map to go by. The gate asks the node whether there could be one.
-            Request::Bootstrap(_) | Request::PrepareStore(_)
+            Request::Bootstrap(_) | Request::PrepareStore(_) | Request::PrepareStoreWithGaps(_)
                 if self.map.bootstrap().is_none() && self.id == CredentialId::FIRST =>
             {
                 Ok(())
             }
             Request::Waits | Request::GiveUp(_) => self.on_name(Right::Admin, None),
-            Request::Admin(_) | Request::Bootstrap(_) | Request::PrepareStore(_) => {
-                self.on_name(Right::Admin, None)
-            }
+            Request::Admin(_)
+            | Request::Bootstrap(_)
+            | Request::PrepareStore(_)
+            | Request::PrepareStoreWithGaps(_) => self.on_name(Right::Admin, None),
         }
     }
 

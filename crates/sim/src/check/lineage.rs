@@ -206,6 +206,12 @@ impl Lineage {
         self.is_force_allowed && (self.map.is_condemned(id) || self.condemned.contains(&id))
     }
 
+    /// Whether it has been ended by force, or by a restore, with no records.
+    pub fn is_emptied(&self, id: PartitionId) -> bool {
+        let is_empty = |it: &Known| it.partition.ending.is_some_and(|end| end.offset == it.partition.start);
+        self.was_forced(id) && self.get(id).is_some_and(is_empty)
+    }
+
     /// Whether a partition may open only once a log has sealed its parents.
     pub fn awaits_seal(&self, partition: &Partition) -> bool {
         let follows_force = partition.parents.iter().all(|it| self.was_forced(*it) || self.has_expired(*it));

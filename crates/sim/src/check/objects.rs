@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tidelog_control::{Attempt, Map, MapPage, Pages, Standing, Unloaded};
-use tidelog_protocol::{ClusterId, Digest, NodeId, PartitionId};
+use tidelog_protocol::{ClusterId, Digest, PartitionId};
 use tidelog_tiering::{Catalogue, Name};
 
 use crate::objects::{Objects, Snapshot, State, at_once};
@@ -26,8 +26,6 @@ pub(crate) struct Stored {
     pages: BTreeMap<Attempt, Arc<MapPage>>,
     /// For each object with records that has been named, their digest.
     digests: BTreeMap<Name, Digest>,
-    /// The sealed partitions that have had neither an object nor a holder that reports.
-    pub stranded: BTreeSet<PartitionId>,
     /// For each restore that has led to this cluster, the uploads that the old one began too late for it.
     pub later_attempts: Vec<RangeInclusive<u64>>,
 }
@@ -115,11 +113,7 @@ impl Stored {
 
     /// Notes what a map names, even if another cluster has the store by now.
     fn note_objects(&mut self, map: &Map) {
-        let is_gone = |id: &NodeId| map.silent().contains(id) || map.node(*id).is_none_or(|it| it.superseded);
         for (_, id) in map.unarchived() {
-            if let (Standing::Sealed(partition), None) = (map.standing(id), map.object(id)) {
-                self.stranded.extend(partition.replicas.iter().all(is_gone).then_some(id));
-            }
             if let (Standing::Sealed(partition), Some(object)) = (map.standing(id), map.object(id))
                 && let Some(ending) = partition.ending.filter(|it| it.bytes > 0)
             {

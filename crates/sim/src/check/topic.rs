@@ -6,10 +6,12 @@
 //!   sender is excused.
 //! - Offsets jump only at a forced seal or a restore, and only retention moves a slot's start.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_client::{Found, Mark};
-use tidelog_protocol::{FastMap, Instant, Offset, Partition, SavedRecord, Slots, Stream, Timestamp};
+use tidelog_protocol::{
+    FastMap, Instant, Offset, Partition, PartitionId, SavedRecord, Slots, Stream, Timestamp,
+};
 
 use super::{Checker, Fate};
 use crate::{Checked, Host, broken, require};
@@ -23,6 +25,8 @@ pub(crate) struct Topic {
     pub stream: Option<Stream>,
     /// Otherwise it has too few producers for a node to refuse one.
     pub may_be_short_of_memory: bool,
+    /// The partitions of a restored map at which no operator has accepted a gap.
+    pub without_gaps: BTreeSet<PartitionId>,
     batches: Vec<Batch>,
     /// By slot and slot offset.
     records: BTreeMap<(u32, u64), Stored>,
@@ -113,7 +117,7 @@ impl Topic {
 
     /// Whether any record is known to be at two offsets.
     pub fn has_a_batch_twice(&self) -> bool {
-        let mut seen = std::collections::BTreeSet::new();
+        let mut seen = BTreeSet::new();
         !self.records.values().all(|record| seen.insert((record.batch, record.index)))
     }
 
@@ -223,14 +227,16 @@ impl Checker {
 
     /// Or it is the first record after a sealed partition that was given up alone.
     fn is_gap(&self, slot: u32, from: u64, to: u64) -> bool {
-        let is_emptied = |it: &Partition| {
-            self.lineage.was_forced(it.id) && it.ending.is_some_and(|end| end.offset == it.start)
+        let is_given_up = |it: &Partition| {
+            self.lineage.is_emptied(it.id)
+                && it.range.overlaps(self.topic.slots().range(slot))
+                && !self.topic.without_gaps.contains(&it.id)
         };
         let follows_a_gap = |it: &&Partition| {
             let mut parents = it.parents.iter().filter_map(|id| self.lineage.get(*id));
-            !is_emptied(it)
+            !self.lineage.is_emptied(it.id)
                 && self.lineage.awaits_seal(it)
-                && parents.any(|parent| is_emptied(&parent.partition))
+                && parents.any(|parent| is_given_up(&parent.partition))
         };
         self.chain_of(slot).map(|it| &it.partition).filter(follows_a_gap).any(|child| {
             let mut around = self.topic.records.range((slot, from.saturating_sub(1))..=(slot, to));

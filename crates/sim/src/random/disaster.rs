@@ -36,7 +36,10 @@ pub(super) fn strike(
         old.nodes().try_for_each(|node| old.start(node))?;
     }
     old.store_service().into_iter().for_each(|service| old.set_store(service));
-    let mut heir = old.restore_beside(random.one_of([1, 3, 3, 5]))?;
+    let nodes = random.one_of([1, 3, 3, 5]);
+    // It draws no number, so that each seed's storm stays as it was.
+    let accepts_gaps = old.checker.lineage.iter().count().is_multiple_of(3);
+    let mut heir = old.restore_beside_with(nodes, |heir| _ = accepts_gaps.then(|| heir.accept_gaps()))?;
     let ends_at = heir.now() + random.up_to(secs(5));
     while !is_salvaged && heir.now() < ends_at {
         heir.step(workload.next_at().max(heir.now()).min(ends_at))?;

@@ -52,6 +52,8 @@ pub struct World {
     pub(crate) objects: ObjectStore,
     /// The cluster that this one was restored from, which goes on running beside it.
     pub(crate) predecessor: Option<Box<World>>,
+    /// Whether the restore from that one may leave gaps.
+    accepts_gaps: bool,
     /// Some machine has been given a disk from a backup.
     has_old_disk: bool,
     /// The incarnations that the operator has given up.
@@ -86,6 +88,7 @@ impl World {
             net,
             objects,
             predecessor: None,
+            accepts_gaps: false,
             has_old_disk: false,
             given_up: Vec::new(),
             turns,

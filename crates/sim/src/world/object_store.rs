@@ -144,8 +144,9 @@ impl World {
     /// Has the node that the operator is connected to claim the store.
     pub(super) fn claim_store(&mut self, bootstrap: &Bootstrap) -> Checked {
         let plan = StorePlan { url: URL.into(), bootstrap: bootstrap.clone(), claim: true };
+        let request = if self.accepts_gaps { Request::PrepareStoreWithGaps } else { Request::PrepareStore };
         for _ in 0..CLAIM_TRIES {
-            if let Ok(Response::PrepareStore(restored)) = self.ask(Request::PrepareStore(plan.clone()))? {
+            if let Ok(Response::PrepareStore(restored)) = self.ask(request(plan.clone()))? {
                 return restored.map_or(Ok(()), |restored| self.on_restored(restored));
             }
         }

@@ -11,7 +11,7 @@ use tidelog_client::machine::PoolOptions;
 use tidelog_node::{Salvage, SalvageError};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::{AdminChange, Request, Restored, StorePlan};
-use tidelog_protocol::{Checkpoint, HashRange, Instant, PartitionId, Stream};
+use tidelog_protocol::{Checkpoint, HashRange, Instant, PartitionId, Stream, Versions};
 use tidelog_storage::MemoryDisk;
 use tidelog_tiering::{Bucket, Catalogue};
 
@@ -91,6 +91,16 @@ impl World {
         prepare(&mut heir);
         heir.bootstrap(nodes, nodes.min(3))?;
         Ok(heir)
+    }
+
+    /// Gives the nodes that have yet to start another build.
+    pub fn install(&mut self, build: Versions) {
+        self.setup.config.storage.versions = build;
+    }
+
+    /// The operator who restores this cluster says `--accept-gaps`.
+    pub fn accept_gaps(&mut self) {
+        self.accepts_gaps = true;
     }
 
     /// What the last restore said.
@@ -177,6 +187,10 @@ impl World {
             checker.history.start(Instant(0), producer, write.reading, None);
         }
         checker.topic = self.predecessor.as_ref().map(|old| old.checker.topic.restored()).unwrap_or_default();
+        let may_be_a_gap =
+            |id: &PartitionId| self.accepts_gaps || old_lineage.is_some_and(|old| old.was_forced(*id));
+        let sealed = checker.lineage.iter().map(|it| &it.partition).filter(|it| it.ending.is_some());
+        checker.topic.without_gaps = sealed.map(|it| it.id).filter(|id| !may_be_a_gap(id)).collect();
         checker.inherited = Some((checker.history.next_id(), restored));
         Ok(())
     }
@@ -250,12 +264,11 @@ impl World {
                 );
                 continue;
             }
-            // Only a sealed partition that has lost every copy may leave a gap.
+            // A gap needs the operator's word. It is of a whole sealed partition, and is listed like any loss.
             let was_sealed =
                 old.checker.lineage.get(place.partition).is_some_and(|it| it.partition.ending.is_some());
-            let is_lost_for_good = old.checker.stored.stranded.contains(&place.partition)
-                || was_sealed && restored.salvaged_nodes > 0;
-            broken_off.extend((!is_lost_for_good).then_some(van));
+            let is_emptied = self.checker.lineage.is_emptied(place.partition);
+            broken_off.extend((!(self.accepts_gaps && was_sealed && is_emptied)).then_some(van));
             let has_expired = old.checker.lineage.has_expired(place.partition);
             require!(Saved, has_expired || !due(place.partition), "{id} was at {place}, and is not restored");
             let losses = restored.losses.iter().filter(|loss| loss.stream == stream.name);

@@ -22,7 +22,7 @@ fn seal_and_lose(s: &mut Stage, id: PartitionId) -> (usize, PartitionId) {
 }
 
 /// The old producer would send to the partition that was given up, and be left in doubt.
-fn write_anew(s: &mut Stage, lost: usize) {
+pub fn write_anew(s: &mut Stage, lost: usize) {
     let alive = s.cast_one(s.nodes().filter(|node| *node != lost));
     s.write_through(alive);
 }
@@ -112,7 +112,7 @@ fn the_status_says_how_to_get_archiving_past_a_partition_that_is_lost() {
 }
 
 /// The store is down while P1 is sealed and lost. A van's numbers 0 to 2 are in it, and 3 and 4 in the child that this gives.
-fn lose_p1_and_go_on(s: &mut Stage) -> (usize, PartitionId) {
+pub fn lose_p1_and_go_on(s: &mut Stage) -> (usize, PartitionId) {
     s.set_store(Service::DOWN);
     (0..3).for_each(|key_seq| _ = s.save(numbered(1, key_seq)));
     let (holder, child) = seal_and_lose(s, P1);
@@ -127,14 +127,14 @@ fn lose_p1_and_go_on(s: &mut Stage) -> (usize, PartitionId) {
     (holder, child)
 }
 
-fn restore_without(s: &mut Stage, lost: usize, is_salvaged: bool) {
+fn restore_without(s: &mut Stage, lost: usize, is_salvaged: bool, accepts_gaps: bool) {
     let others = Vec::from_iter(s.nodes().filter(|node| *node != lost));
     others.iter().for_each(|node| s.cut_power(*node));
     others.iter().filter(|_| is_salvaged).for_each(|node| s.salvage(*node).unwrap());
-    s.restore_beside(3);
+    s.restore_beside_with(3, |new| _ = accepts_gaps.then(|| new.accept_gaps()));
 }
 
-fn sole_copies() -> Scenario {
+pub fn sole_copies() -> Scenario {
     archiving(5, 1).with_stream(|it| it.replicas = 1).losing_records()
 }
 
@@ -143,10 +143,25 @@ fn a_restore_keeps_what_follows_a_partition_that_had_lost_every_copy() {
     for is_salvaged in [false, true] {
         sole_copies().variant(format!("salvaged: {is_salvaged}")).play(|s| {
             let (holder, child) = lose_p1_and_go_on(s);
-            restore_without(s, holder, is_salvaged);
+            restore_without(s, holder, is_salvaged, true);
             let is_told = s.restored().unwrap().losses.iter().any(|it| it.from == 0 && !it.has_majority);
             s.expect(Promise::Saved, is_told, "it does not say what is lost");
             s.review_restore(|id| id == child);
+        });
+    }
+}
+
+/// Its holder may only be restarting, and nobody has accepted a gap.
+#[test]
+fn a_restore_keeps_a_prefix_though_a_partition_seems_to_have_lost_every_copy() {
+    for is_salvaged in [false, true] {
+        sole_copies().variant(format!("salvaged: {is_salvaged}")).play(|s| {
+            let (holder, child) = lose_p1_and_go_on(s);
+            let object = s.object_of(child).unwrap();
+            restore_without(s, holder, is_salvaged, false);
+            s.review_restore(|_| false);
+            s.expect(Promise::Order, s.object_of(child).is_none(), "it follows a gap");
+            s.expect(Promise::Saved, s.objects_in("data/").contains(&object), "its object is deleted");
         });
     }
 }
@@ -162,7 +177,7 @@ fn after_a_restore_no_number_in_a_gap_is_called_saved_and_none_is_stored_twice()
                 force(s, P1);
                 s.wait(secs(2));
             }
-            restore_without(s, holder, is_salvaged);
+            restore_without(s, holder, is_salvaged, !is_given_up);
             if is_given_up {
                 s.nodes().for_each(|node| s.cut_power(node));
                 s.restore_beside(3);
@@ -215,7 +230,7 @@ fn a_restore_keeps_what_follows_a_partition_that_has_just_been_given_up() {
         s.wait(secs(2));
         s.assume(s.object_of(P1).is_none());
         s.set_store(Service::GOOD);
-        restore_without(s, holder, false);
+        restore_without(s, holder, false, false);
         s.expect(Promise::Saved, s.object_of(child).is_some(), "the child is emptied");
     });
 }
@@ -258,7 +273,7 @@ fn a_restored_topic_goes_on_past_a_partition_that_had_lost_every_copy() {
             let is_uploaded = s.comes_true(secs(30), |world| world.object_of(child).is_some());
             s.assume(is_uploaded);
             s.wait(secs(2));
-            restore_without(s, holder, is_salvaged);
+            restore_without(s, holder, is_salvaged, true);
             s.expect(Promise::Saved, s.object_of(child).is_some(), "the child is emptied");
             s.review_restore(|_| false);
         });

@@ -32,13 +32,17 @@ pub struct Store {
     /// Take over the streams and history in this object store. Switch the old cluster off first
     #[arg(long, value_name = "URL", value_parser = units::store_url, conflicts_with = "object_store")]
     restore: Option<String>,
+    /// Keep what follows a sealed partition that the store lacks. Its keys get a gap, which readers pass without a word
+    #[arg(long, requires = "restore")]
+    accept_gaps: bool,
 }
 
 impl Store {
     /// The same, as flags for `tidelog init`.
     pub fn flags(self) -> Vec<String> {
         let flags = [("--object-store", self.object_store), ("--restore", self.restore)];
-        flags.into_iter().filter_map(|(flag, url)| Some([flag.into(), url?])).flatten().collect()
+        let flags = flags.into_iter().filter_map(|(flag, url)| Some([flag.into(), url?])).flatten();
+        flags.chain(self.accept_gaps.then(|| "--accept-gaps".into())).collect()
     }
 }
 
@@ -51,6 +55,7 @@ pub async fn run(Args { store, take_over_store, session }: Args) -> Result<()> {
     }
     let (bootstrap, restored) = match (&store.object_store, &store.restore) {
         (Some(url), _) => (admin.init_with_store(url).await?, None),
+        (_, Some(url)) if store.accept_gaps => admin.restore_with_gaps(url).await?,
         (_, Some(url)) => admin.restore(url).await?,
         (None, None) => (admin.init().await?, None),
     };
@@ -109,8 +114,8 @@ fn print_for_people(Restored { cluster, catalogued_at, salvaged_nodes, losses }:
     losses.sort_by_key(|it| (&it.stream, it.range));
     let (unlikely, certain): (Vec<_>, Vec<_>) = losses.into_iter().partition(|it| it.has_majority);
     print_losses(
-        "A sealed partition that had lost every copy leaves a gap, and later ones are kept: `tidelog stream describe --lineage` \
-         shows which have no records.\nAny records that these hashes had from these offsets on may be lost:",
+        "`tidelog stream describe --lineage` shows which partitions have no records now. Any objects of theirs stay, for \
+         `tidelog dump`.\nAny records that these hashes had from these offsets on may be lost:",
         &certain,
     )?;
     print_losses(

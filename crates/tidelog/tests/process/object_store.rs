@@ -254,3 +254,48 @@ fn dump_reads_an_object_that_no_cluster_serves() {
         tidelog(&format!("dump {}", copy.display())).fails(1, words);
     }
 }
+
+#[test]
+fn a_partition_whose_holder_has_just_died_is_given_up_or_restored_past() {
+    for is_given_up in [true, false] {
+        let (mut cluster, store) = archiving(3, "--replicas 1");
+        let (doomed, holder) = cluster.led(0);
+        let id = &doomed["id"];
+        let away = store.with_extension("away");
+        fs::rename(&store, &away).unwrap();
+        fs::write(&store, "").unwrap();
+        cluster.save_numbers(0..100);
+        eventually("its holder has no open partition", || {
+            let mut ours = cluster.open();
+            ours.retain(|it| cluster.nodes_named(&it["replicas"]) == [holder]);
+            ours.iter().for_each(|it| _ = cluster.reshard(&format!("roll s {}", it["id"])));
+            ours.is_empty().then_some(())
+        });
+        cluster.kill(holder).unwrap();
+        fs::remove_file(&store).unwrap();
+        fs::rename(&away, &store).unwrap();
+        if is_given_up {
+            let said = eventually("the holder is seen to be down", || {
+                let ran = cluster.tidelog(&format!("partition force-seal s {id} --accept-loss --json")).run();
+                ran.json().pop()
+            });
+            assert_eq!(said["outcome"], "done");
+            continue;
+        }
+        cluster.save_numbers(100..200);
+        for node in (0..3).filter(|node| *node != holder) {
+            cluster.kill(node).unwrap();
+        }
+        for node in (0..3).filter(|node| *node != holder) {
+            tidelog(&format!("salvage {}", cluster.nodes()[node].dir.display())).succeeds();
+        }
+        let mut heir = TestCluster::planned(3);
+        heir.up_with(&["--restore".into(), format!("file://{}", store.display()), "--accept-gaps".into()])
+            .unwrap();
+        let (kept, _) = heir.read_numbers(None);
+        assert!(
+            !(0..100).all(|it| kept.contains(&it)) && (100..200).all(|it| kept.contains(&it)),
+            "{kept:?}"
+        );
+    }
+}

@@ -1,12 +1,19 @@
 //! `tidelog partition force-seal`
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, bail};
 use serde_json::{Value, json};
+use tidelog_client::{Admin, Error};
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::wire::Risk;
 
 use crate::output;
 use crate::session::Session;
+
+/// Enough for holders that are down to count as gone, even if a new controller begins to count again.
+const PATIENCE: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 const CONSEQUENCES: &str = "\
 Records that only the lost replicas hold will be gone for good, even if they were acknowledged or read.
@@ -19,7 +26,7 @@ one on each line, and logs how many. `tidelog produce --json` reads that file, b
 
 pub async fn run(session: &Session, stream: &str, id: PartitionId, accept_loss: bool) -> Result<()> {
     let admin = session.admin()?;
-    let risks = admin.assess_force_seal(stream, id).await?;
+    let risks = assess(&admin, stream, id).await?;
     risks.iter().for_each(|risk| output::note(explain(risk)));
     output::note(CONSEQUENCES);
     let at_risk: Vec<_> = risks.iter().map(to_json).collect();
@@ -36,6 +43,22 @@ pub async fn run(session: &Session, stream: &str, id: PartitionId, accept_loss: 
         format!("Done.{opened} `tidelog stream describe {stream} --lineage` shows what was kept.");
     output::note(SET_ASIDE);
     session.answer(json!({"outcome": "done", "children": children, "at_risk": at_risk}), for_people)
+}
+
+/// Waits to see whether a sealed partition's holders stay away. Were they taken to be gone at once, a restart could lose it.
+async fn assess(admin: &Admin, stream: &str, id: PartitionId) -> Result<Vec<Risk>, Error> {
+    let (deadline, mut is_told) = (Instant::now() + PATIENCE, false);
+    loop {
+        match admin.assess_force_seal(stream, id).await {
+            Err(Error::Refused(why)) if why.is_not_yet_gone() && Instant::now() < deadline => {
+                if !std::mem::replace(&mut is_told, true) {
+                    output::note(format_args!("Waiting to see whether a holder of partition {id} returns."));
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            answer => return answer,
+        }
+    }
 }
 
 fn explain(Risk { partition, range, lost, survivors, reported }: &Risk) -> String {

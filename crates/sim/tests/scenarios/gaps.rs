@@ -1,0 +1,183 @@
+//! Only an operator's word leaves a gap in a key's history, and the partitions after it go on soundly.
+
+use tidelog_protocol::wire::AdminChange;
+use tidelog_protocol::{PartitionId, StreamSettings, Versions};
+use tidelog_sim::{Sending, Service};
+
+use crate::forced_seals::force;
+use crate::given_up_history::{lose_p1_and_go_on, sole_copies, write_anew};
+use crate::heirs::{expect_outcome, numbered};
+use crate::script::*;
+use crate::topics::LOSSY;
+
+/// Nothing says that the holder's folder is lost. With a prefix, a van can send all the rest again.
+#[test]
+fn a_salvage_of_a_minority_keeps_a_prefix() {
+    sole_copies().play(|s| {
+        s.save(numbered(1, 0));
+        s.set_store(Service::DOWN);
+        let [holder] = s.members(P1);
+        let child = s.rolled(P1);
+        let [other] = s.members(child);
+        s.assume(other != holder);
+        s.save(numbered(1, 1));
+        s.rolled(child);
+        s.wait(secs(1));
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.salvage(other).unwrap();
+        s.restore_beside(3);
+        s.expect(Promise::Order, s.object_of(child).is_none(), "it follows a gap");
+        s.write_through(0);
+        (0..2).for_each(|key_seq| expect_outcome(s, numbered(1, key_seq), "stored"));
+    });
+}
+
+/// The old map has nowhere to note the gap, and the new cluster reads the salvaged tables all the same.
+#[test]
+fn no_number_in_a_gap_is_called_saved_after_the_restore_of_an_older_cluster() {
+    sole_copies().with_nodes(|node| node.storage.versions = Versions::OF_THE_LAST_RELEASE).play(|s| {
+        let (holder, _) = lose_p1_and_go_on(s);
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.nodes().filter(|node| *node != holder).for_each(|node| s.salvage(node).unwrap());
+        s.restore_beside_with(3, |new| {
+            new.install(Versions::OF_THIS_BUILD);
+            new.accept_gaps();
+        });
+        s.write_through(0);
+        for (key_seq, outcome) in [(1, "unknown"), (4, "unknown"), (5, "stored")] {
+            expect_outcome(s, numbered(1, key_seq), outcome);
+        }
+    });
+}
+
+/// P1 has one replica, and its descendants three. It is sealed, and its holder is gone. Gives the partition that is open.
+fn lose_p1(s: &mut Stage) -> PartitionId {
+    let ([holder], stream) = (s.members(P1), s.map().stream_named(STREAM).unwrap().clone());
+    s.administer(AdminChange::ConfigureStream(
+        STREAM.into(),
+        StreamSettings { replicas: 3, ..stream.settings },
+    ));
+    s.rolled(P1);
+    // Before any other node has a copy.
+    s.cut_power(holder);
+    write_anew(s, holder);
+    s.wait(secs(20));
+    s.map().open_partitions(stream.id).next().unwrap().id
+}
+
+fn with_one_copy_of_p1(nodes: usize) -> Scenario {
+    Scenario::of(nodes, 1).with_stream(|it| it.replicas = 1).losing_records()
+}
+
+#[test]
+fn a_batch_that_was_stored_after_a_gap_is_known_after_a_forced_seal() {
+    with_one_copy_of_p1(9).with_slots(1).play(|s| {
+        let child = lose_p1(s);
+        force(s, P1);
+        let ([_, a, b], voters) = (s.members(child), s.members::<3>(METADATA));
+        s.assume(voters.iter().filter(|it| [a, b].contains(it) || !s.is_running(**it)).count() <= 1);
+        let producer = s.add_idempotent_producer(Sending { loss: 0.0, timeout: secs(60), ..LOSSY });
+        s.save_in_every_slot();
+        let nodes: Vec<_> = s.nodes().map(Host::Node).collect();
+        s.cut_one_way(&nodes, &[producer]);
+        s.wait(ms(300));
+        s.pause(producer);
+        s.wait(secs(1));
+        [a, b].into_iter().for_each(|node| s.cut_power(node));
+        force(s, child);
+        s.reconnect_all();
+        s.resume(producer);
+        s.save_in_every_slot();
+        s.add_slot_consumer(64 << 10, false);
+        s.wait(secs(5));
+        s.expect(Promise::Resent, !s.has_a_batch_twice(), "a batch is stored twice");
+    });
+}
+
+const VANS: u32 = 40;
+
+/// Every van has its first number in P1, whose holder is gone. Gives the two halves that are open.
+fn lose_p1_and_split(s: &mut Stage) -> [PartitionId; 2] {
+    (0..VANS).for_each(|van| _ = s.save(numbered(van, 0)));
+    let child = lose_p1(s);
+    let split = s.split(child);
+    s.succeeds(&split);
+    [0, 1].map(|side| split.0.children[side].id)
+}
+
+fn expect_the_gap_to_be_known(s: &mut Stage) {
+    for van in 0..VANS {
+        expect_outcome(s, numbered(van, 0), "unknown");
+        expect_outcome(s, numbered(van, 1), "stored");
+    }
+}
+
+fn in_small_pieces() -> Scenario {
+    with_one_copy_of_p1(9).with_nodes(|node| node.tuning.piece_bytes = 256)
+}
+
+#[test]
+fn a_gap_is_known_whichever_step_a_merge_is_at() {
+    for step in Step::ALL.into_iter().filter(|step| *step <= Step::Published) {
+        in_small_pieces().variant(format!("{step:?}")).play(|s| {
+            let [left, right] = lose_p1_and_split(s);
+            let merge = s.merge(left, right);
+            s.reach(&merge, step);
+            let since = s.now();
+            s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+            s.succeeds(&merge);
+            s.wait(ms(100));
+            s.save(Van(VANS));
+            s.expect(Promise::Majority, s.now() - since < secs(1), "writes have stalled");
+            expect_the_gap_to_be_known(s);
+        });
+    }
+}
+
+/// It hears all at once that one merge was rolled back, that there is a gap, and that another merge has begun.
+#[test]
+fn a_parent_that_is_frozen_for_an_old_merge_notes_a_gap_before_it_sends_its_table() {
+    in_small_pieces().play(|s| {
+        let [left, right] = lose_p1_and_split(s);
+        let (coordinator, participant) = (s.leader(left), s.leader(right));
+        s.assume(participant != coordinator && s.replicas_of(METADATA).all(|(node, _)| node != participant));
+        let signals = s.hold(signals!(Frozen | Decided));
+        let first = s.merge(left, right);
+        s.reach(&first, Step::Frozen);
+        let news = s.hold(map_news().to(participant));
+        s.rolls_back(&first);
+        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        let second = s.merge(left, right);
+        s.wait(ms(200));
+        s.lift(news);
+        s.until("it has the news", |world| {
+            world.map_on(participant).unwrap().intent_of(right) == Some(&second.0)
+        });
+        s.lift(signals);
+        s.succeeds(&second);
+        expect_the_gap_to_be_known(s);
+    });
+}
+
+/// The command line waits on this answer alone.
+#[test]
+fn a_partition_whose_holder_has_just_gone_down_cannot_be_given_up_yet() {
+    with_one_copy_of_p1(5).play(|s| {
+        s.save(Van(1));
+        let [holder] = s.members(P1);
+        s.rolled(P1);
+        s.finalized(P1);
+        for is_down in [false, true] {
+            if is_down {
+                s.cut_power(holder);
+                s.wait(secs(5));
+            }
+            let call = s.change(AdminChange::ForceSeal(STREAM.into(), P1));
+            s.until("it is answered", |world| world.reply(call).is_some());
+            let answer = s.reply(call).unwrap();
+            let is_right = answer.as_ref().is_err_and(|why| why.is_not_yet_gone() == is_down);
+            s.expect(Promise::Saved, is_right, format_args!("the answer is {answer:?}"));
+        }
+        s.start(holder);
+    });
+}
