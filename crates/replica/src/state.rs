@@ -265,6 +265,11 @@ impl State {
         spec.heir.is_some() && !self.inherited.contains_key(&ANCESTORS)
     }
 
+    /// Whether it can say which [strays](SlotTable::strays) it has. Part of a table is fenced too, and lacks some.
+    pub fn may_list_strays(&self, spec: &Spec) -> bool {
+        self.slots.is_fenced() && self.phase != Phase::Reserved && !self.is_adopting(spec)
+    }
+
     /// Its tables must not change once it has stopped.
     pub fn has_yet_to_note(&self, gap: &Gap) -> bool {
         self.phase == Phase::Open && !self.inherited.contains_key(&gap.source())

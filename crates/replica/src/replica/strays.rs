@@ -21,7 +21,7 @@ impl Replica {
         let takes_writes = self.takes_writes();
         let Self { spec, state, lead: Some(lead), .. } = self else { return };
         let (Some(slots), claims) = (spec.hash.slots(), &mut lead.appender.stamper.claims) else { return };
-        if !lead.askers.is_empty() && state.slots.is_fenced() {
+        if !lead.askers.is_empty() && state.may_list_strays(spec) {
             for (asker, range) in std::mem::take(&mut lead.askers) {
                 effects.push(Effect::Signal(
                     asker,

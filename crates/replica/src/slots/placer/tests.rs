@@ -1,11 +1,13 @@
 use tidelog_protocol::wire::{AckStatus, Batch, ClaimStep, Tag};
 use tidelog_protocol::{
-    HashFunction, HashRange, PartitionId, Partitioner, ProducerId, Record, Slots, StreamId, codec,
+    HashFunction, HashRange, PartitionId, Partitioner, ProducerId, RangeMap, Record, Slots, StreamId, codec,
 };
 
 use super::{Change, Side};
-use crate::Spec;
+use crate::legacy::{Legacy, Tables};
 use crate::slots::{Drafting, SlotTable, Stamper};
+use crate::state::State;
+use crate::{Heir, Spec};
 
 /// The only partition of a topic. It has a new leader for each entry, which starts from a snapshot.
 struct Partition {
@@ -15,6 +17,19 @@ struct Partition {
 
 fn slots() -> Slots {
     Slots::new(Slots::MAX / 4, Partitioner::Murmur2).unwrap()
+}
+
+fn spec() -> Spec {
+    Spec {
+        id: PartitionId(1),
+        stream: StreamId(1),
+        range: HashRange::ALL,
+        hash: HashFunction::Slots(slots()),
+        replicas: Vec::new(),
+        opens_at: Some(0),
+        forgotten_producers: RangeMap::filled(0),
+        heir: None,
+    }
 }
 
 fn batch(records: &[u8]) -> Batch<'_> {
@@ -58,17 +73,7 @@ impl Partition {
 
     /// The offset in its ack, if that covers a number.
     fn place(&mut self, batch: Batch<'_>) -> Result<Option<u64>, AckStatus> {
-        let spec = Spec {
-            id: batch.partition,
-            stream: batch.stream,
-            range: HashRange::ALL,
-            hash: HashFunction::Slots(slots()),
-            replicas: Vec::new(),
-            opens_at: Some(0),
-            forgotten_producers: tidelog_protocol::RangeMap::filled(0),
-            heir: None,
-        };
-        match self.entry(|it, table, drafting| it.place(&batch, (&spec, table), drafting))?.status {
+        match self.entry(|it, table, drafting| it.place(&batch, (&spec(), table), drafting))?.status {
             AckStatus::Committed { first_seq, next_seq, first_offset, .. } => {
                 Ok((next_seq > first_seq).then_some(first_offset))
             }
@@ -206,4 +211,35 @@ fn known_issue_kafkas_producers_may_place_new_keys_beside_any_number_of_native_o
     let new = vans.pop().unwrap();
     vans.iter().for_each(|van| partition.write_native(van).unwrap());
     assert!(partition.claim_key(&new, ClaimStep::Take).is_ok(), "a key that nobody has is refused");
+}
+
+/// The older ancestor's table comes first, and fences every slot.
+#[test]
+fn an_heir_lists_its_strays_only_once_it_has_all_its_tables() {
+    let (mut older, mut newer, van) = (partition(true), partition(true), &vans(1)[0]);
+    older.claim(ClaimStep::Take).unwrap();
+    newer.put_unclaimed(van, 0).unwrap();
+    let tables = [newer, older].map(|it| {
+        let mut state = State::new(&spec());
+        state.slots = it.table;
+        Tables { range: HashRange::ALL, overcounted: RangeMap::default(), bytes: state.take_tables() }
+    });
+    let spec = Spec { heir: Some(Heir { may_follow_a_loss: true }), ..spec() };
+    let (mut heir, mut legacy) = (State::new(&spec), Legacy::new(&spec, tables.into(), 1 << 10));
+    let mut lists = Vec::new();
+    while let Some(piece) = legacy.next(&spec, 1 << 10) {
+        heir.apply(Default::default(), piece, &[]);
+        lists.extend(heir.may_list_strays(&spec).then(|| heir.slots.strays(HashRange::ALL)));
+    }
+    assert_eq!(lists, [Some(vec![slots().place(0, van.as_bytes())])]);
+}
+
+/// A claimed stray may land in its parent after the first piece has left.
+#[test]
+fn a_child_lists_no_strays_before_it_opens() {
+    let (mut parent, spec) = (partition(true), Spec { opens_at: None, ..spec() });
+    parent.gather();
+    let mut child = State::new(&spec);
+    child.slots.inherit(&parent.table.rows_for(0..u32::MAX, 0..0));
+    assert!(!child.may_list_strays(&spec));
 }
