@@ -27,6 +27,8 @@ pub(crate) struct Topic {
     pub may_be_short_of_memory: bool,
     /// The partitions of a restored map at which no operator has accepted a gap.
     pub without_gaps: BTreeSet<PartitionId>,
+    /// It was made before the cluster had its safeguards.
+    pub is_old: bool,
     batches: Vec<Batch>,
     /// By slot and slot offset.
     records: BTreeMap<(u32, u64), Stored>,

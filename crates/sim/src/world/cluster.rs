@@ -279,9 +279,14 @@ impl World {
         };
         // Only an operator can deal with records that are set aside.
         let warnings = status.warnings.into_iter().filter(|warning| !warning.contains("set-aside-"));
-        // Nor does the simulator's operator read the topic after an upgrade.
-        let all = status.problems.into_iter().chain(warnings);
-        Ok(all.filter(|it| !it.starts_with("an old key of topic")).collect())
+        let all: Vec<_> = status.problems.into_iter().chain(warnings).collect();
+        // The operator finishes the upgrade. No key here is written by both kinds of producer, so it has none to claim.
+        if let Some(topic) = self.checker.topic.stream.as_ref().filter(|_| self.checker.topic.is_old)
+            && all.iter().any(|it| it.starts_with("an old key of topic"))
+        {
+            self.change(AdminChange::OldKeysClaimed(topic.id));
+        }
+        Ok(all)
     }
 
     /// Every stream but the topic, which has checks of its own.
