@@ -12,6 +12,7 @@ use super::sizing;
 use super::soundness::{Evidence, flaw_of_node};
 use super::survey::Survey;
 use super::voters;
+use crate::map::OldKeys;
 use crate::{Map, NodeInfo};
 
 /// The most problems that a status lists.
@@ -34,7 +35,7 @@ pub(super) fn cluster(survey: &Survey, census: &Census, deadline: Instant) -> Op
 
     let (warnings, leader) = (archiving::warnings(survey), address(map, liveness.me));
     let mut status = ClusterStatus { problems: abridged(problems), warnings, leader, ..outline(map) };
-    status.warnings.extend(abridged(unread_topics(map).filter(|_| is_restored(map)).collect()));
+    status.warnings.extend(abridged(unread_topics(map, true).collect()));
     if let Some(voters) = liveness.voters(now, map, LogId::Metadata) {
         status.voters = voters.iter().filter_map(|id| address(map, *id)).collect();
     }
@@ -145,23 +146,21 @@ pub(super) fn problems(survey: &Survey, census: &Census) -> Vec<String> {
         }
     }
     problems.extend(census.problems(survey));
-    problems.extend(unread_topics(map).filter(|_| !is_restored(map)));
+    problems.extend(unread_topics(map, false));
     problems
 }
 
-fn unread_topics(map: &Map) -> impl Iterator<Item = String> {
-    map.unread_topics().map(|topic| {
+/// After a forced seal or a restore they are only warned of, since whatever waits for health then knows of no upgrade.
+fn unread_topics(map: &Map, after_a_disaster: bool) -> impl Iterator<Item = String> {
+    let is_restored = map.bootstrap().is_some_and(|it| it.restore_from.is_some());
+    let is_wanted = move |keys| (is_restored || keys == OldKeys::MayBeLost) == after_a_disaster;
+    map.unread_topics().filter(move |(_, keys)| is_wanted(*keys)).map(|(topic, _)| {
         format!(
             "an old key of topic `{}` can be put in a second slot until `tidelog upgrade --to {}` has been run to its end",
             topic.name,
             Version::SAFEGUARDS
         )
     })
-}
-
-/// Its unread topics are only warned of, since whatever waits for a restore to be healthy knows of no upgrade.
-fn is_restored(map: &Map) -> bool {
-    map.bootstrap().is_some_and(|it| it.restore_from.is_some())
 }
 
 fn node_problem(survey: &Survey, node: &NodeInfo) -> Option<String> {

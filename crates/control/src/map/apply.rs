@@ -123,7 +123,7 @@ impl Map {
             Ok(Edit::UseStore(url)) => self.use_store(url),
             Ok(Edit::TakeOverStore) => self.ask_for_takeover(),
             Ok(Edit::OldKeysClaimed(topic)) => {
-                self.safeguards.unread_topics.remove(topic);
+                self.note_old_keys(*topic, super::OldKeys::Claimed);
                 Ok(())
             }
             Ok(Edit::Upgrade(version)) => self.upgrade(*version),
@@ -217,7 +217,7 @@ impl Map {
         self.safeguards.kept_endings.retain(|_, (stream, _)| *stream != id);
         self.safeguards.heirs.lossy.remove(&id);
         self.safeguards.heirs.gaps.remove(&id);
-        self.safeguards.unread_topics.remove(&id);
+        self.safeguards.old_topics.remove(&id);
         for id in lineage.all() {
             self.remove(id, applied);
         }

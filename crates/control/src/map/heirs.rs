@@ -45,6 +45,7 @@ impl Map {
             && let Some(&Partition { stream, range, .. }) = self.entry(heir).map(|entry| &entry.partition)
         {
             self.safeguards.heirs.lossy.entry(stream).or_default().set(range, true);
+            self.note_old_keys(stream, super::OldKeys::MayBeLost);
         }
     }
 

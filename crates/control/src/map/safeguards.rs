@@ -24,7 +24,7 @@ pub struct Safeguards {
     pub(super) deletions: std::collections::BTreeMap<tidelog_protocol::StreamId, super::Deletion>,
     pub(super) heirs: Heirs,
     pub(super) kept_endings: super::force_seal::KeptEndings,
-    pub(super) unread_topics: std::collections::BTreeSet<tidelog_protocol::StreamId>,
+    pub(super) old_topics: std::collections::BTreeMap<tidelog_protocol::StreamId, super::OldKeys>,
 }
 
 impl Map {

@@ -1,9 +1,19 @@
 //! The cluster's version. It only rises, and every node in the map speaks it.
 
+use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Refusal;
-use tidelog_protocol::{Stream, Version};
+use tidelog_protocol::{Stream, StreamId, Version};
 
 use super::{Map, NodeInfo};
+
+/// What a topic's slots know of the keys that it had before [`Version::SAFEGUARDS`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum OldKeys {
+    Unread,
+    Claimed,
+    /// Such a key is not listed where its record is, so no gathering finds a claim that a forced seal or a restore has lost.
+    MayBeLost,
+}
 
 impl Map {
     /// Which formats and features the nodes may use.
@@ -34,14 +44,20 @@ impl Map {
     pub(super) fn raise_version(&mut self, version: Version) {
         if !self.has_safeguards() && version >= Version::SAFEGUARDS {
             let topics = self.streams().filter(|it| it.hash.slots().is_some_and(|slots| slots.count() > 1));
-            self.safeguards.unread_topics = topics.map(|it| it.id).collect();
+            self.safeguards.old_topics = topics.map(|it| (it.id, OldKeys::Unread)).collect();
         }
         self.version = self.version.max(version);
     }
 
     /// The topics from before [`Version::SAFEGUARDS`] whose slots have yet to be told which keys they had by then.
-    pub(crate) fn unread_topics(&self) -> impl Iterator<Item = &Stream> {
-        self.safeguards.unread_topics.iter().filter_map(|id| self.stream(*id))
+    pub(crate) fn unread_topics(&self) -> impl Iterator<Item = (&Stream, OldKeys)> {
+        let unread = self.safeguards.old_topics.iter().filter(|(_, keys)| **keys != OldKeys::Claimed);
+        unread.filter_map(|(id, keys)| Some((self.stream(*id)?, *keys)))
+    }
+
+    /// It does nothing for a later topic.
+    pub(super) fn note_old_keys(&mut self, topic: StreamId, keys: OldKeys) {
+        self.safeguards.old_topics.entry(topic).and_modify(|it| *it = keys);
     }
 
     /// The nodes that may run again.

@@ -1,5 +1,7 @@
 //! Native producers, and Kafka producers that place keys in their own way, never share a key.
 
+use std::time::Duration;
+
 use tidelog_client::machine::bootstrap_for;
 use tidelog_client::{AppendError, Client, SlotBatch, SlotClaim, SlotWriter, Write};
 use tidelog_protocol::wire::{Bootstrap, ClaimStep, Request, Reshard};
@@ -202,4 +204,89 @@ async fn known_issue_an_old_key_keeps_its_slot_before_the_upgrade_has_read_it() 
     topic.put_in_slot_1(&theirs, false).await.unwrap();
     topic.client.admin().upgrade(Version::SAFEGUARDS).await.unwrap();
     assert!(!topic.takes_native(&theirs).await, "a key is in two slots");
+}
+
+/// The store has a stray from before the upgrade, and not the partition in which the upgrade's read claimed it.
+async fn restored_without_an_old_claim() -> ([TestCluster; 2], Topic, String) {
+    let (mut old, mut new) = (at_version_2().await, TestCluster::planned(1));
+    let url = format!("file://{}", old.folder().join("store").display());
+    old.tidelog(&format!("init --object-store {url}")).succeeds();
+    let topic = Topic::on(&old).await;
+    let [theirs] = topic.vans();
+    topic.put_in_slot_1(&theirs, false).await.unwrap();
+    old.tidelog("upgrade --to 3").succeeds();
+    old.reshard(&format!("roll s {}", old.open()[1]["id"]));
+    eventually("it is archived", || {
+        let description = old.tidelog("stream describe s --lineage --json").json();
+        description["partitions"].as_array()?.iter().any(|it| it["archived"] == true).then_some(())
+    });
+    old.kill_all().unwrap();
+    new.up_with(&["--restore".into(), url]).unwrap();
+    let topic = Topic::of(&new).await;
+    ([old, new], topic, theirs)
+}
+
+#[tokio::test]
+async fn a_loss_in_a_topic_from_before_the_upgrade_is_warned_of_until_it_has_been_read_again() {
+    let ([_old, cluster], topic, theirs) = restored_without_an_old_claim().await;
+    let warns =
+        async || topic.client.admin().status().await.unwrap().warnings.concat().contains("upgrade --to 3");
+    assert!(warns().await);
+    cluster.tidelog("upgrade --to 3").succeeds();
+    assert!(!warns().await && !topic.takes_native(&theirs).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "a key is in two slots")]
+async fn known_issue_an_old_key_keeps_its_slot_if_a_restore_loses_its_claim() {
+    let (_clusters, topic, theirs) = restored_without_an_old_claim().await;
+    assert!(!topic.takes_native(&theirs).await, "a key is in two slots");
+}
+
+/// Kills the only node that has slot 0, gives that partition up, and starts the node again.
+fn lose_slot_0(cluster: &mut TestCluster) {
+    let home = cluster.open()[0].clone();
+    let node = cluster.nodes_named(&home["replicas"])[0];
+    cluster.kill(node).unwrap();
+    let force = format!("partition force-seal s {} --accept-loss", home["id"]);
+    eventually("it is sealed", || (cluster.tidelog(&force).run().code == Some(0)).then_some(()));
+    cluster.start(node).unwrap();
+}
+
+/// The gateway has yet to hear of the seal, or was paused with the batch in hand.
+#[tokio::test]
+#[should_panic(expected = "a key is in two slots")]
+async fn known_issue_a_stray_is_refused_if_a_forced_seal_has_lost_its_claim() {
+    let mut cluster = TestCluster::running(3);
+    let topic = Topic::on(&cluster).await;
+    let [van, other] = topic.vans();
+    assert!(topic.takes_native(&other).await);
+    assert_eq!(topic.claim(0, Some(&van), ClaimStep::Take).await, SlotClaim::Granted);
+    lose_slot_0(&mut cluster);
+    assert!(topic.takes_native(&van).await);
+    assert!(topic.put_in_slot_1(&van, false).await.is_err(), "a key is in two slots");
+}
+
+/// It cannot know that the other has none of its keys.
+#[tokio::test]
+#[should_panic(expected = "it waits for another partition")]
+async fn known_issue_a_partition_that_follows_a_loss_takes_native_writes_while_another_is_down() {
+    let mut cluster = TestCluster::running(3);
+    let topic = Topic::on(&cluster).await;
+    let [van] = topic.vans();
+    lose_slot_0(&mut cluster);
+    let other = eventually("they are on two nodes", || {
+        let open = cluster.open();
+        let nodes = [0, 1].map(|place| cluster.nodes_named(&open[place]["replicas"])[0]);
+        if nodes[0] == nodes[1] {
+            cluster.reshard(&format!("roll s {}", open[0]["id"]));
+        }
+        (nodes[0] != nodes[1]).then_some(nodes[1])
+    });
+    cluster.kill(other).unwrap();
+    let mut write = Box::pin(topic.takes_native(&van));
+    let in_time = tokio::time::timeout(Duration::from_secs(5), &mut write).await;
+    cluster.start(other).unwrap();
+    assert!(in_time.is_ok() || write.await);
+    assert!(in_time.is_ok(), "it waits for another partition");
 }
