@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Partition, PartitionId, RangeMap, StreamId};
+use tidelog_protocol::{HashRange, Partition, PartitionId, RangeMap, StreamId};
 
 use super::{Map, Object, Pages, Unloaded};
 
@@ -18,6 +18,8 @@ pub(super) struct Heirs {
     pub lossless: BTreeSet<PartitionId>,
     /// The hashes over which any other has ever opened.
     pub lossy: BTreeMap<StreamId, RangeMap<bool>>,
+    /// When one last did, as a timestamp.
+    pub lost_before: BTreeMap<StreamId, RangeMap<u64>>,
     /// Where a sealed partition has been given up, the highest id that there was by then.
     pub gaps: BTreeMap<StreamId, RangeMap<u64>>,
 }
@@ -38,12 +40,21 @@ impl Map {
         self.safeguards.heirs.lossy.get(&stream)
     }
 
+    /// For each of these hashes, the timestamp at which writes last went on after a loss, or zero.
+    pub fn lost_before(&self, stream: StreamId, range: HashRange) -> RangeMap<u64> {
+        let mut times = RangeMap::default();
+        self.safeguards.heirs.lost_before.get(&stream).into_iter().for_each(|all| times.copy(range, all));
+        times
+    }
+
     /// Call this once an heir has opened, and it is known whether it is lossless.
     pub(super) fn note_any_loss(&mut self, heir: PartitionId) {
         if self.has_safeguards()
             && self.may_follow_a_loss(heir)
-            && let Some(&Partition { stream, range, .. }) = self.entry(heir).map(|entry| &entry.partition)
+            && let Some(entry) = self.entry(heir)
         {
+            let (Partition { stream, range, .. }, opened_at) = (entry.partition.clone(), entry.opened_at);
+            self.safeguards.heirs.lost_before.entry(stream).or_default().raise(range, opened_at.0);
             self.safeguards.heirs.lossy.entry(stream).or_default().set(range, true);
             self.note_old_keys(stream, super::OldKeys::MayBeLost);
         }

@@ -114,7 +114,11 @@ impl Partitions {
         let is_heir =
             matches!(map.standing(id), Standing::Open(it) | Standing::Sealed(it) if map.is_heir(it));
         let heir = is_heir.then(|| Heir { may_follow_a_loss: map.may_follow_a_loss(id) });
-        Some((Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers, heir }, trust))
+        let lost_before = map.lost_before(stream, range);
+        Some((
+            Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers, lost_before, heir },
+            trust,
+        ))
     }
 
     fn begin_finalizing(&mut self, id: PartitionId, map: &Map, cx: &mut Context) {

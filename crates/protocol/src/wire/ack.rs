@@ -121,7 +121,8 @@ pub enum AckStatus {
     Unclaimed,
     /// The batch is for a slot, which cannot judge it until its producer has sent it again: see [`Caution`](super::Caution).
     Contested,
-    /// The batch is for a slot, which has the very same records under an earlier epoch, and did not store them again.
+    /// The batch is for a slot, which has the very same records under an earlier epoch, or may have had them
+    /// before a loss. It did not store them again.
     MayBeStored,
 }
 

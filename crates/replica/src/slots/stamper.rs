@@ -1,10 +1,11 @@
 //! A leader's view of its slots: the committed table, and its own entries that are in flight.
 
 use tidelog_protocol::wire::{AckStatus, Batch, Sequence};
-use tidelog_protocol::{FastMap, Records, Slots, marks};
+use tidelog_protocol::{FastMap, Record, Records, Slots, marks};
 
 use super::checks::{Check, Contents};
 use super::claims::Claims;
+use super::doubts::Doubts;
 use super::row::{Claim, Decision, Placed, Row, RowKey};
 use super::table::{SlotAdvances, SlotChecks, SlotTable};
 use crate::Spec;
@@ -23,6 +24,7 @@ pub(crate) struct Stamper {
     draft: SlotAdvances,
     checks: SlotChecks,
     pub claims: Claims,
+    doubts: Doubts,
     /// When it judged its first batch.
     first_second: Option<u32>,
     /// For each row whose displaced batches it has dated, the date that it takes that second to be.
@@ -118,10 +120,9 @@ impl Stamper {
             caution,
         };
         let next = sequence.after(count).first;
-        let is_before_a_loss = |row: &Row| {
-            table.slot(slot).next.saturating_sub(row.rank().0) >= LEAST_JUMP
-                && spec.heir.is_none_or(|heir| heir.may_follow_a_loss)
-        };
+        let is_before_a_jump = |row: &Row| table.slot(slot).next.saturating_sub(row.rank().0) >= LEAST_JUMP;
+        let is_before_a_loss =
+            |row: &Row| is_before_a_jump(row) && spec.heir.is_none_or(|heir| heir.may_follow_a_loss);
         let decision = match claim.judge(known.as_ref(), if known.is_none() { forgotten() } else { 0 }) {
             // The batches between may have been acknowledged and lost, and will never come again.
             Err(AckStatus::Gap { .. }) if !claim.follows && known.as_ref().is_some_and(is_before_a_loss) => {
@@ -130,6 +131,17 @@ impl Stamper {
             }
             decision => decision?,
         };
+        let lost_before = *spec.lost_before.get(slots.range(slot).first());
+        let is_older = |(record, _): (Record<'_>, _)| record.created_at.is_some_and(|at| at.0 < lost_before);
+        if decision == Decision::Append
+            && known.as_ref().is_none_or(is_before_a_jump)
+            && sequence.producer <= spec.forgotten_producers.lowest(slots.range(slot))
+            && Records(batch.records).flatten().all(is_older)
+            && self.doubts.refuses((slot, sequence.producer), contents)
+        {
+            marks::reached("a batch may have been read before a loss");
+            return Err(AckStatus::MayBeStored);
+        }
         let slot_offset = match decision {
             Decision::Repeat(slot_offset) => return said(committed(slot_offset, next)),
             Decision::OldRepeat if batch.needs_no_offset() => return said(committed(0, sequence.first)),
@@ -143,6 +155,7 @@ impl Stamper {
         }
         if decision == Decision::Append {
             self.claims.admit_strays((slot, batch), (slots, table), drafting)?;
+            self.doubts.on_stored((slot, sequence.producer));
         }
         // An earlier leader may have heard of the version before this node has.
         let may_check = drafting.has_safeguards || known.as_ref().is_some_and(|row| row.checks.run > 0);

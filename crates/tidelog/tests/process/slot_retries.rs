@@ -35,32 +35,78 @@ async fn a_cautious_batch_is_neither_dropped_nor_doubled_by_a_guess() {
     assert_eq!(send(("parked", 4), 1, first_try).await, Ok(2));
 }
 
-/// Its answer is lost with the cluster, so its producer sends it again.
+/// A producer whose first reading is in the store, and whose second was read and then lost with the cluster.
+struct Survivor {
+    id: u64,
+    old: TestCluster,
+    new: TestCluster,
+}
+
+const LONG_AGO: Timestamp = Timestamp(1);
+const FAR_AHEAD: Timestamp = Timestamp(1 << 60);
+
+async fn send(
+    cluster: &TestCluster,
+    (producer, epoch, first): (u64, u16, u32),
+    (reading, made_at): (u32, Timestamp),
+) -> Result<u64, AppendError> {
+    let client = Client::new(&cluster.addresses()).unwrap();
+    let (topic, value) = (client.admin().stream("s").await.unwrap(), format!("reading {reading}"));
+    let mut batch = SlotBatch::new(topic.hash.slots().unwrap(), 0).unwrap();
+    batch
+        .push(Record { created_at: Some(made_at), ..Record::new(KeyHash(0), b"van", value.as_bytes()) })
+        .unwrap();
+    client.slot_writer().append(&topic, batch, Some(Sequence { producer, epoch, first }), PATIENCE).await
+}
+
+impl Survivor {
+    async fn whose_clock_says(made_at: Timestamp) -> Self {
+        let (mut old, mut new) = (TestCluster::planned(1), TestCluster::planned(1));
+        let url = format!("file://{}", old.folder().join("store").display());
+        old.up_with(&["--object-store".into(), url.clone()]).unwrap();
+        old.tidelog("stream create s --slots 1 --replicas 1").succeeds();
+        let id = Client::new(&old.addresses()).unwrap().slot_writer().producer_id().await.unwrap();
+        send(&old, (id, 0, 0), (0, made_at)).await.unwrap();
+        old.reshard(&format!("roll s {}", old.open()[0]["id"]));
+        eventually("it is archived", || {
+            let description = old.tidelog("stream describe s --lineage --json").json();
+            description["partitions"].as_array()?.iter().any(|it| it["archived"] == true).then_some(())
+        });
+        send(&old, (id, 0, 1), (1, made_at)).await.unwrap();
+        assert!(old.tidelog("consume s --until-end").run().stdout.concat().contains("reading 1"));
+        old.kill_all().unwrap();
+        new.up_with(&["--restore".into(), url]).unwrap();
+        Self { id, old, new }
+    }
+}
+
+#[tokio::test]
+async fn a_batch_that_may_have_been_read_and_then_lost_is_not_stored_again() {
+    let Survivor { id, new, old: _store } = Survivor::whose_clock_says(LONG_AGO).await;
+    assert_eq!(send(&new, (id, 0, 1), (1, LONG_AGO)).await, Err(AppendError::MayBeStored));
+    new.reshard(&format!("roll s {}", new.open()[0]["id"]));
+    // Each failure raises the epoch. Only five can have been in flight.
+    for n in 1..=5 {
+        assert_eq!(send(&new, (id, n, 0), (n.into(), LONG_AGO)).await, Err(AppendError::MayBeStored));
+    }
+    for first in 0..2 {
+        send(&new, (id, 6, first), (6 + first, LONG_AGO)).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_batch_or_a_producer_from_after_a_loss_is_not_doubted() {
+    let Survivor { id, new, old: _store } = Survivor::whose_clock_says(LONG_AGO).await;
+    send(&new, (id, 0, 2), (2, FAR_AHEAD)).await.unwrap();
+    send(&new, (id, 0, 3), (3, LONG_AGO)).await.unwrap();
+    let newcomer = Client::new(&new.addresses()).unwrap().slot_writer().producer_id().await.unwrap();
+    send(&new, (newcomer, 0, 0), (0, LONG_AGO)).await.unwrap();
+}
+
+/// KafkaJS's retries look the same, since it sets their times afresh.
 #[tokio::test]
 #[should_panic(expected = "a reader gets it twice")]
-async fn known_issue_a_batch_that_was_read_and_then_lost_is_not_stored_again() {
-    let (mut old, mut new) = (TestCluster::planned(1), TestCluster::planned(1));
-    let url = format!("file://{}", old.folder().join("store").display());
-    old.up_with(&["--object-store".into(), url.clone()]).unwrap();
-    old.tidelog("stream create s --slots 1 --replicas 1").succeeds();
-    let producer = Client::new(&old.addresses()).unwrap().slot_writer().producer_id().await.unwrap();
-    let send = async |cluster: &TestCluster, first: u32| {
-        let client = Client::new(&cluster.addresses()).unwrap();
-        let (topic, writer) = (client.admin().stream("s").await.unwrap(), client.slot_writer());
-        let mut batch = SlotBatch::new(topic.hash.slots().unwrap(), 0).unwrap();
-        batch.push(Record::new(KeyHash(0), b"van", format!("reading {first}").as_bytes())).unwrap();
-        writer.append(&topic, batch, Some(Sequence { producer, epoch: 0, first }), PATIENCE).await
-    };
-    send(&old, 0).await.unwrap();
-    old.reshard(&format!("roll s {}", old.open()[0]["id"]));
-    eventually("it is archived", || {
-        let description = old.tidelog("stream describe s --lineage --json").json();
-        description["partitions"].as_array()?.iter().any(|it| it["archived"] == true).then_some(())
-    });
-    send(&old, 1).await.unwrap();
-    assert!(old.tidelog("consume s --until-end").run().stdout.concat().contains("reading 1"));
-    old.kill_all().unwrap();
-
-    new.up_with(&["--restore".into(), url]).unwrap();
-    assert!(send(&new, 1).await.is_err(), "a reader gets it twice");
+async fn known_issue_a_batch_that_was_read_and_then_lost_is_not_stored_again_whatever_its_times() {
+    let Survivor { id, new, old: _store } = Survivor::whose_clock_says(FAR_AHEAD).await;
+    assert!(send(&new, (id, 0, 1), (1, FAR_AHEAD)).await.is_err(), "a reader gets it twice");
 }

@@ -49,9 +49,10 @@ pub enum AppendError {
     /// It is not stored, and its [caution](SlotBatch::caution) kept the slot from guessing whether it is new.
     #[error("the slot has a batch with the same numbers or records: send this one again")]
     Contested,
-    /// It is stored already, unless its producer has made the same records twice, down to their times.
+    /// It is stored already, unless its producer has made the same records twice, down to their times. Or a forced seal or
+    /// a restore may have lost it after it was read.
     #[error(
-        "these records are probably stored: the slot has the same ones, with the same times, from this producer's earlier epoch"
+        "these records may have been stored before, under this producer's earlier epoch or before a forced seal or a restore, and are not stored now"
     )]
     MayBeStored,
     /// It may or may not be stored. With a sequence, it is safe to send again.

@@ -28,6 +28,7 @@ fn spec() -> Spec {
         replicas: Vec::new(),
         opens_at: Some(0),
         forgotten_producers: RangeMap::filled(0),
+        lost_before: RangeMap::default(),
         heir: None,
     }
 }
