@@ -5,6 +5,25 @@ and it was stored at a new offset. The log has it once, but readers that ran on 
 
 **Cause.** A native producer says that a record may be stored already, and after a loss is answered `unknown`. A Kafka batch does not say whether it has been sent before.
 
-**It is open,** and no fix has been tried. A slot could fail each older producer's first batches after a loss as probably stored. That would fail new records too, and their callers would send them again, lost ones among them.
+**No fix is exact.** In one history a batch is stored and read, and its answer is lost. In another it never reaches a node. The loss leaves the same cluster in both, and the producer sends it the same bytes.
+To store it doubles it in the first, and to acknowledge it without that loses it in the second. Only an error is true of both, so some batches that nobody has read must fail too.
 
-**Test.** `known_issue_a_batch_that_was_read_and_then_lost_is_not_stored_again` is expected to fail.
+**Fix.** The map notes when writes went on after a loss. A slot [fails a batch](../../crates/replica/src/slots/doubts.rs) with `UNKNOWN_SERVER_ERROR` if its producer's id and all its records' times are older than that,
+and the producer has had none stored there since. Only five can have been in flight, so the sixth is taken. The count alone would fail five batches of every producer, however much later it came. The times alone would fail all of a backlog.
+
+**Tests.** `a_batch_that_may_have_been_read_and_then_lost_is_not_stored_again` and `a_batch_or_a_producer_from_after_a_loss_is_not_doubted`.
+
+**Cost.** One more field of the map, from cluster version 3, and records that fail though they would have been saved. Real clients wrote 100 records a second to four slots, lost their last answers, and waited 10 s for a restore:
+
+| producer | before: read twice | before: failed | now: read twice | now: failed |
+|---|---|---|---|---|
+| librdkafka, still writing | 15 | 0 | 0 | 16 |
+| Java, still writing | 2 | 10 | 0 | 15 |
+| librdkafka, which stopped just before the restore | 15 | 0 | 0 | 488 of the 956 that it had open |
+| Java, the same | 2 | 10 | 0 | 621 of 956 |
+
+One that is still writing puts a new record in the batch that holds its backlog, which shows that batch to be new. One that has stopped may have all of it failed. So may five batches of one that gives its records old times.
+Its caller is told, as a native producer's is, and a reader that had a record gets it again if the caller sends it again. franz-go takes a restored topic for another, before as now, and fails everything once it has asked about it.
+
+**What is left.** A batch whose times are later than the loss is taken: KafkaJS's, which sets them at each try, or one from a clock that is ahead by more than the outage lasted. To fail those too would fail new batches of every producer.
+`known_issue_a_batch_that_was_read_and_then_lost_is_not_stored_again_whatever_its_times` is expected to fail.

@@ -62,7 +62,7 @@ librdkafka alone wrote 1.5 million keys to a topic, as fast after a refused nati
 ## An upgrade that was interrupted
 
 The map now [notes the topics](../../crates/control/src/map/version.rs) that it has when the version is switched on, and the read strikes each off when it has claimed its keys. Until then the cluster is not healthy, and says what to run.
-The test is `an_upgrade_that_was_interrupted_leaves_the_cluster_unhealthy_until_it_is_run_again`. The map's format and one request are new. The simulator's operator reads no topic, so its waits for health pass over this problem.
+The test is `an_upgrade_that_was_interrupted_leaves_the_cluster_unhealthy_until_it_is_run_again`. The map's format and one request are new. The simulator's waits for health passed over this problem at first, and a status with any problem does not wait for fresh reports. Now its operator strikes the topic off, and nothing is passed over.
 A restore from a store of version 2 raises the version too, and nothing read its topics or said so. They are now noted in the same way, but as a warning, since whatever waits for a restore to be healthy knows of no upgrade:
 `a_restore_that_raises_the_version_warns_until_its_topics_have_been_read`.
 
@@ -82,8 +82,16 @@ The same mistake was in the gateway, which remembered a claim for ever. It now r
 **Cost.** A third list, so up to 3 MB for each topic and replica, and new formats. Such a partition takes no native write while any other of the topic is down, so seal all the lost ones.
 If some slot has had more strays than it lists, native producers are then refused their new keys there. A topic that only librdkafka writes goes over to claims for each key. A key is asked about again after each reshard of its home.
 
-**What is left.** A claim that was made by the upgrade's read has no list where its record is, until the key is written again. Run `tidelog upgrade --to 3` again after a loss, which reads the topics anew.
-And a gateway takes up to a second to hear of the seal, or longer if it is cut off.
+**A second reader** found that a partition gave its list as soon as its slots were fenced. An heir's are by the first piece of its oldest ancestor's table, which lacks later strays, and a child's by an early piece of its parent's.
+Both now wait until they have it all: `an_heir_lists_its_strays_only_once_it_has_all_its_tables` and `a_child_lists_no_strays_before_it_opens`.
+
+**What is left.**
+- A claim that was made by the upgrade's read has no list where its record is, until the key is written again. A list made by that read would be in an open partition, and lost in the same restore.
+  So the map keeps which topics are that old, and after a loss in one `status` warns until `tidelog upgrade --to 3` has read it anew: `a_loss_in_a_topic_from_before_the_upgrade_is_warned_of_until_it_has_been_read_again`.
+  Meanwhile `known_issue_an_old_key_keeps_its_slot_if_a_restore_loses_its_claim` fails.
+- A gateway takes up to a second to hear of the seal, or longer if it is paused or cut off: `known_issue_a_stray_is_refused_if_a_forced_seal_has_lost_its_claim`. No timer closes that. Each batch would have to name the partitions
+  that granted its keys, and each slot remember which heirs have asked it. That was not tried.
+- The wait for the other partitions has no bound, even in a topic that no Kafka producer has written, since what would show that is lost: `known_issue_a_partition_that_follows_a_loss_takes_native_writes_while_another_is_down`.
 
 ## The bound
 
