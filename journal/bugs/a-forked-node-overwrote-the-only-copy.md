@@ -49,4 +49,18 @@ Another reader found that this left out forced seals. One of those keeps whateve
 
 **Cost.** A node that returns reads a footer and one chunk for each log whose partition changed leaders and was then taken off it. It keeps the log until a holder or the store answers.
 
-**Left.** A fork that begins after the last commit that the node knew of looks like any tail that was never committed.
+## The same, after the last commit that the node knew of
+
+Such a fork looks like any tail that was never committed, so its records were overwritten, or deleted with the log. Nothing at the node can tell the two apart: a follower is left with the same log by a leader
+that saved the entry and went back in time as by one that crashed before its own sync.
+
+**Fix, in part.** Every tail that a partition's log drops is [copied to `dropped-0`](../../crates/storage/src/store/dropped_tails.rs), whether a leader replaces it, a copy does, or the log is deleted.
+Tests: the two `a_saved_record_that_was_not_known_to_be_committed_is_kept_…`. The `set-aside` files would not do. Every failover would then end in a warning, about records that must not be sent again.
+
+**Cost.** A node that drops a tail makes one more write and two syncs, for which nothing waits. The two files take about 64 MiB at most, or a thirty-second of the disk, and may outlast a stream's retention.
+
+**Left.** Nothing warns: `known_issue_a_fork_after_the_last_known_commit_is_not_reported`. Later tails push the records out in the end. None are kept on a full disk, or if the node dies between dropping
+and copying them. To wait for the copy would add two syncs to a failover.
+
+A node that was given up hears only how each partition ended, and no peer serves it, so it cannot compare its log. To set aside every log whose last term differs would list whole partitions that lack nothing.
+The records stay in its folder: `known_issue_a_node_that_was_given_up_does_not_set_an_earlier_fork_aside`.

@@ -27,5 +27,9 @@ Test: `no_write_ahead_file_of_another_node_passes_for_ours_before_the_upgrade`.
 A file that release 0.2 wrote is judged by [its place](../../crates/storage/src/wal/scan/strangers.rs). Each of a node's files begins where another ends. One that does not, and never names the node, counts as lost if it has the numbers of another file's writes,
 or needs earlier writes of which there is no trace though no file is damaged. Test: `a_write_ahead_file_that_names_nobody_is_disowned_if_it_is_out_of_place`. A start below version 3 reads two more writes of each file for it.
 
+Another reader found two faults in that. A file that had been disowned did not count as damage, so the node's own next file seemed to need writes of which there was no trace, and was disowned too. And the start then deleted both.
+It now counts as damage, and a `wal-N` that is disowned becomes `orphan-wal-N`. Tests: `a_file_of_ours_is_not_disowned_for_following_one_that_was_replaced` and `a_write_ahead_file_that_is_disowned_is_kept`.
+The model could not have shown a misfire, since all its writes named the node. It now plays release 0.2 too: `no_write_ahead_file_of_an_older_build_is_taken_for_another_nodes` found none in 3,000 seeds.
+
 **Left,** as a `known_issue_…` test beside those: a file of release 0.2 whose numbers fit. One of 210 plantings did. If they fit exactly, no byte tells it from the node's own. If they leave a small gap, so does a lost write, and a file that
 is wrongly disowned takes the node's own last entries with it. Nor is a nameless write after a named one any proof below version 3, since the node may have gone back to 0.2 for a while.

@@ -19,6 +19,10 @@ It [fills the gaps](../../crates/storage/src/segment/remnants.rs) from the writt
 Tests: `a_stub_and_a_chunk_that_have_each_lost_other_bytes_of_one_entry_repair_each_other`, `two_stubs_that_have_each_lost_other_sectors_of_one_entry_repair_each_other`, and 4,000 random cases in `patchwork.rs`.
 It changes what a replica lends, within cluster version 3, and costs nothing unless an entry is lost.
 
+**The search took minutes on a large entry,** in the lane of seals and copies. It went over the whole entry for each record: one of 50,000 small records was not done in three minutes. It now reads each record's own bytes,
+and [gives up](../../crates/storage/src/segment/gapped.rs) after a fixed amount of work. Test: `the_largest_entries_are_mended_or_given_up_in_good_time`.
+The first records of so long an entry may still be missed, as the end of a later one's offset reads as theirs.
+
 **Left.** It is a search, and can miss. The first form failed 294 of 20,000 random cases with one run of damage in each copy, mostly because zeros parse as records. The last fails 10 of 100,000.
 With more damage a record can lose all that it is found by: `known_issue_a_record_that_has_lost_both_its_ends_and_what_follows_is_not_found`. Trying every place for every such record would find it, but the tries multiply.
 

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use common::{ended, entries, events, open, read_all, records_of, seeded, settle};
 use tidelog_protocol::{Block, HashRange, LogId, PartitionId, Version, Versions};
 use tidelog_storage::{
-    Disk, Entry, Event, FileName, Layout, MemoryDisk, Options, Part, Progress, RealDisk, Repair, Store,
-    Upkeep,
+    Disk, Entry, Event, FileName, Layout, MemoryDisk, Options, Orphaned, Part, Progress, RealDisk, Repair,
+    Store, Upkeep,
 };
 
 const ID: PartitionId = PartitionId(1);
@@ -365,24 +365,66 @@ fn known_issue_an_old_builds_write_ahead_file_passes_for_ours_if_its_numbers_fit
     plant_each_write_ahead_file(OLD_BUILD, OLD_BUILD, [493]);
 }
 
+/// It may have been moved here by mistake, or be ours after all.
+#[test]
+fn a_write_ahead_file_that_is_disowned_is_kept() {
+    let theirs = folder_of(2, NOT_UPGRADED, PartitionId(2), &log_entries()[..1]);
+    let (ours, stray) =
+        (folder_of(1, NOT_UPGRADED, ID, &log_entries()[..1]), contents(&theirs, FileName::Wal(0)));
+    ours.tamper(FileName::Wal(1), |file| file.clone_from(&stray));
+    for seed in 3..5 {
+        assert!(open(&ours, SMALL_LOG, &mut seeded(seed)).was_damaged());
+        assert!(contents(&ours, FileName::Orphan(Orphaned::Wal, 1, 0)) == stray, "it is deleted");
+    }
+}
+
+/// A file that has been disowned explains a gap before the next as well as damage does.
+#[test]
+fn a_file_of_ours_is_not_disowned_for_following_one_that_was_replaced() {
+    let theirs = folder_of(2, NOT_UPGRADED, PartitionId(2), &log_entries());
+    let wal_files =
+        |disk: &MemoryDisk| disk.list().unwrap().into_iter().filter(|it| matches!(it, FileName::Wal(_)));
+    for length in (1..490).step_by(24) {
+        let folder = || folder_of(1, OLD_BUILD, ID, &log_entries()[..length]);
+        for (victim, stray) in
+            wal_files(&folder()).flat_map(|it| wal_files(&theirs).map(move |stray| (it, stray)))
+        {
+            let ours = folder();
+            ours.tamper(victim, |file| *file = contents(&theirs, stray));
+            open(&ours, SMALL_LOG, &mut seeded(3));
+            for file in ours.list().unwrap() {
+                if let FileName::Orphan(Orphaned::Wal, number, _) = file {
+                    assert_eq!(FileName::Wal(number), victim, "{length} entries, and their {stray}");
+                }
+            }
+        }
+    }
+}
+
+const SMALL_LOG: Options = Options { wal_bytes: 1 << 20, least_shared_percent: 101, ..OPTIONS };
+
+fn contents(disk: &MemoryDisk, file: FileName) -> Vec<u8> {
+    disk.read(file, 0, usize::MAX).unwrap()
+}
+
+fn folder_of(seed: u64, (newest, version): Release, id: PartitionId, entries: &[Entry]) -> Arc<MemoryDisk> {
+    let (disk, versions) = (Arc::new(MemoryDisk::new()), Versions { newest, ..OPTIONS.versions });
+    let mut store = open(&disk, Options { versions, ..SMALL_LOG }, &mut seeded(seed));
+    store.raise_version(version);
+    fill(&mut store, id, entries);
+    disk
+}
+
 /// Our folder has each of these `lengths` in turn, in entries.
 fn plant_each_write_ahead_file(ours: Release, theirs: Release, lengths: impl IntoIterator<Item = usize>) {
-    let options = Options { wal_bytes: 1 << 20, ..OPTIONS.without_shared_files() };
-    let folder = |seed, (newest, version), id, entries: &[Entry]| {
-        let (disk, versions) = (Arc::new(MemoryDisk::new()), Versions { newest, ..options.versions });
-        let mut store = open(&disk, Options { versions, ..options }, &mut seeded(seed));
-        store.raise_version(version);
-        fill(&mut store, id, entries);
-        disk
-    };
     let (entries, files) = (log_entries(), |disk: &MemoryDisk| disk.list().unwrap().into_iter());
-    let theirs = folder(2, theirs, PartitionId(2), &entries);
+    let theirs = folder_of(2, theirs, PartitionId(2), &entries);
     for length in lengths {
         for stray in files(&theirs).filter(|file| matches!(file, FileName::Wal(_))) {
-            let ours = folder(1, ours, ID, &entries[..length]);
+            let ours = folder_of(1, ours, ID, &entries[..length]);
             let Some(last) = files(&ours).rfind(|file| matches!(file, FileName::Wal(_))) else { panic!() };
             ours.tamper(last, |file| *file = theirs.read(stray, 0, usize::MAX).unwrap());
-            let logs = open(&ours, options, &mut seeded(3)).logs();
+            let logs = open(&ours, SMALL_LOG, &mut seeded(3)).logs();
             assert!(!logs.contains(&LogId::Partition(PartitionId(2))), "{stray} passes for ours");
             assert!(length > 1 || logs == [LogId::Partition(ID)], "{stray} hides ours");
         }

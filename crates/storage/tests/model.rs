@@ -11,7 +11,7 @@ use bytes::Bytes;
 use common::{ended, entry_after, open, read_all, records_of, seeded};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tidelog_protocol::{HashRange, LogId, LogPosition, NodeId, PartitionId, Random, marks};
+use tidelog_protocol::{HashRange, LogId, LogPosition, NodeId, PartitionId, Random, Version, marks};
 use tidelog_storage::{
     Disk, Done, Entry, Fatal, FileName, HardState, Job, Lane, Log, MemoryDisk, Options, Snapshot, Store,
     Watermark,
@@ -22,6 +22,8 @@ enum Faults {
     Crashes,
     CrashesAndFullDisk,
     CrashesAndDamage,
+    /// A full disk too. Most runs are of a build whose writes name nobody, and the next may be of this one.
+    CrashesAndOtherBuilds,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -81,6 +83,11 @@ fn a_full_disk_loses_nothing() {
 }
 
 #[test]
+fn no_write_ahead_file_of_an_older_build_is_taken_for_another_nodes() {
+    seeds().for_each(|seed| World::run(seed, Faults::CrashesAndOtherBuilds));
+}
+
+#[test]
 fn damage_is_never_served_and_never_passes_unnoticed() {
     seeds().for_each(|seed| World::run(seed, Faults::CrashesAndDamage));
 }
@@ -131,7 +138,7 @@ impl World {
                 let done = self.finished.swap_remove(self.random.random_range(0..self.finished.len()));
                 self.store.finish(done)?;
             }
-            98 if self.faults == Faults::CrashesAndFullDisk => {
+            98 if matches!(self.faults, Faults::CrashesAndFullDisk | Faults::CrashesAndOtherBuilds) => {
                 let room = self.random.random_bool(0.7).then(|| self.random.random_range(0..4000));
                 self.disk.set_capacity(room.map(|room| self.disk.used_bytes() + room));
             }
@@ -227,6 +234,10 @@ impl World {
         let (node, watermark) = (self.store.node(), self.store.watermark());
         (self.waiting, self.finished) = Default::default();
         self.disk.set_capacity(None);
+        if self.faults == Faults::CrashesAndOtherBuilds {
+            let is_old = self.random.random_bool(0.7);
+            self.options.versions.newest = if is_old { Version::DIRECT_WRITES } else { Version::SAFEGUARDS };
+        }
         if self.random.random_bool(0.3) {
             // Only the process dies at first, and the power goes while it is starting again.
             self.disk.fail_after(self.random.random_range(0..12));

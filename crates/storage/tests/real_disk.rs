@@ -144,3 +144,20 @@ fn a_sync_delay_ends_with_its_file() {
     disk.sync(FileName::Spare).unwrap();
     assert!(began.elapsed().as_secs() < 120);
 }
+
+#[test]
+fn a_rename_brings_back_only_a_file_that_was_deleted_behind_our_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let (disk, id) = (RealDisk::open(folder.path()).unwrap(), PartitionId(1));
+    let (from, to) = (FileName::Incoming(id), FileName::Sealed(id));
+    disk.write(from, 0, b"given up").unwrap();
+    disk.remove(from).unwrap();
+    assert!(disk.rename(from, to).is_err() && disk.list().unwrap().is_empty());
+
+    disk.write(from, 0, &[1; 4096]).unwrap();
+    std::fs::remove_file(folder.path().join(from.to_string())).unwrap();
+    disk.write(from, 4096, &[2; 4096]).unwrap();
+    disk.rename(from, to).unwrap();
+    assert!(disk.read(to, 0, 9000).unwrap() == [[1; 4096], [2; 4096]].concat());
+    assert!(disk.rename(from, to).is_err() && disk.list().unwrap() == [to]);
+}

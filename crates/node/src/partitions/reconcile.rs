@@ -68,7 +68,12 @@ impl Partitions {
             Standing::Sealed(_) | Standing::Paged if self.forks.compares_first(id, map, &cx.store) => {
                 self.let_go(id, cx)
             }
-            Standing::Sealed(_) | Standing::Paged | Standing::Gone => self.discard(id, cx),
+            Standing::Gone => self.discard(id, cx),
+            standing @ (Standing::Sealed(_) | Standing::Paged) => {
+                let ending = if let Standing::Sealed(partition) = standing { partition.ending } else { None };
+                cx.store.keep_tail(id, ending.map(|it| it.position));
+                self.discard(id, cx)
+            }
         }
         if self.files.archive.is_damaged(id) {
             self.files.fetch(id, map);

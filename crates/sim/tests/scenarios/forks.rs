@@ -5,6 +5,7 @@ use tidelog_sim::Service;
 use tidelog_storage::{Disk, FileName};
 
 use crate::forced_seals::expect_set_aside;
+use crate::giving_up::waits_for;
 use crate::object_store::{archiving, until_released};
 use crate::script::*;
 
@@ -58,8 +59,8 @@ fn a_forgotten_term_is_not_held_again_once_the_leader_from_before_it_has_gone() 
     });
 }
 
-/// `a` has two saved records that the sealed partition lacks, and is down.
-fn seal_a_fork(s: &mut Stage, later_records: usize) -> usize {
+/// `a` has two saved records that the others lack, and is down.
+fn fork(s: &mut Stage, later_records: usize) -> (usize, [usize; 2]) {
     s.allow_forks();
     let [a, b, c] = s.members(P1);
     s.save(Van(1));
@@ -75,6 +76,11 @@ fn seal_a_fork(s: &mut Stage, later_records: usize) -> usize {
     [b, c].into_iter().for_each(|node| s.start(node));
     s.write_through(b);
     (0..later_records).for_each(|_| _ = s.save(Van(2)));
+    (a, [b, c])
+}
+
+fn seal_a_fork(s: &mut Stage, later_records: usize) -> usize {
+    let (a, _) = fork(s, later_records);
     s.rolled(P1);
     s.wait(secs(3));
     a
@@ -169,4 +175,97 @@ fn a_log_that_merely_fell_behind_is_compared_and_deleted() {
             expect_no_segment(s, a);
         });
     }
+}
+
+/// `a` is killed before it has written down that its last record is committed, and the others go on without that.
+fn fork_after_the_last_known_commit(s: &mut Stage) -> usize {
+    s.allow_forks();
+    let [a, b, c] = s.members(P1);
+    s.save(Van(1));
+    s.wait(secs(2));
+    s.kill(c);
+    s.wait(secs(5));
+    s.assume(s.leader_of(METADATA).is_some());
+    let backup = s.back_up(b);
+    s.save(Van(1));
+    s.kill(a);
+    s.restore(b, &backup, Restoration::Blocks);
+    [b, c].into_iter().for_each(|node| s.start(node));
+    s.write_through(b);
+    (0..3).for_each(|_| _ = s.save(Van(2)));
+    a
+}
+
+#[track_caller]
+fn expect_dropped(s: &Stage, node: usize, records: usize) {
+    let file = s.back_up(node).read(FileName::Dropped(0), 0, usize::MAX).unwrap();
+    let lines = file.iter().filter(|byte| **byte == b'\n').count();
+    s.expect(Promise::Saved, lines == records, format_args!("n{node} has kept {lines} dropped records"));
+}
+
+#[test]
+fn a_saved_record_that_was_not_known_to_be_committed_is_kept_when_it_is_replaced() {
+    for is_sealed in [false, true] {
+        Scenario::of(3, 1).losing_records().play(|s| {
+            let a = fork_after_the_last_known_commit(s);
+            if is_sealed {
+                s.rolled(P1);
+                s.wait(secs(3));
+            }
+            s.start(a);
+            s.wait(secs(10));
+            expect_dropped(s, a, 1);
+        });
+    }
+}
+
+#[test]
+fn a_saved_record_that_was_not_known_to_be_committed_is_kept_when_its_log_is_deleted() {
+    for place in Place::ALL {
+        place.scenario().losing_records().play(|s| {
+            s.set_store(Service::DOWN);
+            let leader = s.leader(P1);
+            let id = s.id_of(leader).unwrap();
+            let a = fork_after_the_last_known_commit(s);
+            s.rolled(P1);
+            s.wait(secs(3));
+            place.take_off(s, id);
+            s.start(a);
+            s.wait(secs(10));
+            expect_dropped(s, a, 1);
+            expect_no_segment(s, a);
+        });
+    }
+}
+
+/// It looks like the tail that any failover can leave.
+#[test]
+#[should_panic(expected = "nothing tells of it")]
+fn known_issue_a_fork_after_the_last_known_commit_is_not_reported() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        let a = fork_after_the_last_known_commit(s);
+        s.start(a);
+        s.wait(secs(10));
+        let is_set_aside = s.back_up(a).list().unwrap().contains(&FileName::SetAside(P1));
+        s.expect(Promise::Saved, is_set_aside || !s.is_running(a), "nothing tells of it");
+    });
+}
+
+/// It hears only how the partition ended, which is at a later term and index, as if it had merely fallen behind.
+#[test]
+#[should_panic(expected = "has set aside 0 records")]
+fn known_issue_a_node_that_was_given_up_does_not_set_an_earlier_fork_aside() {
+    Scenario::of(3, 1).losing_records().with_nodes(|node| node.storage.chunk_entries = 1).play(|s| {
+        let (a, [b, c]) = fork(s, 5);
+        s.wait(secs(2));
+        [b, c].into_iter().for_each(|node| s.cut_power(node));
+        [b, c].into_iter().for_each(|node| s.start(node));
+        waits_for(s, a);
+        s.give_up_and_save(a);
+        s.start(a);
+        s.wait(secs(6));
+        let has_them = s.back_up(a).list().unwrap().contains(&FileName::Segment(P1));
+        s.expect(Promise::Saved, has_them, "its log is deleted");
+        expect_set_aside(s, a, P1, 2);
+    });
 }

@@ -27,6 +27,8 @@ pub enum FileName {
     Orphan(Orphaned, u64, u32),
     /// Records that a forced seal or a restore may not keep, as lines that `tidelog produce` reads.
     SetAside(PartitionId),
+    /// Such lines of the records that logs have lately dropped, and did not know to be committed. The first is the newer.
+    Dropped(u8),
     /// Holds room for a start on a full disk, and nothing else.
     Spare,
     /// Empty. It says that the object store may have a list of what the folder held.
@@ -42,6 +44,8 @@ pub enum Orphaned {
     Segment,
     /// A shared file.
     Shared,
+    /// A write-ahead file that was taken for another node's.
+    Wal,
 }
 
 impl FileName {
@@ -61,12 +65,14 @@ impl FileName {
             "shared" => Self::Shared(number),
             "orphan-shared" => Self::Orphan(Orphaned::Shared, number, earlier),
             "orphan-segment" => Self::Orphan(Orphaned::Segment, number, earlier),
+            "orphan-wal" => Self::Orphan(Orphaned::Wal, number, earlier),
             "snapshot" => Self::Snapshot(number),
             "segment" => Self::Segment(PartitionId(number)),
             "sealed" => Self::Sealed(PartitionId(number)),
             "incoming" => Self::Incoming(PartitionId(number)),
             "orphan" => Self::Orphan(Orphaned::Sealed, number, earlier),
             "set-aside" => Self::SetAside(PartitionId(number)),
+            "dropped" => Self::Dropped(number.try_into().ok()?),
             _ => return None,
         };
         (name.to_string() == text).then_some(name)
@@ -87,9 +93,11 @@ impl fmt::Display for FileName {
                 Orphaned::Sealed => write!(f, "orphan-{number}"),
                 Orphaned::Segment => write!(f, "orphan-segment-{number}"),
                 Orphaned::Shared => write!(f, "orphan-shared-{number}"),
+                Orphaned::Wal => write!(f, "orphan-wal-{number}"),
             },
             Self::Orphan(kind, number, earlier) => write!(f, "{}.{earlier}", Self::Orphan(*kind, *number, 0)),
             Self::SetAside(partition) => write!(f, "set-aside-{partition}"),
+            Self::Dropped(age) => write!(f, "dropped-{age}"),
             Self::Spare => write!(f, "spare"),
             Self::Salvaged => write!(f, "salvaged"),
         }

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidelog_protocol::{LogId, LogPosition, PartitionId};
 
 use super::Cutter;
@@ -35,6 +36,8 @@ pub struct Shared {
     pub attention: RefCell<BTreeSet<LogId>>,
     /// Files to delete, each once a write is durable that no longer needs it.
     pub doomed: RefCell<VecDeque<(u64, FileName)>>,
+    /// Blocks that logs have dropped, and that are yet to be written to their own file.
+    pub dropped: RefCell<Vec<(PartitionId, Bytes)>>,
     pub damage: RefCell<Damage>,
     pub usage: Cell<Usage>,
     /// A read on the loop has failed. No job starts after that.
@@ -51,6 +54,7 @@ impl Shared {
             wal: RefCell::new(wal),
             attention: RefCell::default(),
             doomed: RefCell::default(),
+            dropped: RefCell::default(),
             damage: RefCell::default(),
             usage: Cell::default(),
             failure: Cell::default(),
@@ -186,10 +190,19 @@ impl State {
 
     /// The entries from `index` on are about to be replaced.
     pub fn on_replacing(&mut self, index: u64, shared: &Shared) {
+        self.keep_tail(index - 1, shared);
         if self.last_large >= index {
             self.last_large = 0;
         }
         self.ask_for_attention(shared);
+    }
+
+    /// Has the records after `index` kept, unless they are known to be committed.
+    pub fn keep_tail(&self, index: u64, shared: &Shared) {
+        let (Some(partition), Content { outline, tail }) = (self.partition(), &self.content) else { return };
+        let entries = tail.between(index.max(outline.committed), tail.last_index());
+        let blocks = entries.filter(|entry| !entry.block.is_empty()).map(|it| (partition, it.block.clone()));
+        shared.dropped.borrow_mut().extend(blocks);
     }
 
     pub fn is_synced(&self) -> bool {

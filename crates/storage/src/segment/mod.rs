@@ -12,6 +12,7 @@ mod chunk;
 mod file;
 mod footer;
 mod fork;
+mod gapped;
 mod majority;
 mod order;
 mod patchwork;

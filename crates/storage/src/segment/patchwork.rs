@@ -196,6 +196,76 @@ mod tests {
         assert!(mended.is_some(), "it is not mended");
     }
 
+    /// The search runs in the lane of seals and copies. It once went over the whole entry for each record, and took
+    /// minutes where it now takes under a second.
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "it is real time that is at stake")]
+    fn the_largest_entries_are_mended_or_given_up_in_good_time() {
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+        let file = SegmentFile::open(&disk, PartitionId(1));
+        for (records, value_bytes, is_random) in [(50_000, 10, true), (2, 1 << 20, true), (2, 1 << 20, false)]
+        {
+            let (mut block, mut random, mut whole) =
+                (BlockWriter::new(0, 0), Random::seed_from_u64(0), Vec::new());
+            for _ in 0..records {
+                // Any run of ones reads as a record, and as a line of the table.
+                let (mut value, mut encoded) = (vec![1; value_bytes], Vec::new());
+                if is_random {
+                    random.fill(&mut value[..]);
+                }
+                Record::new(KeyHash(random.random()), b"van", &value).encode_into(&mut encoded);
+                block.push(&encoded);
+            }
+            let entries =
+                vec![Entry { index: 1, term: 2, command: Bytes::new(), block: block.finish(Timestamp(9)) }];
+            let chunk = Chunk::encode(&file, None, &entries, 1, &mut whole);
+            let (bytes, index_bytes, end) =
+                (codec::encoded_bytes(&entries[0]), chunk.index_bytes as usize, whole.len());
+            let (sector, all) = (bytes / 3..bytes / 3 + 984, 0..bytes);
+            for (gap, damage, can_be_mended) in [
+                (sector.clone(), [0..1, 0..1], true),
+                (all.clone(), [index_bytes - 1..index_bytes, end - 1..end], false),
+                (sector, [0..1, end - 1..end], false),
+                (all, [index_bytes..index_bytes + 30, end / 2..end / 2 + 9000], false),
+            ] {
+                let (mut damaged, began) = (whole.clone(), std::time::Instant::now());
+                damage.iter().for_each(|it| damaged[it.clone()].fill(0xfe));
+                let mended = mend(&file, chunk, damaged, entries.clone(), (0, gap.clone()));
+                assert!(began.elapsed().as_secs() < 100, "{gap:?} and {damage:?} take too long");
+                assert!(mended.map_or(!(can_be_mended && is_random), |it| it == whole));
+            }
+        }
+    }
+
+    #[test]
+    fn no_answer_makes_a_wrong_chunk_or_a_panic() {
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+        let file = SegmentFile::open(&disk, PartitionId(1));
+        for seed in 0..2000 {
+            let mut random = Random::seed_from_u64(seed);
+            let (entries, mut whole) = (entries(&mut random), Vec::new());
+            let chunk = Chunk::encode(&file, None, &entries, 1, &mut whole);
+            let mut damaged = whole.clone();
+            for _ in 0..random.random_range(1..6) {
+                // The index and the table say the most about the rest.
+                let near = random.random_range(0..200);
+                let at = [near, whole.len() - 1 - near, random.random_range(0..whole.len())]
+                    [random.random_range(0..3)];
+                let run = &mut damaged[at..whole.len().min(at + random.random_range(1..12))];
+                if random.random() { run.fill(0xff) } else { random.fill(run) }
+            }
+            damaged.truncate(random.random_range(0..whole.len() * 10));
+            let place = seed as usize % entries.len();
+            let bytes = codec::encoded_bytes(&entries[place]);
+            let start = if random.random() { 0 } else { random.random_range(0..bytes) };
+            let gap = start..random.random_range(start..bytes) + 1;
+            assert!(
+                mend(&file, chunk, damaged, entries, (place, gap)).is_none_or(|it| it == whole),
+                "seed {seed}"
+            );
+        }
+    }
+
     /// Gives the `damaged` chunk to a stub that has lost one `gap` of the entry at `place`.
     fn mend(
         file: &SegmentFile,

@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidelog_protocol::{Block, BlockWriter, Offset, Record, Timestamp, codec};
+use tidelog_protocol::{Block, BlockWriter, Offset, Timestamp, codec};
 
 use super::chunk::{Row, Shape};
+use super::gapped::{Budget, Gapped};
 use super::{Chunk, Index, Pieces};
 use crate::Entry;
 use crate::piece::{self, CHECKSUM_BYTES};
@@ -30,6 +31,7 @@ pub struct Remnants<'a> {
     holes: Vec<Range<usize>>,
     /// Where the next entry's line begins.
     row_at: usize,
+    budget: Budget,
 }
 
 impl<'a> Remnants<'a> {
@@ -76,7 +78,7 @@ impl<'a> Remnants<'a> {
             }
         }
         let row_at = table_at + codec::encoded_bytes(&known.len());
-        Some(Self { bytes, index, starts: places, holes, row_at })
+        Some(Self { bytes, index, starts: places, holes, row_at, budget: Budget::new() })
     }
 
     /// Goes on to the next entry, given this one.
@@ -117,13 +119,17 @@ impl<'a> Remnants<'a> {
 
     /// Ways to fill the gaps in a block's records.
     fn guess_records(&self, block: &Block, scraps: &[Option<u8>]) -> Vec<Vec<u8>> {
-        let mut guesses = vec![Vec::new()];
+        let (mut guesses, mut ours) = (vec![Vec::new()], Gapped::new(scraps, &self.budget));
         for offset in block.first_offset..block.end_offset() {
-            let extend = |so_far: &Vec<u8>| {
-                let next = self.guess_record((block.saved_at, offset), &scraps[so_far.len()..]);
-                Vec::from_iter(next.into_iter().map(|record| [&so_far[..], &record].concat()))
+            let extend = |so_far: Vec<u8>| {
+                let next = self.guess_record((block.saved_at, offset), &mut ours, so_far.len());
+                self.budget.spend(so_far.len() * next.len().saturating_sub(1));
+                std::iter::repeat_n(so_far, next.len()).zip(next).map(|(mut records, record)| {
+                    records.extend(record);
+                    records
+                })
             };
-            guesses = guesses.iter().flat_map(extend).take(MAX_GUESSES).collect();
+            guesses = guesses.into_iter().flat_map(extend).take(MAX_GUESSES).collect();
             if guesses.is_empty() {
                 break;
             }
@@ -132,41 +138,27 @@ impl<'a> Remnants<'a> {
         guesses
     }
 
-    /// What the record may be with which `scraps` begin.
-    fn guess_record(&self, place: Place, scraps: &[Option<u8>]) -> Vec<Vec<u8>> {
-        let (mut bytes, mut at) = (Vec::from_iter(scraps.iter().map(|it| it.unwrap_or(0))), 0);
-        let gap = |run: &[Option<u8>]| {
-            at += run.len();
-            run[0].is_none().then_some(at - run.len()..at)
-        };
-        let gaps = Vec::from_iter(scraps.chunk_by(|a, b| a.is_some() == b.is_some()).filter_map(gap));
-        let mut with = |theirs: &[u8]| {
-            let mut end = bytes.len();
-            for gap in &gaps {
-                let filling = theirs.get(gap.start..gap.end.min(theirs.len())).unwrap_or_default();
-                bytes[gap.start..][..filling.len()].copy_from_slice(filling);
-                if filling.len() < gap.len() {
-                    end = gap.start + filling.len();
-                    break;
-                }
-            }
-            Record::take(&mut &bytes[..end]).ok().map(|(_, encoded)| encoded.to_vec())
-        };
-        if let Some(record) = with(&[]) {
-            return vec![record];
+    /// What the record may be that begins `at` that place in `ours`.
+    fn guess_record(&self, place: Place, ours: &mut Gapped, at: usize) -> Vec<Vec<u8>> {
+        if let Some(record) = ours.record(at, &[]) {
+            return vec![record.to_vec()];
         }
         let starts = self.starts.get(&place).into_iter().flatten();
-        let found = Vec::from_iter(starts.filter_map(|start| with(&self.bytes[*start..])));
+        let found = starts.filter_map(|start| ours.record(at, &self.bytes[*start..]).map(<[u8]>::to_vec));
+        let found = Vec::from_iter(found.take(MAX_GUESSES));
         if !found.is_empty() {
             return found;
         }
         // Its beginning is damaged there, so it can be found only by its end.
+        let left = ours.len() - at;
         let spans = self.holes.iter().flat_map(|hole| {
-            (hole.start.max(hole.end.saturating_sub(scraps.len()))..hole.end).map(|start| start..hole.end)
+            (hole.start.max(hole.end.saturating_sub(left))..hole.end).map(|start| start..hole.end)
         });
-        let fitting =
-            |span: Range<usize>| with(self.bytes.get(span.clone())?).filter(|it| it.len() == span.len());
-        spans.filter_map(fitting).take(MAX_GUESSES).collect()
+        let fitting = |span: Range<usize>| {
+            let record = ours.record(at, self.bytes.get(span.clone())?)?;
+            (record.len() == span.len()).then(|| record.to_vec())
+        };
+        spans.take_while(|_| self.budget.spend(0)).filter_map(fitting).take(MAX_GUESSES).collect()
     }
 }
 
@@ -224,9 +216,10 @@ fn ends_before(start: usize) -> impl Iterator<Item = usize> {
 fn find_table(file: &impl Pieces, chunk: &Chunk, bytes: &[u8], rows: usize) -> Option<usize> {
     let (count, first) = (codec::encode(&rows), chunk.region.at + u64::from(chunk.index_bytes));
     (0..bytes.len()).rfind(|at| {
-        let table = &bytes[*at..];
+        let (table, mut padding) = (&bytes[*at..], &bytes[*at..]);
         table.starts_with(&count)
-            && codec::take::<Vec<Row>>(&mut { table }).is_ok()
+            && codec::take::<Vec<Row>>(&mut padding).is_ok()
+            && padding.iter().take(padding.len().saturating_sub(CHECKSUM_BYTES)).all(|byte| *byte == 0)
             && piece::open(table, file.seed(first + *at as u64)).is_ok()
     })
 }

@@ -2,6 +2,7 @@
 
 mod compaction;
 mod comparison;
+mod dropped_tails;
 mod endings;
 mod exports;
 mod fetches;
@@ -302,6 +303,7 @@ impl Store {
     /// It fails if one of a [`Log`]'s blocking reads has. Whatever was concluded from that read must not be sent,
     /// and the store must not be used again.
     pub fn take_jobs(&mut self, jobs: &mut Vec<Job>) -> Result<(), Fatal> {
+        self.write_dropped_tails();
         self.free_old_writes();
         self.start_segment_jobs();
         self.forget_oldest_entries();

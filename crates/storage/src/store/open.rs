@@ -105,6 +105,7 @@ impl Store {
                 | FileName::Sealed(_)
                 | FileName::Orphan(..)
                 | FileName::SetAside(_)
+                | FileName::Dropped(_)
                 | FileName::Spare
                 | FileName::Salvaged => true,
                 // Those that are not go once the store is running.

@@ -18,6 +18,7 @@ pub fn make_orphans(disk: &dyn Disk, files: &[FileName]) -> Result<(), WriteErro
             FileName::Sealed(PartitionId(number)) => (Orphaned::Sealed, number),
             FileName::Segment(PartitionId(number)) => (Orphaned::Segment, number),
             FileName::Shared(number) => (Orphaned::Shared, number),
+            FileName::Wal(number) => (Orphaned::Wal, number),
             _ => continue,
         };
         let mut earlier = 0;

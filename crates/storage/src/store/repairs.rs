@@ -117,6 +117,7 @@ impl Store {
             }
             let is_installed = progress == Progress::Finished && repair.is_copy();
             if let Some(footer) = repair.footer.take_if(|_| is_installed) {
+                store.keep_tail(partition, Some(footer.ending.position));
                 store.on_sealed(Arc::new(footer));
                 store.set_references(partition, None);
             }

@@ -46,7 +46,11 @@ impl Salvage {
             None => Scan::unlisted(&**disk, &files, options)?,
         };
         make_durable(&**disk, &files, &wal_files)?;
-        let (scan, mut replay) = replay_own(disk, options, &mut wal_files, &mut loaded)?;
+        let (scan, mut replay, strangers) = replay_own(disk, options, &mut wal_files, &mut loaded)?;
+        if !strangers.is_empty() {
+            // A shared file stays where it is, for any stubs that refer to it.
+            make_orphans(&**disk, &Vec::from_iter(strangers.iter().map(WalFile::name).filter(is_recycled)))?;
+        }
         let mut sealed: BTreeSet<_> = files.iter().filter_map(sealed_partition).collect();
 
         let mut shared: Vec<_> = files.iter().filter_map(shared_number).collect();
@@ -55,7 +59,7 @@ impl Salvage {
         let is_new = loaded.is_none() && named_in_wal.is_none();
         if is_new {
             replay = Replay::default();
-            make_orphans(&**disk, &files)?;
+            make_orphans(&**disk, &Vec::from_iter(files.iter().copied().filter(|file| !is_recycled(file))))?;
             (sealed, shared) = Default::default();
         }
         let node = named_in_wal.unwrap_or(new_node);
@@ -160,7 +164,7 @@ fn replay_own(
     options: &Options,
     files: &mut Vec<WalFile>,
     loaded: &mut Option<(Manifest, bool)>,
-) -> Result<(Scan, Replay), Fatal> {
+) -> Result<(Scan, Replay, Vec<WalFile>), Fatal> {
     let mut strangers = Vec::new();
     loop {
         let scan = Scan::without(disk.clone(), files, &strangers)?;
@@ -178,7 +182,7 @@ fn replay_own(
         let Some(stranger) = write.transpose()?.flatten() else {
             let unnamed = loaded.as_ref().filter(|_| !replay.has_named_writes);
             let odd = unnamed.map(|(manifest, _)| scan.out_of_place(manifest.node)).transpose()?;
-            let Some(odd) = odd.flatten() else { return Ok((scan, replay)) };
+            let Some(odd) = odd.flatten() else { return Ok((scan, replay, strangers)) };
             tracing::warn!(file = %odd.name(), "a write-ahead file is out of place, and is taken for lost");
             strangers.push(odd);
             continue;
@@ -201,6 +205,10 @@ fn make_durable(disk: &dyn Disk, files: &[FileName], wal_files: &[WalFile]) -> R
         disk.sync(*file)?;
     }
     Ok(disk.sync_folder()?)
+}
+
+fn is_recycled(file: &FileName) -> bool {
+    matches!(file, FileName::Wal(_))
 }
 
 fn sealed_partition(file: &FileName) -> Option<PartitionId> {

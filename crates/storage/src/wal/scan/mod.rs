@@ -35,7 +35,7 @@ pub struct Scan {
     is_copy: bool,
     /// A file is short or missing, or the last write is garbled.
     is_cut: bool,
-    /// The files that are short, blank or garbled, and so may have lost writes.
+    /// The files that are short, blank, garbled or disowned, and so may have lost writes.
     blemished: Vec<WalFile>,
 }
 
@@ -88,7 +88,8 @@ impl Scan {
     /// The same, with `strangers` taken for lost.
     pub fn without(disk: Arc<dyn Disk>, files: &[WalFile], strangers: &[WalFile]) -> Result<Self, Fatal> {
         let own: Vec<_> = files.iter().copied().filter(|file| !strangers.contains(file)).collect();
-        let scan = Self::new(disk, &own)?;
+        let mut scan = Self::new(disk, &own)?;
+        scan.blemished.extend(strangers);
         Ok(Self { is_cut: scan.is_cut || !strangers.is_empty(), ..scan })
     }
 
