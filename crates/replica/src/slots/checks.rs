@@ -70,6 +70,8 @@ pub(super) struct Reuse {
     /// The row's rank, which must rise even when its latest batch is an old one with new numbers.
     pub rank: (u64, u32),
     pub displaced: Vec<Displaced>,
+    /// The date of the row's latest batch.
+    pub second: u32,
 }
 
 /// A batch that is stored, though its producer cannot have heard so.
@@ -91,9 +93,9 @@ impl Checks {
         newest.iter().filter(move |it| it.second.abs_diff(second) <= DISPLACED_SECONDS)
     }
 
-    /// When a batch was last displaced, if any is remembered.
+    /// How far the row's time has got, if it remembers a displaced batch.
     pub(super) fn last_date(&self) -> Option<u32> {
-        self.reuse.as_ref()?.displaced.iter().map(|it| it.second).max()
+        self.reuse.as_ref().filter(|it| !it.displaced.is_empty()).map(|it| it.second)
     }
 
     pub(super) fn extra_bytes(&self) -> usize {

@@ -29,6 +29,8 @@ pub(crate) struct Topic {
     pub without_gaps: BTreeSet<PartitionId>,
     /// It was made before the cluster had its safeguards.
     pub is_old: bool,
+    /// Batches ask a slot to refuse them sooner than guess, as the real gateway's do. Otherwise it must know every repeat.
+    pub has_cautious_gateways: bool,
     batches: Vec<Batch>,
     /// By slot and slot offset.
     records: BTreeMap<(u32, u64), Stored>,

@@ -41,6 +41,7 @@ impl Topic {
             next_at,
         };
         if next_at != Instant::NEVER {
+            world.checker.topic.has_cautious_gateways = true;
             let slots = topic.random.random_range(1..=9);
             world.create_topic(TOPIC, (slots, topic.random.random_range(1..=slots.min(3))), settings())?;
             topic.id_call = Some(world.change(AdminChange::IssueProducerIds(1)));

@@ -14,6 +14,7 @@ fn claim(epoch: u16, first: u32, count: u32) -> Claim {
         second,
         sent_before_as,
         caution,
+        doubted_epochs: 0,
     }
 }
 
@@ -77,6 +78,7 @@ struct Slot {
     sent_before_as: Option<(u16, u32)>,
     time: u64,
     caution: Caution,
+    doubted_epochs: u16,
 }
 
 impl Slot {
@@ -87,7 +89,9 @@ impl Slot {
         letters.bytes().for_each(|it| {
             claim.contents.add(&Record { created_at, ..Record::new(KeyHash(0), b"van", &[it]) })
         });
-        let decision = Claim { second, sent_before_as, caution, ..claim }.judge(self.row.as_ref(), 7)?;
+        let decision =
+            Claim { second, sent_before_as, caution, doubted_epochs: self.doubted_epochs, ..claim }
+                .judge(self.row.as_ref(), 7)?;
         let (slot_offset, is_renumbered) = match decision {
             Decision::Append => (self.log.len() as u64, false),
             Decision::Renumber(slot_offset) => (slot_offset, true),
@@ -137,6 +141,37 @@ fn a_failed_batch_is_not_forgotten_because_the_acknowledged_one_had_the_same_num
         [slot.send(2, "a"), slot.send(3, "xyz")],
         [Ok(Decision::Renumber(0)), Ok(Decision::Renumber(2))]
     );
+}
+
+/// As above. Nothing says which of "a" and "b" was acknowledged, so both are remembered.
+#[test]
+#[should_panic(expected = "a new record is dropped")]
+fn known_issue_a_batch_just_like_an_acknowledged_one_is_stored_after_a_late_request() {
+    let mut slot = Slot::default();
+    assert_eq!([slot.send(0, "a"), slot.send(0, "b"), slot.send(0, "xyz"), slot.send(1, "c")], [APPEND; 4]);
+    assert_eq!(slot.send(2, "b"), APPEND, "a new record is dropped");
+}
+
+/// Each leader goes on from the row's date, and a busy partition has a new one every minute.
+#[test]
+fn a_displaced_batch_is_forgotten_though_no_leader_lasts_for_two_minutes() {
+    let mut slot = Slot::default();
+    assert_eq!([slot.send(0, "a"), slot.send(0, "b")], [APPEND; 2]);
+    for (first, letter) in [(1, "c"), (2, "d"), (3, "a")] {
+        slot.second = slot.row.as_ref().unwrap().checks.last_date().unwrap() + 60;
+        assert_eq!(slot.send(first, letter), APPEND);
+    }
+}
+
+/// Its producer has changed nodes before each refusal reached it.
+#[test]
+#[should_panic(expected = "it is stored twice")]
+fn known_issue_a_batch_whose_refusals_were_all_lost_is_not_stored_again() {
+    let mut slot =
+        Slot { caution: Caution { doubts_new_epochs: true, ..Caution::default() }, ..Slot::default() };
+    assert_eq!(slot.send(0, "a"), APPEND);
+    (slot.epoch, slot.doubted_epochs) = (EPOCHS_IN_DOUBT + 1, EPOCHS_IN_DOUBT);
+    assert_ne!(slot.send(0, "a"), APPEND, "it is stored twice");
 }
 
 #[test]
@@ -209,18 +244,11 @@ fn a_batch_that_may_be_stored_under_an_earlier_epoch_is_neither_stored_nor_calle
     assert_eq!(slot.send(0, "bc"), Err(AckStatus::MayBeStored));
     slot.time = 1;
     assert_eq!(slot.send(0, "bc"), APPEND);
-    slot.epoch += EPOCHS_IN_DOUBT + 1;
+    slot.epoch += 1000;
+    assert_eq!(slot.send(0, "bc"), Err(AckStatus::MayBeStored));
+    (slot.doubted_epochs, slot.sent_before_as) = (EPOCHS_IN_DOUBT, Some((999, 0)));
+    assert_eq!(slot.send(0, "bc"), Err(AckStatus::MayBeStored));
     assert_eq!(slot.send(0, "bc"), APPEND);
-}
-
-#[test]
-#[should_panic(expected = "it is stored twice")]
-fn known_issue_a_batch_that_comes_again_after_many_new_epochs_is_stored_again() {
-    let mut slot =
-        Slot { caution: Caution { doubts_new_epochs: true, ..Caution::default() }, ..Slot::default() };
-    assert_eq!(slot.send(0, "a"), APPEND);
-    slot.epoch += EPOCHS_IN_DOUBT + 1;
-    assert_ne!(slot.send(0, "a"), APPEND, "it is stored twice");
 }
 
 #[test]

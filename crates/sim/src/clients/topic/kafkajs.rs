@@ -3,7 +3,7 @@
 //! It has one request in flight. When that fails it takes the numbers back, so the next task's batch gets them, and the
 //! failed one is sent again later under others. Its tasks' batches are therefore in no order.
 //!
-//! Its gateway has a batch with another's numbers contested, unless the last answer was a contest. That one request is never
+//! A cautious gateway has a batch with another's numbers contested, unless the last answer was a contest. That one request is never
 //! given up here, since it is known that it would then be doubled: `journal/bugs/kafkajs-reused-its-numbers.md`.
 
 use rand::Rng;
@@ -73,7 +73,7 @@ impl KafkaJs {
             batch.push(Record::new(KeyHash(0), &index.to_le_bytes(), &value)).expect("it is small");
         }
         let sequence = Some(self.next[slot as usize]);
-        batch.caution.may_be_given_up = !self.is_listening;
+        batch.caution.may_be_given_up = !self.is_listening && checker.topic.has_cautious_gateways;
         let timeout = if self.is_listening { secs(3600) } else { self.sending.timeout };
         self.writer.submit((), &self.topic, (batch, sequence), now + timeout);
         self.in_flight = Some(task);
@@ -87,6 +87,7 @@ impl KafkaJs {
     ) -> Checked {
         let task @ Task { id, slot, count, .. } = self.in_flight.take().expect("it has asked");
         tracing::debug!("batch {id} of slot {slot}, at {:?}: {answer:?}", self.next[slot as usize]);
+        let could_be_contested = !self.is_listening && checker.topic.has_cautious_gateways;
         self.is_listening = answer == Err(AppendError::Contested);
         match answer {
             Ok(base) => {
@@ -96,7 +97,8 @@ impl KafkaJs {
                     return Ok(());
                 }
             }
-            Err(AppendError::TimedOut | AppendError::Contested) => {}
+            Err(AppendError::TimedOut) => {}
+            Err(AppendError::Contested) if could_be_contested => {}
             Err(error) => broken!(Saved, "batch {id} of slot {slot} failed without cause: {error}"),
         }
         self.waiting.push(Task { send_at: now + ms(20), ..task });

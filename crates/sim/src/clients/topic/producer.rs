@@ -24,8 +24,6 @@ const RETRY_BACKOFF: Duration = ms(20);
 const DELIVERY_TIMEOUT: Duration = secs(3);
 /// One without an id waits while it has this many batches in flight for a slot.
 const MAX_UNNUMBERED: usize = 20;
-/// A slot doubts a batch for only 16 epochs, and each of a window's batches may cost one more.
-const MAX_EPOCHS_UNHEARD: u16 = 8;
 
 /// How a producer of the topic behaves.
 #[derive(Clone, Copy, Debug)]
@@ -73,8 +71,6 @@ struct SlotQueue {
     /// From the oldest that has no final answer. The others may have one.
     window: VecDeque<Open>,
     has_had_refusal: bool,
-    /// How many epochs it has begun since its last ack.
-    epochs_unheard: u16,
 }
 
 struct Open {
@@ -91,7 +87,7 @@ impl SlotProducer {
     pub fn start(host: Host, mut endpoints: Endpoints, topic: &Stream, sending: Sending) -> Self {
         let next = sending.id.map(|(producer, first)| Sequence { producer, epoch: 0, first });
         let queues = (0..topic.hash.max_partitions())
-            .map(|_| SlotQueue { next, window: VecDeque::new(), has_had_refusal: false, epochs_unheard: 0 })
+            .map(|_| SlotQueue { next, window: VecDeque::new(), has_had_refusal: false })
             .collect();
         let (random, writer) = (endpoints.random().fork(), SlotWriter::new(endpoints, usize::MAX));
         Self { host, topic: topic.clone(), sending, writer, queues, next_at: Instant(0), random }
@@ -133,7 +129,8 @@ impl SlotProducer {
                     let value = value_of(open.id, index, open.id as usize % (self.sending.padding_bytes + 1));
                     batch.push(Record::new(KeyHash(0), &index.to_le_bytes(), &value)).expect("it is small");
                 }
-                batch.caution.doubts_new_epochs = open.sequence.is_some();
+                batch.caution.doubts_new_epochs =
+                    open.sequence.is_some() && checker.topic.has_cautious_gateways;
                 open.send_at = Instant::NEVER;
                 self.writer.submit(
                     (slot, open.id),
@@ -157,10 +154,8 @@ impl SlotProducer {
         let place =
             queue.window.iter().position(|open| open.id == id).expect("a batch has one request at a time");
         let (open, is_lost) = (&mut queue.window[place], self.random.chance(self.sending.loss));
-        queue.has_had_refusal |= self.sending.habits == Habits::LibrdkafkaWithRefusals
-            && answer == Err(AppendError::TimedOut)
-            && queue.epochs_unheard < MAX_EPOCHS_UNHEARD;
-        queue.epochs_unheard *= u16::from(answer.is_err());
+        queue.has_had_refusal |=
+            self.sending.habits == Habits::LibrdkafkaWithRefusals && answer == Err(AppendError::TimedOut);
         let is_saved = matches!(answer, Ok(_) | Err(AppendError::AlreadyStored));
         open.is_settled = match (answer, open.sequence) {
             (Ok(base), sequence) => {
@@ -170,7 +165,7 @@ impl SlotProducer {
                 checker.on_batch_saved(id, None).map(|()| !is_lost)?
             }
             // No two of its batches are alike, so it is. The producer fails it, and raises its epoch.
-            (Err(AppendError::MayBeStored), Some(_)) => {
+            (Err(AppendError::MayBeStored), Some(_)) if checker.topic.has_cautious_gateways => {
                 queue.has_had_refusal = true;
                 checker.on_batch_saved(id, None).map(|()| true)?
             }
@@ -237,7 +232,6 @@ impl SlotQueue {
     fn begin_epoch(&mut self) {
         if !self.has_batch_in_flight() {
             marks::reached("sim: a stuck producer began a new epoch");
-            self.epochs_unheard += 1;
             (self.next, self.has_had_refusal) = (self.next.map(next_epoch), false);
             for open in self.window.iter_mut().filter(|open| !open.is_settled) {
                 (open.sequence, open.first_gap_at) = (self.next, None);
