@@ -57,6 +57,16 @@ The search gained shared machines, nodes that see other stores, backups and seco
 | 1,500 from 3040000, and 1,500 from 3050000 | all, as often as usual | none | |
 | 900 from 3060000 | rivals and other stores | 2 | 3060542: `status` went on naming a missing object after another had replaced it. It seems that a node keeps such a report for any partition that is in a page. That is open. 3060721: a lost disk and losses of power stopped the cluster before its first catalogue, and the search tried to restore it. |
 
+A second reader fixed what the search had left out, [of other stores](bugs/a-leader-released-files-to-a-replica-of-the-bucket.md#a-second-reader) and [of Kafka's producers](bugs/a-displaced-batch-was-forgotten.md#a-second-reader), and put it back in.
+A cluster with nothing to restore must now recover like any other. To raise a rate, change the `chance` that draws it: in `random/mod.rs` for a store, and in `stray.rs`, `rivals.rs`, `upgrade.rs` and `topic.rs`.
+The rates of the runs above were not kept. All of these had a store and strays.
+
+| seeds | rivals, upgrades, topics | failed | cause |
+|---|---|---|---|
+| 128 from 3010000, twice | 0.3, 0.25, 0.25 | 11, then 10 | Two had been archived only in a replica. In the others, a restored cluster's checks did not excuse a stray's uploads. |
+| 400 from 3010000 | the same | 1 | 3010344: an undeclared clone, which is a known issue. The search now waits for a later stamp before it starts one. |
+| 500 from 3020000 | 0, 0, 1 | 6 | 3020117, 3020285 and 3020459 doubled a batch. In 3020012 and 3020255 the old cluster wrote over a restore's claim. 3020495 ended like the last. All pass now. |
+
 Seed 5001244 fails on `72537a56`, with a failover of over five seconds. One of two disks that are left takes 412 ms for each job, which is a known issue. But the cluster had said that it could spare the third node.
 
 ## How often each rare branch ran

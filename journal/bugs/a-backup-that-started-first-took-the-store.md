@@ -24,6 +24,9 @@ itself replaced, and never archived again. Nor did a cluster whose metadata grou
 **A second reader** found that a takeover could delete one of the objects that it supersedes. A copy could begin a page before it had seen the store. That used up an attempt, which the other history had given to an object,
 and the jump began after it. No page now begins until the leader has added to the chain: `a_takeover_keeps_the_first_object_that_the_other_history_wrote`. An undeclared clone that runs beside the cluster can still share a few attempts with it.
 
+The random search found that a backup from before the first stamp of version 3 took the store, declared or not: with no stamp, every node counted as real. Now none does for that reason once the cluster has that version and a store:
+`a_backup_from_before_the_first_stamp_leaves_the_store_alone`.
+
 Ordinary maintenance left no cluster stuck in silence. With real processes, one of release 0.2 was upgraded, copied for a drill, moved a node at a time, restarted, and moved whole and told to take over. Scenarios replace
 all the founders, and move every folder while the store is down. None needed the command.
 

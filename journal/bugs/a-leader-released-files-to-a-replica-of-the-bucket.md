@@ -8,6 +8,21 @@
 
 **Cost.** In a cluster of three, two nodes do the uploading.
 
-**What is left.** The leader is still the only witness if no other holder can upload, or if the uploader comes to lead before its object is looked for. And two nodes may see the same replica. To wait for a second node would stop
-archiving just when a file has one copy left. The objects are in the replica, and a reader gets an error that names them. Test: `known_issue_a_leader_that_is_the_only_holder_releases_to_a_replica_of_the_bucket`.
-So the search takes a replica away from a node that comes to lead. Without that, 8 of 300 such runs fail.
+## A second reader
+
+The leader was still the only witness if no other holder could upload, or if the uploader came to lead. And it always was for a page, and for a catalogue.
+
+| fault | fix | test |
+|---|---|---|
+| Files were released, a page replaced part of the map, or a partition was called archived, with the object only in the replica. | The leader [asks the other voters](../../crates/tiering/src/second_look.rs) before each of those steps, and one must find the object. For the last it must find the catalogue too. | `a_leader_that_is_the_only_holder_releases_nothing_to_a_replica_of_the_bucket`, `no_page_is_left_in_a_replica_of_the_bucket_that_only_the_leader_sees`, `nothing_is_called_archived_by_a_catalogue_in_a_replica_of_the_bucket` |
+| Back on the real store, it swept by the number of a catalogue in the replica, and deleted every real one. | A sweep does nothing unless it lists a catalogue that late. | the first of those |
+| It took a restored cluster's claim for its own catalogue of the same number, and wrote the next. | Each round reads the first bytes of the newest. | `a_leader_that_returns_from_a_replica_of_the_bucket_does_not_write_over_a_restore` |
+| Below version 3, an upload to another store was never made again, since that map cannot forget an object. | There the leader finds an object before the map names it. | `below_version_3_an_upload_to_a_replica_of_the_bucket_is_made_again` |
+| A restore kept such an upload, and readers stopped at it. | It forgets an object that was never archived and is not there, and lists the loss. | `readers_get_past_an_upload_that_a_restored_store_never_had` |
+| `status` went on naming a missing object, if its node next heard of the partition when that was in a page. | A retry that fails asks the page whether the object has been replaced. | `a_missing_object_that_has_been_replaced_is_not_reported_for_good` |
+
+**Cost.** A new message, at version 3. Each other voter makes up to four small reads, or a listing, for each of those steps, and the leader one small read for each round. Nothing is archived or released while
+none of them can use the store. Below version 3, each batch of uploads waits for a listing.
+
+**What is left.** Two nodes may see the same replica. A sole voter with no other node up has nobody to ask, nor has any leader below version 3:
+`known_issue_below_version_3_a_leader_that_is_the_only_holder_releases_to_a_replica_of_the_bucket`. The search takes a replica away from such leaders.

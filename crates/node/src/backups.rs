@@ -26,8 +26,8 @@ pub(crate) fn review(map: &Map, store: &mut Store) -> bool {
     if store.note(COPIED_NOTE).map_or_else(is_founder, |note| codec::decode(&note).ok() == Some(false)) {
         return true;
     }
-    // A cluster that has never stamped a catalogue has nothing to be told from.
-    let is_later = |start| map.last_stamp().is_none_or(|(index, _)| index > start);
+    // A cluster that does not stamp catalogues has nothing to be told from.
+    let is_later = |start| map.last_stamp().map_or(!map.is_stamped_from_now_on(), |(index, _)| index > start);
     let is_vouched_for = registered_at(map, store).is_some_and(is_later);
     if is_vouched_for {
         store.set_note(COPIED_NOTE, codec::encode(&false).into());

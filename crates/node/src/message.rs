@@ -139,6 +139,8 @@ pub(crate) enum PeerMessage {
     Witness(crate::witness::Message),
     /// From the controller, in answer to a report: the nodes that have been given up. Since [`Version::SAFEGUARDS`].
     GivenUp(Vec<NodeId>),
+    /// About whether the store has some objects. Since [`Version::SAFEGUARDS`].
+    Look(tidelog_tiering::Look),
 }
 
 impl PeerMessage {

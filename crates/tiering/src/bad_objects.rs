@@ -43,8 +43,13 @@ impl BadObjects {
     pub fn turn(&mut self, now: Instant, map: &Map, jobs: &mut Jobs<(Name, bool)>) -> Instant {
         self.0.retain(|_, (failed, _)| failed.is_named_by(map));
         for (failed, retry_at) in self.0.values_mut().filter(|(_, retry_at)| *retry_at <= now) {
-            let failed = *failed;
-            jobs.spawn(async move |bucket| (failed.name(), failed.retry(&*bucket).await.is_ok()));
+            let (failed, page) = (*failed, failed.page(map));
+            jobs.spawn(async move |bucket| {
+                (
+                    failed.name(),
+                    failed.retry(&*bucket).await.is_ok() || failed.is_replaced(&*bucket, page).await,
+                )
+            });
             *retry_at = Instant::NEVER;
         }
         self.0.values().map(|(_, retry_at)| *retry_at).min().unwrap_or(Instant::NEVER)
@@ -72,6 +77,18 @@ impl Failed {
             },
             Self::Page(attempt) => map.pages().any(|page| page == attempt),
         }
+    }
+
+    /// The page that has its partition. Only that says which object is the partition's now.
+    fn page(self, map: &Map) -> Option<Attempt> {
+        if let Self::Part(stored, _) = self { map.page_of(stored.id) } else { None }
+    }
+
+    async fn is_replaced(self, bucket: &dyn Bucket, page: Option<Attempt>) -> bool {
+        let (Self::Part(Stored { id, object, .. }, _), Some(page)) = (self, page) else { return false };
+        read_page(bucket, page)
+            .await
+            .is_ok_and(|page| page.get(id).is_some_and(|it| it.object != Some(object)))
     }
 
     async fn retry(self, bucket: &dyn Bucket) -> Result<(), Error> {

@@ -65,6 +65,11 @@ impl Catalogue {
         })
     }
 
+    /// How its encoding begins. That tells it from another of the same number, which a replica of the bucket may have.
+    pub(crate) fn heading(&self) -> Vec<u8> {
+        codec::encode(&(self.cluster, self.written_at, self.map_index))
+    }
+
     /// Its map.
     pub fn map(&self) -> Result<Map, Error> {
         codec::decode(&self.map)

@@ -4,25 +4,28 @@
 //! catalogued, and the [chain](crate::catalogue) puts the catalogues in order.
 //!
 //! What the controller wants of the store passes through here. No attempt begins before this leader has added to the
-//! chain, and no file is released before its object has just been [seen](crate::presence).
+//! chain, and no file is released before its object has just been [seen](crate::presence), by [another node](crate::second_look) too.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_control::{Archival, Attempt, Change, Map, Superseded};
 use tidelog_protocol::wire::{Bootstrap, Restored};
-use tidelog_protocol::{BootId, ClusterId, Digest, Instant, Now, PartitionId, codec, marks};
+use tidelog_protocol::{BootId, ClusterId, Digest, Instant, Now, codec, marks};
 
 use crate::catalogue::{self, Shards, merge};
 use crate::job::Jobs;
-use crate::presence::{self, Presence};
+use crate::presence::{self, Ended, Presence};
 use crate::releases::Releases;
-use crate::{Bucket, Catalogue, Error, Name, Stored, sweep, write_page};
+use crate::{Bucket, Catalogue, Error, Name, Stored, record, sweep, write_page};
 
 /// A map is written one period less often for each this much of it, since encoding it holds the node up.
 const BYTES_A_PERIOD: usize = 1 << 20;
 /// And one that has not changed is written this seldom, so that any older backup is behind the store.
 const MAX_PERIODS: usize = 12;
+/// A page that no other node has found is given up after this many rounds.
+const PAGE_ROUNDS: u32 = 4;
 
 pub(crate) struct Cataloguer {
     pub term: u64,
@@ -38,11 +41,17 @@ pub(crate) struct Cataloguer {
     /// Where the next sweep goes on. It is away while one runs.
     cursor: Option<String>,
     page_in_hand: Option<Attempt>,
+    /// A page that is written, and for how many rounds no other node has found it.
+    unconfirmed_page: Option<(Attempt, u32)>,
     /// The controller's latest wish, until it can be seen to.
     uploads: Option<Archival>,
     releases: Releases,
     /// Objects are being looked for, to be called archived.
     is_checking: bool,
+    /// Objects are being looked for, to be named by the map. A look that fails is tried again after the next round.
+    is_checking_uploads: bool,
+    /// Lists of objects that another node is to look for.
+    pub questions: Vec<Vec<Name>>,
     /// For the metadata group.
     pub proposals: Vec<Change>,
     round_error: Option<Error>,
@@ -51,6 +60,7 @@ pub(crate) struct Cataloguer {
 
 pub(crate) struct Written {
     number: u64,
+    heading: Vec<u8>,
     map: Map,
     map_bytes: usize,
     shards: Shards,
@@ -61,6 +71,7 @@ pub(crate) struct Written {
 
 pub(crate) enum Outcome {
     Round(Result<Round, Error>),
+    UploadsChecked(Result<Vec<Ended>, Error>),
     Checked(Arc<Written>, Result<Presence, Error>),
     Reread(Arc<Written>, Vec<Stored>, Result<Presence, Error>),
     Swept(Result<String, Error>),
@@ -93,9 +104,12 @@ impl Cataloguer {
             shards: Shards::new(),
             cursor: Some(String::new()),
             page_in_hand: None,
+            unconfirmed_page: None,
             uploads: None,
             releases: Releases::default(),
             is_checking: false,
+            is_checking_uploads: false,
+            questions: Vec::new(),
             proposals: Vec::new(),
             round_error: None,
             sweep_error: None,
@@ -122,6 +136,38 @@ impl Cataloguer {
             Archival::Release(ids) => self.releases.wanted = ids,
             _ => self.proposals.push(Change::Archive(archival)),
         }
+    }
+
+    /// Another node has looked for some objects.
+    pub fn on_looked(&mut self, map: &Map, answers: Vec<(Name, bool)>) {
+        if answers.iter().any(|answer| matches!(answer, (Name::Catalogue(_), true))) {
+            // That catalogue names all that was asked about with it.
+            let found = BTreeSet::from_iter(answers.iter().filter(|it| it.1).map(|it| it.0));
+            let ids = map.restorable(|id| {
+                map.object(id).is_some_and(|it| found.contains(&Name::Data(id, it.attempt)))
+            });
+            self.proposals.extend((!ids.is_empty()).then_some(Change::Archive(Archival::Catalogued(ids))));
+        }
+        let mut ids = Vec::new();
+        for (name, is_found) in answers {
+            match name {
+                Name::Data(id, attempt) if map.holds_object(id, attempt) => {
+                    ids.extend(self.releases.on_looked(name, is_found).then_some(id))
+                }
+                Name::Page(attempt)
+                    if is_found && self.unconfirmed_page.is_some_and(|it| it.0 == attempt) =>
+                {
+                    self.end_page(attempt, true)
+                }
+                _ => {}
+            }
+        }
+        self.proposals.extend((!ids.is_empty()).then_some(Change::Archive(Archival::Release(ids))));
+    }
+
+    fn end_page(&mut self, attempt: Attempt, is_written: bool) {
+        self.unconfirmed_page.take_if(|it| it.0 == attempt);
+        self.proposals.push(Change::Archive(Archival::EndPage { attempt, is_written }));
     }
 
     /// Starts what is due, and says when to be called again. Unless it `may_write`, it only looks.
@@ -175,7 +221,19 @@ impl Cataloguer {
 
     /// Only for a leader whose own catalogue has been the newest. A copy would use the real cluster's names again.
     fn see_to_wishes(&mut self, now: Instant, map: &Map, written: Arc<Written>, jobs: &mut Jobs<Outcome>) {
-        self.proposals.extend(self.uploads.take().map(Change::Archive));
+        if let Some(Archival::Uploads { mut end, begin }) = self.uploads.take() {
+            // Such a map cannot be told later that an object is missing, so it must not name one that is.
+            let ended = Vec::from_iter(end.extract_if(.., |it| it.2.is_some() && !map.has_safeguards()));
+            if !ended.is_empty() && !std::mem::replace(&mut self.is_checking_uploads, true) {
+                let number = written.number;
+                jobs.spawn_blocking(async move |bucket| {
+                    Outcome::UploadsChecked(presence::fail_the_unlisted(&*bucket, number, ended).await)
+                });
+            }
+            if !end.is_empty() || !begin.is_empty() {
+                self.proposals.push(Change::Archive(Archival::Uploads { end, begin }));
+            }
+        }
         if let Some(attempt) = map.pending_page().filter(|it| self.page_in_hand != Some(*it))
             && let Some(page) = map.draft_page()
         {
@@ -206,46 +264,62 @@ impl Cataloguer {
                 self.due_at = now + self.period * periods.clamp(1, MAX_PERIODS) as u32;
                 self.round_error = round.as_ref().err().cloned();
                 round.into_iter().for_each(|round| self.on_round(round, jobs));
+                self.is_checking_uploads = false;
+                match self.unconfirmed_page {
+                    Some((attempt, PAGE_ROUNDS)) => self.end_page(attempt, false),
+                    Some((attempt, rounds)) => self.ask_about_page(attempt, rounds + 1),
+                    None => {}
+                }
             }
+            Outcome::UploadsChecked(Ok(end)) => {
+                self.is_checking_uploads = false;
+                self.proposals.push(Change::Archive(Archival::Uploads { end, begin: Vec::new() }));
+            }
+            Outcome::UploadsChecked(Err(error)) => self.round_error = Some(error),
             Outcome::Checked(written, presence) => {
                 self.is_checking = false;
-                return self.on_checked(&written.map, presence, |found| {
-                    let ids = written.map.restorable(|id| found.binary_search(&id).is_ok());
-                    (!ids.is_empty()).then_some(Archival::Catalogued(ids))
-                });
+                let Presence { found, missing, .. } = self.on_checked(&written.map, presence);
+                let ids = written.map.restorable(|id| found.binary_search(&id).is_ok());
+                if !ids.is_empty() {
+                    let objects = ids.into_iter().filter_map(|id| Stored::in_map(&written.map, id));
+                    self.questions
+                        .push(objects.map(|it| it.name()).chain([Name::Catalogue(written.number)]).collect());
+                }
+                return missing;
             }
             Outcome::Reread(written, batch, presence) => {
-                self.releases.finish(&batch, presence.as_ref().ok(), now + self.period);
-                let release = |found: Vec<_>| (!found.is_empty()).then_some(Archival::Release(found));
-                return self.on_checked(&written.map, presence, release);
+                self.questions.push(self.releases.finish(&batch, presence.as_ref().ok(), now + self.period));
+                return self.on_checked(&written.map, presence).missing;
             }
             Outcome::Swept(cursor) => {
                 self.sweep_error = cursor.as_ref().err().cloned();
                 self.cursor = Some(cursor.unwrap_or_default());
             }
+            Outcome::PageWritten(attempt, Ok(())) if self.page_in_hand == Some(attempt) => {
+                self.ask_about_page(attempt, 0)
+            }
             Outcome::PageWritten(attempt, result) => {
-                let is_written = result.map_err(|error| self.round_error = Some(error)).is_ok();
-                self.proposals.push(Change::Archive(Archival::EndPage { attempt, is_written }));
+                self.round_error = result.err().or(self.round_error.take());
+                self.end_page(attempt, false);
             }
         }
         Vec::new()
     }
 
-    /// `step` is given the partitions whose objects were found, in order.
-    fn on_checked(
-        &mut self,
-        map: &Map,
-        presence: Result<Presence, Error>,
-        step: impl FnOnce(Vec<PartitionId>) -> Option<Archival>,
-    ) -> Vec<Stored> {
+    fn ask_about_page(&mut self, attempt: Attempt, rounds: u32) {
+        self.unconfirmed_page = Some((attempt, rounds));
+        self.questions.push(vec![Name::Page(attempt)]);
+    }
+
+    /// Gives what was seen, with what was found in order.
+    fn on_checked(&mut self, map: &Map, presence: Result<Presence, Error>) -> Presence {
         let mut presence = presence.map_err(|error| self.round_error = Some(error)).unwrap_or_default();
         if !presence.missing.is_empty() && map.has_safeguards() {
             marks::reached("the leader found an object missing");
             self.proposals.push(Change::Archive(Archival::Missing(presence.missing_attempts())));
         }
         presence.found.sort_unstable();
-        self.proposals.extend(step(presence.found).map(Change::Archive));
-        presence.missing
+        presence
     }
 
     fn on_round(&mut self, round: Round, jobs: &mut Jobs<Outcome>) {
@@ -301,7 +375,12 @@ async fn round(
     draft: Option<Catalogue>,
 ) -> Result<Round, Error> {
     let newest = *catalogue::numbers(bucket).await?.last().ok_or_else(catalogue::none_found)?;
-    let ours = ours.filter(|ours| ours.number == newest);
+    let ours = match ours.filter(|ours| ours.number == newest) {
+        Some(ours) if record::begins_with(bucket, Name::Catalogue(newest), &ours.heading).await? => {
+            Some(ours)
+        }
+        _ => None,
+    };
     let Some(mut draft) = draft else { return Ok(ours.map_or(Round::Overtaken, Round::Written)) };
     let (map, mut begins_a_chain) = (draft.map()?, false);
     if let Some(ours) = ours {
@@ -332,8 +411,16 @@ async fn round(
         Err(Error::Taken(_)) => return Ok(Round::Overtaken),
         appended => appended?,
     };
-    let (map_bytes, Catalogue { shards, restored, .. }) = (draft.map.len(), draft);
-    Ok(Round::Written(Arc::new(Written { number, map, map_bytes, shards, restored, begins_a_chain })))
+    let (map_bytes, heading, Catalogue { shards, restored, .. }) = (draft.map.len(), draft.heading(), draft);
+    Ok(Round::Written(Arc::new(Written {
+        number,
+        heading,
+        map,
+        map_bytes,
+        shards,
+        restored,
+        begins_a_chain,
+    })))
 }
 
 /// Sees whether the store has gone on without `map`, and changes nothing there.

@@ -102,7 +102,9 @@ async fn restore(
     let now = now.max(old.written_at);
     let folders: Vec<_> = lists.iter().map(|list| list.folder.clone()).collect();
     let newer = lists.into_iter().map(|list| list.map).filter(|map| map.index() > catalogued.index());
-    let map = newer.max_by_key(Map::index).unwrap_or(catalogued);
+    let mut map = newer.max_by_key(Map::index).unwrap_or(catalogued);
+    let unconfirmed = Vec::from_iter(map.unarchived().map(|(_, id)| id));
+    map.forget_uploads(&unlisted(bucket, &map, unconfirmed.into_iter()).await?);
     let counts = |it: &&Folder| (it.is_intact || !it.logs.is_empty()) && !it.is_outdated(&map, &folders);
     let salvaged_nodes = folders.iter().filter(counts).map(|it| it.node).collect::<BTreeSet<_>>().len();
 

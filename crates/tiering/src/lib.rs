@@ -10,6 +10,7 @@
 //! | `cataloguer` | on the metadata leader, writes the map to the store, and has `sweep` delete what it does not name |
 //! | `presence` | on that leader, looks for each object before it counts as archived, and rereads it before its files go |
 //! | `releases` | chooses which to reread next |
+//! | `second_look` | has another node find them too |
 //! | `claim` | checks a store for a new cluster, and makes a restored cluster's first map |
 //! | [`salvage`] | uploads what a stopped node holds |
 //!
@@ -33,6 +34,7 @@ mod reads;
 mod record;
 mod releases;
 pub mod salvage;
+mod second_look;
 mod sweep;
 mod tiering;
 mod uploads;
@@ -44,5 +46,6 @@ pub use name::Name;
 pub use pages::{Lookup, Pinned, read_page, write_page};
 pub use presence::unlisted;
 pub use reads::{Ask, Stored};
+pub use second_look::Look;
 pub use tiering::{Done, Event, Job, Options, Tiering};
 pub use uploads::verify;

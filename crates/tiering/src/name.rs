@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
 use tidelog_control::Attempt;
 use tidelog_protocol::{ClusterId, NodeId, PartitionId};
 
@@ -14,7 +15,7 @@ pub(crate) const PAGES: &str = "pages";
 pub(crate) const SALVAGE: &str = "salvage";
 
 /// The name of an object. Numbers are padded, so that a listing is in their order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Name {
     /// The map and the groups' commits. The one with the highest number counts.
     Catalogue(u64),

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
-use tidelog_control::{Attempt, Map, Standing};
+use tidelog_control::{Attempt, Map, Object, Standing};
 use tidelog_protocol::PartitionId;
 
 use crate::bucket::LISTING_LENGTH;
@@ -21,6 +21,9 @@ pub(crate) const SMALL_BYTES: u64 = 256 << 10;
 const AT_ONCE: usize = 24;
 /// One failure would otherwise hold up all of a partition's descendants until the next catalogue.
 const TRIES: usize = 3;
+
+/// An upload that is over, with its object if it worked.
+pub(crate) type Ended = (PartitionId, Attempt, Option<Object>);
 
 /// What was seen in the store that has the cluster's catalogues. Any object that is in no list has not been tried.
 #[derive(Default)]
@@ -125,16 +128,46 @@ async fn sizes(
 ) -> Result<Vec<(Stored, Option<u64>)>, Error> {
     let wanted: Vec<_> =
         BTreeSet::from_iter(ids).into_iter().filter_map(|id| Stored::in_map(map, id)).collect();
-    let (mut listed, mut is_last, mut sizes) = (BTreeMap::<String, u64>::new(), false, Vec::new());
+    let (mut listing, mut sizes) = (Listing::default(), Vec::new());
     for stored in wanted {
-        let name = Name::Data(stored.id, stored.object.attempt).to_string();
-        if !is_last && listed.last_key_value().is_none_or(|(last, _)| *last < name) {
-            listed = bucket.sizes(DATA, &name[..name.len() - 1], LISTING_LENGTH).await?.into_iter().collect();
-            is_last = listed.len() < LISTING_LENGTH;
-        }
-        sizes.push((stored, listed.get(&name).copied()));
+        sizes.push((stored, listing.size(bucket, stored.name()).await?));
     }
     Ok(sizes)
+}
+
+/// The part of the data folder that has last been listed.
+#[derive(Default)]
+pub(crate) struct Listing {
+    sizes: BTreeMap<String, u64>,
+    is_last: bool,
+}
+
+impl Listing {
+    /// The size of an object, if it is there. Names must come in order.
+    pub async fn size(&mut self, bucket: &dyn Bucket, name: Name) -> Result<Option<u64>, Error> {
+        let name = name.to_string();
+        if !self.is_last && self.sizes.last_key_value().is_none_or(|(last, _)| *last < name) {
+            self.sizes =
+                bucket.sizes(DATA, &name[..name.len() - 1], LISTING_LENGTH).await?.into_iter().collect();
+            self.is_last = self.sizes.len() < LISTING_LENGTH;
+        }
+        Ok(self.sizes.get(&name).copied())
+    }
+}
+
+/// Fails those of these ended uploads whose objects the store that has the catalogue `number` does not list.
+pub(crate) async fn fail_the_unlisted(
+    bucket: &dyn Bucket,
+    number: u64,
+    mut ended: Vec<Ended>,
+) -> Result<Vec<Ended>, Error> {
+    let mut listing = Listing::default();
+    ended.sort_unstable_by_key(|(id, ..)| *id);
+    for (id, attempt, object) in &mut ended {
+        let size = listing.size(bucket, Name::Data(*id, *attempt)).await?;
+        object.take_if(|it| size != Some(it.bytes));
+    }
+    catalogue::confirm(bucket, number).await.map(|()| ended)
 }
 
 async fn look_for(bucket: &dyn Bucket, stored: Stored) -> Result<(), Error> {

@@ -25,6 +25,15 @@ pub(crate) async fn read<T: DeserializeOwned>(bucket: &dyn Bucket, name: Name) -
     decode(name, &bucket.get(&name.to_string(), None).await?)
 }
 
+/// Whether the object is there, and its value's encoding begins with these bytes.
+pub(crate) async fn begins_with(bucket: &dyn Bucket, name: Name, bytes: &[u8]) -> Result<bool, Error> {
+    let start = size_of_val(&FORMAT_VERSION) as u64;
+    match bucket.get(&name.to_string(), Some(start..start + bytes.len() as u64)).await {
+        Err(error) if error.bad_object().is_some() => Ok(false),
+        read => Ok(read? == bytes),
+    }
+}
+
 pub(crate) fn decode<T: DeserializeOwned>(name: Name, bytes: &[u8]) -> Result<T, Error> {
     let checked = bytes.split_last_chunk().filter(|(body, sum)| checksum(name, body) == **sum);
     let (version, value) = checked.and_then(|(body, _)| body.split_first_chunk()).ok_or(name.damaged())?;

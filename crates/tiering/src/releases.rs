@@ -23,13 +23,16 @@ pub(crate) struct Releases {
     /// Those that are being reread, and those that have been and are about to leave the controller's wishes.
     in_hand: BTreeMap<Name, Instant>,
     failures: BTreeMap<Name, u32>,
+    /// Those that have been reread, and that no other node has found yet.
+    unconfirmed: BTreeSet<Name>,
 }
 
 impl Releases {
     /// The objects for each job that can start. `catalogued` is the map in the store.
     pub fn batches(&mut self, now: Instant, map: &Map, catalogued: &Map) -> Vec<Vec<Stored>> {
-        self.failures
-            .retain(|name, _| matches!(*name, Name::Data(id, attempt) if map.holds_object(id, attempt)));
+        let is_held = |name: &Name| matches!(*name, Name::Data(id, attempt) if map.holds_object(id, attempt));
+        self.failures.retain(|name, _| is_held(name));
+        self.unconfirmed.retain(is_held);
         if self.wanted.is_empty() || self.running == MAX_JOBS {
             return Vec::new();
         }
@@ -60,19 +63,35 @@ impl Releases {
     }
 
     /// A job has ended. What it has tried rests until `retry_at`, so that one that fails leaves room for the others.
-    pub fn finish(&mut self, batch: &[Stored], presence: Option<&Presence>, retry_at: Instant) {
+    /// Gives the objects that another node must now find.
+    pub fn finish(&mut self, batch: &[Stored], presence: Option<&Presence>, retry_at: Instant) -> Vec<Name> {
         self.running -= 1;
-        batch.iter().for_each(|stored| _ = self.in_hand.remove(&stored.name()));
-        let Some(presence) = presence else { return };
-        let found = BTreeSet::from_iter(&presence.found);
-        for stored in batch.iter().filter(|it| found.contains(&it.id)) {
-            self.failures.remove(&stored.name());
-            self.in_hand.insert(stored.name(), retry_at);
+        for stored in batch {
+            self.in_hand.remove(&stored.name());
+            self.unconfirmed.remove(&stored.name());
         }
+        let Some(presence) = presence else { return Vec::new() };
+        let found = BTreeSet::from_iter(&presence.found);
+        let found = Vec::from_iter(batch.iter().filter(|it| found.contains(&it.id)).map(|it| it.name()));
+        self.unconfirmed.extend(&found);
+        self.in_hand.extend(found.iter().map(|name| (*name, retry_at)));
         for stored in presence.missing.iter().chain(&presence.unreadable) {
             *self.failures.entry(stored.name()).or_default() += 1;
             self.in_hand.insert(stored.name(), retry_at);
         }
+        found
+    }
+
+    /// Another node has looked for an object. Says whether its partition may now be released.
+    pub fn on_looked(&mut self, name: Name, is_found: bool) -> bool {
+        if is_found && self.unconfirmed.remove(&name) {
+            self.failures.remove(&name);
+            return true;
+        }
+        if self.unconfirmed.contains(&name) {
+            *self.failures.entry(name).or_default() += 1;
+        }
+        false
     }
 
     /// The objects that keep failing.

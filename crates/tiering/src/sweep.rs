@@ -39,7 +39,12 @@ pub(crate) async fn sweep(
 ) -> Result<String, Error> {
     let horizons = Horizon::behind(bucket, map).await?;
     let mut sweep = Sweep { bucket, map, number, horizons, pages: BTreeMap::new() };
-    sweep.delete_garbage_among(&bucket.list_all(CATALOGUES).await?).await?;
+    let catalogues = bucket.list_all(CATALOGUES).await?;
+    // The leader may have written it to a replica of the bucket, and this store's newest would then pass for old ones.
+    if catalogues.iter().all(|name| Name::parse_finished(name) < Some(Name::Catalogue(number))) {
+        return Ok(cursor);
+    }
+    sweep.delete_garbage_among(&catalogues).await?;
     sweep.delete_garbage_among(&bucket.list_all(CATALOGUE_COPIES).await?).await?;
     loop {
         let mut names = bucket.list(DATA, &cursor, LISTING_LENGTH).await?;

@@ -16,6 +16,7 @@ use crate::cataloguer::{self, Cataloguer};
 use crate::job::{Jobs, Work};
 use crate::pages::{Loaded, PageCache};
 use crate::reads::{Fetched, Key, Reads, Source};
+use crate::second_look::{self, Look, MAX_LOOKS};
 use crate::uploads::{Failure, Uploaded, Uploads};
 use crate::{Ask, Bucket, Error, Lookup, Name, Pinned, Stored, claim};
 
@@ -65,6 +66,8 @@ pub enum Event {
     PageArrived(Attempt, Result<Arc<MapPage>, Error>),
     /// For the metadata group, which this node leads.
     Propose(Change),
+    /// For [`Tiering::on_look`] on that node.
+    Look(NodeId, Look),
     /// The answer to [`Tiering::prepare`].
     Reply(Call, Result<Response, Refusal>),
     /// This node's own file of the partition could not be read.
@@ -81,6 +84,7 @@ enum Outcome {
     Probed(Result<(), Error>),
     Uploaded(Uploaded),
     Retried((Name, bool)),
+    Looked(NodeId, Look),
     Fetched(Fetched),
     Keys(u64, Result<Vec<u8>, Error>),
     Part(PartitionId, Part, Result<Bytes, Error>),
@@ -103,6 +107,8 @@ pub struct Tiering {
     /// It has led while it might be part of a backup. Until that is settled, it is not fit to lead again.
     refusal: Option<Error>,
     is_preparing: bool,
+    /// How many of the leader's questions it is working on.
+    looks: usize,
     jobs: Jobs<Outcome>,
     events: VecDeque<Event>,
 }
@@ -127,6 +133,7 @@ impl Tiering {
             bad_objects: BadObjects::default(),
             refusal: None,
             is_preparing: false,
+            looks: 0,
             jobs: Jobs::new(Arc::default()),
             events: VecDeque::new(),
         }
@@ -175,6 +182,25 @@ impl Tiering {
     /// Takes a step that the controller wants, and proposes as much of it as the store shows to be safe.
     pub fn vet(&mut self, archival: Archival) {
         self.cataloguer.iter_mut().for_each(|cataloguer| cataloguer.vet(archival.clone()));
+    }
+
+    /// Takes a question from the metadata leader, or an answer to one of its own.
+    pub fn on_look(&mut self, from: NodeId, look: Look, map: &Map) {
+        match (look, map.store_url()) {
+            (Look::For(names), Some(url)) if self.looks < MAX_LOOKS => {
+                self.looks += 1;
+                let answer = async move |it: Arc<dyn Bucket>| {
+                    Outcome::Looked(from, second_look::answer(&*it, names).await)
+                };
+                self.jobs.spawn_blocking(answer).aim_at(url);
+            }
+            (Look::For(_), _) => {}
+            (Look::Found(answers), _) => {
+                if let Some(cataloguer) = &mut self.cataloguer {
+                    cataloguer.on_looked(map, answers);
+                }
+            }
+        }
     }
 
     /// Drops the questions with these tickets. One that has been answered already may still give its event.
@@ -228,6 +254,10 @@ impl Tiering {
             Outcome::Retried((name, is_good)) => {
                 self.bad_objects.on_retried(name, is_good, now + self.period)
             }
+            Outcome::Looked(leader, answer) => {
+                self.looks -= 1;
+                self.events.push_back(Event::Look(leader, answer));
+            }
             Outcome::Fetched((object, key, result)) => {
                 result
                     .as_ref()
@@ -277,7 +307,7 @@ impl Tiering {
         let may_write = is_real || map.is_taking_over();
         if may_write {
             self.refusal = None;
-        } else if leading.is_some() && map.last_stamp().is_some() {
+        } else if leading.is_some() && map.is_stamped_from_now_on() {
             self.refusal.get_or_insert_with(|| Error::Failed(MAY_BE_A_BACKUP.into()));
         }
         if self.cataloguer.as_ref().map(|it| it.term) != leading {
@@ -291,6 +321,14 @@ impl Tiering {
             let term = cataloguer.term;
             let turn = |jobs: &mut _| cataloguer.turn(now, map, (bootstrap, may_write), jobs);
             let due = self.jobs.lend(move |it| Outcome::Led(term, it), turn);
+            for names in std::mem::take(&mut cataloguer.questions).into_iter().filter(|it| !it.is_empty()) {
+                let lookers = second_look::lookers(map, store.node());
+                if lookers.is_empty() {
+                    cataloguer.on_looked(map, names.iter().map(|name| (*name, true)).collect());
+                }
+                self.events
+                    .extend(lookers.into_iter().map(|node| Event::Look(node, Look::For(names.clone()))));
+            }
             self.events.extend(cataloguer.proposals.drain(..).map(Event::Propose));
             due
         });

@@ -164,6 +164,11 @@ impl Map {
         held.take_while(move |it| it.0 == stream).filter_map(|it| self.entry(it.2))
     }
 
+    /// For a restore. These objects were never archived, and are not in the store: their uploaders may have seen another.
+    pub fn forget_uploads(&mut self, objects: &[(PartitionId, Attempt)]) {
+        objects.iter().for_each(|(id, _)| _ = self.partitions.entry(*id).and_modify(|it| it.object = None));
+    }
+
     pub(super) fn use_store(&mut self, url: &str) -> Result<(), Refusal> {
         if let Some(ours) = self.store_url().filter(|ours| *ours != url) {
             return Err(Refusal::Invalid(format!(

@@ -21,6 +21,11 @@ impl Map {
         self.safeguards.stamps.recent.last().copied()
     }
 
+    /// Whether each catalogue is to have a stamp, though there may have been none yet.
+    pub fn is_stamped_from_now_on(&self) -> bool {
+        self.has_safeguards() && self.store_url().is_some()
+    }
+
     /// Whether this map has come from `catalogued`, which is of the same cluster id. If it has not, and its owner still
     /// leads, the two have parted for good.
     pub fn follows(&self, catalogued: &Self) -> bool {

@@ -235,6 +235,7 @@ impl Node {
             PeerMessage::Shortage(shortage) => self.partitions.on_shortage(now, from, shortage),
             PeerMessage::Witness(message) => self.on_witness_message(from, message),
             PeerMessage::GivenUp(nodes) => self.cx.suspicion.said_to_be_given_up.extend(nodes),
+            PeerMessage::Look(look) => self.cx.tiering.on_look(from, look, self.map.map()),
             // The transport has expanded those that came in an envelope, and they mean nothing elsewhere.
             PeerMessage::DirectWrites(_) | PeerMessage::DirectAcks(_) => {}
         }
@@ -257,6 +258,7 @@ impl Node {
                     self.clients.on_page_arrived(attempt, &page, cx);
                 }
                 Event::Propose(change) => self.metadata.propose(change),
+                Event::Look(to, look) => cx.peers.post(to, PeerMessage::Look(look)),
                 Event::Reply(call, reply) => cx.reply(call, reply),
                 Event::Unreadable(partition) => cx.store.suspect(partition),
             }

@@ -19,6 +19,8 @@ use crate::{Checked, broken, require};
 pub(crate) struct Stored {
     /// A script has spoilt an object on purpose, or another cluster has the store.
     pub is_excused: bool,
+    /// The newest catalogue is still that of a cluster that was excused, and this one is being restored from it.
+    pub awaits_claim: bool,
     /// The store's version and the map's index, as of the last look.
     seen: (u64, u64),
     newest: Option<Newest>,
@@ -46,8 +48,8 @@ impl Stored {
         if std::mem::replace(&mut self.seen, seen) == seen {
             return Ok(());
         }
-        self.note_objects(map);
-        if self.is_excused {
+        self.note_objects(store, map);
+        if self.is_excused || self.awaits_claim {
             return Ok(());
         }
         self.follow_catalogues(objects)?;
@@ -111,11 +113,12 @@ impl Stored {
             .collect()
     }
 
-    /// Notes what a map names, even if another cluster has the store by now.
-    fn note_objects(&mut self, map: &Map) {
+    /// Notes what a map names and this store has been given, even if another cluster has the store by now.
+    fn note_objects(&mut self, store: &State, map: &Map) {
         for (_, id) in map.unarchived() {
             if let (Standing::Sealed(partition), Some(object)) = (map.standing(id), map.object(id))
                 && let Some(ending) = partition.ending.filter(|it| it.bytes > 0)
+                && store.writes.get(&Name::Data(id, object.attempt).to_string()).is_some_and(|it| *it > 0)
             {
                 self.digests.insert(Name::Data(id, object.attempt), ending.digest);
             }

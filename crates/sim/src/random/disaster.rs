@@ -9,20 +9,28 @@ use super::workload::Workload;
 use crate::dice::{Dice, secs};
 use crate::{Checked, World};
 
+/// Whether the folders are to be salvaged, if there is anything to restore.
+pub(super) fn draw(old: &mut World, random: &mut Random) -> Checked<Option<bool>> {
+    let is_salvaged = random.chance(0.4);
+    // A restore rightly refuses a store that has only the cluster's claim, and a sole node's folder may be the one that is lost.
+    let has_a_map = |world: &World| world.objects_in("catalogue/").len() > 1;
+    if has_a_map(old) || is_salvaged && old.nodes().len() > 1 {
+        return Ok(Some(is_salvaged));
+    }
+    old.heal()?;
+    old.run_until(secs(30), has_a_map)?;
+    // Otherwise it must recover like any other.
+    Ok(has_a_map(old).then_some(is_salvaged))
+}
+
 /// Gives the restored cluster.
 pub(super) fn strike(
     mut old: World,
     mut workload: Workload,
-    are_disks_honest: bool,
+    (is_salvaged, are_disks_honest): (bool, bool),
     random: &mut Random,
 ) -> Checked<World> {
-    let (mut is_all_due, is_salvaged) = (false, random.chance(0.4));
-    // A restore rightly refuses a store that has only the cluster's claim, and a sole node's folder may be the one that is lost.
-    let has_a_map = |world: &World| world.objects_in("catalogue/").len() > 1;
-    if !has_a_map(&old) && (!is_salvaged || old.nodes().len() == 1) {
-        old.heal()?;
-        old.run_until(secs(30), has_a_map)?;
-    }
+    let mut is_all_due = false;
     let ids = old.checker.lineage.iter().map(|known| known.partition.id);
     let archived: BTreeSet<_> = ids.filter(|id| old.map().is_archived(*id)).collect();
     if is_salvaged {

@@ -35,7 +35,7 @@ mod upgrade;
 mod workload;
 
 use rand::{Rng, SeedableRng};
-use tidelog_protocol::{Instant, Random};
+use tidelog_protocol::Random;
 
 use self::bad_disks::BadDisks;
 use self::kafka_group::KafkaGroup;
@@ -105,11 +105,13 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     let Storm { nemesis, workload, topic, tuners, mut stray, .. } = storm;
     stray.end(&mut world);
     nemesis.bad_disks.clones.iter().for_each(|clone| world.scrap(*clone));
-    // A restore keeps a partition whose object only a stray has, so that it can be put back, and readers stop there.
-    if setup.store.is_some() && store_dice.chance(0.3) && stray.next_at == Instant::NEVER {
+    if setup.store.is_some()
+        && store_dice.chance(0.3)
+        && let Some(is_salvaged) = disaster::draw(&mut world, &mut store_dice)?
+    {
         let are_disks_honest = nemesis.bad_disks.spoilt.is_empty();
         return Ok(summarize(
-            &disaster::strike(world, workload, are_disks_honest, &mut store_dice)?,
+            &disaster::strike(world, workload, (is_salvaged, are_disks_honest), &mut store_dice)?,
             &nemesis,
         ));
     }

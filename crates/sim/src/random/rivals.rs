@@ -23,13 +23,17 @@ pub(super) fn run_storm(
     let backed_up_at = world.now() + random.up_to(until - world.now());
     storm.run(&mut world, backed_up_at)?;
     let backups: Vec<_> = world.nodes().map(|node| world.back_up(node)).collect();
-    // Until the first stamp of version 3, nothing tells a backup from its cluster.
-    let (can_tell, catalogue) = (world.map().last_stamp().is_some(), world.last_catalogue());
+    // Below version 3, nothing tells a backup from its cluster.
+    let (can_tell, catalogue) = (world.map().has_safeguards(), world.last_catalogue());
+    let index = world.map().index();
     storm.run(&mut world, until)?;
     let (mut rival, producer) = if can_tell && random.chance(0.7) {
         // The next catalogue may have been on its way. Until the one after, a clone that nobody declares is a known issue.
         let mut ways = vec![Restoration::Files, Restoration::DeclaredBlocks];
-        if world.last_catalogue() >= catalogue + 2 {
+        // Nor is one later if it has the same stamp, as it has when the store's answer to the last was lost.
+        let is_later =
+            world.catalogued_map().and_then(|it| it.last_stamp()).is_some_and(|(at, _)| at > index);
+        if is_later && world.last_catalogue() >= catalogue + 2 {
             ways.extend([Restoration::Rebooted; 4]);
         }
         marks::reached("sim: a backup was started beside its cluster");

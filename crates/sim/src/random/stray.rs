@@ -25,13 +25,9 @@ impl Stray {
     pub fn act(&mut self, world: &mut World) -> Checked {
         if self.next_at <= world.now() {
             self.next_at = world.now() + self.random.up_to(secs(3));
-            // Before that version the map cannot be told that an object is missing.
-            if world.map().has_safeguards() {
-                self.stir(world);
-            }
+            self.stir(world);
         }
-        // It is a known issue that a leader there may be the only witness of an object.
-        if let Some(node) = self.at_replica.take_if(|node| world.leader_of(LogId::Metadata) == Some(*node)) {
+        if let Some(node) = self.at_replica.take_if(|node| is_only_witness(world, *node)) {
             world.share_store(node);
         }
         if self.next_at != Instant::NEVER
@@ -62,6 +58,12 @@ impl Stray {
         world.nodes().for_each(|node| world.share_store(node));
         self.at_replica = None;
     }
+}
+
+/// Whether it leads, and has nobody to ask for a second look: it is alone, or the cluster's version is too low.
+fn is_only_witness(world: &World, node: usize) -> bool {
+    let map = world.map();
+    world.leader_of(LogId::Metadata) == Some(node) && (!map.has_safeguards() || map.voters().len() == 1)
 }
 
 fn check_releases(world: &World) -> Checked {

@@ -4,17 +4,17 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_control::Standing;
+use tidelog_control::{Map, Standing};
 use tidelog_node::Node;
 use tidelog_protocol::wire::{Bootstrap, Request, Response, StorePlan};
 use tidelog_protocol::{Instant, PartitionId};
-use tidelog_tiering::{Done, Name};
+use tidelog_tiering::{Catalogue, Done, Name};
 
 use super::World;
 use crate::agenda::Agenda;
 use crate::clients::Moment;
 use crate::dice::Dice;
-use crate::objects::{ObjectStore, Service};
+use crate::objects::{ObjectStore, Service, Snapshot, at_once};
 use crate::{Checked, broken};
 
 pub(super) const URL: &str = "sim://store";
@@ -111,6 +111,12 @@ impl World {
         let names = self.objects_in("catalogue/");
         let Some(Name::Catalogue(number)) = names.last().and_then(|name| Name::parse(name)) else { return 0 };
         number
+    }
+
+    /// The map in the store's newest catalogue.
+    pub fn catalogued_map(&self) -> Option<Map> {
+        let state = self.objects.state();
+        at_once(Catalogue::newest(&Snapshot(&state.objects))).ok()??.1.map().ok()
     }
 
     /// A number that rises whenever anything is written to the store, or deleted.

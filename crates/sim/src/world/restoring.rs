@@ -87,6 +87,7 @@ impl World {
         let mut heir = Self::new(self.setup.clone(), self.random.random());
         heir.objects = self.objects.clone();
         heir.set_time(self.now);
+        heir.checker.stored.awaits_claim = self.checker.stored.is_excused;
         heir.predecessor = Some(Box::new(self));
         prepare(&mut heir);
         heir.bootstrap(nodes, nodes.min(3))?;
@@ -175,6 +176,7 @@ impl World {
             broken!(Saved, "a restore has left no catalogue");
         };
         let map = claim.map().expect("it is intact");
+        checker.stored.awaits_claim = false;
         checker.stored.later_attempts =
             self.predecessor.iter().flat_map(|old| old.checker.stored.later_attempts.clone()).collect();
         let restored_through = map.last_attempt().0 - tidelog_control::JUMP;

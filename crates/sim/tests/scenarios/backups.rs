@@ -1,6 +1,7 @@
 //! The store has two claimants of one id: a cluster and its backup, or a cluster and its own lost future.
 
 use tidelog_protocol::wire::AdminChange;
+use tidelog_protocol::{Version, Versions};
 use tidelog_sim::{Restoration, Service};
 use tidelog_storage::MemoryDisk;
 
@@ -49,6 +50,39 @@ fn a_backup_of_a_stopped_cluster_that_starts_first_leaves_the_store_alone() {
             expect_the_original_to_keep_the_store(s);
         });
     }
+}
+
+/// The original has had no time for a stamp, as if it had been stopped just after its upgrade.
+#[test]
+fn a_backup_from_before_the_first_stamp_leaves_the_store_alone() {
+    scenario()
+        .with_nodes(|config| {
+            (config.storage.versions, config.control.catalogue_every) =
+                (Versions::OF_THE_LAST_RELEASE, secs(1))
+        })
+        .play(|s| {
+            for node in s.nodes() {
+                s.kill(node);
+                s.reconfigure(node, |config| config.storage.versions = Versions::OF_THIS_BUILD);
+                s.start(node);
+                s.wait(secs(3));
+            }
+            s.hold_store_requests("catalogue", secs(5));
+            s.wait(secs(1));
+            s.administer(AdminChange::Upgrade(Version::SAFEGUARDS));
+            s.wait(ms(200));
+            s.nodes().for_each(|node| s.kill(node));
+            s.assume(s.map().last_stamp().is_none());
+            let backups = Vec::from_iter(s.nodes().map(|node| s.back_up(node)));
+            s.set_store(Service::GOOD);
+            s.wait(secs(6));
+            let before = s.store_version();
+            s.start_backup_beside_as(&backups, &[Restoration::Files; 3]);
+            s.wait(secs(8));
+            s.expect(Promise::Saved, s.store_version() == before, "the copy has changed the store");
+            expect_problem(s, "--take-over-store");
+            expect_the_original_to_keep_the_store(s);
+        });
 }
 
 /// Its blocks, addresses and flags are the original's, so no byte tells it from a cluster that has lost power.

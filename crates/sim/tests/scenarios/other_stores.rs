@@ -1,15 +1,20 @@
 //! The store is not what a node takes it for, or the cluster is not the one that has the store.
 
 use tidelog_client::Error;
-use tidelog_protocol::wire::AdminChange;
-use tidelog_protocol::{PartitionId, Version};
+use tidelog_protocol::wire::{AdminChange, Bootstrap, Request, StorePlan};
+use tidelog_protocol::{ClusterId, HashRange, PartitionId, Version, Versions};
 use tidelog_sim::{Progress, Service};
+use tidelog_tiering::Name;
 
 use crate::object_store::{archiving, expect_problem, until_released};
 use crate::script::*;
 
 fn without_pages(nodes: usize, partitions: u32) -> Scenario {
     archiving(nodes, partitions).with_nodes(|config| config.control.page_partitions = 1000)
+}
+
+fn of_the_last_release(scenario: Scenario) -> Scenario {
+    scenario.with_nodes(|config| config.storage.versions = Versions::OF_THE_LAST_RELEASE)
 }
 
 #[track_caller]
@@ -112,12 +117,136 @@ fn nothing_is_released_to_a_replica_of_the_bucket_that_only_the_leader_sees() {
     without_pages(3, 6).play(|s| give_the_leader_a_replica_of_the_bucket(s, 6));
 }
 
-/// No other node has the file, and none is asked to look for the object.
 #[test]
-#[should_panic(expected = "is released, and is not in the store")]
-fn known_issue_a_leader_that_is_the_only_holder_releases_to_a_replica_of_the_bucket() {
+fn a_leader_that_is_the_only_holder_releases_nothing_to_a_replica_of_the_bucket() {
     let scenario = without_pages(3, 6).with_stream(|it| it.replicas = 1);
     scenario.play(|s| give_the_leader_a_replica_of_the_bucket(s, 6));
+}
+
+/// No message of that version asks another node to look for an object.
+#[test]
+#[should_panic(expected = "is released, and is not in the store")]
+fn known_issue_below_version_3_a_leader_that_is_the_only_holder_releases_to_a_replica_of_the_bucket() {
+    let scenario = of_the_last_release(without_pages(3, 6)).with_stream(|it| it.replicas = 1);
+    scenario.play(|s| give_the_leader_a_replica_of_the_bucket(s, 6));
+}
+
+#[test]
+fn no_page_is_left_in_a_replica_of_the_bucket_that_only_the_leader_sees() {
+    archiving(3, 1).play(|s| {
+        s.save_everywhere();
+        let child = s.rolled(P1);
+        until_released(s, P1);
+        s.wait(secs(1));
+        let leader = s.leader(METADATA);
+        s.give_own_store(leader, false);
+        s.replace_object("none", None);
+        s.rolled(child);
+        s.wait(secs(4));
+        s.share_store(leader);
+        s.until("there is a page", |world| world.map().page_of(P1).is_some());
+        let name = Name::Page(s.map().page_of(P1).unwrap()).to_string();
+        s.expect(Promise::Saved, s.objects_in("pages/").contains(&name), "the page is not in the store");
+    });
+}
+
+#[test]
+fn below_version_3_an_upload_to_a_replica_of_the_bucket_is_made_again() {
+    of_the_last_release(without_pages(3, 6)).play(|s| {
+        s.save_everywhere();
+        let stray = (s.leader(METADATA) + 1) % 3;
+        s.give_own_store(stray, false);
+        let ids = (1..=6).map(PartitionId);
+        ids.clone().for_each(|id| _ = s.rolled(id));
+        s.wait(secs(3));
+        s.share_store(stray);
+        ids.for_each(|id| until_released(s, id));
+    });
+}
+
+/// The catalogue names the object, and the cluster is lost before its leader has looked for it.
+#[test]
+fn readers_get_past_an_upload_that_a_restored_store_never_had() {
+    without_pages(3, 1).losing_records().play(|s| {
+        s.save_everywhere();
+        s.hold_store_requests("catalogue-copy/", secs(2));
+        s.wait(secs(1));
+        s.rolled(P1);
+        s.until("the map names it", |world| world.object_of(P1).is_some());
+        let name = s.object_of(P1).unwrap();
+        s.replace_object(&name, None);
+        s.until("a catalogue names it", |world| {
+            world.catalogued_map().is_some_and(|it| it.object(P1).is_some())
+        });
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.set_store(Service::GOOD);
+        s.restore_beside(3);
+        let reader = s.read_to_end_through(0, HashRange::ALL);
+        let stopped = s.stopped(reader);
+        s.expect(Promise::Saved, stopped == Progress::Finished, format_args!("it ends with {stopped:?}"));
+    });
+}
+
+#[test]
+fn nothing_is_called_archived_by_a_catalogue_in_a_replica_of_the_bucket() {
+    without_pages(3, 6).with_stream(|it| it.replicas = 1).play(|s| {
+        let leader = s.leader(METADATA);
+        s.give_own_store(leader, false);
+        s.replace_object("none", None);
+        let ids = (1..=6).map(PartitionId);
+        ids.clone().for_each(|id| _ = s.rolled(id));
+        s.wait(secs(4));
+        s.expect(Promise::Saved, !ids.clone().any(|id| s.map().is_archived(id)), "a restore would lack it");
+        s.share_store(leader);
+    });
+}
+
+/// The leader's last catalogue, which is in the replica, has the same number as the restored cluster's claim.
+#[test]
+fn a_leader_that_returns_from_a_replica_of_the_bucket_does_not_write_over_a_restore() {
+    without_pages(3, 1).with_nodes(|config| config.control.catalogue_every = secs(1)).losing_records().play(
+        |s| {
+            s.wait(secs(3));
+            let leader = s.leader(METADATA);
+            s.give_own_store(leader, false);
+            s.replace_object("none", None);
+            s.create("later");
+            s.wait(secs(3));
+            let url = String::from(s.map().store_url().unwrap());
+            let (cluster, restore_from) = (ClusterId(7), Some(url.clone()));
+            let bootstrap = Bootstrap { cluster, restore_from, ..s.map().bootstrap().unwrap().clone() };
+            s.connect_operator(Some((leader + 1) % 3));
+            s.demand(Request::PrepareStore(StorePlan { url, bootstrap, claim: true }));
+            let before = s.store_version();
+            s.share_store(leader);
+            s.create("last");
+            s.wait(secs(4));
+            s.expect(Promise::Saved, s.store_version() == before, "the old cluster has changed the store");
+            s.until("it knows", |world| world.map().replaced_by() == Some(cluster));
+        },
+    );
+}
+
+/// The leader that found it missing hears nothing more until the partition is in a page.
+#[test]
+fn a_missing_object_that_has_been_replaced_is_not_reported_for_good() {
+    archiving(4, 1).with_stream(|it| it.local_retention = secs(4)).play(|s| {
+        s.save_everywhere();
+        let child = s.rolled(P1);
+        s.rolled(child);
+        s.wait(secs(3));
+        s.assume(s.map().is_archived(child) && !s.is_released(P1));
+        let (leader, name) = (s.leader(METADATA), s.object_of(P1).unwrap());
+        s.replace_object(&name, None);
+        let trap = s.hold(appends(METADATA).from(leader));
+        s.catch(trap);
+        s.pause(Host::Node(leader));
+        s.until("there is a page", |world| world.map().page_of(P1).is_some());
+        s.release(trap);
+        s.resume(Host::Node(leader));
+        s.wait(secs(3));
+        s.until_healthy();
+    });
 }
 
 /// If it is busy for long enough before it first reaches the store, its map is as late as the real one.

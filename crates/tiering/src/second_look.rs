@@ -1,0 +1,57 @@
+//! Having another node find an object before anything is made to rest on it.
+//!
+//! The metadata leader may find a replica of the bucket at the store's URL. That has the cluster's catalogues, so nothing in it
+//! gives it away, and the leader would find there whatever it had put there itself.
+
+use serde::{Deserialize, Serialize};
+use tidelog_control::Map;
+use tidelog_protocol::NodeId;
+
+use crate::presence::Listing;
+use crate::{Bucket, Error, Name, catalogue};
+
+/// The most questions that a node works on at once. The leader asks again.
+pub(crate) const MAX_LOOKS: usize = 16;
+/// Up to this many are looked for one by one, since a listing takes longer and costs more.
+const FEW: usize = 4;
+/// How many nodes are asked in a cluster that has one voter.
+const OTHERS_ASKED: usize = 2;
+
+/// What the metadata leader and another node say to each other.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Look {
+    /// "Does the store that you see have these?"
+    For(Vec<Name>),
+    /// The answer for each. It is no if the store fails.
+    Found(Vec<(Name, bool)>),
+}
+
+/// The nodes to ask, of which one must say yes. A leader is in touch with some other voter for as long as it leads.
+pub(crate) fn lookers(map: &Map, me: NodeId) -> Vec<NodeId> {
+    if !map.has_safeguards() {
+        return Vec::new();
+    }
+    let voters = Vec::from_iter(map.voters().iter().copied().filter(|id| *id != me));
+    let others = map.nodes().filter(|it| !it.superseded).map(|it| it.member.id);
+    let others = others.filter(|id| *id != me && !map.silent().contains(id));
+    if voters.is_empty() { others.take(OTHERS_ASKED).collect() } else { voters }
+}
+
+pub(crate) async fn answer(bucket: &dyn Bucket, mut names: Vec<Name>) -> Look {
+    names.sort_unstable();
+    let mut found = Vec::new();
+    _ = look_for(bucket, &names, &mut found).await;
+    found.resize(names.len(), false);
+    Look::Found(names.into_iter().zip(found).collect())
+}
+
+async fn look_for(bucket: &dyn Bucket, names: &[Name], found: &mut Vec<bool>) -> Result<(), Error> {
+    let mut listing = Listing::default();
+    for name in names {
+        found.push(match name {
+            Name::Data(..) if names.len() > FEW => listing.size(bucket, *name).await?.is_some(),
+            _ => catalogue::has(bucket, *name).await?,
+        });
+    }
+    Ok(())
+}
