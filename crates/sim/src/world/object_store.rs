@@ -107,7 +107,7 @@ impl World {
     }
 
     /// The number of the store's newest catalogue.
-    pub(crate) fn last_catalogue(&self) -> u64 {
+    pub fn last_catalogue(&self) -> u64 {
         let names = self.objects_in("catalogue/");
         let Some(Name::Catalogue(number)) = names.last().and_then(|name| Name::parse(name)) else { return 0 };
         number

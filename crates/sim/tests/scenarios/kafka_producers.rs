@@ -92,7 +92,7 @@ fn a_batch_that_is_in_doubt_when_its_producer_raises_its_epoch_is_stored_once() 
             }
             s.save_in_every_slot();
         });
-        // A batch that is not recognised is refused as one that may be stored, and so is not doubled either.
+        // A batch that is not recognised is doubled, or is refused if its gateway is cautious.
         let is_refused = reached.contains_key("a batch that began an epoch was just like an earlier one");
         s.expect(Promise::Saved, !is_refused, "a batch that is stored has failed at its producer");
         let is_recognised = reached.contains_key("slot recognised a batch under a new epoch");

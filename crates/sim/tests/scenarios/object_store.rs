@@ -137,7 +137,9 @@ fn a_deposed_leaders_catalogue_is_written_late() {
     archiving(3, 1).reaches("a catalogue was written behind the newest").play(|s| {
         s.start_traffic();
         let old = s.leader(METADATA);
-        s.hold_store_requests("catalogue/", secs(10));
+        // Only the write of the next is held. The leader first reads from the last.
+        let next = tidelog_tiering::Name::Catalogue(s.last_catalogue() + 1);
+        s.hold_store_requests(next.to_string().leak(), secs(10));
         let mut open = s.rolled(P1);
         s.wait(ms(400));
         s.set_store(Service::GOOD);
