@@ -9,4 +9,7 @@ The node tells a waiting reader that it is still at work, so that one did not le
 
 **Test.** `a_slow_reader_does_not_keep_the_next_waiting_for_all_of_its_run`.
 
+**A second reader found** that the run then also made way for what was only fetched ahead, as soon as the cache was half full. So slow readers fetched their runs again and again, though all of those fitted.
+Now it makes way only for a reader that is waiting: `a_slow_readers_run_makes_way_for_another_reader_and_not_for_a_look_ahead`.
+
 **Cost.** While more slow readers want a node's cache than fit, each run is fetched again at each turn, up to twice a second.

@@ -36,6 +36,8 @@ struct Run {
     pages: Vec<Page>,
     bytes: usize,
     kept_until: Instant,
+    /// However slow its reader, it does not make way until then for a run that nobody is waiting for.
+    in_use_until: Instant,
     /// Its reader has gone or is idle, and no other has asked for it since.
     is_abandoned: bool,
     /// A reader is part of the way through it.
@@ -71,12 +73,16 @@ impl Runs {
             Need::Next => self.budget_bytes / 16 * 15,
             Need::Later => self.budget_bytes / 2,
         };
+        let stays_until = |run: &Run| match need {
+            Need::Now => run.kept_until,
+            Need::Next | Need::Later => run.kept_until.max(run.in_use_until),
+        };
         while self.bytes + bytes > budget_bytes
-            && let Some((oldest, run)) = self.runs.iter().min_by_key(|(_, run)| run.kept_until)
+            && let Some((oldest, run)) = self.runs.iter().min_by_key(|(_, run)| stays_until(run))
         {
-            if run.kept_until > now {
+            if stays_until(run) > now {
                 marks::reached("a read of the object store waited for room");
-                return Err(run.kept_until);
+                return Err(stays_until(run));
             }
             self.remove(&oldest.clone());
         }
@@ -87,6 +93,7 @@ impl Runs {
                 pages: Vec::new(),
                 bytes,
                 kept_until: Instant::NEVER,
+                in_use_until: now,
                 is_abandoned: false,
                 is_begun: false,
             },
@@ -100,7 +107,8 @@ impl Runs {
         let bytes = pages.iter().map(|page| size_of::<(Key, Run)>() + page.bytes.len()).sum();
         self.bytes += bytes;
         let kept_until = if is_abandoned { now } else { now + KEPT_FOR };
-        self.runs.insert(key, Run { pages, bytes, kept_until, is_abandoned, is_begun: false });
+        self.runs
+            .insert(key, Run { pages, bytes, kept_until, in_use_until: now, is_abandoned, is_begun: false });
     }
 
     /// The last reader of these hashes has gone or is idle, so its runs may make way at once. A seek reads a little of many.
@@ -108,7 +116,7 @@ impl Runs {
         let of_partition =
             self.runs.range_mut(Key::Run(partition, 0, range)..=Key::Run(partition, usize::MAX, range));
         for (_, run) in of_partition.filter(|(key, _)| matches!(key, Key::Run(.., its) if *its == range)) {
-            run.is_abandoned = true;
+            (run.is_abandoned, run.in_use_until) = (true, now);
             if run.kept_until != Instant::NEVER {
                 run.kept_until = now;
             }
@@ -120,7 +128,8 @@ impl Runs {
         let until =
             self.runs.get(reading).filter(|run| run.is_begun).map_or(Instant::NEVER, |run| run.kept_until);
         self.runs.entry(*key).and_modify(|run| {
-            (run.kept_until, run.is_abandoned) = (run.kept_until.max(until.min(now + KEPT_FOR)), false)
+            run.kept_until = run.kept_until.max(until.min(now + KEPT_FOR));
+            (run.in_use_until, run.is_abandoned) = (now + KEPT_FOR, false);
         });
     }
 
@@ -142,7 +151,33 @@ impl Runs {
         let earned = Duration::from_micros(page.bytes.len() as u64 * 1000 / LEAST_BYTES_PER_MS);
         let paid_until = if run.is_begun { run.kept_until.max(now) } else { now + BACKOFF };
         run.kept_until = if is_last { now } else { (paid_until + earned).min(now + KEPT_FOR) };
-        run.is_begun = !is_last;
+        (run.is_begun, run.in_use_until) = (!is_last, if is_last { now } else { now + KEPT_FOR });
         Some((page, is_last))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAGE_BYTES: usize = 1000;
+
+    fn run_of(partition: u64) -> Key {
+        Key::Run(PartitionId(partition), 0, HashRange::ALL)
+    }
+
+    #[test]
+    fn a_slow_readers_run_makes_way_for_another_reader_and_not_for_a_look_ahead() {
+        let at = |ms: u64| Instant(0) + Duration::from_millis(ms);
+        let mut runs = Runs::new(200 * PAGE_BYTES);
+        let page = |from| Page { from, next: from + 1, bytes: vec![0; PAGE_BYTES].into() };
+        runs.fill(at(0), run_of(1), (0..100).map(page).collect());
+        for step in 0..20 {
+            assert!(runs.read(at(step * 100), &run_of(1), step, PAGE_BYTES).is_some(), "it is fetched again");
+            for need in [Need::Next, Need::Later] {
+                assert!(runs.reserve(at(step * 100 + 50), run_of(2), 100 * PAGE_BYTES, need).is_err());
+            }
+        }
+        assert_eq!(runs.reserve(at(1950), run_of(2), 100 * PAGE_BYTES, Need::Now), Ok(()));
     }
 }
