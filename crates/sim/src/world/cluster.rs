@@ -1,5 +1,6 @@
 //! Bootstrapping a cluster, administering it, and looking into its nodes.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -244,12 +245,10 @@ impl World {
         Ok(())
     }
 
-    /// Whether `problem` says that a machine is down which is gone for good, and has nothing left but votes.
+    /// Whether `problem` says that a machine is down which is gone for good, and has nothing left but votes that cannot move.
     fn is_about_an_awaited_voter(&self, problem: &str) -> bool {
-        let (map, replicas) = (self.map(), || self.nodes().flat_map(|node| self.replicas_on(node)));
-        let has_only_votes =
-            |id| map.placed_on(id).next().is_none() && replicas().any(|it| it.voters.contains(&id));
-        let mut nodes = map.nodes().filter(|it| has_only_votes(it.member.id));
+        let is_awaited = |id| self.map().placed_on(id).next().is_none() && self.is_irreplaceable(id);
+        let mut nodes = self.map().nodes().filter(|it| is_awaited(it.member.id));
         let is_scrapped =
             |address| self.nodes().any(|it| self.servers[it].is_scrapped && self.address_of(it) == address);
         self.setup.zones > 1
@@ -257,6 +256,26 @@ impl World {
                 is_scrapped(it.member.address.clone())
                     && problem.starts_with(&format!("{} is down", it.member.address))
             })
+    }
+
+    /// Whether `voter` has a vote that every running node would crowd: onto a machine that has one, or into a zone that
+    /// a majority would then need.
+    fn is_irreplaceable(&self, voter: NodeId) -> bool {
+        let map = self.map();
+        let is_running = |id| self.servers.iter().flat_map(|it| &it.process).any(|it| it.id == id);
+        let staying = || map.nodes().filter(|it| !it.draining && !it.superseded);
+        let has_three_zones = staying().map(|it| &it.zone).collect::<BTreeSet<_>>().len() >= 3;
+        let groups = self.nodes().flat_map(|node| self.replicas_on(node)).map(|it| &it.voters);
+        groups.filter(|voters| voters.contains(&voter)).any(|voters| {
+            let stayers = || voters.iter().filter(|it| **it != voter).filter_map(|it| map.node(*it));
+            let mut spares =
+                staying().filter(|it| is_running(it.member.id) && !voters.contains(&it.member.id));
+            spares.all(|spare| {
+                let in_its_zone = 1 + stayers().filter(|it| it.zone == spare.zone).count();
+                has_three_zones && 2 * in_its_zone >= voters.len()
+                    || stayers().any(|it| it.member.address.host() == spare.member.address.host())
+            })
+        })
     }
 
     /// The cluster's own account of itself may be a report behind.
