@@ -47,3 +47,19 @@ Only frames that can be interleaved would cure that. `known_issue_a_flood_of_thi
 
 If a second node's links begin to trickle later than a first's, the first still excuses it, and its large record takes as long as it needs to cross. A follower cannot tell that from links that are all thin,
 where deposing each leader in turn would save nothing at all. `known_issue_a_second_leader_whose_links_trickle_is_excused_by_the_first` shows it.
+
+## A second leader that trickles: three attempts
+
+| a peer that has not been slow before is excused | a second leader | a megabyte over links that are all 1 Mbit/s |
+|---|---|---|
+| by any other slow peer, as it is now | stays | 26 s at worst, in 180 runs |
+| only by two others | is replaced on 60 seeds | over 40 s on some seeds, as each replica is deposed in turn |
+| by none | is replaced | the same, on more |
+| unless a large frame has since come quickly from another | stays, if a follower has seen no such frame, as at seed 12 | passes on 60 seeds |
+
+None was kept. A follower has to know how wide its other links are, and nothing tells it while they are idle. It could ask a third peer for a frame of padding, which is a new message.
+
+## Handing over on congested links
+
+Only a partition's leader stays for congestion. The controller hands over when it cannot use the object store, and that is not for balance, so it is no longer dropped. That has no test.
+`leaders_are_not_moved_for_balance_over_congested_links` tests the rule itself, which no test had reached.

@@ -208,8 +208,9 @@ impl Node {
                 self.shards.ask(hops, call, *request, self.map.map(), &mut self.cx)
             }
             PeerMessage::NoCoordinator(shard) => self.shards.on_no_coordinator(shard, from, &mut self.cx),
-            // The election would wait behind all that fills the link, and hold writes up for many round trips.
-            PeerMessage::TransferLeadership(_, to) if self.cx.peers.health().is_congested(to) => {}
+            // Balance is not worth an election that waits behind all that fills the link. The controller hands over only if it must.
+            PeerMessage::TransferLeadership(LogId::Partition(_), to)
+                if self.cx.peers.health().is_congested(to) => {}
             PeerMessage::TransferLeadership(log, to) => {
                 self.with_group(log, |group, around| _ = group.transfer_leadership(Some(to), around))
             }

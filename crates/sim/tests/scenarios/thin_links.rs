@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidelog_node::Gist;
 use tidelog_sim::{Answer, Producer, WriteId};
 
 use crate::script::*;
@@ -108,6 +109,32 @@ fn overload_on_thin_links_only_slows_the_flood_down() {
             s.expect(Promise::Majority, is_used, format_args!("only {saved_bytes} bytes are saved"));
         });
     }
+}
+
+/// Round trips grow and shrink, as they do in queues, while the controller tries to give a node its share again.
+#[test]
+fn leaders_are_not_moved_for_balance_over_congested_links() {
+    Scenario::of(3, 8).play(|s| {
+        let [entry_node, _, idle] = s.members(METADATA);
+        s.write_through(entry_node);
+        s.stop(idle);
+        s.start(idle);
+        let fill_and_empty = |s: &mut Stage| {
+            for (delay, rounds) in [(ms(0), 4), (ms(180), 8)] {
+                s.nodes().for_each(|node| s.slow_sending(node, delay));
+                for _ in 0..rounds {
+                    (0..32).for_each(|van| _ = s.send(Van(van)));
+                    s.wait(ms(100));
+                }
+            }
+        };
+        (0..2).for_each(|_| fill_and_empty(s));
+        let orders = s.count(Mail::about(|gist| matches!(gist, Gist::TransferLeadership)));
+        let campaigns = s.count(votes());
+        (0..15).for_each(|_| fill_and_empty(s));
+        s.expect(Promise::Majority, campaigns.get() == 0, "an election is held across a congested link");
+        s.assume(orders.get() > 0);
+    });
 }
 
 /// It ends at the first seed that shows it.
