@@ -53,6 +53,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [Across a cut that follows no zone, relays were tried in turn](bugs/relays-were-tried-in-turn.md)
   - [Questions went to the wrong side of a cut for as long as it lasted](bugs/questions-never-left-the-wrong-side.md)
   - [A slow reader of the object store kept others waiting for all of its run](bugs/a-slow-reader-kept-its-run.md)
+  - [Readers stayed with a holder whose pages trickled](bugs/readers-stayed-with-a-thin-holder.md)
   - [One cut link could leave a range dead](bugs/one-cut-link-stopped-a-reshard.md)
   - [A freeze was taken for the void one before it](bugs/new-freeze-taken-for-a-void-one.md)
   - [On slow disks no election ever finished](bugs/elections-outran-slow-disks.md)

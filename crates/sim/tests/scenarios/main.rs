@@ -64,6 +64,7 @@ mod sides;
 mod slowness;
 mod starving;
 mod store_faults;
+mod thin_holders;
 mod thin_links;
 mod topics;
 mod upgrades;

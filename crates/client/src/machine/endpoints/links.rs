@@ -90,7 +90,7 @@ pub(super) struct Links {
     /// Oldest first.
     open: Vec<Link>,
     /// Connections share the client's own network, so one that is congested may be starving the others.
-    congested_until: Instant,
+    pub congested_until: Instant,
     /// The nodes whose last dial was slow, as it is when they are far or their names are slow to find: until when that
     /// is remembered, and how long to wait for them.
     slow_dials: FastMap<Address, (Instant, Duration)>,
@@ -229,7 +229,11 @@ impl Links {
     }
 
     pub fn slack(&self, now: Instant, conn: ConnId) -> Duration {
-        self.get(conn).map_or(Duration::ZERO, |link| link.round_trip) + self.congestion_slack(now)
+        self.round_trip(conn) + self.congestion_slack(now)
+    }
+
+    pub fn round_trip(&self, conn: ConnId) -> Duration {
+        self.get(conn).map_or(Duration::ZERO, |link| link.round_trip)
     }
 
     /// Pings as is due. It gives when it next needs to, and a connection that is silent or has had its time.

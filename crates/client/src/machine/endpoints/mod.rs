@@ -6,6 +6,7 @@
 //! - [`entry`] keeps one connection for calls and writes, for as long as [`patience`] lasts.
 //! - [`calls`] are asked there until they are answered.
 //! - [`detours`] carry the writes that the entry node cannot deliver.
+//! - [`trickles`] says how long a page may take on a congested connection.
 //!
 //! Whatever a connection was for, its failure is dealt with in one place, and counts against its node for every purpose.
 
@@ -20,6 +21,7 @@ mod links;
 mod patience;
 #[cfg(test)]
 mod tests;
+mod trickles;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,6 +40,7 @@ pub use directory::Score;
 use entry::{Discovery, Entry, MEMBERS_CALL};
 use home::{Home, IDENTITY_CALL, PROOF_CALL, Say};
 use links::{Links, Purpose};
+use trickles::Trickles;
 
 /// A client's way into the cluster.
 ///
@@ -51,6 +54,7 @@ pub struct Endpoints {
     entry: Entry,
     calls: Calls,
     detours: Detours,
+    trickles: Trickles,
     has_changed: bool,
     trouble: Option<String>,
     random: Random,
@@ -62,9 +66,9 @@ impl Endpoints {
     /// # Panics
     /// If there are no seeds.
     pub fn new(seeds: impl Into<Arc<[Address]>>, mut random: Random) -> Self {
-        let (links, home, calls, detours, has_changed, trouble) = Default::default();
+        let (links, home, calls, detours, trickles, has_changed, trouble) = Default::default();
         let (directory, entry) = (Directory::new(seeds.into()), Entry::new(&mut random));
-        Self { links, directory, home, entry, calls, detours, has_changed, trouble, random }
+        Self { links, directory, home, entry, calls, detours, trickles, has_changed, trouble, random }
     }
 
     /// Calls and writes through this one node and no other.
@@ -173,6 +177,9 @@ impl Endpoints {
     /// Connects, asks and pings as is due, and says when it next needs a turn. `is_writing` tells it that the owner
     /// has records to send, or acks to hear.
     pub fn tend(&mut self, now: Instant, is_writing: bool, net: &mut dyn Network) -> Instant {
+        if let Some(conn) = self.trickles.left.take() {
+            self.fail(now, conn, "sends pages too slowly", net);
+        }
         if let Some(since) = self.calls.owed_since() {
             self.complain(now, since, net);
         }
@@ -480,9 +487,25 @@ impl Endpoints {
 
     /// A page has come on `conn`. Those of a subscription that has ended are ahead of all that was asked for since.
     pub(crate) fn on_page(&mut self, now: Instant, conn: ConnId, is_wanted: bool) {
+        self.trickles.forget_if_free(now, self.links.congested_until);
         if let Some(link) = self.links.get_mut(conn) {
             (link.page_at, link.congested_at) = (now, if is_wanted { link.congested_at } else { now });
         }
+    }
+
+    /// When to try another holder, if a page has been owed on `conn` `since` then, however congested that is.
+    pub(crate) fn trickles_at(&self, conn: ConnId, since: Instant) -> Instant {
+        self.trickles.leave_at(since + self.links.round_trip(conn))
+    }
+
+    /// Closes a connection whose pages trickle, so that no more of them come, and all who read there move. It says whether it will.
+    pub(crate) fn leave_trickle(&mut self, now: Instant, conn: ConnId) -> bool {
+        self.is_open(conn) && self.trickles.leave(now, conn)
+    }
+
+    /// The page that it was left for has come on `conn`.
+    pub(crate) fn on_page_after_trickle(&mut self, conn: ConnId) {
+        self.trickles.on_page(self.congested_at(conn));
     }
 
     /// When the last page came on `conn`, of any subscription.

@@ -56,6 +56,8 @@ pub(super) struct Feed {
     failing_since: Option<Instant>,
     hint: Option<NodeId>,
     heed_hints_from: Instant,
+    /// It has had no records since it left a holder whose pages trickled.
+    has_left_trickle: bool,
 }
 
 #[derive(Debug)]
@@ -105,6 +107,7 @@ impl Feed {
             failing_since: None,
             hint: None,
             heed_hints_from: Instant(0),
+            has_left_trickle: false,
         }
     }
 
@@ -172,6 +175,9 @@ impl Feed {
         (subscribed.quiet_since, subscribed.behind_since) = (now, None);
         if records.span().end <= next {
             return Ok(());
+        }
+        if !records.is_empty() && std::mem::take(&mut self.has_left_trickle) {
+            endpoints.on_page_after_trickle(subscribed.conn);
         }
         self.fetched_to = records.span().end;
         self.buffered_bytes += records.bytes();
@@ -347,7 +353,8 @@ impl Feed {
             Instant::NEVER
         };
         if give_up_at > *now {
-            return give_up_at;
+            let owed_since = Some(subscribed.quiet_since).filter(|_| self.ready && has_better);
+            return give_up_at.min(self.watch_trickle(owed_since, supplies));
         }
         marks::reached("reader left a slow holder");
         subscriptions.cancel(subscribed.id);
@@ -380,7 +387,27 @@ impl Feed {
         }
         let settles_at =
             if self.failing_since.is_some() { quiet_since + CONNECT_TIMEOUT } else { Instant::NEVER };
-        settles_at.min(give_up_at).min(self.heed_hint(node, known, supplies))
+        let moves_at = self.heed_hint(node, known, supplies);
+        let owed_since = behind_since.filter(|_| has_better);
+        settles_at.min(give_up_at).min(moves_at).min(self.watch_trickle(owed_since, supplies))
+    }
+
+    /// Congestion excuses a holder only for so long, since the thin link may be the holder's own. A page has been
+    /// `owed_since` then, if one is and another holder could give it.
+    fn watch_trickle(&mut self, owed_since: Option<Instant>, supplies: &mut Supplies) -> Instant {
+        let (Source::Subscribed(subscribed), Some(since)) = (&self.source, owed_since) else {
+            return Instant::NEVER;
+        };
+        let leave_at = supplies.endpoints.trickles_at(subscribed.conn, since.max(subscribed.quiet_since));
+        if leave_at > supplies.now {
+            return leave_at;
+        }
+        if supplies.endpoints.leave_trickle(supplies.now, subscribed.conn) {
+            marks::reached("reader left a holder whose pages trickled");
+            self.has_left_trickle = true;
+        }
+        // The loss of the connection brings another turn.
+        Instant::NEVER
     }
 
     /// Moves from `node` to the leader. A follower is only a little slower, so the leader must answer first.

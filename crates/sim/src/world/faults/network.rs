@@ -68,6 +68,12 @@ impl World {
         self.net.narrowed.extend(links.map(|link| (link, bytes_per_ms)));
     }
 
+    /// The same, from `node` to a client that may have yet to start.
+    pub fn narrow_to_client(&mut self, node: usize, client: Host, bytes_per_ms: u64) {
+        tracing::info!("n{node} -> {client:?} carries {bytes_per_ms} kB/s");
+        self.net.narrowed.insert((Host::Node(node), client), bytes_per_ms);
+    }
+
     /// All that a node sends from now on takes this much longer.
     pub fn slow_sending(&mut self, node: usize, extra: Duration) {
         tracing::info!("all that n{node} sends is {extra:?} late");

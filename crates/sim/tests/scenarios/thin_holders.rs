@@ -1,0 +1,93 @@
+//! Readers whose pages only trickle in. See `journal/bugs/readers-stayed-with-a-thin-holder.md`.
+
+use tidelog_client::ReaderOptions;
+use tidelog_sim::{Closing, Progress, WriteId};
+
+use crate::script::*;
+
+fn with_full_pages(partitions: u32) -> Scenario {
+    Scenario::of(3, partitions).with_nodes(|config| config.storage = Default::default())
+}
+
+fn save_kilobytes(s: &mut Stage, kilobytes: u32) -> WriteId {
+    let writes: Vec<_> =
+        (0..kilobytes / 20).map(|van| s.send(Reading { padding_bytes: 20_000, ..Van(van).into() })).collect();
+    writes.iter().for_each(|write| _ = s.saved(*write));
+    writes[writes.len() - 1]
+}
+
+fn widen(s: &mut Stage, clients: impl Iterator<Item = Host>) {
+    s.calm();
+    clients.for_each(|client| s.break_connections(client, Closing::Reset));
+}
+
+#[test]
+fn a_new_reader_of_history_leaves_a_holder_whose_pages_trickle() {
+    with_full_pages(1).play(|s| {
+        (0..3).fold(P1, |partition, _| {
+            save_kilobytes(s, 100);
+            s.rolled(partition)
+        });
+        for reader in 0..8 {
+            s.narrow_to_client(0, Host::Consumer(reader), 2);
+            s.read(ReaderOptions { until_end: true, ..ReaderOptions::default() });
+            let has_finished = s.comes_true(secs(2), |world| *world.progress(reader) == Progress::Finished);
+            s.expect(Promise::Recovery, has_finished, "a reader waits for a holder whose pages trickle");
+        }
+        widen(s, (0..8).map(Host::Consumer));
+    });
+}
+
+/// A member that is replaced leaves nothing that it has learnt to the next.
+#[test]
+fn a_group_whose_members_come_and_go_gets_past_a_holder_whose_pages_trickle() {
+    with_full_pages(1).play(|s| {
+        (0..6).fold(P1, |partition, _| {
+            save_kilobytes(s, 100);
+            s.rolled(partition)
+        });
+        for thin in s.nodes() {
+            s.calm();
+            s.narrow_to_client(thin, Host::Worker(0), 2);
+            if thin == 0 {
+                s.add_worker(STREAM, Default::default());
+            } else {
+                save_kilobytes(s, 100);
+                s.restart_worker(0);
+            }
+            let has_read = s.comes_true(secs(5), |world| world.consumer_lag().is_none());
+            s.expect(Promise::Recovery, has_read, "a member waits for a holder whose pages trickle");
+        }
+        widen(s, [Host::Worker(0)].into_iter());
+    });
+}
+
+#[test]
+fn a_reader_of_a_tail_leaves_a_leader_whose_pages_trickle() {
+    with_full_pages(1).play(|s| {
+        let (leader, reader) = (s.leader(P1), s.read(ReaderOptions::default()));
+        s.wait(secs(1));
+        s.narrow_to_client(leader, Host::Consumer(reader), 2);
+        let write = save_kilobytes(s, 100);
+        s.delivered(reader, write);
+        widen(s, [Host::Consumer(reader)].into_iter());
+    });
+}
+
+/// It cannot tell that from a thin holder but by trying the others. A page takes longer than it holds anything against one.
+#[test]
+fn a_reader_whose_own_link_is_thin_soon_stops_trying_other_holders() {
+    for (partitions, is_sealed) in [(1, true), (1, false), (4, true)] {
+        with_full_pages(partitions).variant(format!("{partitions}, sealed: {is_sealed}")).play(|s| {
+            save_kilobytes(s, 600);
+            if is_sealed {
+                (1..=partitions.into()).for_each(|id| _ = s.rolled(tidelog_protocol::PartitionId(id)));
+            }
+            s.nodes().for_each(|node| s.narrow_to_client(node, Host::Consumer(0), 10));
+            let reader = s.read(ReaderOptions { until_end: true, ..ReaderOptions::default() });
+            let has_finished = s.comes_true(secs(80), |world| *world.progress(reader) == Progress::Finished);
+            s.expect(Promise::Recovery, has_finished, "60 s of pages have not come in 80");
+            widen(s, [Host::Consumer(reader)].into_iter());
+        });
+    }
+}

@@ -1,0 +1,19 @@
+# Readers stayed with a holder whose pages trickled
+
+**Seen** by the audit, in `deep-lineage`. One node sent 1 Mbit/s, shared by 2,000 readers. A group whose members were replaced every 4 s got nothing of some hashes for 28 s.
+It was stuck at the end of a sealed partition that had two sound holders too. The first member to last 4.8 s got past. Two plain readers took 2 to 4 s there.
+
+**Cause.** A reader took any frame that was slow to arrive for a sign that its own link was narrow. That excused the holder for as long as bytes came, and for 3 s more, at a tail too.
+A member that is replaced leaves nothing to the next, so the group never got on. In the simulator a reader waits for the whole page, however long that takes.
+The record does not say which holder each member chose. So it is not known why seven in a row were held, when chance would hold one in three.
+
+**Fix.** A reader that has been owed a page for a second closes that connection, if another holder has nothing against it. All its feeds there move.
+If that twice does not help, the thin link is its own, and it stays where it is until a try has helped or its link has been free for 30 s.
+
+**Tests.** `crates/sim/tests/scenarios/thin_holders.rs`: a reader of history, a group and a tail each fail without it.
+
+**Cost.** A reader whose own link needs over a second for a page loses about 2 s, once. At a tail it is about 7 s, since it also loses the page that is on its way when it goes back to the leader.
+
+**What failed.** Doubling the wait at each try, without a limit, cost a reader on a link of 10 kB/s 38 s. Closing the connection in the middle of a turn hid that from the reader, which spun.
+
+**Left.** The controller went on placing partitions on the thin node. Its peers found it slow only now and then, so it was not quarantined. That cost no write over 5 s.
