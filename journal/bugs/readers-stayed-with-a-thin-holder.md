@@ -17,3 +17,6 @@ If that twice does not help, the thin link is its own, and it stays where it is 
 **What failed.** Doubling the wait at each try, without a limit, cost a reader on a link of 10 kB/s 38 s. Closing the connection in the middle of a turn hid that from the reader, which spun.
 
 **Left.** The controller went on placing partitions on the thin node. Its peers found it slow only now and then, so it was not quarantined. That cost no write over 5 s.
+
+**Rerun.** With the fix, that seed passes on four cores of its own, in 62 s. But so does the program without it, in 55 s, so only the simulator shows that the fix helps.
+It failed once with the fix, on four cores that it shared with another scenario and with the simulator's tests: the 2,000 readers had not finished in 90 s. No group was held.
