@@ -96,6 +96,8 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [On busy disks, votes queued behind records, and partitions merged](bugs/votes-queued-behind-records.md)
   - [Some floods got round the pace, and kept light writers waiting](bugs/floods-that-got-round-the-pace.md)
   - [A batch with a padded number could stop a busy leader](bugs/a-padded-batch-stopped-a-busy-leader.md)
+  - [A peer that kept dying held a busy cluster back for good](bugs/a-flapping-peer-throttled-a-busy-cluster.md)
+  - [A node was called safe to stop beside a disk that was too slow for a failover](bugs/safe-to-stop-beside-a-slow-disk.md)
   - [A node's loop waited for a write to its run file](bugs/the-loop-waited-for-the-run-file.md)
   - [An injected sync delay outlasted its order](bugs/an-injected-delay-outlasted-its-order.md)
   - [Under overload, equal disks looked unequal, and leaders were deposed](bugs/equal-disks-looked-unequal.md)

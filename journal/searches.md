@@ -67,7 +67,7 @@ The rates of the runs above were not kept. All of these had a store and strays.
 | 400 from 3010000 | the same | 1 | 3010344: an undeclared clone, which is a known issue. The search now waits for a later stamp before it starts one. |
 | 500 from 3020000 | 0, 0, 1 | 6 | 3020117, 3020285 and 3020459 doubled a batch. In 3020012 and 3020255 the old cluster wrote over a restore's claim. 3020495 ended like the last. All pass now. |
 
-Seed 5001244 fails on `72537a56`, with a failover of over five seconds. One of two disks that are left takes 412 ms for each job, which is a known issue. But the cluster had said that it could spare the third node.
+Seed 5001244 fails on `72537a56`, with a failover of over five seconds. One of two disks that are left takes 412 ms for each job, which is a known issue. But the cluster had said that it could spare the third node. [It no longer does](bugs/safe-to-stop-beside-a-slow-disk.md).
 
 ## How often each rare branch ran
 

@@ -37,6 +37,17 @@ Side by side on a very busy machine, one run each, all of `overload` took 111 s 
 ## Cost
 
 - After a death in a flood on slow syncs, heavy producers get next to nothing for 3 s. Over the nine seconds after it, the cluster saves about as much as before.
-- A peer that keeps coming and going has a busy node give way each time.
 - Producers that queue over a thousand batches at a slowed partition are refused sooner, and send more again.
 - Among many flooded partitions, a caller with over 1 kB in one of them may no longer count as light.
+
+## A second reading
+
+Order was attacked in `sim/tests/scenarios/overtaking.rs`, and held. [A peer that kept dying](a-flapping-peer-throttled-a-busy-cluster.md) held the flood back.
+
+On real nodes with disks of 3 to 4 MB/s and syncs of 150 to 250 ms, it held for native producers, those of 0.2 too, for Kinesis and for idempotent librdkafka.
+**It did not without an id, and that is open:** `tests/known-issues/stalls/busy_disks_hold_kafka_producers.py`. Requests timed out, and librdkafka sent them again.
+In one run each, release 0.2 doubled records too but reordered none, and its light Kafka producers waited 10 and 17 s, where they now waited 20 and 42.
+Probably a batch that timed out was then in the log already, and is now refused. A leader takes all of a node's Kafka producers for one caller, so none counts as light. No fix was tried.
+
+A test of the pace had held every round on syncs of 300 ms to 500 ms. It went to 750 when a round was given two syncs, and in a steady flood they do take 700 now.
+`rounds_on_slow_syncs_are_short_during_an_election` holds an election's rounds to the old limit, and five of them, with the one under way, to five times that.

@@ -6,3 +6,7 @@
 In that case those writes are slowed too, and the thread could take the lock again before the loop did.
 
 **Fix.** The answer is kept beside the lock, and reading it waits for nothing. It costs nothing. Test: `the_loop_does_not_wait_for_a_write_to_the_run_file`.
+
+**Why no test saw it.** The two scripts that showed busy disks on real processes had been replaced by scenarios, and the simulator has no threads.
+`a_nodes_loop_turns_while_its_writes_hang` now hangs a real node's writes and syncs, in its folder and in its run folder, and needs no time limit.
+The scripts are back too, unchanged, as `tests/known-issues/stalls/busy_disks_make_*.py`. They go by the clock, and are run by hand on a release build.

@@ -10,6 +10,7 @@ use tidelog_protocol::{FastMap, Instant, LogId, NodeId};
 
 use super::clock::Clock;
 use super::quarantine::Quarantine;
+use super::soundness::SLOW_WRITE;
 use crate::map::Entry;
 use crate::{Change, Edit, Map, Policy, Registration, Report};
 
@@ -53,6 +54,10 @@ pub(super) struct Heard {
     pub at: Instant,
     /// Those of [`Report::lagging`] that the report before had too, in order.
     pub still_lagging: Vec<(LogId, NodeId)>,
+    /// Since when every report has told of a slow write.
+    pub slow_since: Option<Instant>,
+    /// When [`Report::sync_time`] last changed.
+    pub timed_at: Instant,
     up_since: Instant,
 }
 
@@ -93,7 +98,14 @@ impl Liveness {
         let still_lagging = report.lagging.iter().filter(is_not_new).copied().collect();
         let up_since =
             same_boot.filter(|last| now - last.at < self.policy.gone_after).map_or(now, |it| it.up_since);
-        self.heard.insert(report.member.id, Heard { report, at: now, still_lagging, up_since });
+        let slow_since = (report.sync_time >= SLOW_WRITE)
+            .then(|| same_boot.and_then(|last| last.slow_since).unwrap_or(now));
+        let timed_at =
+            same_boot.filter(|last| last.report.sync_time == report.sync_time).map_or(now, |it| it.timed_at);
+        self.heard.insert(
+            report.member.id,
+            Heard { report, at: now, still_lagging, slow_since, timed_at, up_since },
+        );
     }
 
     pub fn on_applied(&mut self, map: &Map, change: &Change) {

@@ -1,6 +1,7 @@
 //! What keeps a replica from counting. `status`, `safe-to-stop` and the alerts all go by this.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tidelog_protocol::{Instant, LogId, NodeId};
 
@@ -10,6 +11,16 @@ use crate::{Report, Standing};
 
 const IS_BEHIND: &str = "is behind its leader";
 const IS_CUT_OFF: &str = "is cut off from another replica, or has a stalled disk";
+const HAS_SLOW_DISK: &str = "has a disk that is too slow for a failover";
+
+/// A failover that needs a disk takes up to twenty of its writes, if its node's work is being moved away meanwhile.
+pub(super) const SLOW_WRITE: Duration = Duration::from_millis(200);
+/// One long write is reason enough to put off a stop, but not to call the cluster unhealthy.
+const SLOW_FOR: Duration = Duration::from_secs(2);
+/// An idle node goes on reporting its last write, which says nothing of a disk that has been mended since.
+const TIMING_LIFE: Duration = Duration::from_secs(6);
+/// A write takes one sync or six, so equal disks can look nearly this far apart.
+const SLOW_FACTOR: u32 = 8;
 
 /// The reports that a judgement rests on.
 pub(super) struct Evidence<'s, 'a> {
@@ -37,10 +48,20 @@ pub(super) fn flaw_of_node(report: &Report) -> Option<&'static str> {
 impl<'a> Evidence<'_, 'a> {
     /// What keeps one of a group's `members` from committing its next entry at once.
     pub fn flaw(&self, id: NodeId, group: LogId, members: &[NodeId]) -> Option<&'static str> {
-        let Some(Heard { report, .. }) = self.heard(id) else { return Some("is down") };
+        let Some(heard @ Heard { report, .. }) = self.heard(id) else { return Some("is down") };
         let is_recovering = report.recovering.contains(&group);
         let own = flaw_of_node(report).or(is_recovering.then_some("is catching up"));
         own.or_else(|| self.complaint(id, group, members))
+            .or_else(|| self.has_slow_disk(heard).then_some(HAS_SLOW_DISK))
+    }
+
+    /// Under a light load such a disk keeps up.
+    fn has_slow_disk(&self, Heard { report, slow_since, timed_at, .. }: &Heard) -> bool {
+        let Survey { now, map, liveness, .. } = *self.survey;
+        let mut others = map.nodes().filter_map(|node| liveness.latest(now, map, node.member.id));
+        slow_since.is_some_and(|since| self.stop.is_some() || *timed_at - since >= SLOW_FOR)
+            && now - *timed_at < TIMING_LIFE
+            && others.any(|other| other.report.sync_time < report.sync_time / SLOW_FACTOR)
     }
 
     /// What the other members say of `id`. A cut between two followers counts, since either may have to lead.
@@ -59,12 +80,19 @@ impl<'a> Evidence<'_, 'a> {
 
     /// Each complaint against a node that finds nothing wrong with itself, and in how many groups it is made.
     pub fn complaints(&self) -> BTreeMap<(NodeId, &'static str), usize> {
-        let heard = self.survey.map.nodes().filter_map(|node| self.heard(node.member.id));
-        let accused: BTreeSet<_> = heard.flat_map(|it| &it.still_lagging).copied().collect();
+        let (map, mut accused) = (self.survey.map, BTreeSet::new());
+        for heard in map.nodes().filter_map(|node| self.heard(node.member.id)) {
+            accused.extend(heard.still_lagging.iter().copied());
+            if self.has_slow_disk(heard) {
+                let id = heard.report.member.id;
+                let groups = map.groups().map(|(group, _)| group).chain(map.placed_on(id).map(LogId::from));
+                accused.extend(groups.map(|group| (group, id)));
+            }
+        }
         let mut complaints = BTreeMap::new();
         for (group, id) in accused {
             let members = self.members(group);
-            if let Some(flaw @ (IS_BEHIND | IS_CUT_OFF)) = self.flaw(id, group, members)
+            if let Some(flaw @ (IS_BEHIND | IS_CUT_OFF | HAS_SLOW_DISK)) = self.flaw(id, group, members)
                 && members.contains(&id)
             {
                 *complaints.entry((id, flaw)).or_default() += 1;

@@ -10,11 +10,12 @@
 //!   followers have stored the round before. Otherwise one slow follower holds nobody back.
 //! - During an election, and once a round is overdue, leaders get less than the allowance, which is kept for afterwards.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidelog_protocol::timing::{RECENT, REQUEST_TIMEOUT};
-use tidelog_protocol::{Instant, PartitionId};
+use tidelog_protocol::{Instant, NodeId, PartitionId};
 use tidelog_storage::Store;
 
 use super::Budget;
@@ -33,6 +34,8 @@ const REPLICAS_FOR_EACH_LED: usize = 3;
 const SYNCS_AN_ELECTION: u32 = 10;
 /// How long records give way to one. What looked like a long sync may have been a pause of the whole node.
 const GIVING_WAY: RangeInclusive<Duration> = SHORT_ROUND.saturating_mul(5)..=RECENT;
+/// A peer that is lost so soon after its return keeps coming and going.
+const FLAPPING: Duration = RECENT.saturating_mul(3);
 /// However many partitions wait, each has this much for its light callers.
 const LEAST_LIGHT_BYTES: usize = 1 << 10;
 /// With so many allowances queued, a follower drops records that a majority has already, and then all records.
@@ -87,6 +90,9 @@ pub(crate) struct Pace {
     /// A round has lately been long and full, whether or not anything had to wait.
     busy_until: Instant,
     gives_way_until: Instant,
+    lost_peers: BTreeSet<NodeId>,
+    /// When those that were lost came back, if that was lately.
+    returned_at: BTreeMap<NodeId, Instant>,
 }
 
 impl Pace {
@@ -103,6 +109,8 @@ impl Pace {
             behind_until: Instant::default(),
             busy_until: Instant::default(),
             gives_way_until: Instant::default(),
+            lost_peers: BTreeSet::new(),
+            returned_at: BTreeMap::new(),
         }
     }
 
@@ -226,6 +234,22 @@ impl Pace {
         }
     }
 
+    /// The peer may have led any group. But one that keeps coming and going would have records give way for good.
+    /// If it has come to lead again, those who lose their leader still do.
+    pub fn on_peer_lost(&mut self, now: Instant, peer: NodeId) {
+        self.lost_peers.insert(peer);
+        self.returned_at.retain(|_, at| now - *at < FLAPPING);
+        if !self.returned_at.contains_key(&peer) {
+            self.expect_elections(now);
+        }
+    }
+
+    pub fn on_peer_reached(&mut self, now: Instant, peer: NodeId) {
+        if self.lost_peers.remove(&peer) {
+            self.returned_at.insert(peer, now);
+        }
+    }
+
     /// A replica here has lost its leader, or the node a peer. On a busy disk, elections get rounds that are as short as can be.
     pub fn expect_elections(&mut self, now: Instant) {
         if self.is_busy(now) {
@@ -280,6 +304,11 @@ mod tests {
     }
 
     fn flood_of(pace: &mut Pace, time_for: impl Fn(usize) -> Duration) -> Vec<(Duration, usize)> {
+        rounds_of(pace, time_for).split_off(40)
+    }
+
+    /// The same, with the rounds in which the pace settles.
+    fn rounds_of(pace: &mut Pace, time_for: impl Fn(usize) -> Duration) -> Vec<(Duration, usize)> {
         let mut now = at(0);
         let round = |write: u64| {
             let bytes = pace.room_bytes(now) * 3;
@@ -303,7 +332,7 @@ mod tests {
             );
             (took, bytes)
         };
-        (1..200).map(round).skip(40).collect()
+        (1..200).map(round).collect()
     }
 
     fn pace() -> Pace {
@@ -324,6 +353,34 @@ mod tests {
         flood(&mut pace, ms(1), 200_000);
         let rounds = flood(&mut pace, ms(300), 200_000);
         assert!(rounds.iter().all(|(took, bytes)| *took < ms(750) && *bytes > 15 << 20), "{rounds:?}");
+    }
+
+    /// An election goes through the log five times, and may first wait for the round that was under way.
+    #[test]
+    fn rounds_on_slow_syncs_are_short_during_an_election() {
+        let mut pace = pace();
+        flood(&mut pace, ms(1), 200_000);
+        let (under_way, _) = flood(&mut pace, ms(300), 200_000).into_iter().max().unwrap();
+        pace.expect_elections(at(0));
+        let rounds = rounds_of(&mut pace, |bytes| ms(300) + ms(1) * (bytes / 200_000) as u32);
+        let election: Vec<_> = rounds.iter().take(5).map(|(took, _)| *took).collect();
+        assert!(election.iter().all(|took| *took < ms(500)), "{election:?}");
+        assert!(under_way + election.iter().sum::<Duration>() < ms(500) * 5, "{under_way:?}, {election:?}");
+    }
+
+    #[test]
+    fn records_give_way_only_once_to_a_peer_that_comes_and_goes() {
+        let mut pace = pace();
+        flood(&mut pace, ms(300), 200_000);
+        let room_bytes = pace.room_bytes(at(0));
+        let gives_way = |(second, peer): (u64, u64)| {
+            let now = at(second * 1000);
+            pace.on_peer_lost(now, NodeId(peer));
+            pace.on_peer_reached(now, NodeId(peer));
+            pace.room_bytes(now) < room_bytes
+        };
+        let losses = [(0, 1), (4, 1), (8, 1), (12, 1), (13, 2), (22, 1)];
+        assert_eq!(losses.map(gives_way), [true, false, false, false, true, true]);
     }
 
     /// Storage places large entries, in a sync of their own, once a few megabytes are queued.

@@ -325,8 +325,10 @@ impl Node {
             if matches!(event, PeerEvent::Restarted(_)) && self.last_words.on_restarted(peer) {
                 self.last_words.save(&mut self.cx.store);
             }
-            if !self.cx.peers.health().is_reachable(peer) {
-                self.cx.pace.expect_elections(self.cx.now.instant);
+            if self.cx.peers.health().is_reachable(peer) {
+                self.cx.pace.on_peer_reached(self.cx.now.instant, peer);
+            } else {
+                self.cx.pace.on_peer_lost(self.cx.now.instant, peer);
             }
             let tell = |group: &mut Group| {
                 if let PeerEvent::Restarted(_) = event {

@@ -11,7 +11,7 @@ use crate::script::*;
 const RECORD_BYTES: usize = 16_000;
 const STEP: Duration = ms(20);
 
-fn at_full_size(nodes: usize, partitions: u32) -> Scenario {
+pub fn at_full_size(nodes: usize, partitions: u32) -> Scenario {
     Scenario::of(nodes, partitions).with_nodes(|config| config.storage = Default::default()).on_seeds(1)
 }
 
@@ -162,6 +162,25 @@ fn a_node_dies_in_a_flood_after_another_has_come_back() {
         flood.go_on(s, secs(3));
         s.start(returning);
         a_node_dies_in_a_flood(s, flood, 10);
+    });
+}
+
+/// With no fault it saves about 140 MiB in that time.
+#[test]
+fn a_node_that_keeps_dying_does_not_hold_a_flood_back_for_good() {
+    at_full_size(5, 16).play(|s| {
+        let (mut flood, mut saved) = (Flood::start(s, 4, 24), Vec::new());
+        s.slow_all_disks(ms(300));
+        flood.go_on(s, secs(4));
+        for _ in 0..8 {
+            s.kill(4);
+            flood.go_on(s, ms(1500));
+            s.start(4);
+            flood.go_on(s, secs(1));
+            saved.push(flood.saved_bytes(s) >> 20);
+        }
+        s.expect(Promise::Overload, saved[7] - saved[1] >= 70, format_args!("it has saved {saved:?} MiB"));
+        s.slow_all_disks(ms(1));
     });
 }
 

@@ -32,6 +32,49 @@ fn a_followers_disk_hangs_in_a_quiet_cluster() {
     });
 }
 
+/// It keeps up with so few writes, and none of its syncs is a stall. But a failover that needed it would take too long.
+#[test]
+fn one_disk_of_three_is_slow_in_a_quiet_cluster() {
+    for extra in [ms(300), ms(412)] {
+        Scenario::of(3, 2).variant(format!("{extra:?}")).play(|s| {
+            s.slow_disk(2, extra);
+            for van in 0..40 {
+                s.send(Van(van));
+                s.wait(ms(500));
+                if van >= 10 {
+                    let is_safe = is_safe_to_stop(s, van as usize % 2);
+                    s.expect(Promise::Majority, !is_safe, "a sound node is called safe to stop");
+                    let is_healthy = s.problem() == Ok(None);
+                    s.expect(Promise::Majority, !is_healthy, "the cluster calls itself healthy");
+                }
+            }
+            let may_stop_it = (0..5).any(|_| is_safe_to_stop(s, 2));
+            s.expect(Promise::Recovery, may_stop_it, "the slow node may not be stopped");
+            s.repair_disk(2);
+            s.until_healthy();
+        });
+    }
+}
+
+/// Its peers have too few timings to find it slow.
+#[test]
+fn one_disk_of_three_is_slow_in_an_idle_cluster() {
+    Scenario::of(3, 1).play(|s| {
+        s.slow_disk(2, ms(412));
+        for _ in 0..3 {
+            s.save(Van(1));
+            s.wait(secs(2));
+        }
+        let is_warned = s.problem() != Ok(None) && !is_safe_to_stop(s, 0);
+        s.expect(Promise::Majority, is_warned, "the cluster says that it can spare a sound node");
+        s.wait(secs(10));
+        s.repair_disk(2);
+        s.wait(secs(8));
+        let is_well = is_safe_to_stop(s, 0) && s.problem() == Ok(None);
+        s.expect(Promise::Recovery, is_well, "with no more records, the mended disk still does not count");
+    });
+}
+
 #[test]
 fn the_only_disk_hangs() {
     Scenario::of(1, 1).bootstrapped_by(1).with_stream(|stream| stream.replicas = 1).play(|s| {

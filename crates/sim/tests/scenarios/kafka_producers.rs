@@ -10,7 +10,7 @@ const STEADY: Sending =
     Sending { id: None, pause: ms(4), timeout: ms(400), loss: 0.0, padding_bytes: 0, habits: Habits::Java };
 
 impl Stage {
-    fn issue_producer_id(&mut self) -> Option<(u64, u32)> {
+    pub fn issue_producer_id(&mut self) -> Option<(u64, u32)> {
         let call = self.change(AdminChange::IssueProducerIds(1));
         self.until("an id is issued", |world| world.producer_id(call).is_some());
         self.producer_id(call).map(|id| (id, 0))

@@ -51,6 +51,7 @@ mod memory;
 mod missing_pages;
 mod object_store;
 mod other_stores;
+mod overtaking;
 mod producers;
 mod readers;
 mod receipts;

@@ -43,6 +43,8 @@ pub enum Outcome {
     Skip,
     /// It fails with this error. If that is a lack of room, the first half of it has been done.
     Fail(i32),
+    /// It never returns. Other calls go on.
+    Hang,
 }
 
 /// Which argument of a call says what file it is about.
@@ -140,6 +142,7 @@ fn answer(listener: &OwnedFd, call: &seccomp_notif, outcome: Outcome) {
     let (error, flags) = match outcome {
         Outcome::Proceed => (0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
         Outcome::Skip => (0, 0),
+        Outcome::Hang => return,
         Outcome::Fail(error) => (-error, 0),
     };
     if error == -libc::ENOSPC {

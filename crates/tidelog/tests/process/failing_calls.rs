@@ -4,13 +4,14 @@
 mod intercept;
 
 use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use self::intercept::{Kind, Outcome, intercept};
 use crate::disks::with_history;
-use crate::support::{TestCluster, eventually};
+use crate::support::{Load, TestCluster, eventually, http_get};
 
 /// Restarts a node, whose calls of this kind fail for as long as `is_failing` is set.
 fn restart_failing(
@@ -81,4 +82,41 @@ fn a_start_at_which_no_node_can_read_loses_nothing() {
     cluster.up().unwrap();
     load.expect_writes_to_resume();
     load.check(&cluster);
+}
+
+/// The simulator has no threads, and so cannot see the loop wait for a lock that one of them holds over a call.
+#[test]
+fn a_nodes_loop_turns_while_its_writes_hang() {
+    for (is_in_run_folder, kind) in [(true, Kind::Write), (false, Kind::Write), (false, Kind::Sync)] {
+        let mut cluster = TestCluster::with_stream(3, 4);
+        let run_folder = cluster.folder().join("run");
+        std::fs::DirBuilder::new().mode(0o700).create(&run_folder).unwrap();
+        cluster.nodes_mut()[0].flags.extend(["--run-dir".into(), run_folder.display().to_string()]);
+        let (node, is_hung) = (cluster.nodes()[0].clone(), Arc::<AtomicBool>::default());
+        let hangs = is_hung.clone();
+        let decide = move |call| match call == kind && hangs.load(Ordering::Relaxed) {
+            true => Outcome::Hang,
+            false => Outcome::Proceed,
+        };
+        cluster.kill(0).unwrap();
+        let folder = if is_in_run_folder { run_folder } else { node.dir.clone() };
+        intercept(folder, decide, || cluster.start(0).unwrap());
+        cluster.expect_healthy();
+        let mut load = Load::start(&cluster);
+
+        is_hung.store(true, Ordering::Relaxed);
+        // Only its own loop can report that, a second after the call began.
+        let own_word = format!("{} has a stalled disk", node.address());
+        eventually("the node reports its disk", || {
+            cluster.tidelog("status").run().stdout.iter().any(|line| line.contains(&own_word)).then_some(())
+        });
+        load.wait_for_writes();
+        for path in ["/healthz", "/metrics"] {
+            eventually("the node answers", || http_get(&node.http, path).contains(" 200 ").then_some(()));
+        }
+        cluster.kill(0).unwrap();
+        cluster.up().unwrap();
+        load.wait_for_writes();
+        load.check(&cluster);
+    }
 }

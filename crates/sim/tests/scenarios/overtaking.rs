@@ -1,0 +1,83 @@
+//! On busy disks light callers go ahead of heavy ones, and only some of a caller's batches are refused. No order may suffer.
+
+use tidelog_sim::{Habits, Sending};
+
+use crate::busy_disks::at_full_size;
+use crate::script::*;
+
+const OVERTAKEN: &str = "light caller went ahead of a busy disk's queue";
+
+/// Disks are narrow, or their syncs are slow.
+fn on_busy_disks(scenario: impl Fn() -> Scenario, script: impl Fn(&mut Stage)) {
+    for (bytes_per_ms, sync) in [(1000, ms(1)), (4000, ms(200))] {
+        scenario().variant(format!("syncs of {sync:?}")).reaches(OVERTAKEN).play(|s| {
+            s.nodes().for_each(|node| s.throttle_disk(node, bytes_per_ms));
+            s.slow_all_disks(sync);
+            script(s);
+            s.slow_all_disks(ms(1));
+            s.nodes().for_each(|node| s.repair_disk(node));
+        });
+    }
+}
+
+/// A caller that dials again has batches in the queue under two names.
+fn disturb(s: &mut Stage, callers: &[Host], mut go_on: impl FnMut(&mut Stage)) {
+    let mut victim = None;
+    for step in 0..12 {
+        go_on(s);
+        s.break_connections(callers[step % callers.len()], Closing::Reset);
+        match step {
+            3 => _ = s.split(P1),
+            7 => victim = s.leader_of(P2.into()).inspect(|node| s.kill(*node)),
+            10 => victim.into_iter().for_each(|node| s.start(node)),
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn producers_that_are_light_and_heavy_by_turns_keep_their_order() {
+    on_busy_disks(
+        || at_full_size(4, 2),
+        |s| {
+            let before = s.clients().count();
+            let producers: Vec<_> = (0..6).map(|n| s.write_through(n % 2)).collect();
+            s.give_receipts(producers[0]);
+            s.give_receipts(producers[3]);
+            let (callers, mut count) = (Vec::from_iter(s.clients().skip(before)), 0u32);
+            disturb(s, &callers, |s| {
+                for _ in 0..40 {
+                    for (n, producer) in (0..).zip(&producers) {
+                        count += 1;
+                        let is_heavy = (count / 300 + n) % 3 == 0 && count % 7 != 0;
+                        let padding_bytes = if is_heavy { 60_000 } else { 0 };
+                        let deadline = (n >= 4 && count % 5 == 0).then_some(ms(1500));
+                        let van = Van(n * 10 + count / 6 % 10);
+                        s.write(*producer, Reading { padding_bytes, ..van.into() }, deadline);
+                    }
+                    s.wait(ms(20));
+                }
+            });
+        },
+    );
+}
+
+#[test]
+fn kafkas_producers_keep_their_order_with_an_id_and_without() {
+    on_busy_disks(
+        || at_full_size(4, 2).with_slots(4),
+        |s| {
+            let mut callers = Vec::new();
+            for (padding_bytes, pause) in [(40_000, ms(150)), (4000, ms(100)), (0, ms(100))] {
+                for habits in [None, Some(Habits::Java), Some(Habits::Librdkafka)] {
+                    let id = habits.and_then(|_| s.issue_producer_id());
+                    let habits = habits.unwrap_or(Habits::Java);
+                    let sending = Sending { id, pause, timeout: secs(3), loss: 0.02, padding_bytes, habits };
+                    callers.push(s.add_slot_producer(sending));
+                }
+            }
+            s.add_native_producer(ms(50));
+            disturb(s, &callers, |s| s.wait(ms(800)));
+        },
+    );
+}

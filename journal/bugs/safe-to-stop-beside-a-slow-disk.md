@@ -1,0 +1,16 @@
+# A node was called safe to stop beside a disk that was too slow for a failover
+
+**Seen** with seed 5001244. One disk of three took 412 ms more for each job. `safe-to-stop` said yes for another node, and after its death writes waited for over 5 s.
+
+**Cause.** A disk counted unless one sync took half a second, or its follower lagged by a second. Under a light load such a disk does neither.
+But a failover goes through it many times, and so do the rolls that move its node's work away. In the simulator writes waited up to 3.9 s beside a disk of 200 ms, 6.3 s at 300 and 10 s at 412.
+
+**Fix.** A replica does not count if its node's last write took 200 ms or more, and over eight times as long as another node's. `safe-to-stop` believes one report, and `status` those of 2 s.
+Tests: `one_disk_of_three_is_slow_in_a_quiet_cluster`, and `…_in_an_idle_cluster`.
+
+**What failed.** The first rule asked that its peers find the node slow too. The seed still failed, since a quiet link has too few timings to accuse anyone.
+The second never forgave a mended disk in an idle cluster, where a node may write nothing more. A timing now counts for 6 s.
+
+**Cost.** A cluster of three with such a disk is not healthy, and only that node may be stopped. One long write can put off a stop until the next, or for 6 s.
+
+**Left.** It is noticed only while the disk is written to, and by `status` after up to 4 s. Disks that are all slow still count, or such a cluster could never be upgraded, so there the known issue on failovers stands.
