@@ -20,3 +20,7 @@ If that twice does not help, the thin link is its own, and it stays where it is 
 
 **Rerun.** With the fix, that seed passes on four cores of its own, in 62 s. But so does the program without it, in 55 s, so only the simulator shows that the fix helps.
 It failed once with the fix, on four cores that it shared with another scenario and with the simulator's tests: the 2,000 readers had not finished in 90 s. No group was held.
+
+**Still open.** The two programs were then run at once, on the same four cores. In both the 2,000 readers ran out of time, and in both a group was held: for 16 s without the fix, and 17 s with it.
+With it, one member after another waited at the end of a partition that had been sealed just after the link became thin, and one said that none of the three holders was serving it. So the sound holders may have failed them too, both here and at first.
+Why was not found, and the simulator does not show it.
