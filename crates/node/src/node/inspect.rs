@@ -93,9 +93,8 @@ impl Node {
         self.laggards = laggards;
         let (cx, files) = (&self.cx, self.partitions.files());
         // Until a change of members is over, the voter that has left may be needed for an election.
-        let groups_led =
-            self.system_groups().filter(|it| it.leading_term().is_some() && it.has_settled_members());
-        let groups_led = groups_led.filter(|it| !it.is_changing_members());
+        let groups_led = self.system_groups().filter(|it| it.leading_term().is_some());
+        let groups_led = groups_led.filter(|it| it.has_settled_members() && !it.is_changing_members());
         Report {
             member: Member { id: cx.me, address: self.config.advertise.clone() },
             zone: self.config.zone.clone(),
