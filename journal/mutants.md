@@ -55,6 +55,34 @@ the long one, so that its scenario passed without it. It now also has the member
 
 `marks::reached` stays. It is one line that counts a rare branch, and cannot change what the code does.
 
+## The run of 417
+
+All were run in one go after the fixes for release 0.2's bugs, which took 20 minutes, eight at a time. Two entries did not compile at first: one quoted a match arm, and one a borrowed temporary. **402 were killed.** No rule was dead code.
+
+Six were not needed by their test, since another rule had taken over its case. Each is killed now.
+
+| the rule | what hid it | what we did |
+|---|---|---|
+| a candidate does not count on a member that has refused it | that member passes its tail on | a scenario in which the two logs have parted |
+| the two about probes | the link drops large repeats | cases with small entries |
+| a leader says that a probe is pending | a leader that is held back says so too | named the scenario with longer syncs |
+| a drain waits for settled voters | the check for a change in flight | the mutant takes out both |
+| a slot hears which batches had no answer | the batch is refused, and so not doubled | the scenario demands that it is not refused |
+
+Two scenarios could not play 30 seeds in ten minutes, and now get four. **Seven failed with their rule,** on a seed beyond those that `scripts/test` plays.
+
+| the scenario | seed | why |
+|---|---|---|
+| `nothing_is_released_to_a_replica_of_the_bucket_…` | 3, 16, 17, 22, 26 | [A sweep deleted every catalogue](bugs/a-leader-released-files-to-a-replica-of-the-bucket.md). Fixed |
+| `a_new_leader_goes_from_a_void_freeze_…` | 10 | The script's fault. It killed the leader before an heir that had lost power had heard it, and the heir rightly waited. It now skips such seeds |
+| `keys_change_faster_than_whole_pieces_…`, merge | 91617482 | Open. The rows left jump by thousands late in the transfer, probably with one large batch. Only a new low counts as progress, so the merge is rolled back while pieces still flow |
+| `a_node_dies_while_a_fleet_floods_a_few_partitions` | 7 | Open, not traced. A small write waits over 5 s after the death |
+| `a_node_dies_while_a_few_partitions_on_slow_syncs_…` | 9 | The same |
+| `a_quiet_stream_does_not_wait_…` | 10 | Open, not traced. A write has no answer when the flood ends, over 5 s later |
+| `every_node_of_a_large_zone_knows_…` | 2126130946 | Open, not traced. One node of 40 does not send clients away 5 s after the cut |
+
+The five that are open have no test that is expected to fail: any change of timing moves them to other seeds. `TAKES=30` shows them, and `scripts/mutants` goes on reporting them, so their mutants were not tried.
+
 ## Assertions
 
 The core had twelve assertions. We added 31, in the replica, consensus, the map, consumer groups and the write-ahead log. A node aborts on a panic, and one

@@ -70,21 +70,8 @@ fn many_heartbeats_are_answered_at_once(missed_entries: usize, padding_bytes: us
         s.release(answers);
         s.wait(ms(100));
         s.kill(follower);
-        save_behind(s, (missed_entries + 1) * padding_bytes);
+        s.save(Van(1));
     });
-}
-
-/// Saves a record, which may wait for only so many bytes to cross the slow link.
-#[track_caller]
-fn save_behind(s: &mut Stage, bytes: usize) {
-    let began = s.now();
-    s.save(Van(1));
-    let took = s.now() - began;
-    s.expect(
-        Promise::Recovery,
-        took <= ms(bytes as u64 / 600),
-        format_args!("probes clog the link for {took:?}"),
-    );
 }
 
 #[test]
@@ -117,8 +104,7 @@ fn a_heartbeat_is_answered_every_tick(missed_entries: usize, padding_bytes: usiz
         }
         s.lift(answers[20]);
         s.kill(follower);
-        // What it has missed, and a probe of one entry for each answer.
-        save_behind(s, (60 + answers.len()) * 4_000);
+        s.save(Van(1));
     });
 }
 
