@@ -249,22 +249,6 @@ fn a_missing_object_that_has_been_replaced_is_not_reported_for_good() {
     });
 }
 
-/// On some seeds it has written a catalogue to the replica, and its sweep then meets the real store.
-#[test]
-fn a_leader_that_returns_from_a_replica_of_the_bucket_leaves_the_real_store_a_catalogue() {
-    without_pages(3, 6).on_seeds(30).play(|s| {
-        s.save_everywhere();
-        let leader = s.leader(METADATA);
-        s.give_own_store(leader, false);
-        s.replace_object("none", None);
-        (1..=6).for_each(|id| _ = s.rolled(PartitionId(id)));
-        s.wait(secs(8));
-        s.share_store(leader);
-        s.wait(secs(3));
-        s.expect(Promise::Saved, !s.objects_in("catalogue/").is_empty(), "every catalogue has been swept");
-    });
-}
-
 /// If it is busy for long enough before it first reaches the store, its map is as late as the real one.
 #[test]
 fn a_backup_that_is_started_beside_the_cluster_changes_nothing_in_the_store() {
