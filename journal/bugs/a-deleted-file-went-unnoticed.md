@@ -20,3 +20,8 @@ Rot in a snapshot or a write-ahead file was still found only at a start. [That h
 **A deleted segment stopped the node,** which the audit found. Whole pages are written through a descriptor of their own, which is opened by name, and a seal renames the file. Nothing was lost.
 Such a write now goes through the descriptor that is kept open, until the file is missed and repaired. A seal first makes the file again from that descriptor.
 Test: `a_segment_that_is_deleted_while_it_is_being_written_stops_no_node`.
+
+**A segment was made again with a hole,** if it was deleted while its descriptor was not kept, or was cut short, and was written before the next listing. That then found nothing missing. So the node counted as a good replica until a read or the scrub
+came by, and `healthy` could let the others go. Each job that adds to a segment, or seals it, now first checks that the file reaches its last chunk, and otherwise reports it as damaged.
+It acknowledges and votes meanwhile, as with any damaged chunk: entries that are not committed are in memory too, and a start demotes a log that has lost some. It costs one `fstat` a job. Test: `a_segment_that_is_written_after_it_has_been_lost_is_known_to_have_holes`.
+A cut inside the last chunk is still left to reads and the scrub, like any rot.

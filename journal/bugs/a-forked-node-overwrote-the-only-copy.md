@@ -59,6 +59,14 @@ Tests: the two `a_saved_record_that_was_not_known_to_be_committed_is_kept_…`. 
 
 **Cost.** A node that drops a tail makes one more write and two syncs, for which nothing waits. The two files take about 64 MiB at most, or a thirty-second of the disk, and may outlast a stream's retention.
 
+A second reader found three faults in that, each with a test in [`dropped_tails.rs`](../../crates/storage/tests/dropped_tails.rs):
+
+- Each tail was a job of its own, in the lane of seals, copies and snapshots. 200 logs queued 400 syncs there, and their blocks were held without a bound. There is now one job at a time, and a file's worth waits for the next.
+- A block was written whole, though its lines can be six times its size, and was not counted. That could take the reserve and leave the disk full. A job now takes at most half of the room that is left for records.
+- A line that a crash had torn spoilt the first of the next tail.
+
+The files are not emptied by retention or by a stream's deletion, which the limits now say. Their lines name only a partition, and a node's map forgets those.
+
 **Left.** Nothing warns: `known_issue_a_fork_after_the_last_known_commit_is_not_reported`. Later tails push the records out in the end. None are kept on a full disk, or if the node dies between dropping
 and copying them. To wait for the copy would add two syncs to a failover.
 

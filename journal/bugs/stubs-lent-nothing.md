@@ -21,6 +21,7 @@ It changes what a replica lends, within cluster version 3, and costs nothing unl
 
 **The search took minutes on a large entry,** in the lane of seals and copies. It went over the whole entry for each record: one of 50,000 small records was not done in three minutes. It now reads each record's own bytes,
 and [gives up](../../crates/storage/src/segment/gapped.rs) after a fixed amount of work. Test: `the_largest_entries_are_mended_or_given_up_in_good_time`.
+A value can also be made to read as a record with very many headers, every few bytes. Those now count as work, in the search for records too: `values_that_read_as_endless_headers_are_given_up_in_good_time`.
 The first records of so long an entry may still be missed, as the end of a later one's offset reads as theirs.
 
 **Left.** It is a search, and can miss. The first form failed 294 of 20,000 random cases with one run of damage in each copy, mostly because zeros parse as records. The last fails 10 of 100,000.

@@ -46,6 +46,11 @@ impl<'a> Headers<'a> {
         Ok(Self(encoded))
     }
 
+    /// How many come before the end, or before one that is malformed.
+    pub(crate) fn count_in(encoded: &'a [u8]) -> usize {
+        Self(encoded).iter().count()
+    }
+
     /// Each header.
     pub fn iter(&self) -> impl Iterator<Item = Header<'a>> + use<'a> {
         let mut rest = self.0;

@@ -157,6 +157,22 @@ impl<'a> Record<'a> {
         *bytes = rest;
         Ok((record, &start[..start.len() - rest.len()]))
     }
+
+    /// The most headers that [`take`](Self::take) goes through, if it is given these bytes. All else takes it a fixed time.
+    pub fn headers_to_take(bytes: &[u8]) -> usize {
+        let encoded = || {
+            let (flags, mut rest) = bytes.get(FLAGS_AT..)?.split_first()?;
+            if flags & HAS_TIME_OR_HEADERS == 0 {
+                return None;
+            }
+            if flags & HAS_KEY_SEQ != 0 {
+                codec::take::<u64>(&mut rest).ok()?;
+            }
+            take_field(&mut rest).and_then(|_| take_field(&mut rest)).ok()?;
+            take_varint(&mut rest).and_then(|_| take_field(&mut rest)).ok()
+        };
+        encoded().map_or(0, Headers::count_in)
+    }
 }
 
 /// A record's time, headers and slot offset, and the bytes that follow them.

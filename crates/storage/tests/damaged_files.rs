@@ -269,6 +269,32 @@ fn a_segment_that_is_deleted_while_it_is_being_written_stops_no_node() {
     }
 }
 
+/// The next write makes it again, or as long as it was, so no listing of the folder would miss it.
+#[test]
+fn a_segment_that_is_written_after_it_has_been_lost_is_known_to_have_holes() {
+    let plain = OPTIONS.without_shared_files();
+    let placing = Options { large_entry_bytes: 1 << 10, ..plain };
+    for (options, is_sealed, is_cut) in
+        [(plain, false, false), (plain, true, false), (placing, false, false), (plain, false, true)]
+    {
+        let (folder, entries) = (tempfile::tempdir().unwrap(), &log_entries()[..80]);
+        let disk = Arc::new(RealDisk::open(folder.path()).unwrap());
+        let mut store = open(&disk, options, &mut seeded(1));
+        fill(&mut store, ID, &entries[..40]);
+        assert!(!ticks(&mut store));
+        let path = folder.path().join(FileName::Segment(ID).to_string());
+        if is_cut { std::fs::write(path, []) } else { std::fs::remove_file(path) }.unwrap();
+        // This closes a deleted file's descriptor, as opening many others would.
+        disk.size(FileName::Segment(ID)).unwrap();
+        match is_sealed {
+            true => assert!(store.seal(&ended(ID, &entries[..40]), Vec::new(), Bytes::new())),
+            false => fill(&mut store, ID, &entries[40..]),
+        }
+        settle(&mut store);
+        assert!(ticks(&mut store), "{options:?}, sealed: {is_sealed}, cut: {is_cut}");
+    }
+}
+
 #[test]
 fn what_deleted_write_ahead_files_held_is_written_again() {
     let (folder, entries) = (tempfile::tempdir().unwrap(), &log_entries()[..3]);

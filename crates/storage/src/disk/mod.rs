@@ -67,6 +67,11 @@ pub trait Disk: Send + Sync {
     /// The length of a file.
     fn size(&self, file: FileName) -> Result<u64, Fatal>;
 
+    /// The length of the file that a write would go to. One that was deleted behind our back may still be open.
+    fn open_size(&self, file: FileName) -> Result<u64, Fatal> {
+        self.size(file)
+    }
+
     /// A number that changes if the file is replaced by a copy, or removed.
     fn fingerprint(&self, file: FileName) -> Result<u64, Fatal>;
 

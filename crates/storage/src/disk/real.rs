@@ -224,6 +224,12 @@ impl Disk for RealDisk {
         Ok(self.attempt("examine", name, || self.metadata(name))?.map_or(0, |file| file.len()))
     }
 
+    fn open_size(&self, name: FileName) -> Result<u64, Fatal> {
+        self.attempt("examine", name, || {
+            unless_missing(self.file(name, false))?.map_or(Ok(0), |file| Ok(file.metadata()?.len()))
+        })
+    }
+
     fn fingerprint(&self, name: FileName) -> Result<u64, Fatal> {
         let Some(metadata) = self.attempt("examine", name, || self.metadata(name))? else {
             return Ok(u64::MAX);

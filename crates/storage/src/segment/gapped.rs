@@ -9,6 +9,8 @@ use tidelog_protocol::Record;
 const BUDGET_BYTES: usize = 1 << 29;
 /// What trying to read a record counts as.
 const BYTES_A_TRY: usize = 128;
+/// And each of its headers.
+const BYTES_A_HEADER: usize = 8;
 /// A record's size is not known until it has been read, so the gaps are filled a little at first.
 const FIRST_WINDOW_BYTES: usize = 256;
 
@@ -24,6 +26,11 @@ impl Budget {
     pub fn spend(&self, bytes: usize) -> bool {
         self.0.update(|left| left.saturating_sub(bytes));
         self.0.get() > 0
+    }
+
+    /// The same, for the headers of whatever record begins these bytes. A value can be made to read as very many.
+    pub fn spend_on_headers(&self, record: &[u8]) -> bool {
+        self.spend(Record::headers_to_take(record) * BYTES_A_HEADER)
     }
 }
 
@@ -55,6 +62,7 @@ impl<'a> Gapped<'a> {
         let mut window = at..at + FIRST_WINDOW_BYTES;
         while self.budget.spend(BYTES_A_TRY) {
             let end = self.fill(window.clone(), at, theirs);
+            self.budget.spend_on_headers(&self.bytes[at..end]);
             if let Ok(bytes) = Record::take(&mut &self.bytes[at..end]).map(|(_, encoded)| encoded.len()) {
                 return Some(&self.bytes[at..][..bytes]);
             }

@@ -237,6 +237,33 @@ mod tests {
         }
     }
 
+    /// Every few bytes of these values begin a record with tens of thousands of headers.
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "it is real time that is at stake")]
+    fn values_that_read_as_endless_headers_are_given_up_in_good_time() {
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+        let file = SegmentFile::open(&disk, PartitionId(1));
+        let (mut headers, mut lure) = (tidelog_protocol::HeaderBuf::default(), vec![0; 2]);
+        (0..1 << 19).for_each(|_| headers.push(b"", None));
+        Record { headers: headers.as_headers(), ..Record::new(KeyHash(0), b"", b"") }.encode_into(&mut lure);
+        lure.truncate(lure.len() - (1 << 20));
+        // Its flags and its length are hidden in the value of one header.
+        (lure[8], lure[9]) = (0, (lure.len() - 9) as u8);
+        let (mut block, mut whole) = (BlockWriter::new(0, 0), Vec::new());
+        for _ in 0..3 {
+            let (value, mut encoded) = (lure.repeat((1 << 20) / lure.len()), Vec::new());
+            Record::new(KeyHash(1), b"van", &value).encode_into(&mut encoded);
+            block.push(&encoded);
+        }
+        let entries =
+            vec![Entry { index: 1, term: 2, command: Bytes::new(), block: block.finish(Timestamp(9)) }];
+        let (chunk, began) = (Chunk::encode(&file, None, &entries, 1, &mut whole), std::time::Instant::now());
+        let mut damaged = whole.clone();
+        damaged[0] ^= 1;
+        assert!(mend(&file, chunk, damaged, entries, (0, 5000..6000)).is_none_or(|it| it == whole));
+        assert!(began.elapsed().as_secs() < 60);
+    }
+
     #[test]
     fn no_answer_makes_a_wrong_chunk_or_a_panic() {
         let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());

@@ -173,8 +173,8 @@ pub fn overlay(scraps: &Scraps, theirs: &[u8]) -> Option<Entry> {
 fn find_records(buckets: &[u8], index: &Index, chunk: &Chunk, known: &[Block]) -> Vec<Range<usize>> {
     let known: BTreeMap<_, _> =
         known.iter().flat_map(Block::iter).map(|(offset, _, it)| (offset, it)).collect();
-    let (mut found, mut at) = (Vec::new(), 0);
-    while at < buckets.len() {
+    let (mut found, mut at, budget) = (Vec::new(), 0, Budget::new());
+    while may_try(&buckets[at..], &budget) {
         let (mut rest, start) = (&buckets[at..], at);
         at += 1;
         let Ok(record) = index.take_record(&mut rest) else { continue };
@@ -200,6 +200,11 @@ fn find_records(buckets: &[u8], index: &Index, chunk: &Chunk, known: &[Block]) -
         .filter(|(is_known, span)| *is_known || has_neighbour(span))
         .map(|(_, span)| span)
         .collect()
+}
+
+/// Whether a search for records goes on, with the one that would begin `rest`.
+fn may_try(mut rest: &[u8], budget: &Budget) -> bool {
+    !rest.is_empty() && (codec::take_steps(&mut rest).is_err() || budget.spend_on_headers(rest))
 }
 
 /// Zeros would pass for the beginning of a record, as far as its hash.
@@ -232,7 +237,8 @@ fn elect_base(bytes: &[u8], known: &[Block]) -> Option<(Offset, Timestamp)> {
     let known: BTreeMap<_, _> = known.iter().flat_map(places).collect();
     let (mut votes, mut at) = (BTreeMap::<_, usize>::new(), 0);
     let relative = Index { base: Default::default(), buckets: Vec::new() };
-    while at < bytes.len() {
+    let budget = Budget::new();
+    while may_try(&bytes[at..], &budget) {
         let mut rest = &bytes[at..];
         at += 1;
         if let Ok(record) = relative.take_record(&mut rest)

@@ -6,7 +6,7 @@ use tidelog_protocol::{Ending, Partition, codec, marks};
 use super::{Chunk, Footer, Pieces, ProducerCounts, Region, SegmentFile, Stub};
 use crate::error::WriteError;
 use crate::wal::Location;
-use crate::{Entry, FileName, Options, piece};
+use crate::{Entry, Fatal, FileName, Options, piece};
 
 const PRODUCERS_A_PIECE: usize = 256;
 pub const KEY_BYTES_A_PIECE: usize = 64 << 10;
@@ -27,6 +27,15 @@ pub struct Appending {
     /// How much of the file has been synced.
     pub synced_bytes: u64,
     pub options: Options,
+}
+
+impl Appending {
+    /// Whether the file has been deleted or cut short. Writing to it hides that, and leaves a hole.
+    pub fn finds_chunks_lost(&self) -> Result<bool, Fatal> {
+        // A stub ends sooner than its chunk would.
+        self.previous
+            .map_or(Ok(false), |last| Ok(self.file.disk.open_size(self.file.name)? <= last.region.at))
+    }
 }
 
 /// The chunks that have been added.

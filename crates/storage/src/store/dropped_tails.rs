@@ -15,6 +15,14 @@ use crate::{Disk, FileName, Lane, WriteError};
 const NEWER: FileName = FileName::Dropped(0);
 const OLDER: FileName = FileName::Dropped(1);
 
+/// Blocks that wait for their job. There is one at a time, or a failover of many logs would fill the lane with syncs.
+#[derive(Default)]
+pub(super) struct DroppedTails {
+    blocks: Vec<(PartitionId, Bytes)>,
+    bytes: u64,
+    has_job: bool,
+}
+
 impl Store {
     /// Keeps the tail of a log that is about to go, but for what is known to come before its partition's `end`.
     pub fn keep_tail(&self, partition: PartitionId, end: Option<LogPosition>) {
@@ -24,36 +32,64 @@ impl Store {
     }
 
     pub(super) fn write_dropped_tails(&mut self) {
-        let blocks = self.shared.dropped.take();
-        if blocks.is_empty() || self.is_full() {
+        let file_bytes = (self.shared.options.wal_bytes / 4).min(self.room.total_bytes / 64);
+        let waiting = &mut self.dropped_tails;
+        for (partition, block) in self.shared.dropped.take() {
+            if waiting.bytes < file_bytes {
+                waiting.bytes += block.len() as u64;
+                waiting.blocks.push((partition, block));
+            }
+        }
+        if waiting.blocks.is_empty() || waiting.has_job {
             return;
         }
-        let disk = self.shared.disk.clone();
-        let file_bytes = (self.shared.options.wal_bytes / 4).min(self.room.total_bytes / 64);
-        let work = move || write(&*disk, &blocks, file_bytes);
-        self.spawn(Lane::Write, work, |store, result| store.unless_full(result).map(drop));
+        let DroppedTails { blocks, .. } = std::mem::take(waiting);
+        if self.is_full() {
+            return;
+        }
+        self.dropped_tails.has_job = true;
+        let (disk, room_bytes) = (self.shared.disk.clone(), self.free_bytes() / 2);
+        let work = move || write(&*disk, &blocks, file_bytes, room_bytes);
+        self.spawn(Lane::Write, work, |store, result| {
+            store.dropped_tails.has_job = false;
+            store.counters.file_bytes += store.unless_full(result)?.unwrap_or(0);
+            Ok(())
+        });
     }
 }
 
 /// A file ends with the block that brings it to `file_bytes`. The start of a tail is the likeliest to have been saved.
-fn write(disk: &dyn Disk, blocks: &[(PartitionId, Bytes)], file_bytes: u64) -> Result<(), WriteError> {
+/// Says how much it has written, which is at most `room_bytes`.
+fn write(
+    disk: &dyn Disk,
+    blocks: &[(PartitionId, Bytes)],
+    file_bytes: u64,
+    room_bytes: u64,
+) -> Result<u64, WriteError> {
     if disk.size(NEWER)? > file_bytes / 2 {
         disk.rename(NEWER, OLDER)?;
     }
-    let (mut at, mut records) = (disk.size(NEWER)?, 0);
+    let start = disk.size(NEWER)?;
+    let is_torn = start > 0 && disk.read(NEWER, start - 1, 1)? != b"\n";
+    let (mut at, mut records, mut lines) = (start, 0, Vec::from_iter(is_torn.then_some(b'\n')));
     for (partition, block) in blocks {
-        let mut lines = Vec::new();
-        records += append_lines(*partition, block, &mut lines);
-        disk.write(NEWER, at, &lines).or_else(|error| disk.resize(NEWER, at).and(Err(error)))?;
-        at += lines.len() as u64;
-        if at >= file_bytes {
+        append_lines(*partition, block, &mut lines);
+        let left = (room_bytes - (at - start)).min(lines.len() as u64) as usize;
+        let fitting =
+            &lines[..lines[..left].iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1)];
+        disk.write(NEWER, at, fitting).or_else(|error| disk.resize(NEWER, at).and(Err(error)))?;
+        at += fitting.len() as u64;
+        records += fitting.windows(2).filter(|end| end == b"}\n").count();
+        if at >= file_bytes || fitting.len() < lines.len() {
             break;
         }
+        lines.clear();
     }
     disk.sync(NEWER)?;
     marks::reached("storage: a dropped tail was kept");
     tracing::info!(file = %NEWER, records, "a log has dropped records that it did not know to be saved");
-    Ok(disk.sync_folder()?)
+    disk.sync_folder()?;
+    Ok(at - start)
 }
 
 #[test]
@@ -66,7 +102,7 @@ fn the_files_stay_small_and_keep_the_latest_tails() {
     let block = block.finish(Timestamp(1));
     let text = |file| String::from_utf8(disk.read(file, 0, usize::MAX).unwrap()).unwrap();
     for id in 1..100 {
-        write(&disk, &vec![(PartitionId(id), block.clone()); id as usize % 30 + 1], 1000).unwrap();
+        write(&disk, &vec![(PartitionId(id), block.clone()); id as usize % 30 + 1], 1000, u64::MAX).unwrap();
         let both = text(OLDER) + &text(NEWER);
         assert!([id, (id - 1).max(1)].iter().all(|id| both.contains(&format!(r#""partition":{id},"#))));
         assert!(both.len() < 2200);

@@ -35,6 +35,7 @@ use tidelog_protocol::{BootId, Ending, LogId, NodeId, Page, PartitionId, Version
 
 use self::compaction::Compaction;
 pub use self::comparison::{Compared, Comparison};
+use self::dropped_tails::DroppedTails;
 use self::endings::Endings;
 pub use self::flush::Step;
 pub use self::job::{Done, Job};
@@ -139,6 +140,7 @@ pub struct Store {
     copying: BTreeSet<PartitionId>,
     /// What was to be set aside, and found no room.
     without_room: Vec<(PartitionId, Ending)>,
+    dropped_tails: DroppedTails,
     endings: Endings,
     /// The partitions whose segments have been found to be ours since the start.
     own_segments: BTreeSet<PartitionId>,

@@ -49,6 +49,7 @@ impl Store {
             copying: Default::default(),
             own_segments: Default::default(),
             without_room: Default::default(),
+            dropped_tails: Default::default(),
             endings: Default::default(),
             watch: Watch::new(writer.files.growth()),
             version: salvage.manifest.version,

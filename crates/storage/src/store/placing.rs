@@ -14,7 +14,7 @@ use tidelog_protocol::{LogPosition, PartitionId, marks};
 use super::Store;
 use crate::Lane;
 use crate::log::{Cutter, Shared, State};
-use crate::segment::{self, Appended, Chunk};
+use crate::segment::{self, Appended, Appending, Chunk};
 use crate::wal::{Hold, Op};
 
 impl Store {
@@ -38,11 +38,11 @@ impl Store {
             ends.extend(state.content.term(end).map(|term| LogPosition { term, index: end }));
             after = end;
         }
-        let work = move || {
+        let work = move |appending: &Appending| {
             let mut written = Appended::default();
-            (segment::append(&appending, true, &mut written), written)
+            (segment::append(appending, true, &mut written), written)
         };
-        self.spawn_for(Lane::Chunks, state, work, move |store, log, (result, written)| {
+        self.spawn_append(Lane::Chunks, state, appending, work, move |store, log, (result, written)| {
             store.unless_full(result)?;
             store.counters.file_bytes += written.disk_bytes;
             log.inspect(|log| {

@@ -9,7 +9,7 @@ use super::segments::end_of;
 use super::{Event, Store};
 use crate::content::{Content, Image};
 use crate::log::{Shared, State};
-use crate::segment::{self, Closing, Footer};
+use crate::segment::{self, Appending, Closing, Footer};
 use crate::{Lane, Unavailable};
 
 impl Store {
@@ -50,8 +50,8 @@ impl Store {
             outline.settled() + appending.chunks.iter().map(|entries| entries.len() as u64).sum::<u64>();
         appending.chunks.extend((planned < end).then(|| tail.between(planned, end).cloned().collect()));
         let (chunks, written_bytes) = (outline.chunks.clone(), end_of(&outline.chunks));
-        let work = move || segment::seal(&appending, chunks, closing);
-        self.spawn_for(Lane::Write, state, work, move |store, log, result| {
+        let work = move |appending: &Appending| segment::seal(appending, chunks, closing);
+        self.spawn_append(Lane::Write, state, appending, work, move |store, log, result| {
             if let (Some(footer), Some(_)) = (store.unless_full(result)?, log) {
                 store.counters.file_bytes += footer.at() - written_bytes;
                 store.on_sealed(Arc::new(footer));

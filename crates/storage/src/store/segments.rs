@@ -56,26 +56,32 @@ impl Store {
         let mut appending = self.plan_chunks(partition, state, through, MAX_CHUNKS_A_JOB);
         self.plan_stubs(partition, state, &mut appending);
         let sync = state.wants_sync || self.is_nearly_overdue(state.id);
-        let work = move || {
+        let work = move |appending: &Appending| {
             let mut written = Appended::default();
-            (segment::append(&appending, sync, &mut written), written)
+            (segment::append(appending, sync, &mut written), written)
         };
-        self.spawn_for(state.lane_for_chunks(), state, work, move |store, log, (result, written)| {
-            store.unless_full(result)?;
-            store.counters.file_bytes += written.disk_bytes;
-            let Some(log) = log else { return Ok(()) };
-            store.change_references(partition, |references| references.bytes += written.shared_bytes);
-            log.change(|state, shared| {
-                let chunks = &mut state.content.outline.chunks;
-                state.cutter.ends.drain(..written.chunks.len());
-                chunks.extend(written.chunks);
-                if sync {
-                    (state.synced_chunks, state.wants_sync) = (chunks.len(), false);
-                    state.checkpoint(shared);
-                }
-            });
-            Ok(())
-        });
+        self.spawn_append(
+            state.lane_for_chunks(),
+            state,
+            appending,
+            work,
+            move |store, log, (result, written)| {
+                store.unless_full(result)?;
+                store.counters.file_bytes += written.disk_bytes;
+                let Some(log) = log else { return Ok(()) };
+                store.change_references(partition, |references| references.bytes += written.shared_bytes);
+                log.change(|state, shared| {
+                    let chunks = &mut state.content.outline.chunks;
+                    state.cutter.ends.drain(..written.chunks.len());
+                    chunks.extend(written.chunks);
+                    if sync {
+                        (state.synced_chunks, state.wants_sync) = (chunks.len(), false);
+                        state.checkpoint(shared);
+                    }
+                });
+                Ok(())
+            },
+        );
         // A log has one job at a time, and one with large entries may soon need it to place them.
         let can_wait = state.job == Some(Lane::Chunks) && state.last_large <= state.content.outline.settled();
         self.jobs.last_mut().into_iter().for_each(|job| job.can_wait = can_wait);
@@ -130,6 +136,26 @@ impl Store {
             synced_bytes: end_of(&state.content.outline.chunks[..state.synced_chunks]),
             options: self.shared.options,
         }
+    }
+
+    /// The same as [`spawn_for`](Self::spawn_for), for work that adds to the log's segment.
+    pub(super) fn spawn_append<T: Send + 'static>(
+        &mut self,
+        lane: Lane,
+        state: &mut State,
+        appending: Appending,
+        work: impl FnOnce(&Appending) -> T + Send + 'static,
+        then: impl FnOnce(&mut Self, Option<Log>, T) -> Result<(), Fatal> + Send + 'static,
+    ) {
+        let partition = appending.file.partition;
+        let work = move || appending.finds_chunks_lost().map(|has_hole| (has_hole, work(&appending)));
+        self.spawn_for(lane, state, work, move |store, log, result| {
+            let (has_hole, result) = result?;
+            if has_hole && log.is_some() {
+                store.on_damage(partition, 0);
+            }
+            then(store, log, result)
+        });
     }
 
     /// Starts a log's one job. `then` is given the log unless it has been removed meanwhile.

@@ -1,0 +1,70 @@
+//! Keeping the tails that logs drop must cost the node nothing that it needs.
+
+mod common;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use common::{entries, open, seeded, settle};
+use tidelog_protocol::{BlockWriter, KeyHash, LogId, PartitionId, Record, Timestamp};
+use tidelog_storage::{Disk, Entry, FileName, Lane, MemoryDisk, Options, Store};
+
+fn replace(store: &mut Store, id: u64) {
+    let entry = Entry { index: 1, term: 2, command: Bytes::new(), block: Bytes::new() };
+    store.log(LogId::Partition(PartitionId(id))).append(vec![entry]);
+}
+
+fn with_tails(disk: &Arc<MemoryDisk>, logs: u64, tail: &[Entry]) -> Store {
+    let mut store = open(disk, Options { wal_bytes: 4 << 20, ..Options::default() }, &mut seeded(1));
+    (0..logs).for_each(|id| store.log(LogId::Partition(PartitionId(id))).append(tail.to_vec()));
+    settle(&mut store);
+    store
+}
+
+fn kept(disk: &MemoryDisk) -> String {
+    String::from_utf8(disk.read(FileName::Dropped(0), 0, usize::MAX).unwrap()).unwrap()
+}
+
+/// Seals, copies and snapshots are in the same lane, and each job has two syncs.
+#[test]
+fn the_tails_of_many_logs_do_not_queue_up_on_a_slow_disk() {
+    let disk = Arc::new(MemoryDisk::new());
+    let (mut store, mut jobs) = (with_tails(&disk, 200, &entries(1, 1, 10, &mut seeded(0))), Vec::new());
+    for id in 0..200 {
+        replace(&mut store, id);
+        store.take_jobs(&mut jobs).unwrap();
+    }
+    assert_eq!(jobs.iter().filter(|job| job.lane() == Lane::Write).count(), 1);
+    jobs.into_iter().for_each(|job| store.finish(job.run()).unwrap());
+    settle(&mut store);
+    assert_eq!(kept(&disk).lines().count(), 200);
+}
+
+/// As lines these records take six times the room.
+#[test]
+fn a_tail_takes_nothing_of_the_reserve() {
+    let (disk, mut block, mut record) = (Arc::new(MemoryDisk::new()), BlockWriter::new(0, 0), Vec::new());
+    Record::new(KeyHash(1), b"van", &[0; 1000]).encode_into(&mut record);
+    (0..500).for_each(|_| block.push(&record));
+    let entry = Entry { index: 1, term: 1, command: Bytes::new(), block: block.finish(Timestamp(1)) };
+    let mut store = with_tails(&disk, 1, &[entry]);
+    disk.set_capacity(Some((disk.used_bytes() + (100 << 10)) * 4 / 3));
+    store.tick();
+    settle(&mut store);
+    assert!(!store.is_full());
+    replace(&mut store, 0);
+    settle(&mut store);
+    let space = disk.space().unwrap();
+    assert!(!store.is_full() && space.free_bytes >= space.total_bytes / 4);
+    assert!(kept(&disk).ends_with("}\n"));
+}
+
+#[test]
+fn a_line_that_a_crash_has_torn_does_not_spoil_the_next() {
+    let disk = Arc::new(MemoryDisk::new());
+    disk.write(FileName::Dropped(0), 0, br#"{"partition":7,"off"#).unwrap();
+    let mut store = with_tails(&disk, 1, &entries(1, 1, 10, &mut seeded(0)));
+    replace(&mut store, 0);
+    settle(&mut store);
+    assert!(kept(&disk).lines().any(|line| line.starts_with(r#"{"partition":0,"#)));
+}
