@@ -72,3 +72,7 @@ and copying them. To wait for the copy would add two syncs to a failover.
 
 A node that was given up hears only how each partition ended, and no peer serves it, so it cannot compare its log. To set aside every log whose last term differs would list whole partitions that lack nothing.
 The records stay in its folder: `known_issue_a_node_that_was_given_up_does_not_set_an_earlier_fork_aside`.
+
+A second reader built that, for each log that the forced ending's term does not vouch for. The test's node then set aside three records where two were lost: all that it had. Any node that was away through a change of leader
+would do the same, and the file is there to be produced again, so it was undone. The ending's digest is of the whole partition, and proves nothing of a part.
+What is left to try is for the peer to keep its connection open and lend its sealed file for a comparison. That is a new exchange, which helps only if that peer holds the file. It was not built.
