@@ -65,6 +65,7 @@ A second reader found three faults in that, each with a test in [`dropped_tails.
 - A block was written whole, though its lines can be six times its size, and was not counted. That could take the reserve and leave the disk full. A job now takes at most half of the room that is left for records.
 - A line that a crash had torn spoilt the first of the next tail.
 
+`tidelog dump` also called such a file damaged and empty, and now says that it is not a partition's.
 The files are not emptied by retention or by a stream's deletion, which the limits now say. Their lines name only a partition, and a node's map forgets those.
 
 **Left.** Nothing warns: `known_issue_a_fork_after_the_last_known_commit_is_not_reported`. Later tails push the records out in the end. None are kept on a full disk, or if the node dies between dropping

@@ -63,7 +63,9 @@ pub fn run(Args { files }: Args) -> Result<()> {
 
 /// The first number in the name, as in `orphan-segment-7.1` or `00000000000000000007-12`.
 fn partition_of(file: &Path) -> Option<PartitionId> {
-    let name = file.file_name()?.to_str().filter(|name| !name.contains("shared"))?;
+    let is_other =
+        |name: &str| ["shared", "wal-", "dropped-", "set-aside-"].iter().any(|it| name.contains(it));
+    let name = file.file_name()?.to_str().filter(|name| !is_other(name))?;
     name.split(['-', '.']).find_map(|part| part.parse().ok()).map(PartitionId)
 }
 
@@ -74,4 +76,13 @@ fn read(path: &Path, at: u64, bytes: usize) -> io::Result<Vec<u8>> {
     };
     file.seek(SeekFrom::Start(at))?;
     file.take(bytes as u64).read_to_end(&mut read).map(|_| read)
+}
+
+/// They would be said to be damaged, and to have no records.
+#[test]
+fn the_other_files_that_a_node_keeps_are_not_taken_for_a_partitions() {
+    for name in ["dropped-0", "set-aside-7", "orphan-wal-1", "orphan-shared-1"] {
+        assert_eq!(partition_of(Path::new(name)), None, "{name}");
+    }
+    assert_eq!(partition_of(Path::new("orphan-segment-7.1")), Some(PartitionId(7)));
 }
