@@ -12,3 +12,21 @@ of 32 cores, release 0.2 and the fixes in turn, three times each. 054658f has th
 
 The wait is unchanged. The median cost is 2% worse, which is within the spread of either build. Nothing was tuned.
 Topics, object stores and large key tables have costs of their own, which this workload does not show.
+
+## Under faults and floods
+
+The same way, with the second batch of fixes. Every run met its workload's limits, and none lost, doubled or reordered a record.
+
+| | commit | 0aab3ce | with the fixes |
+|---|---|---|---|
+| crash-at-peak: writes resume after, ms | 72537a56 | 301, 326, 694 | 356, 350, 345 |
+| crash-at-peak: records a CPU-second | 72537a56 | 45,800, 44,100, 44,800 | 41,200, 40,200, 44,100 |
+| stale-maps: the storm's ack p99, ms | 72537a56 | 532, 557, 465 | 559, 631, 512 |
+| stale-maps: records a CPU-second | 72537a56 | 8,200, 8,700, 8,700 | 7,600, 7,500, 7,900 |
+| overload: longest stall in the flood, s | 72537a56 | 2.6, 2.2, 3.1 | 3.6, 2.5, **6.2** |
+| the same, once callers [took turns](bugs/votes-queued-behind-records.md) | 6f53c2e5 | 2.3, 2.9, 3.6 | 2.4, 3.1, 2.9 |
+| overload: longest stall before the flood, ms | 6f53c2e5 | 74, 154, 94 | 185, 192, 156 |
+| pause-at-peak: writes resume after, ms | 6f53c2e5 | 1,183, 1,134, 1,141 | 1,116, 1,153, 1,261 |
+| pause-at-peak: records a CPU-second | 6f53c2e5 | 46,200, 48,300, 47,200 | 43,700, 46,000, 47,700 |
+
+So the fixes take 3 to 13% off the records saved for each CPU-second, by the medians. deep-history.toml gave no result on either build: we allowed it 220 s, which is less than it needs.
