@@ -20,14 +20,13 @@ A salvage adds a catalogue with its folder's commits, if they are later. That ne
 | `after_a_restore_keys_go_on_from_the_archive_and_may_jump_once` | the same from an older object, and the jump |
 | `a_forced_seal_keeps_every_keys_numbers_though_the_heir_loses_its_leader` | a new leader begins again |
 | `a_batch_that_was_stored_before_a_forced_seal_is_known_after_it` | Kafka's producers |
-| `an_heir_takes_writes_though_no_ancestors_holder_is_left` | it does not wait for ever |
+| `an_heir_takes_writes_once_an_ancestor_without_holders_is_given_up` | it does not wait for ever |
 | `a_salvage_keeps_a_group_that_no_catalogue_has` | groups |
 
 **Cost.** Each object grows by its key table: 22 bytes and the key, for each key of its range. With 4 million vans that is about 140 MB at each roll of the whole stream.
 An heir takes no writes until it has its tables, and waits for the store if only that has them. All but the groups needs cluster version 3.
 
-**What is left.** An heir goes on without a table whose holders have all been silent for 2 s, whose holders have not given it for a minute, or whose object is bad, and logs an error.
-A resend is then stored again, even if those holders were only away: `known_issue_an_heir_that_went_on_without_a_table_stores_a_resend_again`. To wait until that ancestor is given up too has not been tried.
+**What is left.** An heir [goes on without a table](an-heir-did-not-wait-for-its-keys.md) whose object is bad, if no holder is up.
 Objects from before version 3 have no table. Without a salvage nothing knows of a group that is younger than the catalogue.
 
 **A check that changed.** The simulator's review of a restored topic wrote as producer 1, at number 1,000, counting on that producer being forgotten (seed 4). It now uses an id that has no row.

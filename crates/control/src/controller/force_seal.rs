@@ -1,5 +1,7 @@
 //! The controller's part in a forced seal: saying what is at risk, and choosing the best surviving logs.
 
+use std::collections::BTreeMap;
+
 use tidelog_protocol::wire::{Refusal, Risk};
 use tidelog_protocol::{HashRange, LogId, NodeId, Partition, PartitionId};
 
@@ -85,6 +87,30 @@ fn assess_sealed(survey: &Survey, sealed: &Partition) -> Result<Vec<Risk>, Refus
     let lost = lost.into_iter().filter_map(|node| Some(map.member(*node)?.address.clone())).collect();
     let reported = sealed.ending.map(|ending| sealed.start..ending.offset);
     Ok(vec![Risk { partition: id, range: sealed.range, lost, survivors: Vec::new(), reported }])
+}
+
+/// The heirs that have no records yet, and need the tables of an ancestor that nobody can give them.
+pub(super) fn waiting_heirs(survey: &Survey) -> Vec<String> {
+    let (&Survey { now, map, liveness, .. }, mut problems) = (survey, Vec::new());
+    let is_empty = |it: &Partition| survey.loads.get(it.id).is_none_or(|load| load.next_offset <= it.start);
+    let is_out_of_reach = |it: &Partition| {
+        let mut heard = it.replicas.iter().filter_map(|node| liveness.latest(now, map, *node));
+        heard.all(|heard| heard.report.lacking.contains(&it.id))
+    };
+    for heir in map.all_open().map(|it| &it.partition).filter(|it| map.is_heir(it) && is_empty(it)) {
+        let name = map.stream(heir.stream).map_or("", |it| &it.name);
+        let ancestors = map.testators(heir, &mut BTreeMap::new()).unwrap_or_default();
+        for (Partition { id, .. }, _) in
+            ancestors.iter().filter(|it| it.1.is_none() && is_out_of_reach(&it.0))
+        {
+            problems.push(format!(
+                "partition {} of `{name}` takes no writes until it has read the keys of partition {id}, which no node that is up \
+                 has. Start a node that has it, or give it up with `tidelog partition force-seal {name} {id}`",
+                heir.id
+            ));
+        }
+    }
+    problems
 }
 
 /// Such a partition is known to be stuck. Every other replica must be there to give its remains.

@@ -1,6 +1,7 @@
 //! Fetching the tables of an heir's ancestors for its leader, from their holders or from the object store.
 //!
-//! The heir takes no writes meanwhile. It goes on without a table only if nobody is left who could give it.
+//! The heir takes no writes meanwhile. Holders that are silent may only be away, and their records are still in the log. So it
+//! waits until one returns, or an operator gives that ancestor up. It goes on without a table only if the object is bad.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,9 +19,8 @@ use super::Partitions;
 use crate::context::Context;
 use crate::message::PeerMessage;
 
-/// How long an heir waits for a table whose holders have all stopped reporting, and for one that none of them gives.
-const PATIENCE_WITH_THE_SILENT: Duration = Duration::from_secs(2);
-const PATIENCE: Duration = Duration::from_secs(60);
+/// How long an heir waits for holders before it turns to the store, and for an object before it takes that to be bad.
+const PATIENCE: Duration = Duration::from_secs(2);
 const MAX_READING: usize = 256;
 
 /// Which piece of whose table is meant, and for whom.
@@ -52,6 +52,8 @@ struct Gathering {
     wanted: Option<(TablePart, Vec<u8>)>,
     /// That of the request to the object store, while there is one.
     ticket: Option<u64>,
+    /// The ancestor whose object has been found missing or damaged.
+    bad_object: Option<PartitionId>,
     /// The holder that gave the last piece.
     giver: Option<NodeId>,
     tries: u32,
@@ -122,17 +124,16 @@ impl Gathering {
             digest: it.digest,
         });
         let waited = now - self.advanced_at;
-        match stored.zip(map.store_url()) {
-            Some((stored, url)) if holders.is_empty() || waited >= PATIENCE_WITH_THE_SILENT => {
+        let is_bad = stored.is_some() && self.bad_object == Some(ancestor.id);
+        match stored.zip(map.store_url()).filter(|_| !is_bad) {
+            Some((stored, url)) if holders.is_empty() || waited >= PATIENCE => {
                 *last_ticket += 1;
                 (self.wanted, self.ticket, self.ask_at) =
                     (Some((first, Vec::new())), Some(*last_ticket), Instant::NEVER);
                 cx.tiering.fetch_keys(*last_ticket, stored, url);
             }
-            _ if ancestor.replicas.is_empty() => self.give_up(now),
-            _ if waited >= if holders.is_empty() { PATIENCE_WITH_THE_SILENT } else { PATIENCE } => {
-                self.give_up(now)
-            }
+            // No command gives up a partition that has an object, so this wait could have no end.
+            _ if ancestor.replicas.is_empty() || is_bad && holders.is_empty() => self.give_up(now),
             // All are asked for the first piece, since most of them may be dead or lack the file.
             _ => {
                 let asked = holders.iter().cycle().skip(self.tries as usize % holders.len().max(1));
@@ -203,11 +204,9 @@ impl Partitions {
         gathering.ticket = None;
         match keys {
             Ok(keys) => gathering.on_bytes(now, &keys, None),
-            Err(error)
-                if error.bad_object().is_some()
-                    && now - gathering.advanced_at >= PATIENCE_WITH_THE_SILENT =>
-            {
-                gathering.give_up(now)
+            Err(error) if error.bad_object().is_some() && now - gathering.advanced_at >= PATIENCE => {
+                gathering.bad_object = gathering.wanted.as_ref().map(|(part, _)| part.ancestor);
+                gathering.ask_at = now;
             }
             Err(_) => gathering.ask_at = now + RETRY * 4,
         }

@@ -111,6 +111,15 @@ impl Topic {
         acked.filter_map(|it| Some(it.base? + u64::from(it.count))).max().unwrap_or(0)
     }
 
+    /// The lowest slot offset that a sender has been given for a batch whose first ack came since then.
+    pub fn lowest_acked_since(&self, since: Instant) -> Option<u64> {
+        self.batches
+            .iter()
+            .filter(|it| it.acked_at.is_some_and(|at| at >= since))
+            .filter_map(|it| it.base)
+            .min()
+    }
+
     /// Whether a batch that was made for `slot` since then, by that `sender` or by any, has been acknowledged.
     pub fn has_saved(&self, slot: u32, sender: Option<Host>, since: Instant) -> bool {
         let mut recent = self.batches.iter().rev().take_while(|batch| batch.made_at >= since);

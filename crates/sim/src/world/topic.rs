@@ -122,6 +122,11 @@ impl World {
         self.checker.topic.has_a_batch_twice()
     }
 
+    /// The lowest slot offset of the batches that have been acknowledged `since` then.
+    pub fn lowest_acked_since(&self, since: Instant) -> Option<u64> {
+        self.checker.topic.lowest_acked_since(since)
+    }
+
     /// Whether every slot has a batch that was made `since` then, and is acknowledged.
     pub fn has_every_slot_saved(&self, since: Instant) -> bool {
         (0..self.checker.topic.slots().count()).all(|slot| self.checker.topic.has_saved(slot, None, since))

@@ -1,7 +1,8 @@
 //! Only an operator's word leaves a gap in a key's history, and the partitions after it go on soundly.
 
+use tidelog_control::Standing;
 use tidelog_protocol::wire::AdminChange;
-use tidelog_protocol::{PartitionId, StreamSettings, Versions};
+use tidelog_protocol::{Partition, PartitionId, StreamSettings, Versions};
 use tidelog_sim::{Sending, Service};
 
 use crate::forced_seals::force;
@@ -91,6 +92,29 @@ fn a_batch_that_was_stored_after_a_gap_is_known_after_a_forced_seal() {
         s.add_slot_consumer(64 << 10, false);
         s.wait(secs(5));
         s.expect(Promise::Resent, !s.has_a_batch_twice(), "a batch is stored twice");
+    });
+}
+
+/// Its first answer was lost, and its retry comes through another gateway once the batch has left the log.
+#[test]
+#[should_panic(expected = "a batch that was given up is acknowledged")]
+fn known_issue_a_late_retry_of_a_batch_that_was_given_up_is_acknowledged() {
+    with_one_copy_of_p1(9).with_slots(1).play(|s| {
+        let producer = s.add_idempotent_producer(Sending { loss: 0.0, timeout: secs(60), ..LOSSY });
+        s.save_in_every_slot();
+        let nodes: Vec<_> = s.nodes().map(Host::Node).collect();
+        s.cut_one_way(&nodes, &[producer]);
+        s.wait(ms(300));
+        s.pause(producer);
+        let child = lose_p1(s);
+        let Standing::Open(&Partition { start, .. }) = s.map().standing(child) else { unreachable!() };
+        force(s, P1);
+        let since = s.now();
+        s.restart_slot_gateway(producer);
+        s.reconnect_all();
+        s.wait(secs(5));
+        let is_sound = s.lowest_acked_since(since).is_none_or(|offset| offset >= start);
+        s.expect(Promise::Saved, is_sound, "a batch that was given up is acknowledged");
     });
 }
 

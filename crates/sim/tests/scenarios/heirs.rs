@@ -106,44 +106,75 @@ fn a_forced_seal_keeps_every_keys_numbers_though_the_heir_loses_its_leader() {
     });
 }
 
+/// P1's child is sealed by force while the holders of both are down. Gives those, once the heir has long been waiting.
+fn seal_without_the_parents_holders(s: &mut Stage) -> Vec<usize> {
+    save_numbers(s, 0..1);
+    let mut down = s.members::<3>(P1).to_vec();
+    let child = s.rolled(P1);
+    down.extend(s.members::<3>(child));
+    let voters = s.members::<3>(METADATA);
+    s.assume(voters.iter().filter(|voter| down.contains(voter)).count() <= 1);
+    down.iter().for_each(|node| s.cut_power(*node));
+    s.wait(secs(14));
+    s.administer(AdminChange::ForceSeal(STREAM.into(), child));
+    // The old producer would be in doubt about the first partition, which nobody can answer for.
+    let alive = s.cast_one(s.nodes().filter(|node| !down.contains(node)));
+    s.write_through(alive);
+    s.wait(secs(70));
+    down
+}
+
+#[track_caller]
+fn expect_advice_to_give_up_p1(s: &mut Stage, expected: bool) {
+    let problem = s.problem().unwrap().unwrap_or_default();
+    let is_given = problem.contains(&format!("`tidelog partition force-seal {STREAM} {P1}`"));
+    s.expect(Promise::Recovery, is_given == expected, format_args!("the status says: {problem}"));
+}
+
 #[test]
-fn an_heir_takes_writes_though_no_ancestors_holder_is_left() {
+fn an_heir_takes_writes_once_an_ancestor_without_holders_is_given_up() {
     in_small_pieces(Scenario::of(9, 1)).play(|s| {
-        save_numbers(s, 0..1);
-        let mut lost = s.members::<3>(P1).to_vec();
-        let child = s.rolled(P1);
-        lost.extend(s.members::<3>(child));
-        let voters = s.members::<3>(METADATA);
-        s.assume(voters.iter().filter(|voter| lost.contains(voter)).count() <= 1);
-        lost.iter().for_each(|node| s.cut_power(*node));
-        s.wait(secs(14));
-        s.administer(AdminChange::ForceSeal(STREAM.into(), child));
-        // The old producer would be in doubt about the first partition, which nobody can answer for.
-        let alive = s.cast_one(s.nodes().filter(|node| !lost.contains(node)));
-        s.write_through(alive);
+        seal_without_the_parents_holders(s);
+        expect_advice_to_give_up_p1(s, true);
+        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        let since = s.now();
         expect_outcome(s, numbered(0, 1), "stored");
+        s.expect(Promise::Majority, s.now() - since < secs(5), "writes have stalled");
+        expect_advice_to_give_up_p1(s, false);
     });
 }
 
-/// The first partition's holders were only away, so the reading is still in the log.
+/// The reading is still in the log.
+#[test]
+fn an_heir_waits_for_holders_that_are_away_and_knows_a_resend() {
+    in_small_pieces(Scenario::of(9, 1)).play(|s| {
+        let away = seal_without_the_parents_holders(s);
+        let resend = s.send(numbered(0, 0));
+        s.wait(secs(3));
+        s.nodes().filter(|node| away.contains(node)).for_each(|node| s.start(node));
+        expect_outcome_of(s, resend, "repeat");
+        for van in 0..VANS {
+            expect_outcome(s, numbered(van, 0), "repeat");
+            expect_outcome(s, numbered(van, 1), "stored");
+        }
+    });
+}
+
+/// The object is put back, so the reading is still in the log.
 #[test]
 #[should_panic(expected = "is stored, and not repeat")]
-fn known_issue_an_heir_that_went_on_without_a_table_stores_a_resend_again() {
-    in_small_pieces(Scenario::of(9, 1)).play(|s| {
+fn known_issue_an_heir_that_went_on_past_a_missing_object_stores_a_resend_again() {
+    in_small_pieces(archiving(3, 1)).play(|s| {
         save_numbers(s, 0..1);
-        let mut away = s.members::<3>(P1).to_vec();
-        let child = s.rolled(P1);
-        away.extend(s.members::<3>(child));
-        let voters = s.members::<3>(METADATA);
-        s.assume(voters.iter().filter(|voter| away.contains(voter)).count() <= 1);
-        away.iter().for_each(|node| s.cut_power(*node));
-        s.wait(secs(14));
-        s.administer(AdminChange::ForceSeal(STREAM.into(), child));
-        let alive = s.cast_one(s.nodes().filter(|node| !away.contains(node)));
-        s.write_through(alive);
+        s.rolled(P1);
+        s.until("it is archived", |world| world.map().is_archived(P1));
+        s.nodes().for_each(|node| s.cut_power(node));
+        let name = s.object_of(P1).unwrap();
+        let bytes = s.replace_object(&name, None);
+        s.restore_beside(3);
+        s.write_through(0);
         s.save(numbered(1, 1));
-        s.nodes().filter(|node| away.contains(node)).for_each(|node| s.start(node));
-        s.wait(secs(10));
+        s.replace_object(&name, Some(bytes));
         expect_outcome(s, numbered(0, 0), "repeat");
     });
 }
