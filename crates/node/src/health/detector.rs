@@ -164,13 +164,16 @@ impl Detector {
     pub fn take_outliers(
         &mut self,
         is_in_another_zone: impl Fn(NodeId) -> bool,
+        own_write_time: Duration,
     ) -> (Vec<NodeId>, Vec<NodeId>) {
         let is_accused = |node| self.quarantined.contains(node) || self.accused.contains(node);
         let peers = self.peers.iter_mut();
         let findings = peers.filter_map(|(node, peer)| {
             Some((*node, peer.latency.take(is_accused(node) || peer.lag.is_lagging())?))
         });
-        let (slow, quick) = latency::outliers(findings.collect(), is_in_another_zone);
+        // A quarantined node's timings always have a write in them, and those of idle nodes have none.
+        let at_least = |node| if self.quarantined.contains(&node) { own_write_time } else { Duration::ZERO };
+        let (slow, quick) = latency::outliers(findings.collect(), is_in_another_zone, at_least);
         self.accused.clone_from(&slow);
         (slow, quick)
     }

@@ -118,9 +118,11 @@ pub(super) fn longest_usual(delays: impl Iterator<Item = Duration>) -> Duration 
 /// The peers that are much slower than the median, and the rest. If all are slow, it is this node that is.
 ///
 /// Most of a node's peers may be in its own zone. So one that `is_elsewhere` is also allowed the median of those.
+/// What is typical for a peer is `at_least` so much.
 pub(super) fn outliers(
     mut findings: Vec<(NodeId, Finding)>,
     is_elsewhere: impl Fn(NodeId) -> bool,
+    at_least: impl Fn(NodeId) -> Duration,
 ) -> (Vec<NodeId>, Vec<NodeId>) {
     findings.sort_unstable_by_key(|(node, finding)| (finding.least, *node));
     let median = |is_counted: &dyn Fn(NodeId) -> bool| {
@@ -130,7 +132,7 @@ pub(super) fn outliers(
     let (of_all, of_others) = (median(&|_| true), median(&is_elsewhere));
     let is_slow = |(node, finding): &&(NodeId, Finding)| {
         let typical = if is_elsewhere(*node) { of_all.max(of_others) } else { of_all };
-        finding.least > NOTICEABLE_DELAY.max(typical.saturating_mul(SLOW_FACTOR))
+        finding.least > NOTICEABLE_DELAY.max(typical.max(at_least(*node)).saturating_mul(SLOW_FACTOR))
     };
     let (slow, quick): (Vec<_>, Vec<_>) = findings.iter().filter(|(_, it)| it.is_sure).partition(is_slow);
     [slow, quick].map(|found| found.into_iter().map(|(node, _)| node).collect()).into()
@@ -145,6 +147,6 @@ mod tests {
     fn a_far_peer_is_slow_only_beside_other_far_ones() {
         let found = |(node, least_ms)| (NodeId(node), Finding { least: ms(least_ms), is_sure: true });
         let findings = (0..).zip([1, 1, 1, 1, 1, 60, 80, 81, 500]).map(found).collect();
-        assert_eq!(outliers(findings, |node| node.0 >= 6).0, [NodeId(5), NodeId(8)]);
+        assert_eq!(outliers(findings, |node| node.0 >= 6, |_| ms(0)).0, [NodeId(5), NodeId(8)]);
     }
 }

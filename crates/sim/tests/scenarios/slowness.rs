@@ -476,3 +476,22 @@ fn a_write_on_slow_disks_does_not_wait_for_the_commit_before_it() {
         s.slow_all_disks(ms(1));
     });
 }
+
+/// Found by the search: `journal/bugs/a-mended-node-stayed-in-quarantine.md`.
+#[test]
+fn a_mended_node_leaves_quarantine_in_an_idle_cluster() {
+    Scenario::of(4, 2).play(|s| {
+        (0..4).for_each(|node| s.slow_disk(node, ms(20)));
+        let slow = s.members::<3>(METADATA).into_iter().find(|it| *it != s.leader(METADATA)).unwrap();
+        s.slow_disk(slow, ms(300));
+        for van in 0..300 {
+            s.send(Van(van));
+            s.wait(ms(50));
+        }
+        s.expect(Promise::Recovery, !s.map().slow().is_empty(), "the slow node is not found");
+        s.repair_disk(slow);
+        s.slow_disk(slow, ms(20));
+        let is_trusted = s.comes_true(secs(75), |world| world.map().slow().is_empty());
+        s.expect(Promise::Recovery, is_trusted, "a node that is as quick as the others is given no work");
+    });
+}
