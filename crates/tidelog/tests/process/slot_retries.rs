@@ -109,6 +109,22 @@ async fn a_batch_or_a_producer_from_after_a_loss_is_not_doubted() {
     send(&new, (newcomer, 0, 0), (0, LONG_AGO)).await.unwrap();
 }
 
+/// Each leader counts afresh.
+#[tokio::test]
+#[should_panic(expected = "far more than five have failed")]
+async fn known_issue_a_producer_of_old_records_gets_past_a_loss_while_its_partition_rolls() {
+    let Survivor { id, new, old: _store } = Survivor::whose_clock_says(LONG_AGO).await;
+    for n in 1..=12 {
+        if send(&new, (id, n, 0), (n.into(), LONG_AGO)).await != Err(AppendError::MayBeStored) {
+            return;
+        }
+        if n % 4 == 0 {
+            new.reshard(&format!("roll s {}", new.open()[0]["id"]));
+        }
+    }
+    panic!("far more than five have failed");
+}
+
 /// KafkaJS's retries look the same, since it sets their times afresh.
 #[tokio::test]
 #[should_panic(expected = "a reader gets it twice")]
