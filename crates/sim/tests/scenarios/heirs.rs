@@ -373,3 +373,33 @@ fn a_batch_without_an_id_is_not_failed_when_later_ones_follow_a_forced_seal() {
 fn bytes_on(world: &tidelog_sim::World, node: usize, id: tidelog_protocol::PartitionId) -> u64 {
     world.replicas_on(node).iter().filter(|it| it.log == id.into()).map(|it| it.bytes).sum()
 }
+
+/// Found by the search: `journal/bugs/a-key-was-refused-after-a-loss.md`.
+#[test]
+fn a_new_key_goes_on_after_a_forced_seal_though_the_heirs_first_answer_is_lost() {
+    in_small_pieces(Scenario::of(7, 1)).reaches("producer asked again for a key_seq status").play(|s| {
+        let ([a, b, _], voters, entry_node) = (s.members(P1), s.members::<3>(METADATA), s.outsider(P1));
+        s.assume(!voters.contains(&a) || !voters.contains(&b));
+        s.write_through(entry_node);
+        save_numbers(s, 0..3);
+        s.wait(secs(1));
+        let (_, gateway) = (s.hold(appends(P1)), s.gateway());
+        let writes = [0, 1].map(|key_seq| s.send(numbered(99, key_seq)));
+        s.wait(ms(50));
+        s.pause(gateway);
+        [a, b].into_iter().for_each(|node| s.cut_power(node));
+        s.wait(secs(14));
+        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        let leader = s.leader(P2);
+        s.assume(leader != entry_node);
+        let resent = s.hold(requests(P2));
+        s.resume(gateway);
+        s.catch(resent);
+        let lost = s.hold(answers().from(leader));
+        s.release(resent);
+        s.wait(ms(100));
+        s.lift(lost);
+        writes.into_iter().for_each(|write| expect_outcome_of(s, write, "unknown"));
+        expect_outcome(s, numbered(99, 2), "stored");
+    });
+}

@@ -16,9 +16,17 @@ const GAP_BYTES: usize = 48;
 
 #[derive(Debug)]
 pub(super) struct Gaps {
-    /// The lowest number that has failed, for each producer and key.
-    lowest: BTreeMap<(ProducerHandle, KeyHash), u64>,
+    /// For each producer and key.
+    lowest: BTreeMap<(ProducerHandle, KeyHash), Gap>,
     most: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Gap {
+    /// The lowest number that has failed.
+    key_seq: u64,
+    /// None has failed yet. The partition is only being asked again what became of some.
+    is_being_asked: bool,
 }
 
 impl Gaps {
@@ -29,10 +37,31 @@ impl Gaps {
 
     /// The record is not known to be stored.
     pub fn open<T>(&mut self, record: &Pending<T>) {
+        self.note(record, false);
+    }
+
+    /// The record's status is lost, and it will be sent again.
+    pub fn open_while_asking<T>(&mut self, record: &Pending<T>) {
+        self.note(record, true);
+    }
+
+    fn note<T>(&mut self, record: &Pending<T>, is_being_asked: bool) {
         if let Some((key, key_seq)) = numbered(record)
             && (self.lowest.len() < self.most || self.lowest.contains_key(&key))
         {
-            self.lowest.entry(key).and_modify(|lowest| *lowest = key_seq.min(*lowest)).or_insert(key_seq);
+            let gap = self.lowest.entry(key).or_insert(Gap { key_seq, is_being_asked });
+            gap.key_seq = gap.key_seq.min(key_seq);
+            gap.is_being_asked &= is_being_asked;
+        }
+    }
+
+    /// The record may have been lost with its partition, so the next may be its key's first. No later one may, since
+    /// that next one may be on its way with a mark, and be refused.
+    pub fn pass<T>(&mut self, record: &Pending<T>) {
+        if let Some((key, key_seq)) = numbered(record)
+            && let Some(gap) = self.lowest.get_mut(&key).filter(|gap| gap.is_being_asked)
+        {
+            gap.key_seq = gap.key_seq.max(key_seq.saturating_add(1));
         }
     }
 
@@ -47,7 +76,7 @@ impl Gaps {
 
     /// Whether a lower number of the record's key has failed.
     pub fn has_one_before<T>(&self, record: &Pending<T>) -> bool {
-        let is_behind = |(key, key_seq)| self.lowest.get(&key).is_some_and(|lowest| *lowest < key_seq);
+        let is_behind = |(key, key_seq)| self.lowest.get(&key).is_some_and(|gap| gap.key_seq < key_seq);
         !self.lowest.is_empty() && numbered(record).is_some_and(is_behind)
     }
 

@@ -313,7 +313,8 @@ impl<T> Queue<T> {
             _ if record.is_answered() => return,
             Some(Ok(_) | Err(Skip::AlreadySaved | Skip::OutOfSequence { .. })) => buffer.gaps.close(&record),
             // After a loss its key may go on from any number, whether or not the key table has it.
-            Some(Err(Skip::MayBeForgotten)) if record.was_forgotten => {}
+            Some(Err(Skip::MayBeForgotten)) if record.was_forgotten => buffer.gaps.pass(&record),
+            None | Some(Err(Skip::Filler)) if record.was_forgotten => buffer.gaps.open_while_asking(&record),
             _ => buffer.gaps.open(&record),
         }
         // The record has been counted already.

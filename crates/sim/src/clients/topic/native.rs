@@ -1,5 +1,6 @@
 //! A native producer that shares the topic. It has one key in each slot, and numbers that key's records.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
@@ -19,10 +20,12 @@ const MAX_UNANSWERED: usize = 100;
 
 pub(crate) struct NativeProducer {
     host: Host,
-    pool: Pool<BatchId>,
+    pool: Pool<(BatchId, usize)>,
     handle: ProducerHandle,
     /// For each slot, its key and that key's next number.
     keys: Vec<(String, u64)>,
+    /// The slots whose key has had a record fail. It sends none again.
+    failed: BTreeSet<usize>,
     unanswered: usize,
     pause: Duration,
     next_at: Instant,
@@ -37,7 +40,17 @@ impl NativeProducer {
         let keys = (0..slots.count()).filter_map(|slot| Some((key_in(slot)?, 0))).collect();
         let mut pool = Pool::new(endpoints, PoolOptions::default());
         let handle = pool.open(checker.topic.stream.as_ref().map_or("", |topic| &topic.name));
-        Self { host, pool, handle, keys, unanswered: 0, pause, next_at: Instant(0), random }
+        Self {
+            host,
+            pool,
+            handle,
+            keys,
+            failed: BTreeSet::new(),
+            unanswered: 0,
+            pause,
+            next_at: Instant(0),
+            random,
+        }
     }
 
     fn write(&mut self, moment: Moment, checker: &mut Checker) {
@@ -48,7 +61,9 @@ impl NativeProducer {
         let key_seq = Some(*next).filter(|_| !checker.clocks.do_keys_expire());
         let value = value_of(id, 0, 0);
         let write = Write { key_seq, ..Write::new(key, &value) };
-        self.pool.submit(moment.local.instant, self.handle, id, write).expect("few enough are unanswered");
+        self.pool
+            .submit(moment.local.instant, self.handle, (id, slot), write)
+            .expect("few enough are unanswered");
         (*next, self.unanswered) = (*next + 1, self.unanswered + 1);
     }
 }
@@ -82,13 +97,17 @@ impl Client for NativeProducer {
             }
         }
         let wake_at = self.pool.turn(moment.local, net);
-        while let Some((id, outcome)) = self.pool.next_outcome() {
+        while let Some(((id, slot), outcome)) = self.pool.next_outcome() {
             self.unanswered -= 1;
             match outcome {
                 Outcome::Saved { .. } => checker.on_batch_saved(id, None)?,
                 // The key's later numbers may then be refused.
                 Outcome::Unknown(Reason::Expired) | Outcome::Refused(Reason::OutOfSequence { .. })
-                    if checker.lineage.has_expired_any() || checker.lineage.is_force_allowed => {}
+                    if checker.lineage.has_expired_any() || checker.lineage.is_force_allowed =>
+                {
+                    _ = self.failed.insert(slot)
+                }
+                Outcome::Refused(Reason::EarlierGivenUp) if self.failed.contains(&slot) => {}
                 outcome => broken!(Saved, "batch {id} failed without cause: {outcome:?}"),
             }
         }
