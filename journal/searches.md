@@ -69,6 +69,9 @@ The rates of the runs above were not kept. All of these had a store and strays.
 
 Seed 5001244 fails on `72537a56`, with a failover of over five seconds. One of two disks that are left takes 412 ms for each job, which is a known issue. But the cluster had said that it could spare the third node. [It no longer does](bugs/safe-to-stop-beside-a-slow-disk.md).
 
+Two more failed on `12c4ca50`, and pass now. In 30521 replicas shared a zone for good, since [a mended node stayed in quarantine](bugs/a-mended-node-stayed-in-quarantine.md).
+In 32342 [a key was refused after a forced seal](bugs/a-key-was-refused-after-a-loss.md), of which part was the client's fault and part the check's.
+
 ## How often each rare branch ran
 
 From the 1,008,000 seeds of `6a6eedd`. They came to 11.6 million simulated seconds, 17.5 million faults, 874 million writes and 29 million partitions, and took 20 minutes on 128 cores.

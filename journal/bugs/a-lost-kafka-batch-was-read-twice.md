@@ -25,5 +25,8 @@ and the producer has had none stored there since. Only five can have been in fli
 One that is still writing puts a new record in the batch that holds its backlog, which shows that batch to be new. One that has stopped may have all of it failed. So may five batches of one that gives its records old times.
 Its caller is told, as a native producer's is, and a reader that had a record gets it again if the caller sends it again. franz-go takes a restored topic for another, before as now, and fails everything once it has asked about it.
 
+**A second reader** found no way to a false ack or a silent gap: a failed batch is a hole at its gateway, so those behind it are refused too. But batches also fail after a forced seal that lost nothing, and however long after it, if their times are old.
+And the count is each leader's own, so a slow producer of such records may never reach its sixth: `known_issue_a_producer_of_old_records_gets_past_a_loss_while_its_partition_rolls` is expected to fail. The cure is to keep the count in the slot's row.
+
 **What is left.** A batch whose times are later than the loss is taken: KafkaJS's, which sets them at each try, or one from a clock that is ahead by more than the outage lasted. To fail those too would fail new batches of every producer.
 `known_issue_a_batch_that_was_read_and_then_lost_is_not_stored_again_whatever_its_times` is expected to fail.
