@@ -67,4 +67,5 @@ It has not been run again on separate machines.
 ## What is left
 
 A reshard needs its partitions to reach each other. Suppose that a cut falls in the few milliseconds between their getting ready and the child's opening, and
-leaves their majorities on different sides. Then that range takes no writes until it heals. The child cannot know of the seal, and the parent may not take it back.
+leaves their majorities on different sides. Then that range took no writes until it healed. The child cannot know of the seal, and the parent may not take it back.
+That was fixed later: [a waiting producer forwards the signals](../a-cut-in-mid-seal.md).

@@ -11,4 +11,4 @@ asking again is [what fed the overload](starved-clusters-stall.md). Test: `the_w
 **A busy loop never saw a lull.** Chunks are written between the offbeat and the next beat. A loop whose turns each ended just after the next beat
 skipped every offbeat, so its chunks would wait while its memory filled. A steady load could do that, and so could a `--pace` just short of the
 beat. We did not see it on a real node. A beat that follows a missed offbeat is now a lull from its start.
-Test: `turns_that_each_last_until_the_next_beat_still_have_lulls` (removed with the beat, in `ef3fdc6`).
+The beat has since been removed, in `ef3fdc6`, and its test with it.

@@ -118,3 +118,18 @@ fn an_orphan_that_cannot_be_read_stops_no_node_and_keeps_its_shared_files() {
     let (offsets, dumped) = dump(&disk);
     assert!(offsets.len() > 8000 && dumped.missing_entries == 0, "{dumped:?}");
 }
+
+/// `tidelog dump` fails for a segment only if something is counted as missing, or it has no record at all.
+#[test]
+#[should_panic(expected = "it passes for whole")]
+fn known_issue_a_segment_that_has_lost_its_first_records_passes_for_whole() {
+    let (disk, options) = (Arc::new(MemoryDisk::new()), SHARING.without_shared_files());
+    fill(&mut open(&disk, options, &mut seeded(1)), ID);
+    let orphan = FileName::Orphan(Orphaned::Segment, ID.0, 0);
+    disk.rename(FileName::Segment(ID), orphan).unwrap();
+    let (whole, _) = dump(&disk);
+    disk.tamper(orphan, |file| file[..100_000].fill(1));
+    let (left, dumped) = dump(&disk);
+    assert!(left.first() > whole.first());
+    assert!(dumped.missing_records + dumped.missing_entries > 0, "it passes for whole");
+}

@@ -291,3 +291,28 @@ async fn upper_bound(id: PartitionId, known: &mut Vec<SequenceNumber>, context: 
     known.push(SequenceNumber::before(id, end));
     SequenceNumber::before(id, end)
 }
+
+#[cfg(test)]
+mod tests {
+    use tidelog_client::Client;
+
+    use super::*;
+    use crate::room::NodeRoom;
+    use crate::session::Session;
+
+    /// The record is at 5. Its ack is lost, neither search has found it, and the shard ends at 9 by now.
+    #[tokio::test]
+    #[should_panic(expected = "the number is not the record's")]
+    async fn known_issue_a_record_that_cannot_be_found_is_answered_with_the_shards_end() {
+        let session = Session::new(Client::new("127.0.0.1:1").unwrap(), &[0; 3].map(NodeRoom::within));
+        let context =
+            Context::new(session.into(), serde_json::from_str("{}").unwrap(), "", (None, 1, true), false);
+        let partition = PartitionId(1);
+        let mut ends = vec![SequenceNumber::before(partition, 9)];
+        if let Ok(number) =
+            sequence_number(Outcome::Saved { partition, offset: None }, &mut ends, &context).await
+        {
+            assert_eq!(number, SequenceNumber::of(partition, 5), "the number is not the record's");
+        }
+    }
+}

@@ -199,6 +199,20 @@ mod tests {
         assert_eq!([0, 1, 60].map(taken_at), [11, 10, 11]);
     }
 
+    /// The flooder calls every millisecond, and so takes each turn that comes free. The other tries ten times a second.
+    #[test]
+    #[should_panic(expected = "an honest call is starved")]
+    fn known_issue_a_flooder_takes_all_the_large_calls_of_a_node_that_is_overdrawn() {
+        let mut admission = started_with(writing(0));
+        admission.on_headroom(Headroom::OVERDRAWN);
+        let is_taken = (0..60_000).any(|ms| {
+            let now = Instant(0) + Duration::from_millis(ms);
+            while admission.may_call(now, 100_000) {}
+            ms % 100 == 50 && admission.may_call(now, 2 * SMALL_CALL_BYTES)
+        });
+        assert!(is_taken, "an honest call is starved for a minute");
+    }
+
     #[test]
     fn a_short_backlog_has_room_after_followers_have_stopped() {
         let mut admission = started_with(writing(0));

@@ -113,11 +113,18 @@ fn a_node_dies_while_disks_with_slow_syncs_are_flooded() {
 /// Their queues are full, though the disks have room: each has only so many entries in flight.
 #[test]
 fn a_node_dies_while_a_few_partitions_on_slow_syncs_are_flooded() {
-    at_full_size(3, 4).on_seeds(3).play(|s| {
-        let flood = Flood::start(s, 4, 48);
-        s.slow_all_disks(ms(300));
-        a_node_dies_in_a_flood(s, flood, 30);
-    });
+    at_full_size(3, 4).on_seeds(3).play(flood_slow_syncs);
+}
+
+fn flood_slow_syncs(s: &mut Stage) {
+    let flood = Flood::start(s, 4, 48);
+    s.slow_all_disks(ms(300));
+    a_node_dies_in_a_flood(s, flood, 30);
+}
+
+#[test]
+fn known_issue_a_death_in_a_flood_of_slow_syncs_can_hold_a_small_write() {
+    at_full_size(3, 4).play_known_issue(9, "a small write waits", flood_slow_syncs);
 }
 
 /// No gateway has much for any one partition, so each is a light caller.
@@ -133,11 +140,18 @@ fn a_node_dies_while_a_fleet_floods_many_partitions() {
 /// A partition's queue has more batches than its leader looks through for light callers.
 #[test]
 fn a_node_dies_while_a_fleet_floods_a_few_partitions() {
-    at_full_size(3, 4).play(|s| {
-        let flood = Flood::start(s, 32, 8).divided_by(16);
-        s.nodes().for_each(|node| s.throttle_disk(node, 3000));
-        a_node_dies_in_a_flood(s, flood, 8);
-    });
+    at_full_size(3, 4).play(flood_from_a_fleet);
+}
+
+fn flood_from_a_fleet(s: &mut Stage) {
+    let flood = Flood::start(s, 32, 8).divided_by(16);
+    s.nodes().for_each(|node| s.throttle_disk(node, 3000));
+    a_node_dies_in_a_flood(s, flood, 8);
+}
+
+#[test]
+fn known_issue_a_death_in_a_fleets_flood_can_hold_a_small_write() {
+    at_full_size(3, 4).play_known_issue(7, "a small write waits", flood_from_a_fleet);
 }
 
 /// A majority could do without the narrowest, which would then have all that time to make up.
@@ -268,19 +282,26 @@ fn known_issue_disks_that_become_narrow_under_a_flood_first_work_off_their_queue
 /// Its records are too large to count as light, and its partition has nothing else.
 #[test]
 fn a_quiet_stream_does_not_wait_for_an_entry_of_every_flooded_partition() {
-    at_full_size(3, 128).play(|s| {
-        s.create_stream("quiet", 3, Default::default()).expect("all is well");
-        let quiet = s.add_gateway(&["quiet"], Default::default(), None)[0];
-        let (mut flood, mut writes) = (Flood::start(s, 4, 24), Vec::new());
-        s.nodes().for_each(|node| s.throttle_disk(node, 3000));
-        flood.go_on(s, secs(4));
-        for van in 0..8 {
-            writes.extend(s.write(quiet, Reading { padding_bytes: 20_000, ..Van(van).into() }, None));
-            flood.go_on(s, ms(500));
-        }
-        flood.go_on(s, secs(5));
-        let wait = longest_wait(s, &writes);
-        s.expect(Promise::Overload, wait <= secs(5), format_args!("a write waits for {wait:?}"));
-        s.nodes().for_each(|node| s.repair_disk(node));
-    });
+    at_full_size(3, 128).play(flood_beside_a_quiet_stream);
+}
+
+fn flood_beside_a_quiet_stream(s: &mut Stage) {
+    s.create_stream("quiet", 3, Default::default()).expect("all is well");
+    let quiet = s.add_gateway(&["quiet"], Default::default(), None)[0];
+    let (mut flood, mut writes) = (Flood::start(s, 4, 24), Vec::new());
+    s.nodes().for_each(|node| s.throttle_disk(node, 3000));
+    flood.go_on(s, secs(4));
+    for van in 0..8 {
+        writes.extend(s.write(quiet, Reading { padding_bytes: 20_000, ..Van(van).into() }, None));
+        flood.go_on(s, ms(500));
+    }
+    flood.go_on(s, secs(5));
+    let wait = longest_wait(s, &writes);
+    s.expect(Promise::Overload, wait <= secs(5), format_args!("a write waits for {wait:?}"));
+    s.nodes().for_each(|node| s.repair_disk(node));
+}
+
+#[test]
+fn known_issue_a_flood_of_narrow_disks_can_hold_a_quiet_stream() {
+    at_full_size(3, 128).play_known_issue(10, "a write waits for", flood_beside_a_quiet_stream);
 }

@@ -4,7 +4,8 @@ use tidelog_control::Standing;
 use tidelog_node::Purpose;
 use tidelog_sim::Conditions;
 
-use tidelog_protocol::{Version, Versions};
+use tidelog_protocol::wire::AdminChange;
+use tidelog_protocol::{Credential, CredentialId, Grant, Right, Version, Versions};
 
 use crate::script::*;
 
@@ -317,5 +318,27 @@ fn votes_take_half_a_second_to_come_back() {
         [a, b].into_iter().for_each(|node| s.slow_sending(node, ms(260)));
         s.kill(leader);
         s.save(Van(1));
+    });
+}
+
+/// A secured node honours a credential that its map shows as valid, unless that map has gone unchecked for 30 s.
+#[test]
+#[should_panic(expected = "it honours a revoked credential")]
+fn known_issue_two_nodes_that_reach_only_each_other_honour_a_revoked_credential() {
+    Scenario::of(5, 1).play(|s| {
+        let (id, grants) = (CredentialId(1), vec![Grant { right: Right::Consume, stream: None }]);
+        s.administer(AdminChange::Issue(Credential { id, name: "reader".into(), grants, revoked: false }));
+        s.wait(secs(1));
+        let voters = s.members::<3>(METADATA);
+        let pair = Vec::from_iter(s.nodes().filter(|node| !voters.contains(node)));
+        s.cut(&voters.map(Host::Node), &[pair[0], pair[1]].map(Host::Node));
+        s.connect_operator(Some(voters[0]));
+        s.administer(AdminChange::Revoke(id));
+        s.wait(secs(60));
+        // No node has been started again, so its clock is behind the world's by less than the set-up took.
+        let node = s.node(pair[0]).expect("it is running");
+        let honours = node.map().credential(id).is_some_and(|it| !it.revoked)
+            && node.map_unchecked_for(s.now()) < secs(30);
+        s.expect(Promise::Recovery, !honours, "it honours a revoked credential a minute later");
     });
 }

@@ -391,3 +391,24 @@ fn one_command_ends_the_wait_whichever_change_of_the_map_was_under_way() {
         });
     }
 }
+
+/// A log is made at its full length, so zeros in place of its last writes are just what it had before them.
+#[test]
+#[should_panic(expected = "saved records are gone, and nothing says so")]
+fn known_issue_zeros_at_the_end_of_every_log_lose_records_in_silence() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        s.allow_forks();
+        s.save(Van(1));
+        s.wait(secs(2));
+        let backups = [0, 1, 2].map(|node| s.back_up(node));
+        let lost = offset_of_next_record(s);
+        s.wait(secs(2));
+        s.nodes().for_each(|node| s.kill(node));
+        s.nodes().for_each(|node| s.restore(node, &backups[node], Restoration::Rebooted));
+        s.nodes().for_each(|node| s.start(node));
+        s.until_healthy();
+        s.write_through(0);
+        let next = offset_of_next_record(s);
+        s.expect(Promise::Saved, next > lost, "saved records are gone, and nothing says so");
+    });
+}

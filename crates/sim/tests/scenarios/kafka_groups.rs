@@ -4,7 +4,7 @@ use tidelog_control::COORDINATOR_SHARDS;
 use tidelog_protocol::LogId;
 use tidelog_protocol::wire::kafka_group::{Action, Answer, Error, Rights};
 use tidelog_protocol::wire::{GroupRequest, GroupResponse, Request, Response};
-use tidelog_sim::{Host, KAFKA_GROUP, Promise, World, ms, secs};
+use tidelog_sim::{Host, KAFKA_GROUP, Promise, Service, World, ms, secs};
 
 use crate::script::{Scenario, Stage, group_calls};
 
@@ -168,5 +168,26 @@ fn a_restored_cluster_has_its_kafka_groups_offsets() {
         s.restore_beside(3);
         let restored = ask(s, Action::Fetch(None));
         s.expect(Promise::Checkpoints, restored == offsets, format_args!("it has {restored:?}"));
+    });
+}
+
+#[test]
+#[should_panic(expected = "the group begins anew")]
+fn known_issue_a_restore_without_a_salvage_forgets_a_group_that_no_catalogue_has() {
+    Scenario::of(3, 1).with_store().losing_records().play(|s| {
+        s.wait(secs(6));
+        s.set_store(Service { failure_share: 1.0, ..Service::GOOD });
+        start(s, 1, false);
+        s.dismiss_kafka_member(0);
+        s.wait(secs(2));
+        let none = Ok(Answer::Offsets([].into()));
+        let offsets = ask(s, Action::Fetch(None));
+        s.expect(Promise::Scenario, offsets != none, "nothing was committed");
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.wait(secs(2));
+        s.set_store(Service::GOOD);
+        s.restore_beside(3);
+        let restored = ask(s, Action::Fetch(None));
+        s.expect(Promise::Checkpoints, restored != none, "the group begins anew");
     });
 }

@@ -46,21 +46,32 @@ fn outrun_the_pieces(s: &mut Stage, is_over: impl Fn(&World) -> bool) -> Vec<Wri
 fn keys_change_faster_than_whole_pieces_can_carry_them() {
     for is_merge in [false, true] {
         let scenario = Scenario::of(3, 2).with_nodes(|node| node.tuning.piece_bytes = 4096);
-        scenario.variant(format!("merge {is_merge}")).reaches("writes outran a key table's pieces").play(
-            |s| {
-                save_keys(s, 1000, 0);
-                s.slow_all_disks(ms(50));
-                let reshard = if is_merge { s.merge(P1, P2) } else { s.split(P1) };
-                let writes = outrun_the_pieces(s, |world| reshard.has_reached(Step::Published, world));
-                let has_opened = reshard.has_reached(Step::Published, s) && s.ends(&reshard);
-                s.expect(Promise::Recovery, has_opened, "it has not resharded");
-                s.slow_all_disks(ms(1));
-                writes.into_iter().for_each(|write| _ = s.saved(write));
-                // A row that the children lack would have its reading stored again.
-                save_keys(s, 1000, 1);
-            },
-        );
+        scenario
+            .variant(format!("merge {is_merge}"))
+            .reaches("writes outran a key table's pieces")
+            .play(|s| reshard_under_changing_keys(s, is_merge));
     }
+}
+
+fn reshard_under_changing_keys(s: &mut Stage, is_merge: bool) {
+    save_keys(s, 1000, 0);
+    s.slow_all_disks(ms(50));
+    let reshard = if is_merge { s.merge(P1, P2) } else { s.split(P1) };
+    let writes = outrun_the_pieces(s, |world| reshard.has_reached(Step::Published, world));
+    let has_opened = reshard.has_reached(Step::Published, s) && s.ends(&reshard);
+    s.expect(Promise::Recovery, has_opened, "it has not resharded");
+    s.slow_all_disks(ms(1));
+    writes.into_iter().for_each(|write| _ = s.saved(write));
+    // A row that the children lack would have its reading stored again.
+    save_keys(s, 1000, 1);
+}
+
+/// Only a new low of the rows that are left counts as progress, though pieces still flow.
+#[test]
+fn known_issue_a_merge_under_heavy_writes_can_be_rolled_back() {
+    let scenario =
+        Scenario::of(3, 2).with_nodes(|node| node.tuning.piece_bytes = 4096).variant("merge true".into());
+    scenario.play_known_issue(1, "it has not resharded", |s| reshard_under_changing_keys(s, true));
 }
 
 /// The heavy producer's own queue is many seconds' worth of what the pieces carry. As on a real node, a full batch has about a piece's rows.

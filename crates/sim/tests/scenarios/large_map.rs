@@ -65,3 +65,22 @@ fn a_node_whose_map_stops_arriving_asks_another() {
         s.expect(Promise::Recovery, is_in_time, "nobody else is asked for the map");
     });
 }
+
+/// Partitions roll to shed the producers that have gone, and with no store or retention each stays in the map.
+#[test]
+#[should_panic(expected = "history alone takes more than the memory")]
+fn known_issue_history_with_neither_a_store_nor_a_retention_outgrows_the_memory() {
+    const MEMORY_BYTES: usize = 200_000;
+    let scenario = Scenario::of(3, 2)
+        .with_nodes(|node| (node.control.memory_bytes, node.control.max_producers) = (MEMORY_BYTES, 2));
+    scenario.on_seeds(1).play(|s| {
+        let (producer, voter) = (s.write_through(0), s.map().voters()[0]);
+        for _ in 0..400 {
+            s.save_everywhere();
+            s.restart_gateway(producer.gateway);
+            s.wait(secs(1));
+            let fits = s.map().history_bytes_on(voter) <= MEMORY_BYTES;
+            s.expect(Promise::Overload, fits, "history alone takes more than the memory");
+        }
+    });
+}

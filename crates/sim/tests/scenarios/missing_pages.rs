@@ -1,5 +1,7 @@
 //! Kafka's consumers and groups' members stop at a missing page of the map. The checks see that none skips a record.
 
+use tidelog_protocol::PartitionId;
+use tidelog_protocol::wire::{AdminRequest, AdminResponse, Refusal, Request, Response};
 use tidelog_sim::Sending;
 
 use crate::object_store::archiving;
@@ -64,4 +66,37 @@ fn a_group_skips_nothing_at_a_missing_page() {
             workers.into_iter().for_each(|worker| s.restart_worker(worker));
         });
     }
+}
+
+/// These are the requests of Kinesis's `ListShards`. It could have the shards of the other pages.
+#[test]
+#[should_panic(expected = "no shard is listed")]
+fn known_issue_a_missing_page_fails_the_listing_of_all_shards() {
+    in_small_pages(2).play(|s| {
+        lose_a_page(s, 1, Stage::save_everywhere);
+        let described =
+            s.ask(Request::Admin(AdminRequest::Describe { stream: STREAM.into(), lineage: true }));
+        let Ok(Ok(Response::Admin(AdminResponse::Description(it)))) = described else {
+            panic!("{described:?}")
+        };
+        let newest = it.left_out.expect("it has pages");
+        let answer = s.ask(Request::LeftOut { stream: STREAM.into(), newest, after: PartitionId(0) });
+        let fails = matches!(answer, Ok(Err(Refusal::Invalid(why))) if why.contains("missing or damaged"));
+        s.expect(Promise::Recovery, !fails, "no shard is listed");
+    });
+}
+
+/// Kinesis asks so for a shard's children. The caller times out as if it had no leader, and is told nothing of the page.
+#[test]
+#[should_panic(expected = "is never answered")]
+fn known_issue_the_end_of_a_partition_whose_child_is_in_a_missing_page_is_never_told() {
+    in_small_pages(2).play(|s| {
+        lose_a_page(s, 1, Stage::save_everywhere);
+        // Those are the first page.
+        for id in (1..=3).map(PartitionId) {
+            if let Err(violation) = s.ask(Request::End(id)) {
+                s.expect(Promise::Recovery, false, violation);
+            }
+        }
+    });
 }

@@ -249,3 +249,36 @@ fn a_stream_is_deleted_and_made_again_under_the_same_name() {
         s.expect(Promise::Checkpoints, s.output(consumer) == [write], "a reader strayed into the new stream");
     });
 }
+
+/// Its filler could not be stored before its producer went away.
+#[test]
+#[should_panic(expected = "it is stored after the next producer's")]
+fn known_issue_a_record_in_doubt_outlives_a_producer_that_is_closed_without_a_majority() {
+    Scenario::of(5, 1).losing_records().play(|s| {
+        let ([leader, one, other], entry_node) = (s.members(P1), s.outsider(P1));
+        let first = s.write_through(entry_node);
+        s.save(Van(1));
+        let delayed = s.hold(requests(P1));
+        [one, other].into_iter().for_each(|node| s.pause(Host::Node(node)));
+        let in_doubt = s.send_with(Van(1), Some(ms(100)));
+        s.answer_to(in_doubt);
+        s.wait(secs(5));
+        s.restart_gateway(first.gateway);
+        s.wait(ms(100));
+        s.lift(delayed);
+        [one, other].into_iter().for_each(|node| s.resume(Host::Node(node)));
+        s.write_through(leader);
+        let next = s.send(Van(1));
+        s.saved(next);
+        s.assume(s.leader_of(P1.into()) == Some(leader));
+        s.deliver(delayed);
+        s.wait(secs(1));
+        let consumer = s.read(ReaderOptions::default());
+        s.wait(secs(1));
+        s.expect(
+            Promise::Saved,
+            !s.output(consumer).ends_with(&[next, in_doubt]),
+            "it is stored after the next producer's",
+        );
+    });
+}

@@ -43,23 +43,27 @@ fn expect_no_long_wait(s: &mut Stage, writes: &[WriteId]) {
 #[test]
 fn every_node_of_a_large_zone_knows_that_it_is_cut_off_and_remembers() {
     for zones in NAMED_ZONES {
-        Scenario::of(120, 16).in_zones(zones).variant("120 nodes".into()).play(|s| {
-            let (cut_off, rest) = (zone(s, 2), [zone(s, 0), zone(s, 1)].concat());
-            let producers = pinned_to(s, &cut_off);
-            write_for(s, &producers, 2, 1);
-            s.cut(&hosts(&cut_off), &hosts(&rest));
-            for wait in [5, 30, 10] {
-                s.wait(secs(wait));
-                let isolated: Vec<_> =
-                    s.nodes().filter(|it| s.node(*it).is_some_and(|it| it.is_isolated())).collect();
-                s.expect(
-                    Promise::Majority,
-                    isolated == cut_off,
-                    format_args!("only {isolated:?} send clients away"),
-                );
-            }
-        });
+        Scenario::of(120, 16).in_zones(zones).variant("120 nodes".into()).play(cut_off_a_large_zone);
     }
+}
+
+fn cut_off_a_large_zone(s: &mut Stage) {
+    let (cut_off, rest) = (zone(s, 2), [zone(s, 0), zone(s, 1)].concat());
+    let producers = pinned_to(s, &cut_off);
+    write_for(s, &producers, 2, 1);
+    s.cut(&hosts(&cut_off), &hosts(&rest));
+    for wait in [5, 30, 10] {
+        s.wait(secs(wait));
+        let isolated: Vec<_> =
+            s.nodes().filter(|it| s.node(*it).is_some_and(|it| it.is_isolated())).collect();
+        s.expect(Promise::Majority, isolated == cut_off, format_args!("only {isolated:?} send clients away"));
+    }
+}
+
+#[test]
+fn known_issue_a_node_of_a_large_zone_can_be_slow_to_know_that_it_is_cut_off() {
+    let scenario = Scenario::of(120, 16).in_zones(1).variant("120 nodes".into());
+    scenario.play_known_issue(11, "send clients away", cut_off_a_large_zone);
 }
 
 /// Cuts a third of the nodes from another third, and gives the writes that are then made through the first.

@@ -127,7 +127,7 @@ async fn a_key_keeps_its_slot_if_a_restore_loses_its_claim_and_not_its_record() 
     }
 }
 
-async fn at_version_2() -> TestCluster {
+pub async fn at_version_2() -> TestCluster {
     let mut cluster = TestCluster::planned(1);
     cluster.start(0).unwrap();
     let admin = Client::new(&cluster.addresses()).unwrap().admin().only(&cluster.addresses().as_str().into());

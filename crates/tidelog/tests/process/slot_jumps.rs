@@ -4,6 +4,7 @@ use tidelog_client::{Client, Fetch, FetchError, ReaderMemory};
 use tidelog_protocol::{Partitioner, Slots};
 
 use crate::force_seal::{doom, force};
+use crate::slot_claims::at_version_2;
 use crate::support::{PATIENCE, TestCluster, eventually};
 
 /// As many go to each of two slots, so that a slot's offsets are below its partition's.
@@ -89,4 +90,28 @@ async fn only_a_consumer_that_has_missed_records_is_out_of_range_after_a_forced_
     save(&cluster, 1);
     assert!(fetch(&cluster, 10).await.unwrap() > 10);
     assert_eq!(fetch(&cluster, 9).await, Err(FetchError::OutOfRange));
+}
+
+/// An object of version 2 does not say where its slots ended, so the jump is taken to begin at zero.
+#[tokio::test]
+#[should_panic(expected = "it is not told")]
+async fn known_issue_a_consumer_behind_retention_and_a_jump_of_unknown_start_is_not_told() {
+    let (mut old, mut new) = (at_version_2().await, TestCluster::planned(1));
+    let url = format!("file://{}", old.folder().join("store").display());
+    old.tidelog(&format!("init --object-store {url}")).succeeds();
+    old.tidelog("stream create s --slots 2 --partitions 1 --replicas 1").succeeds();
+    save(&old, 10);
+    roll(&old);
+    eventually("it is archived", || {
+        let description = old.tidelog("stream describe s --lineage --json").json();
+        description["partitions"].as_array()?.iter().any(|it| it["archived"] == true).then_some(())
+    });
+    old.kill_all().unwrap();
+    new.up_with(&["--restore".into(), url]).unwrap();
+    new.tidelog("upgrade --to 3").succeeds();
+    assert_eq!(fetch(&new, 5).await, Ok(5));
+
+    expire_all(&new);
+    save(&new, 1);
+    assert!(fetch(&new, 5).await.is_err(), "it is not told that it has missed five records");
 }
