@@ -322,6 +322,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Nothing told one cluster from another](bugs/clients-strayed-into-another-cluster.md)
   - [KafkaJS's retries were stored twice under another clock, or after a late request](bugs/a-displaced-batch-was-forgotten.md)
   - [A leader released files to a replica of the bucket](bugs/a-leader-released-files-to-a-replica-of-the-bucket.md)
+  - [One stray holder was given every upload](bugs/one-stray-holder-was-given-every-upload.md)
   - [History was never spread over new machines](bugs/history-stayed-on-a-shared-machine.md)
   - [A batch could switch on a topic's claims too soon](bugs/a-batch-could-switch-on-claims-too-soon.md)
   - [A record in doubt was lost, stored again, and read twice](bugs/a-lost-record-in-doubt-was-stored-again.md)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidelog_protocol::{FastMap, Instant, NodeId, Partition, PartitionId, Retention};
+use tidelog_protocol::{Digest, FastMap, Instant, NodeId, Partition, PartitionId, Retention, codec};
 
 use super::liveness::Fitness;
 use super::rolls::RETENTION_STEPS;
@@ -167,12 +167,22 @@ fn uploads(survey: &Survey) -> Option<Archival> {
         // Leaders have the most to do, and the first replica is the one that leads.
         let holders = entry.partition.replicas.iter().rev().copied().filter(is_able);
         let holders = holders.filter(|node| is_other(node) || !has_other);
-        if let Some(node) = holders.min_by_key(|node| (map.slow().contains(node), queue_of(node).1)) {
+        let rank = |node: &NodeId| (map.slow().contains(node), lot(survey, entry, *node), queue_of(node).1);
+        if let Some(node) = holders.min_by_key(rank) {
             enqueue(queued.entry(node).or_default(), entry);
             begin.push((entry.partition.id, node));
         }
     }
     (!end.is_empty() || !begin.is_empty()).then_some(Archival::Uploads { end, begin })
+}
+
+/// The holders of a late partition draw lots for each attempt. The first choice may see a replica of the bucket, and then
+/// every upload of its works and is found missing.
+fn lot(survey: &Survey, entry: &Entry, node: NodeId) -> Option<u64> {
+    let is_late =
+        survey.time.earliest - entry.sealed_at >= survey.policy.catalogue_every * LATE_AFTER_CATALOGUES;
+    let draw = (survey.map.last_attempt(), entry.partition.id, node);
+    is_late.then(|| Digest::default().then(&codec::encode(&draw)).0)
 }
 
 /// Whether a holder can, or is likely to once it has reported.

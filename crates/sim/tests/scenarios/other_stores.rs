@@ -311,3 +311,66 @@ fn an_object_with_other_records_under_the_same_name_is_an_error() {
         s.expect(Promise::Saved, is_error, format_args!("it ends with {stopped:?}"));
     });
 }
+
+/// Nothing is lost, but no rule moves the lead to a voter that sees the store.
+#[test]
+#[should_panic(expected = "the store gets no catalogue")]
+fn known_issue_archiving_goes_on_while_only_the_leader_sees_a_replica_of_the_bucket() {
+    without_pages(3, 1).play(|s| {
+        s.save_everywhere();
+        let leader = s.leader(METADATA);
+        s.give_own_store(leader, false);
+        s.replace_object("none", None);
+        s.rolled(P1);
+        s.wait(secs(1));
+        let before = s.last_catalogue();
+        let goes_on = s.comes_true(secs(40), |world| world.last_catalogue() > before);
+        s.expect(Promise::Recovery, goes_on, "the store gets no catalogue");
+        s.share_store(leader);
+    });
+}
+
+/// Each holder is the stray in turn, so one of them is the first choice.
+#[test]
+fn a_holder_that_sees_a_replica_of_the_bucket_is_not_given_every_upload() {
+    for (is_old, place) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
+        let scenario = if is_old { of_the_last_release(without_pages(3, 1)) } else { without_pages(3, 1) };
+        scenario.variant(format!("old: {is_old}, {place}")).play(|s| {
+            s.save_everywhere();
+            let stray = (s.leader(METADATA) + place) % 3;
+            s.give_own_store(stray, false);
+            s.replace_object("none", None);
+            s.rolled(P1);
+            let is_released = s.comes_true(secs(40), |world| world.is_released(P1));
+            s.expect(Promise::Recovery, is_released, "archiving has stopped");
+            expect_in_store(s, P1);
+            s.share_store(stray);
+        });
+    }
+}
+
+#[test]
+fn one_other_voter_is_enough_for_the_second_look() {
+    for (nodes, fault) in
+        [3, 5].into_iter().flat_map(|n| ["dead", "hung", "empty", "replica"].map(|it| (n, it)))
+    {
+        archiving(nodes, 1).variant(format!("{nodes}, {fault}")).play(|s| {
+            s.save_everywhere();
+            let (leader, voters) = (s.leader(METADATA), s.nodes_of(s.map().voters()));
+            let other = s.cast_one(voters.into_iter().filter(|it| *it != leader));
+            let child = s.rolled(P1);
+            s.rolled(child);
+            s.replace_object("none", None);
+            match fault {
+                "dead" => s.kill(other),
+                "hung" => s.hang_store_for(other),
+                _ => s.give_own_store(other, fault == "empty"),
+            }
+            let is_paged = s.comes_true(secs(60), |world| world.map().page_of(P1).is_some());
+            s.expect(Promise::Recovery, is_paged, "archiving has stopped");
+            let page = Name::Page(s.map().page_of(P1).unwrap()).to_string();
+            s.expect(Promise::Saved, s.objects_in("pages/").contains(&page), "the page is not in the store");
+            s.share_store(other);
+        });
+    }
+}
