@@ -64,7 +64,7 @@ Six were not needed by their test, since another rule had taken over its case. E
 | the rule | what hid it | what we did |
 |---|---|---|
 | a candidate does not count on a member that has refused it | that member passes its tail on | a scenario in which the two logs have parted |
-| the two about probes | the link drops large repeats | cases with small entries |
+| the two about probes | the link drops large repeats | cases with small entries, and a bound on the wait that follows each link's rate |
 | a leader says that a probe is pending | a leader that is held back says so too | named the scenario with longer syncs |
 | a drain waits for settled voters | the check for a change in flight | the mutant takes out both |
 | a slot hears which batches had no answer | the batch is refused, and so not doubled | the scenario demands that it is not refused |

@@ -25,3 +25,5 @@ Test: `a_segment_that_is_deleted_while_it_is_being_written_stops_no_node`.
 came by, and `healthy` could let the others go. Each job that adds to a segment, or seals it, now first checks that the file reaches its last chunk, and otherwise reports it as damaged.
 It acknowledges and votes meanwhile, as with any damaged chunk: entries that are not committed are in memory too, and a start demotes a log that has lost some. It costs one `fstat` a job. Test: `a_segment_that_is_written_after_it_has_been_lost_is_known_to_have_holes`.
 A cut inside the last chunk is still left to reads and the scrub, like any rot.
+
+A second reader looked for false alarms in that check, from stubs, placed chunks and full disks, and for a seal that forgets the damage, and found neither. A deletion between the check and the write is left to the scrub too.

@@ -29,3 +29,5 @@ To remember an acknowledged batch among several rivals can drop a record: `known
 was then certain, and a new batch with the very same records too. And a late request displaces nothing unless it is the one that follows a contest.
 
 **The simulated producers** had come to ask for refusals in every scenario, and to accept them. That would have hidden a repeat that a slot failed to know. Only the search's do so now.
+
+**Those two fixes were read again,** for dates that run ahead at a change of leader, counts that overflow or are never cleared, and checks that the simulated producers had lost. No fault was found.

@@ -26,3 +26,6 @@ none of them can use the store. Below version 3, each batch of uploads waits for
 
 **What is left.** Two nodes may see the same replica. A sole voter with no other node up has nobody to ask, nor has any leader below version 3:
 `known_issue_below_version_3_a_leader_that_is_the_only_holder_releases_to_a_replica_of_the_bucket`. The search takes a replica away from such leaders.
+
+**The second look was read again,** for late and repeated answers, changes of leader, and voters that are dead, hung or on another store. That found [one stall](one-stray-holder-was-given-every-upload.md), and no wrong release.
+The other voter checks only that a name is there. It does not read the object, nor tell two catalogues of one number apart.

@@ -70,8 +70,17 @@ fn many_heartbeats_are_answered_at_once(missed_entries: usize, padding_bytes: us
         s.release(answers);
         s.wait(ms(100));
         s.kill(follower);
-        s.save(Van(1));
+        save_behind(s, (missed_entries + 1) * padding_bytes, bytes_per_ms);
     });
+}
+
+/// Saves a record, which may wait for only so many bytes to cross the slow link.
+#[track_caller]
+fn save_behind(s: &mut Stage, bytes: usize, bytes_per_ms: u64) {
+    let began = s.now();
+    s.save(Van(1));
+    let (took, allowed) = (s.now() - began, ms(bytes as u64 / bytes_per_ms));
+    s.expect(Promise::Recovery, took <= allowed, format_args!("probes clog the link for {took:?}"));
 }
 
 #[test]
@@ -104,7 +113,8 @@ fn a_heartbeat_is_answered_every_tick(missed_entries: usize, padding_bytes: usiz
         }
         s.lift(answers[20]);
         s.kill(follower);
-        s.save(Van(1));
+        // What it has missed, and a probe of one entry for each answer.
+        save_behind(s, (missed_entries + answers.len()) * padding_bytes, bytes_per_ms);
     });
 }
 

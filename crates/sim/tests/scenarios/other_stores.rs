@@ -349,6 +349,69 @@ fn a_holder_that_sees_a_replica_of_the_bucket_is_not_given_every_upload() {
     }
 }
 
+/// The leader does not upload while another holder says that it can.
+#[test]
+#[should_panic(expected = "archiving has stopped")]
+fn known_issue_archiving_goes_on_while_the_only_other_holder_sees_a_replica_of_the_bucket() {
+    without_pages(3, 1).with_stream(|it| it.replicas = 2).play(|s| {
+        s.save_everywhere();
+        let (leader, holders) = (s.leader(METADATA), s.members::<2>(P1));
+        s.assume(holders.contains(&leader));
+        let stray = s.cast_one(holders.into_iter().filter(|it| *it != leader));
+        s.give_own_store(stray, false);
+        s.replace_object("none", None);
+        s.rolled(P1);
+        let is_released = s.comes_true(secs(40), |world| world.is_released(P1));
+        s.expect(Promise::Recovery, is_released, "archiving has stopped");
+        s.share_store(stray);
+    });
+}
+
+/// The lots must bring neither a release to the leader's replica nor a backlog that outlasts it.
+#[test]
+fn late_partitions_are_not_released_to_a_replica_of_the_bucket_that_only_the_leader_sees() {
+    for is_old in [false, true] {
+        let scenario = if is_old { of_the_last_release(without_pages(3, 6)) } else { without_pages(3, 6) };
+        scenario.variant(format!("old: {is_old}")).play(|s| {
+            s.save_everywhere();
+            let leader = s.leader(METADATA);
+            s.give_own_store(leader, false);
+            s.replace_object("none", None);
+            let ids = (1..=6).map(PartitionId);
+            ids.clone().for_each(|id| _ = s.rolled(id));
+            s.wait(secs(30));
+            s.share_store(leader);
+            for id in ids {
+                until_released(s, id);
+                expect_in_store(s, id);
+            }
+        });
+    }
+}
+
+/// Each waits for its parent, so one that the stray kept would hold up all the rest.
+#[test]
+fn a_long_lineage_is_archived_past_a_holder_that_sees_a_replica_of_the_bucket() {
+    for (is_old, place) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
+        let scenario = if is_old { of_the_last_release(without_pages(3, 1)) } else { without_pages(3, 1) };
+        scenario.variant(format!("old: {is_old}, {place}")).play(|s| {
+            let stray = (s.leader(METADATA) + place) % 3;
+            s.give_own_store(stray, false);
+            s.replace_object("none", None);
+            let mut ids = vec![P1];
+            for last in 0..20 {
+                s.save_everywhere();
+                ids.push(s.rolled(ids[last]));
+            }
+            ids.pop();
+            let are_released = s.comes_true(secs(60), |world| ids.iter().all(|id| world.is_released(*id)));
+            s.expect(Promise::Recovery, are_released, "archiving has stopped");
+            ids.iter().for_each(|id| expect_in_store(s, *id));
+            s.share_store(stray);
+        });
+    }
+}
+
 #[test]
 fn one_other_voter_is_enough_for_the_second_look() {
     for (nodes, fault) in

@@ -95,13 +95,16 @@ fn a_reader_whose_own_link_is_thin_soon_stops_trying_other_holders() {
 /// Pages of the other partitions keep coming, and each try of another holder throws away what had arrived of the record.
 #[test]
 fn a_large_record_crosses_a_readers_own_thin_link_beside_small_ones() {
-    for (is_sealed, rate) in [(true, 20), (false, 20), (true, 100), (false, 100)] {
-        with_full_pages(4).variant(format!("sealed: {is_sealed}, {rate}")).play(|s| {
-            let van = s.van_in(P1);
+    let cases = [(true, 20), (false, 20), (true, 100), (false, 100)];
+    for (id, (is_sealed, rate)) in
+        [P1, tidelog_protocol::PartitionId(4)].into_iter().flat_map(|id| cases.map(|it| (id, it)))
+    {
+        with_full_pages(4).variant(format!("p{id}, sealed: {is_sealed}, {rate}")).play(|s| {
+            let van = s.van_in(id);
             let large = s.send(Reading { padding_bytes: 500_000, ..van.into() });
             s.saved(large);
             if is_sealed {
-                s.rolled(P1);
+                s.rolled(id);
             }
             s.nodes().for_each(|node| s.narrow_to_client(node, Host::Consumer(0), rate));
             let reader = s.read(ReaderOptions::default());
