@@ -89,9 +89,24 @@ Both now wait until they have it all: `an_heir_lists_its_strays_only_once_it_has
 - A claim that was made by the upgrade's read has no list where its record is, until the key is written again. A list made by that read would be in an open partition, and lost in the same restore.
   So the map keeps which topics are that old, and after a loss in one `status` warns until `tidelog upgrade --to 3` has read it anew: `a_loss_in_a_topic_from_before_the_upgrade_is_warned_of_until_it_has_been_read_again`.
   Meanwhile `known_issue_an_old_key_keeps_its_slot_if_a_restore_loses_its_claim` fails.
-- A gateway takes up to a second to hear of the seal, or longer if it is paused or cut off: `known_issue_a_stray_is_refused_if_a_forced_seal_has_lost_its_claim`. No timer closes that. Each batch would have to name the partitions
-  that granted its keys, and each slot remember which heirs have asked it. That was not tried.
+- A gateway takes up to a second to hear of the seal, or longer if it is paused or cut off. The next section closes that.
 - The wait for the other partitions has no bound, even in a topic that no Kafka producer has written, since what would show that is lost: `known_issue_a_partition_that_follows_a_loss_takes_native_writes_while_another_is_down`.
+
+## A gateway that had not heard of the seal
+
+It still relied on a claim that the seal had lost. The heir gathered the lists, which lacked the key, and gave it to a native producer. Then the gateway's batch landed. With real librdkafka it took only a write within a second of the seal.
+
+**Fix.** The slot that saves the batch decides. A batch says in which [epoch of the routes](../../crates/protocol/src/wire/produce.rs) its keys were claimed. An heir that may follow a loss notes its own epoch, and names it when it gathers.
+Each partition commits that epoch before it gives its list, and from then on [refuses](../../crates/replica/src/slots/claims.rs) older claims. So a stray is either in the list or refused. Children inherit the epoch, and an heir's own is later than any that it has lost.
+The refusal is one that producers retry, and the gateway then looks the topic up and claims anew. A partition that is cut off can go on granting claims after its seal, so a grant counts only from the home in those routes, or a later one.
+
+To name the granting partition of each key, as was first thought, needs a list in each batch. The batch's own `epoch` would not do either: redirects go by it, and it is the writer's, which may know more or less than the gateway.
+
+**Tests.** `a_stray_is_refused_if_a_forced_seal_has_lost_its_claim` was expected to fail. It plays the gateway, so it now dates its batch as one does, and also checks that a new claim is honoured.
+`test_a_lost_claim_is_not_honoured_before_its_node_has_heard_of_the_seal` uses real gateways and librdkafka. Without the fix it fails in most runs, since it must write within that second. Also `a_partition_that_is_known_to_be_sealed_grants_no_claim`, and two of the placer's own.
+
+**Cost.** New formats in version 3: a batch, a signal, an entry and a slot. One more entry in each partition after a loss. A gateway that lags has all its batches with strays refused until it has heard, even if their claims were elsewhere,
+and that can reorder a producer without an id. A topic that has had no loss refuses nothing more. A program that uses `SlotWriter` itself, and dates nothing, is trusted as before.
 
 ## The bound
 

@@ -108,3 +108,29 @@ def test_a_node_does_not_rely_on_a_claim_that_a_forced_seal_has_lost(site):
     site.nodes.produce(topic, [(van, "native") for van in VANS])
     time.sleep(1)
     assert write_by_crc32(site, topic) == ["INVALID_RECORD"] * len(VANS)
+
+
+def test_a_lost_claim_is_not_honoured_before_its_node_has_heard_of_the_seal(site):
+    """A node keeps a topic's routes for a second. Each is made to look them up just before the seal."""
+    topic, nodes, errors = site.create("lagging", 16384, "--replicas", 1), site.nodes, []
+    nodes.produce(topic, [("lorry", "native")])
+    assert write_by_crc32(site, topic) == [None] * len(VANS)
+    partition = nodes.json("stream", "describe", topic)[0]["partitions"][0]
+    nodes.kill([it["listen"] for it in nodes.nodes].index(partition["replicas"][0]))
+    living = [it["kafka"] for it in nodes.nodes if it["listen"] != partition["replicas"][0]]
+    producers = [Producer({"bootstrap.servers": it, "enable.idempotence": True}) for it in living]
+    # A seal waits until the node is taken for dead.
+    time.sleep(8)
+
+    def force():
+        for producer in producers * 4:
+            producer.list_topics(topic, timeout=60)
+        with contextlib.suppress(subprocess.CalledProcessError):
+            return nodes.json("partition", "force-seal", topic, partition["id"], "--accept-loss")
+
+    wait_for(force, lambda: "it is not sealed")
+    nodes.produce(topic, [(van, "native") for van in VANS])
+    for van in VANS:
+        producers[0].produce(topic, "kafka", van, on_delivery=lambda it, _: errors.append(it and it.name()))
+    assert producers[0].flush(120) == 0
+    assert errors == ["INVALID_RECORD"] * len(VANS)

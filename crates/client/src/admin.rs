@@ -96,10 +96,15 @@ impl Admin {
 
     /// A stream, from the metadata group.
     pub async fn stream_afresh(&self, name: &str) -> Result<Stream, Error> {
-        let Response::Resolve(stream, _) = self.call(Request::ResolveAfresh(name.into())).await? else {
+        Ok(self.routes_afresh(name).await?.0)
+    }
+
+    /// A stream and its open partitions, from the metadata group.
+    pub async fn routes_afresh(&self, name: &str) -> Result<(Stream, Routes), Error> {
+        let Response::Resolve(stream, routes) = self.call(Request::ResolveAfresh(name.into())).await? else {
             return Err(Error::Protocol);
         };
-        Ok(stream)
+        Ok((stream, routes))
     }
 
     /// The same, on the word of either the metadata group or one of the stream's open partitions. So it is never a

@@ -142,13 +142,25 @@ impl SlotWriter {
     pub fn claim(
         &self,
         topic: &Stream,
+        keys: (u32, &[KeyHash]),
+        step: ClaimStep,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<SlotClaim, AppendError>> + use<> {
+        self.claim_from(PartitionId(0), topic, keys, step, timeout)
+    }
+
+    /// The same, but only `home` or a later partition may answer. A batch that [dates its claims](SlotBatch::date_claims) needs that.
+    pub fn claim_from(
+        &self,
+        home: PartitionId,
+        topic: &Stream,
         (slot, keys): (u32, &[KeyHash]),
         step: ClaimStep,
         timeout: Duration,
     ) -> impl Future<Output = Result<SlotClaim, AppendError>> + use<> {
         let (sender, receiver) = oneshot::channel();
         self.driver.with(|Dispatcher(it), now| {
-            it.claim((sender, None), topic, (slot, keys, step), now.instant + timeout)
+            it.claim((sender, None), topic, (slot, keys, step), home, now.instant + timeout)
         });
         async move {
             match Appending(receiver).await {

@@ -99,6 +99,7 @@ impl Claims {
                         return Ok(true);
                     }
                     Some(Need::EachKey) => {
+                        batch.date_claims(topic.epoch);
                         return self.claim_keys(writer, topic, batch.strays(), timeout).await;
                     }
                 }
@@ -111,7 +112,7 @@ impl Claims {
         outcome?.then_some(()).ok_or_else(|| refusal(topic))
     }
 
-    /// A slot has refused a batch whose keys were left unclaimed.
+    /// A slot has refused a batch whose keys were left unclaimed, or claimed before a loss.
     pub fn on_native_producers(&self, topic: &Topic) {
         self.with(topic, |known| known.learn(SlotClaim::Refused));
     }
@@ -120,7 +121,7 @@ impl Claims {
     async fn claim_keys(
         &self,
         writer: &SlotWriter,
-        Topic { stream, slots, routes }: &Topic,
+        Topic { stream, slots, routes, .. }: &Topic,
         keys: &[KeyHash],
         timeout: Duration,
     ) -> std::result::Result<bool, AppendError> {
@@ -133,8 +134,10 @@ impl Claims {
         let homes = new.chunk_by(|a, b| slots.of_hash(*a) == slots.of_hash(*b));
         let mut left: Vec<_> = homes.flat_map(|keys| keys.chunks(SlotWriter::MAX_CLAIMED_KEYS)).collect();
         for step in [ClaimStep::Ask, ClaimStep::Take] {
-            let call =
-                |keys: &&[KeyHash]| writer.claim(stream, (slots.of_hash(keys[0]), keys), step, timeout);
+            let call = |keys: &&[KeyHash]| {
+                let home = routes.get(keys[0]).unwrap_or_default();
+                writer.claim_from(home, stream, (slots.of_hash(keys[0]), keys), step, timeout)
+            };
             let answers = join_all(left.iter().map(call).collect::<Vec<_>>()).await;
             for (keys, answer) in std::mem::take(&mut left).into_iter().zip(answers) {
                 match answer? {

@@ -72,7 +72,7 @@ impl Session {
     /// The topic as it is now, from the metadata group.
     pub async fn topic_afresh(&self, name: &str) -> Result<Topic> {
         check_name(name)?;
-        self.remember(name, self.admin.stream_afresh(name).await.map(|it| (it, Routes::default())))
+        self.remember(name, self.admin.routes_afresh(name).await)
     }
 
     fn remember(
@@ -80,10 +80,10 @@ impl Session {
         name: &str,
         found: std::result::Result<(Stream, Routes), tidelog_client::Error>,
     ) -> Result<Topic> {
-        let found = found.map_err(Error::from).and_then(|(stream, Routes { partitions, .. })| {
+        let found = found.map_err(Error::from).and_then(|(stream, Routes { epoch, partitions })| {
             let mut routes = RangeMap::default();
             partitions.into_iter().for_each(|(range, id)| routes.set(range, Some(id)));
-            Ok(Topic { routes: routes.into(), ..stream.try_into()? })
+            Ok(Topic { routes: routes.into(), epoch, ..stream.try_into()? })
         });
         let mut topics = lock(&self.topics);
         topics.remove(name);

@@ -14,6 +14,8 @@ pub(crate) struct Topic {
     pub slots: Slots,
     /// Its open partitions, as far as they were looked up with it.
     pub routes: Arc<RangeMap<Option<PartitionId>>>,
+    /// The epoch of those routes.
+    pub epoch: u64,
 }
 
 impl TryFrom<Stream> for Topic {
@@ -26,6 +28,7 @@ impl TryFrom<Stream> for Topic {
             slots: stream.hash.slots().ok_or_else(no_slots)?,
             stream: stream.into(),
             routes: Arc::default(),
+            epoch: 0,
         })
     }
 }

@@ -82,6 +82,7 @@ fn golden_formats_of_records() {
         fresh: true,
         for_slot: false,
         follows_gaps: false,
+        claimed_in: None,
         records: &record,
     };
     let writes = |batch| Writes::one(ConnId(9), &batch);
@@ -102,6 +103,7 @@ fn golden_formats_of_records() {
         .bytes("a page", &page.finish(700).bytes)
         .bytes("a batch, after its connection", &writes(batch).encoded)
         .bytes("a batch that follows gaps", &writes(Batch { follows_gaps: true, ..batch }).encoded)
+        .bytes("a batch that dates its claims", &writes(Batch { claimed_in: Some(300), ..batch }).encoded)
         .bytes("a batch for a slot", &writes(Batch { fresh: false, for_slot: true, ..batch }).encoded)
         .bytes("an ack that saves", &acks(saved))
         .bytes("any other ack", &acks(AckStatus::Busy))

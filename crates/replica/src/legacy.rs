@@ -65,10 +65,11 @@ impl State {
 impl Legacy {
     pub fn new(spec: &Spec, tables: Vec<Tables>, piece_bytes: usize) -> Self {
         let (mut keys, mut slots) = (VecDeque::new(), Vec::new());
-        let may_follow_a_loss = spec.heir.is_some_and(|it| it.may_follow_a_loss);
+        let loss = spec.heir.filter(|it| it.may_follow_a_loss).map(|it| it.epoch);
+        let may_follow_a_loss = loss.is_some();
         let mut pass_on = |mut table: SlotTable| {
-            if may_follow_a_loss {
-                table.doubt_claims();
+            if let Some(epoch) = loss {
+                table.doubt_claims(epoch);
             }
             let (count, step) = (table.row_count(), piece_bytes / SlotTable::ROW_BYTES + 1);
             let piece = |first| table.rows_for(spec.slots_within(spec.range), first..count.min(first + step));

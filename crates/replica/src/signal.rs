@@ -49,8 +49,8 @@ pub enum Signal {
     /// A child's answer, once it takes writes.
     Opened(IntentId, PartitionId),
     /// No part of a reshard. From a topic's partition to the others, once the cluster has its safeguards: "Which keys
-    /// of this range have you? Take no more unless I know of them."
-    WantStrays(PartitionId, HashRange),
+    /// of this range have you? Take no more unless I know of them. Claims from before this epoch may be lost."
+    WantStrays(PartitionId, HashRange, u64),
     /// The answer, once that is committed, from the partition that has this range. There may be too many to list.
     Strays(HashRange, Option<Vec<KeyHash>>),
 }

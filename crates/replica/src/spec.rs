@@ -37,6 +37,8 @@ pub struct Spec {
 pub struct Heir {
     /// Saved records may be missing before it, so each key's next number may be any higher one.
     pub may_follow_a_loss: bool,
+    /// Its stream's epoch when it opened.
+    pub epoch: u64,
 }
 
 impl Spec {

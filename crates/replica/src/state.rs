@@ -266,8 +266,8 @@ impl State {
     }
 
     /// Whether it can say which [strays](SlotTable::strays) it has. Part of a table is fenced too, and lacks some.
-    pub fn may_list_strays(&self, spec: &Spec) -> bool {
-        self.slots.is_fenced() && self.phase != Phase::Reserved && !self.is_adopting(spec)
+    pub fn may_list_strays(&self, spec: &Spec, loss: u64) -> bool {
+        self.slots.is_fenced(loss) && self.phase != Phase::Reserved && !self.is_adopting(spec)
     }
 
     /// Its tables must not change once it has stopped.

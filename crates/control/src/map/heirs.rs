@@ -35,6 +35,11 @@ impl Map {
         !self.safeguards.heirs.lossless.contains(&heir)
     }
 
+    /// Its stream's epoch when a partition opened.
+    pub fn opening_epoch(&self, id: PartitionId) -> Option<u64> {
+        self.entry(id).map(|entry| entry.epoch)
+    }
+
     /// The hashes of a stream at which readers may have had records that its log lacks.
     pub fn lossy_hashes(&self, stream: StreamId) -> Option<&RangeMap<bool>> {
         self.safeguards.heirs.lossy.get(&stream)

@@ -205,7 +205,10 @@ impl Verdicts {
                     return Error::new(session.gaps.error_for(producer), error);
                 }
                 (AppendError::MayBeStored, Some(producer)) => session.gaps.on_refused(producer),
-                (AppendError::Unclaimed, _) => session.claims.on_native_producers(&topic),
+                (AppendError::Unclaimed, _) => {
+                    session.claims.on_native_producers(&topic);
+                    session.forget(&topic.stream.name);
+                }
                 (AppendError::Contested, _) => self.contested += 1,
                 _ => {}
             }

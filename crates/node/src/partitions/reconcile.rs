@@ -118,7 +118,10 @@ impl Partitions {
         let (hash, forgotten_producers) = (map.stream(stream)?.hash, map.forgotten_producers(stream, range));
         let is_heir =
             matches!(map.standing(id), Standing::Open(it) | Standing::Sealed(it) if map.is_heir(it));
-        let heir = is_heir.then(|| Heir { may_follow_a_loss: map.may_follow_a_loss(id) });
+        let heir = map
+            .opening_epoch(id)
+            .filter(|_| is_heir)
+            .map(|epoch| Heir { may_follow_a_loss: map.may_follow_a_loss(id), epoch });
         let lost_before = map.lost_before(stream, range);
         Some((
             Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers, lost_before, heir },

@@ -21,7 +21,7 @@ pub struct Tag(pub u32, pub u32);
 /// and costs far less than sending them again.
 ///
 /// ```text
-/// producer: 16 bytes | the other numbers, in order: varints | the flags: 1 byte | records: length, bytes
+/// producer: 16 bytes | the other numbers, in order: varints | the flags: 1 byte | any `claimed_in`: varint | records: length, bytes
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Batch<'a> {
@@ -48,6 +48,9 @@ pub struct Batch<'a> {
     /// Each of its records that has a `key_seq` follows one that may not be stored, and so must not be its key's first.
     /// It gets [`NoRoomForKey`](super::Skip::NoRoomForKey) instead. A build that does not know this flag ignores it.
     pub follows_gaps: bool,
+    /// It is for a slot, and has keys that belong in others. They were [claimed](Batch::claimed_slot) from the partitions
+    /// that were open in this [epoch](super::Routes::epoch). Only a cluster that keeps claims can read it.
+    pub claimed_in: Option<u64>,
     /// The encoded records, end to end.
     pub records: &'a [u8],
 }
@@ -67,6 +70,7 @@ impl<'a> Batch<'a> {
             fresh,
             for_slot,
             follows_gaps,
+            claimed_in,
             records,
         } = *self;
         out.extend_from_slice(&producer.0.to_le_bytes());
@@ -74,7 +78,9 @@ impl<'a> Batch<'a> {
         {
             put_varint(number, out);
         }
-        out.push(u8::from(fresh) | u8::from(for_slot) << 1 | u8::from(follows_gaps) << 2);
+        let flags = u8::from(fresh) | u8::from(for_slot) << 1 | u8::from(follows_gaps) << 2;
+        out.push(flags | u8::from(claimed_in.is_some()) << 3);
+        claimed_in.into_iter().for_each(|epoch| put_varint(epoch, out));
         put_varint(records.len() as u64, out);
         out.extend_from_slice(records);
     }
@@ -99,6 +105,7 @@ impl<'a> Batch<'a> {
             },
             for_slot: flags & 2 != 0,
             follows_gaps: flags & 4 != 0,
+            claimed_in: if flags & 8 != 0 { Some(take_varint(&mut rest)?) } else { None },
             records: take_field(&mut rest)?,
         };
         *bytes = rest;

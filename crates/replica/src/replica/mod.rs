@@ -38,7 +38,7 @@ struct Lead {
     is_noting_a_gap: bool,
     gathering: Option<Gathering>,
     /// The partitions that wait to hear which of their keys this one has.
-    askers: BTreeMap<PartitionId, HashRange>,
+    askers: BTreeMap<PartitionId, (HashRange, u64)>,
     /// Questions that wait for a majority to confirm this leader.
     confirming: VecDeque<(Round, PartitionRequest)>,
     /// The last entry that it had when light callers last went ahead.

@@ -84,6 +84,9 @@ impl Claims {
             // A client's word is no proof of the cluster's version. If it is true, this node will soon hear so.
             return if is_unclaimed { Err(AckStatus::Busy) } else { Ok(()) };
         }
+        if batch.claimed_in.is_some_and(|epoch| epoch < self.placer(slot).last_loss) {
+            return Err(AckStatus::Unclaimed);
+        }
         match self.placer(slot).stage {
             _ if !is_unclaimed => {}
             Stage::Fenced | Stage::Native => return Err(AckStatus::Unclaimed),
@@ -149,10 +152,13 @@ impl Claims {
         Ok(())
     }
 
-    /// Takes no more strays that nobody has claimed.
-    pub fn fence(&mut self, table: &SlotTable) {
+    /// Takes no more strays that nobody has claimed, or that were claimed before the epoch of a `loss`.
+    pub fn fence(&mut self, table: &SlotTable, loss: u64) {
         if self.begin(table, true) && self.placers.iter().any(|it| it.stage < Stage::Fenced) {
             self.change(Change::Reach(Stage::Fenced));
+        }
+        if self.placers.iter().any(|it| it.last_loss < loss) {
+            self.change(Change::Loss(loss));
         }
     }
 

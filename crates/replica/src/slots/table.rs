@@ -163,8 +163,11 @@ impl SlotTable {
     }
 
     /// Has its slots take no stray unclaimed, and no native write until they have gathered their strays again.
-    pub fn doubt_claims(&mut self) {
-        self.slots.iter_mut().for_each(|slot| slot.placer.stage = Stage::Fenced);
+    /// Nor do they honour a claim from before the epoch of the `loss`, since what they had heard of others is lost too.
+    pub fn doubt_claims(&mut self, loss: u64) {
+        for Slot { placer, .. } in &mut self.slots {
+            (placer.stage, placer.last_loss) = (Stage::Fenced, loss);
+        }
         self.summary.take();
     }
 
@@ -188,9 +191,15 @@ impl SlotTable {
         })
     }
 
-    /// Whether its [strays](Self::strays) are all that it will ever have without their homes' knowledge.
-    pub fn is_fenced(&self) -> bool {
-        self.slots.iter().all(|slot| slot.placer.stage >= Stage::Fenced)
+    /// Whether its [strays](Self::strays) are all that it will ever have without their homes' knowledge, even if those
+    /// have forgotten the claims from before the epoch of a `loss`.
+    pub fn is_fenced(&self, loss: u64) -> bool {
+        self.slots.iter().all(|slot| slot.placer.stage >= Stage::Fenced && slot.placer.last_loss >= loss)
+    }
+
+    /// The epoch of the latest loss that any of its slots knows of, or zero.
+    pub fn last_loss(&self) -> u64 {
+        self.slots.iter().map(|slot| slot.placer.last_loss).max().unwrap_or(0)
     }
 
     /// Kafka's keys whose homes are in `range`, unless it has had too many to list.

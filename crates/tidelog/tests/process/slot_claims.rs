@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidelog_client::machine::bootstrap_for;
 use tidelog_client::{AppendError, Client, SlotBatch, SlotClaim, SlotWriter, Write};
 use tidelog_protocol::wire::{Bootstrap, ClaimStep, Request, Reshard};
-use tidelog_protocol::{KeyHash, Record, Stream, Timestamp, Version};
+use tidelog_protocol::{KeyHash, PartitionId, Record, Stream, Timestamp, Version};
 
 use crate::support::{PATIENCE, TestCluster, eventually};
 
@@ -39,11 +39,25 @@ impl Topic {
         self.writer.claim(&self.stream, (slot, key.as_slice()), step, PATIENCE).await.unwrap()
     }
 
-    async fn put_in_slot_1(&self, key: &str, is_unclaimed: bool) -> Result<u64, AppendError> {
+    fn batch_for_slot_1(&self, key: &str) -> SlotBatch {
         let mut batch = SlotBatch::new(self.stream.hash.slots().unwrap(), 1).unwrap();
         batch
             .push(Record { created_at: Some(Timestamp(1)), ..Record::new(KeyHash(0), key.as_bytes(), b"") })
             .unwrap();
+        batch
+    }
+
+    /// Claims the key as a gateway does, and makes the batch that it would then send.
+    async fn claimed_batch(&self, key: &str) -> SlotBatch {
+        let (mut batch, (_, routes)) =
+            (self.batch_for_slot_1(key), self.client.admin().routes_afresh("s").await.unwrap());
+        assert_eq!(self.claim(0, Some(key), ClaimStep::Take).await, SlotClaim::Granted);
+        batch.date_claims(routes.epoch);
+        batch
+    }
+
+    async fn put_in_slot_1(&self, key: &str, is_unclaimed: bool) -> Result<u64, AppendError> {
+        let mut batch = self.batch_for_slot_1(key);
         if is_unclaimed {
             batch.leave_unclaimed();
         }
@@ -255,16 +269,30 @@ fn lose_slot_0(cluster: &mut TestCluster) {
 
 /// The gateway has yet to hear of the seal, or was paused with the batch in hand.
 #[tokio::test]
-#[should_panic(expected = "a key is in two slots")]
-async fn known_issue_a_stray_is_refused_if_a_forced_seal_has_lost_its_claim() {
+async fn a_stray_is_refused_if_a_forced_seal_has_lost_its_claim() {
     let mut cluster = TestCluster::running(3);
     let topic = Topic::on(&cluster).await;
-    let [van, other] = topic.vans();
+    let [van, other, new] = topic.vans();
     assert!(topic.takes_native(&other).await);
-    assert_eq!(topic.claim(0, Some(&van), ClaimStep::Take).await, SlotClaim::Granted);
+    let batch = topic.claimed_batch(&van).await;
     lose_slot_0(&mut cluster);
     assert!(topic.takes_native(&van).await);
-    assert!(topic.put_in_slot_1(&van, false).await.is_err(), "a key is in two slots");
+    let put = async |batch| topic.writer.append(&topic.stream, batch, None, PATIENCE).await;
+    assert_eq!(put(batch).await, Err(AppendError::Unclaimed), "a key is in two slots");
+    assert_eq!(put(topic.claimed_batch(&new).await).await, Ok(0));
+}
+
+/// One that is cut off can go on answering after a forced seal.
+#[tokio::test]
+async fn a_partition_that_is_known_to_be_sealed_grants_no_claim() {
+    let cluster = TestCluster::running(1);
+    let topic = Topic::on(&cluster).await;
+    let [van] = topic.vans();
+    let key = topic.stream.hash.hash(van.as_bytes());
+    let home = topic.client.admin().describe("s", false).await.unwrap().partitions[0].partition.id;
+    let claim = |home| topic.writer.claim_from(home, &topic.stream, (0, &[key]), ClaimStep::Take, PATIENCE);
+    assert_eq!(claim(PartitionId(home.0 + 2)).await, Err(AppendError::Unclaimed));
+    assert_eq!(claim(home).await, Ok(SlotClaim::Granted));
 }
 
 /// It cannot know that the other has none of its keys.

@@ -111,6 +111,7 @@ impl<T> Pool<T> {
             fresh,
             for_slot: false,
             follows_gaps,
+            claimed_in: None,
             records,
         }
     }

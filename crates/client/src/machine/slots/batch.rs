@@ -2,7 +2,7 @@
 
 use tidelog_protocol::frame::MAX_REQUEST_BYTES;
 use tidelog_protocol::wire::Caution;
-use tidelog_protocol::{KeyHash, Record, Slots};
+use tidelog_protocol::{KeyHash, PartitionId, Record, Slots};
 
 /// With whatever else is in its frame, a batch must stay under a node's limit.
 const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES - (512 << 10);
@@ -15,6 +15,9 @@ pub struct SlotBatch {
     pub(super) count: u32,
     strays: Vec<KeyHash>,
     pub(super) has_unclaimed_keys: bool,
+    pub(super) claimed_in: Option<u64>,
+    /// If it is a claim, no older partition's answer counts.
+    pub(super) home: PartitionId,
     /// What its slot is not to guess, if it has a sequence.
     pub caution: Caution,
     pub(crate) encoded: Vec<u8>,
@@ -43,8 +46,9 @@ pub enum AppendError {
     /// The producer is new to the slot, and a node has no memory to remember another. Known producers go on.
     #[error("no room for another producer: raise --memory, or add nodes")]
     NoRoom,
-    /// It [relied on the whole topic](SlotBatch::leave_unclaimed), and native producers have come since.
-    #[error("native producers now write this topic too, so its keys must be claimed first")]
+    /// It [relied on the whole topic](SlotBatch::leave_unclaimed), and native producers have come since. Or it
+    /// relied on a partition whose claims may have been lost.
+    #[error("its keys must be claimed anew: native producers have come, or a partition has been lost")]
     Unclaimed,
     /// It is not stored, and its [caution](SlotBatch::caution) kept the slot from guessing whether it is new.
     #[error("the slot has a batch with the same numbers or records: send this one again")]
@@ -78,6 +82,8 @@ impl SlotBatch {
             count: 0,
             strays: Vec::new(),
             has_unclaimed_keys: false,
+            claimed_in: None,
+            home: PartitionId(0),
             caution: Caution::default(),
             encoded: Vec::new(),
         })
@@ -113,8 +119,15 @@ impl SlotBatch {
         self.has_unclaimed_keys = true;
     }
 
+    /// Says that each of its strays has been claimed from its home in the routes of this `epoch`. Its slot then refuses it
+    /// if a later forced seal may have lost those claims.
+    pub fn date_claims(&mut self, epoch: u64) {
+        self.claimed_in = Some(epoch);
+    }
+
     /// What a claim of these keys sends. It counts as having no records.
-    pub(super) fn naming(mut self, keys: &[KeyHash]) -> Self {
+    pub(super) fn naming(mut self, keys: &[KeyHash], home: PartitionId) -> Self {
+        self.home = home;
         for key in keys {
             Record { explicit_hash: true, ..Record::new(*key, &[], &[]) }.encode_into(&mut self.encoded);
         }

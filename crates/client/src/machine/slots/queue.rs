@@ -39,6 +39,8 @@ pub(super) struct Pending<T> {
     pub count: u32,
     pub records: Vec<u8>,
     pub has_unclaimed_keys: bool,
+    pub claimed_in: Option<u64>,
+    home: PartitionId,
     pub caution: Caution,
     /// The serial of its producer's previous batch, if that was unsettled when this came.
     previous: Option<u32>,
@@ -138,6 +140,8 @@ impl<T> Queue<T> {
             count,
             records,
             has_unclaimed_keys,
+            claimed_in: batch.claimed_in,
+            home: batch.home,
             caution,
             previous,
             deadline,
@@ -163,6 +167,7 @@ impl<T> Queue<T> {
             batch.joined.push((next.token, batch.count));
             batch.records.extend(next.records);
             batch.has_unclaimed_keys |= next.has_unclaimed_keys;
+            batch.claimed_in = batch.claimed_in.into_iter().chain(next.claimed_in).min();
             (batch.count, batch.deadline) = (batch.count + next.count, batch.deadline.min(next.deadline));
         }
         batch.sequence = self.own.0;
@@ -248,6 +253,11 @@ impl<T> Queue<T> {
     pub fn is_numbered_here(&self, serial: u32) -> bool {
         self.get(serial)
             .is_some_and(|batch| batch.count > 0 && batch.sequence.producer == self.own.0.producer)
+    }
+
+    /// Whether this is a claim, and has gone to a partition that its caller knows to be sealed. One that is sealed by force may not know.
+    pub fn is_claim_at_old_home(&self, serial: u32) -> bool {
+        self.get(serial).is_some_and(|batch| self.partition < batch.home)
     }
 
     /// Stops sending, and probes at once.

@@ -10,7 +10,7 @@ use tidelog_protocol::timing::{ACK_TIMEOUT, POLL, RECENT};
 use tidelog_protocol::wire::{
     Ack, AckStatus, Acks, Batch, Batches, ClaimStep, ClientFrame, NodeFrame, Refusal, Sequence, Tag,
 };
-use tidelog_protocol::{FastMap, Instant, KeyHash, Now, Slots, Stream, StreamId};
+use tidelog_protocol::{FastMap, Instant, KeyHash, Now, PartitionId, Slots, Stream, StreamId};
 
 use super::holes::{Holes, Place};
 use super::queue::{Outcomes, Queue};
@@ -140,12 +140,14 @@ impl<T> SlotWriter<T> {
 
     /// Asks that these keys of `slot`, or all if none is named, may be put in others. It is refused as
     /// [`Behind`](AppendError::Behind) if native producers have any of them,
-    /// and a cluster that keeps no claims says [`AlreadyStored`](AppendError::AlreadyStored).
+    /// and a cluster that keeps no claims says [`AlreadyStored`](AppendError::AlreadyStored). A partition that is older than
+    /// `home` grants nothing.
     pub fn claim(
         &mut self,
         token: T,
         stream: &Stream,
         (slot, keys, step): (u32, &[KeyHash], ClaimStep),
+        home: PartitionId,
         deadline: Instant,
     ) {
         let slots = stream.hash.slots().filter(|slots| keys.iter().all(|key| slots.of_hash(*key) == slot));
@@ -156,7 +158,7 @@ impl<T> SlotWriter<T> {
             ));
         };
         let nobodys = Sequence { producer: 0, epoch: 0, first: step as u32 };
-        self.enqueue(token, (stream, slots), (empty.naming(keys), Some(nobodys)), deadline);
+        self.enqueue(token, (stream, slots), (empty.naming(keys, home), Some(nobodys)), deadline);
     }
 
     /// The caller has refused a batch itself, and must say so before it submits that producer's next.
@@ -198,7 +200,7 @@ impl<T> SlotWriter<T> {
     }
 
     /// The partition that has `slot`, if it has written there and knows.
-    pub fn partition_of(&self, topic: StreamId, slot: u32) -> Option<tidelog_protocol::PartitionId> {
+    pub fn partition_of(&self, topic: StreamId, slot: u32) -> Option<PartitionId> {
         let topic = self.topics.get(&topic)?;
         topic.routing.partition(self.queues.get(topic.queues.get(&slot)?)?.hash)
     }
@@ -235,6 +237,9 @@ impl<T> SlotWriter<T> {
             }
         };
         match (status, subject.serial) {
+            (AckStatus::Committed { .. }, Some(serial)) if queue.is_claim_at_old_home(serial) => {
+                settle(queue, serial, Err(AppendError::Unclaimed))
+            }
             (AckStatus::Committed { first_seq, next_seq, .. }, Some(serial)) if first_seq == next_seq => {
                 settle(queue, serial, Err(AppendError::AlreadyStored))
             }
@@ -381,7 +386,8 @@ impl<T> SlotWriter<T> {
                 let (tag, records) =
                     (Subject { queue: id, round, serial: Some(serial) }.tag(), &pending.records);
                 let unsettled = (follows || self.outcomes.holes.may_be_below(place, pending.sequence)).into();
-                let batch = Batch { tag, producer, first_seq, unsettled, records, ..empty };
+                let claimed_in = pending.claimed_in;
+                let batch = Batch { tag, producer, first_seq, unsettled, claimed_in, records, ..empty };
                 let former = self.outcomes.holes.former(place, pending.sequence, records);
                 let batch = former.map_or(batch, |former| batch.having_been(former));
                 let batch = match pending.count {
@@ -419,6 +425,7 @@ fn probe<T>(id: QueueId, queue: &Queue<T>, routing: &Routing) -> Batch<'static> 
         fresh: false,
         for_slot: true,
         follows_gaps: false,
+        claimed_in: None,
         records: &[],
     }
 }

@@ -9,7 +9,9 @@
 //!   then waits while its leader [gathers](super::gathering) those lists, which ends that.
 //!
 //! A claim and its record are in different partitions, so a forced seal or a restore can lose one and keep the other. So
-//! every stray is listed where it lands, and a partition that follows a loss gathers those lists again.
+//! every stray is listed where it lands, and a partition that follows a loss gathers those lists again. A gateway may not
+//! have heard of the loss. So a batch says in which epoch its keys were claimed, and a slot that has given its list refuses
+//! those from before the loss.
 //!
 //! Lists are bounded. The side that fills one gets all the slot's keys that the other has not listed.
 
@@ -57,6 +59,8 @@ pub(super) enum Change {
     Land(u32, KeyHash),
     /// More have landed there than it can list.
     Overflow(u32),
+    /// They hear that claims from before this epoch may be lost.
+    Loss(u64),
 }
 
 /// One slot's part.
@@ -69,6 +73,8 @@ pub(crate) struct Placer {
     /// The strays that have been stored here, until there are too many.
     landed: BTreeSet<KeyHash>,
     has_overflowed: bool,
+    /// It takes no stray that was claimed before this epoch.
+    pub(super) last_loss: u64,
 }
 
 impl Side {
@@ -81,7 +87,7 @@ impl Change {
     /// The only slot that it is for, unless it is for all.
     pub fn slot(self) -> Option<u32> {
         match self {
-            Self::Reach(_) | Self::Gathered => None,
+            Self::Reach(_) | Self::Gathered | Self::Loss(_) => None,
             Self::List(slot, ..) | Self::GiveRest(slot, _) | Self::Land(slot, _) | Self::Overflow(slot) => {
                 Some(slot)
             }
@@ -104,12 +110,14 @@ impl Placer {
             }
             Change::Land(_, key) => self.landed.extend((!self.has_overflowed).then_some(key)),
             Change::Overflow(_) => (self.landed, self.has_overflowed) = (BTreeSet::new(), true),
+            Change::Loss(epoch) => self.last_loss = self.last_loss.max(epoch),
         }
     }
 
     /// Takes in a parent's copy, which may be the older.
     pub fn inherit(&mut self, theirs: &Self) {
         self.stage = self.stage.max(theirs.stage);
+        self.apply(Change::Loss(theirs.last_loss));
         theirs.rest.into_iter().for_each(|side| self.apply(Change::GiveRest(0, side)));
         for side in [Side::Native, Side::Kafka] {
             theirs.list(side).iter().for_each(|key| self.apply(Change::List(0, side, *key)));

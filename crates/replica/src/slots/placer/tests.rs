@@ -45,6 +45,7 @@ fn batch(records: &[u8]) -> Batch<'_> {
         fresh: false,
         for_slot: true,
         follows_gaps: false,
+        claimed_in: None,
         records,
     }
 }
@@ -95,6 +96,10 @@ impl Partition {
         self.place(Batch { first_seq: number as u64, ..batch(&record_in(1, key)).with_unclaimed_keys(true) })
     }
 
+    fn put_claimed(&mut self, key: &str, epoch: u64) -> Result<Option<u64>, AckStatus> {
+        self.place(Batch { claimed_in: Some(epoch), ..batch(&record_in(1, key)) })
+    }
+
     fn write_native(&mut self, key: &str) -> Result<(), AckStatus> {
         let record = record_in(0, key);
         self.entry(|it, table, drafting| it.claims.admit_native(&batch(&record), (slots(), table), drafting))
@@ -105,8 +110,8 @@ impl Partition {
     }
 
     fn gather(&mut self) {
-        self.entry(|it, table, _| it.claims.fence(table));
-        assert!(self.table.is_fenced());
+        self.entry(|it, table, _| it.claims.fence(table, 0));
+        assert!(self.table.is_fenced(0));
         let strays = self.table.strays(HashRange::ALL).map(|it| it.into_iter().collect());
         self.entry(|it, table, _| it.claims.on_gathered(strays, (slots(), table)));
     }
@@ -225,14 +230,45 @@ fn an_heir_lists_its_strays_only_once_it_has_all_its_tables() {
         state.slots = it.table;
         Tables { range: HashRange::ALL, overcounted: RangeMap::default(), bytes: state.take_tables() }
     });
-    let spec = Spec { heir: Some(Heir { may_follow_a_loss: true }), ..spec() };
+    let spec = Spec { heir: Some(Heir { may_follow_a_loss: true, epoch: 2 }), ..spec() };
     let (mut heir, mut legacy) = (State::new(&spec), Legacy::new(&spec, tables.into(), 1 << 10));
     let mut lists = Vec::new();
     while let Some(piece) = legacy.next(&spec, 1 << 10) {
         heir.apply(Default::default(), piece, &[]);
-        lists.extend(heir.may_list_strays(&spec).then(|| heir.slots.strays(HashRange::ALL)));
+        lists.extend(heir.may_list_strays(&spec, 0).then(|| heir.slots.strays(HashRange::ALL)));
     }
     assert_eq!(lists, [Some(vec![slots().place(0, van.as_bytes())])]);
+}
+
+#[test]
+fn a_slot_that_has_heard_of_a_loss_refuses_older_claims_and_so_do_its_children() {
+    let (mut parent, mut child, van) = (partition(true), partition(true), &vans(1)[0]);
+    parent.gather();
+    assert!(!parent.table.is_fenced(5));
+    for loss in [5, 3] {
+        parent.entry(|it, table, _| it.claims.fence(table, loss));
+    }
+    child.table.inherit(&parent.table.rows_for(0..u32::MAX, 0..0));
+    for mut partition in [parent, child] {
+        assert!(partition.table.is_fenced(5));
+        assert_eq!(partition.put_claimed(van, 4), Err(AckStatus::Unclaimed));
+        assert_eq!(partition.put_claimed(van, 5), Ok(Some(0)));
+        // A repeat is still answered.
+        assert_eq!(partition.put_claimed(van, 4), Ok(Some(0)));
+    }
+}
+
+/// Its ancestor may have promised that to the heir of another partition, in an entry that is lost.
+#[test]
+fn an_heir_refuses_the_claims_from_before_it_opened() {
+    let spec = Spec { heir: Some(Heir { may_follow_a_loss: true, epoch: 5 }), ..spec() };
+    let (mut state, mut legacy) = (State::new(&spec), Legacy::new(&spec, Vec::new(), 1 << 10));
+    while let Some(piece) = legacy.next(&spec, 1 << 10) {
+        state.apply(Default::default(), piece, &[]);
+    }
+    let (mut heir, van) = (Partition { table: state.slots, has_safeguards: true }, &vans(1)[0]);
+    assert_eq!(heir.put_claimed(van, 4), Err(AckStatus::Unclaimed));
+    assert!(heir.put_claimed(van, 5).is_ok());
 }
 
 /// A claimed stray may land in its parent after the first piece has left.
@@ -242,5 +278,5 @@ fn a_child_lists_no_strays_before_it_opens() {
     parent.gather();
     let mut child = State::new(&spec);
     child.slots.inherit(&parent.table.rows_for(0..u32::MAX, 0..0));
-    assert!(!child.may_list_strays(&spec));
+    assert!(!child.may_list_strays(&spec, 0));
 }

@@ -130,6 +130,7 @@ impl<'a> Inventor<'a> {
                 fresh,
                 for_slot: false,
                 follows_gaps: false,
+                claimed_in: None,
                 records,
             }
             .encode_into(&mut batches);
