@@ -95,6 +95,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [Thin links between nodes carried only repeats](bugs/thin-links-carried-only-repeats.md)
   - [On busy disks, votes queued behind records, and partitions merged](bugs/votes-queued-behind-records.md)
   - [Some floods got round the pace, and kept light writers waiting](bugs/floods-that-got-round-the-pace.md)
+  - [A Kafka batch without an id timed out at a busy leader, and was overtaken](bugs/a-batch-without-an-id-timed-out-at-a-busy-leader.md)
   - [A batch with a padded number could stop a busy leader](bugs/a-padded-batch-stopped-a-busy-leader.md)
   - [A peer that kept dying held a busy cluster back for good](bugs/a-flapping-peer-throttled-a-busy-cluster.md)
   - [A node was called safe to stop beside a disk that was too slow for a failover](bugs/safe-to-stop-beside-a-slow-disk.md)

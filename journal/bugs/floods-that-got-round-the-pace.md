@@ -45,9 +45,9 @@ Side by side on a very busy machine, one run each, all of `overload` took 111 s 
 Order was attacked in `sim/tests/scenarios/overtaking.rs`, and held. [A peer that kept dying](a-flapping-peer-throttled-a-busy-cluster.md) held the flood back.
 
 On real nodes with disks of 3 to 4 MB/s and syncs of 150 to 250 ms, it held for native producers, those of 0.2 too, for Kinesis and for idempotent librdkafka.
-**It did not without an id, and that is open:** `tests/known-issues/stalls/busy_disks_hold_kafka_producers.py`. Requests timed out, and librdkafka sent them again.
+**It did not without an id, and that is [only partly fixed](a-batch-without-an-id-timed-out-at-a-busy-leader.md):** `tests/known-issues/stalls/busy_disks_hold_kafka_producers.py`. Requests timed out, and librdkafka sent them again.
 In one run each, release 0.2 doubled records too but reordered none, and its light Kafka producers waited 10 and 17 s, where they now waited 20 and 42.
-Probably a batch that timed out was then in the log already, and is now refused. A leader takes all of a node's Kafka producers for one caller, so none counts as light. No fix was tried.
+Probably a batch that timed out was then in the log already, and is now refused. A leader takes all of a node's Kafka producers for one caller, so none counts as light.
 
 A test of the pace had held every round on syncs of 300 ms to 500 ms. It went to 750 when a round was given two syncs, and in a steady flood they do take 700 now.
 `rounds_on_slow_syncs_are_short_during_an_election` holds an election's rounds to the old limit, and five of them, with the one under way, to five times that.

@@ -14,3 +14,7 @@ The second never forgave a mended disk in an idle cluster, where a node may writ
 **Cost.** A cluster of three with such a disk is not healthy, and only that node may be stopped. One long write can put off a stop until the next, or for 6 s.
 
 **Left.** It is noticed only while the disk is written to, and by `status` after up to 4 s. Disks that are all slow still count, or such a cluster could never be upgraded, so there the known issue on failovers stands.
+
+**A second reading found a flaw, which is open.** A write's time is judged without its size, and against another node's last write, however small or old. So in a flood of equal disks one is called slow, off and on:
+in 5 of 40 looks with three nodes at 6 MB/s, and in 20 of 40 with five at 3 MB/s. It errs towards no, and each of six such clusters was healthy again after its flood.
+`known_issue_one_of_several_equal_disks_is_called_slow_in_a_flood` shows it. No fix was tried. One would compare the time of a sync, and only with fresh timings.

@@ -2,6 +2,7 @@
 
 Three nodes whose disks write 1 MB/s are flooded by native producers and by a Kafka producer. Another, on librdkafka's
 defaults and so without an id, sends a few bytes 20 times a second. A leader takes all of a node's Kafka producers for one caller.
+The flood lasts 20 s, which a request now outwaits. With `long` it lasts 60 s, which is longer than its client lets it.
 Right: no node fails, so the light producer's records are in the log once and in order.
 """
 from confluent_kafka import Producer
@@ -29,7 +30,7 @@ def body():
     for node in cluster.nodes:
         set_disk(node, 1e6)
     flood, waits = spawn([sys.executable, "-c", FLOOD, cluster.seeds]), []
-    for n in range(400):
+    for n in range(1200 if "long" in sys.argv else 400):
         light.produce("topic", key=f"light-{n % 5}", value=str(n), on_delivery=lambda _, it: waits.append(it.latency()))
         heavy.produce("topic", key=f"heavy-{n}", value="x" * 100_000)
         light.poll(0)

@@ -29,6 +29,10 @@ use crate::{PATIENCE, TooLate, lock, moves};
 const LONG_BATCH: Duration = Duration::from_micros(200);
 /// It outlasts a failover, and leaves the connection's other slots their five seconds.
 const PATIENCE_FOR_ORDER: Duration = Duration::from_secs(4);
+/// Whatever timeout a request names, some clients hang up after this long.
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// An answer must be there before its client stops waiting.
+const TIME_TO_ANSWER: Duration = Duration::from_secs(2);
 
 /// Queues the request's batches, so that they are stored before those of the connection's next request.
 pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
@@ -42,6 +46,7 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         write => write.ok(),
     };
     let is_listening = lock(&cx.connection.contests).on_request();
+    let sender = Sender { is_listening, overtime: overtime(request.timeout_ms) };
     let mut topics = Vec::with_capacity(request.topic_data.len());
     for data in request.topic_data {
         let topic = match (&request.transactional_id, request.acks) {
@@ -60,7 +65,7 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
             let began = Instant::now();
             slots.push((
                 slot.index,
-                queue(&cx, (&data.name, if has_room { &topic } else { &stuck }), &slot, is_listening).await,
+                queue(&cx, (&data.name, if has_room { &topic } else { &stuck }), &slot, sender).await,
             ));
             // A request may hold thousands of batches that each take milliseconds to decompress.
             if began.elapsed() > LONG_BATCH {
@@ -95,6 +100,20 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     }))
 }
 
+/// What a request shows of its producer.
+#[derive(Clone, Copy)]
+struct Sender {
+    is_listening: bool,
+    overtime: Duration,
+}
+
+/// A batch without a producer id that times out is sent again, behind later ones, and may be stored already. So it waits
+/// for a busy leader for as long as its client will.
+fn overtime(timeout_ms: i32) -> Duration {
+    let timeout = Duration::from_millis(timeout_ms.max(0) as u64).min(LONGEST_TIMEOUT);
+    timeout.saturating_sub(PATIENCE + TIME_TO_ANSWER)
+}
+
 /// Says `false` if the slot's partition holds its share of the buffer, and is stuck.
 ///
 /// A batch that is refused comes again behind later ones. Without a producer id it is then stored out of order, so such a
@@ -115,7 +134,7 @@ async fn queue(
     cx: &Context,
     (name, topic): (&str, &Result<Topic>),
     data: &PartitionProduceData,
-    is_listening: bool,
+    sender: Sender,
 ) -> Result<Queued> {
     let (slot, theirs) = (data.index as u32, Batch::decode(data.records.as_deref().unwrap_or_default()));
     let (session, sequence) = (&cx.session, theirs.as_ref().ok().and_then(|it| it.sequence));
@@ -123,7 +142,7 @@ async fn queue(
         Ok(topic) if should_refuse_batch(cx, (topic.stream.id, slot), sequence) => {
             Err(ResponseError::NotLeaderOrFollower.into())
         }
-        Ok(topic) => append(cx, (topic, slot), &theirs, is_listening).await,
+        Ok(topic) => append(cx, (topic, slot), &theirs, sender).await,
         Err(error) => Err(error.clone()),
     };
     if let (Err(_), Some(sequence)) = (&queued, sequence) {
@@ -136,7 +155,7 @@ async fn append(
     Context { session, connection, version, .. }: &Context,
     (topic, slot): (&Topic, u32),
     theirs: &std::result::Result<Batch<'_>, ResponseError>,
-    is_listening: bool,
+    Sender { is_listening, overtime }: Sender,
 ) -> Result<Queued> {
     let mut ours = SlotBatch::new(topic.slots, slot).ok_or(ResponseError::UnknownTopicOrPartition)?;
     let theirs = theirs.as_ref().map_err(|error| *error)?;
@@ -164,6 +183,7 @@ async fn append(
         ours.caution = lock(&connection.contests).caution(&print, is_listening);
     }
     ours.caution.doubts_new_epochs = producer.is_some();
+    ours.overtime = if producer.is_none() { overtime } else { Duration::ZERO };
     let appending = session.writer.append(&topic.stream, ours, theirs.sequence, PATIENCE);
     Ok(Queued { appending, topic: topic.clone(), producer, print })
 }
@@ -259,5 +279,16 @@ pub(super) async fn init_producer_id(cx: &Context, request: InitProducerIdReques
     match issued {
         Ok(id) => response.with_producer_id(ProducerId(id as i64)),
         Err(error) => response.with_producer_epoch(-1).with_error_code(error.code()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overtime_ends_before_a_client_stops_waiting() {
+        let waits = [-1, 1500, 10_000, 30_000, i32::MAX].map(|it| (PATIENCE + overtime(it)).as_secs());
+        assert_eq!(waits, [8, 8, 8, 28, 28]);
     }
 }

@@ -305,3 +305,19 @@ fn flood_beside_a_quiet_stream(s: &mut Stage) {
 fn known_issue_a_flood_of_narrow_disks_can_hold_a_quiet_stream() {
     at_full_size(3, 128).play_known_issue(10, "a write waits for", flood_beside_a_quiet_stream);
 }
+
+/// A write's time is judged without its size, and against whatever write another node happened to make last.
+#[test]
+#[should_panic(expected = "too slow for a failover")]
+fn known_issue_one_of_several_equal_disks_is_called_slow_in_a_flood() {
+    at_full_size(5, 16).play(|s| {
+        let mut flood = Flood::start(s, 4, 24);
+        s.nodes().for_each(|node| s.throttle_disk(node, 3000));
+        for _ in 0..40 {
+            flood.go_on(s, ms(500));
+            let problem = format!("{:?}", s.problem());
+            s.expect(Promise::Recovery, !problem.contains("too slow for a failover"), &problem);
+        }
+        s.nodes().for_each(|node| s.repair_disk(node));
+    });
+}

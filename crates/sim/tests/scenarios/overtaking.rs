@@ -81,3 +81,18 @@ fn kafkas_producers_keep_their_order_with_an_id_and_without() {
         },
     );
 }
+
+#[test]
+fn a_batch_without_an_id_outwaits_a_busy_leader() {
+    at_full_size(3, 2).with_slots(4).on_seeds(2).play(|s| {
+        s.wait(secs(3));
+        let (pause, timeout, habits) = (ms(2), secs(1), Habits::Patient);
+        s.add_slot_producer(Sending { id: None, pause, timeout, loss: 0.0, padding_bytes: 4000, habits });
+        // Disks that became narrow at once would cost the partitions their leaders.
+        for bytes_per_ms in [16_000, 8000, 4000, 2000, 1000, 1000] {
+            s.nodes().for_each(|node| s.throttle_disk(node, bytes_per_ms));
+            s.wait(secs(3));
+        }
+        s.nodes().for_each(|node| s.repair_disk(node));
+    });
+}

@@ -1,5 +1,7 @@
 //! Records on their way into one slot, and why they may not get there.
 
+use std::time::Duration;
+
 use tidelog_protocol::frame::MAX_REQUEST_BYTES;
 use tidelog_protocol::wire::Caution;
 use tidelog_protocol::{KeyHash, PartitionId, Record, Slots};
@@ -20,6 +22,8 @@ pub struct SlotBatch {
     pub(super) home: PartitionId,
     /// What its slot is not to guess, if it has a sequence.
     pub caution: Caution,
+    /// How long it may outstay its timeout while its leader keeps answering, and so is only busy.
+    pub overtime: Duration,
     pub(crate) encoded: Vec<u8>,
 }
 
@@ -77,6 +81,7 @@ impl SlotBatch {
     /// An empty batch, unless the topic has no such slot.
     pub fn new(slots: Slots, slot: u32) -> Option<Self> {
         (slot < slots.count()).then(|| Self {
+            overtime: Duration::ZERO,
             slots,
             slot,
             count: 0,

@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidelog_protocol::timing::ACK_TIMEOUT;
+use tidelog_protocol::timing::{ACK_TIMEOUT, RECENT};
 use tidelog_protocol::wire::{Caution, REMEMBERED_BATCHES, Sequence};
 use tidelog_protocol::{FastMap, Instant, KeyHash, PartitionId, Random, StreamId, marks};
 
@@ -20,6 +20,8 @@ use crate::machine::timing::Backoff;
 
 /// Batches that came without a sequence are joined up to this size, since only five may be in flight.
 const JOINED_BYTES: usize = 256 << 10;
+/// A leader that has said nothing for this long is more than busy.
+const SILENCE: Duration = RECENT.saturating_mul(2);
 
 /// What a queue gives back: the answers to callers, and the memory that their batches held.
 #[derive(Debug)]
@@ -45,6 +47,8 @@ pub(super) struct Pending<T> {
     /// The serial of its producer's previous batch, if that was unsettled when this came.
     previous: Option<u32>,
     deadline: Instant,
+    /// The end of its [overtime](SlotBatch::overtime).
+    last_deadline: Instant,
     sent_at: Instant,
 }
 
@@ -72,11 +76,24 @@ pub(super) struct Queue<T> {
     /// While it is in trouble: since when, and when the next probe goes.
     trouble: Option<(Instant, Instant)>,
     backoff: Backoff,
+    answering: Answering,
     /// It is on the writer's list of those with something to send.
     pub is_listed: bool,
 }
 
+/// The latest stretch of time in which a leader answered with no [`SILENCE`].
+#[derive(Clone, Copy, Debug, Default)]
+struct Answering {
+    since: Instant,
+    until: Instant,
+}
+
 impl<T> Pending<T> {
+    /// Answers that begin after its deadline do not save it. They may have lain in a socket while this process was paused.
+    fn due_at(&self, Answering { since, until }: Answering) -> Instant {
+        if since < self.deadline { until.clamp(self.deadline, self.last_deadline) } else { self.deadline }
+    }
+
     fn bytes(&self) -> usize {
         (1 + self.joined.len()) * size_of::<Self>() + self.records.len()
     }
@@ -119,6 +136,7 @@ impl<T> Queue<T> {
             own,
             trouble,
             backoff,
+            answering: Answering::default(),
             is_listed,
         }
     }
@@ -145,6 +163,7 @@ impl<T> Queue<T> {
             caution,
             previous,
             deadline,
+            last_deadline: deadline + batch.overtime,
             sent_at,
         };
         outcomes.held_bytes += batch.bytes();
@@ -169,6 +188,7 @@ impl<T> Queue<T> {
             batch.has_unclaimed_keys |= next.has_unclaimed_keys;
             batch.claimed_in = batch.claimed_in.into_iter().chain(next.claimed_in).min();
             (batch.count, batch.deadline) = (batch.count + next.count, batch.deadline.min(next.deadline));
+            batch.last_deadline = batch.last_deadline.min(next.last_deadline);
         }
         batch.sequence = self.own.0;
         self.own = (batch.sequence.after(batch.count), self.own.1 + 1);
@@ -280,6 +300,12 @@ impl<T> Queue<T> {
         }
     }
 
+    /// A leader has answered, if only to say that it is busy.
+    pub fn on_leader_heard(&mut self, now: Instant) {
+        let since = if now < self.answering.until { self.answering.since } else { now };
+        self.answering = Answering { since, until: now + SILENCE };
+    }
+
     /// The probe has reached the leader, so the wait so far is no fault of the entry node's.
     pub fn on_pending(&mut self, now: Instant) {
         self.trouble = self.trouble.map(|(_, probe_at)| (now, probe_at));
@@ -321,18 +347,19 @@ impl<T> Queue<T> {
     /// Gives up the batches whose deadlines have passed, and says when the next one's will. A batch waits for its
     /// producer's earlier ones, however late their deadlines are.
     pub fn expire(&mut self, now: Instant, outcomes: &mut Outcomes<T>) -> Instant {
-        while let Some(batch) = self.unnumbered.pop_front_if(|batch| batch.deadline <= now) {
+        let answering = self.answering;
+        while let Some(batch) = self.unnumbered.pop_front_if(|batch| batch.due_at(answering) <= now) {
             outcomes.give(self.place, batch, Err(AppendError::TimedOut));
         }
         let serials = (0..self.pending.len()).map(|place| self.serial_of(place));
         let overdue: Vec<_> =
-            serials.filter(|it| self.get(*it).is_some_and(|it| it.deadline <= now)).collect();
+            serials.filter(|it| self.get(*it).is_some_and(|it| it.due_at(answering) <= now)).collect();
         if !overdue.is_empty() && self.sent > 0 {
             self.doubt(now);
         }
         overdue.into_iter().for_each(|serial| _ = self.settle(serial, Err(AppendError::TimedOut), outcomes));
         let left = self.pending.iter().flatten().chain(self.unnumbered.front());
-        left.map(|batch| batch.deadline).min().unwrap_or(Instant::NEVER)
+        left.map(|batch| batch.due_at(answering)).min().unwrap_or(Instant::NEVER)
     }
 
     pub fn abandon(self, why: &AppendError, outcomes: &mut Outcomes<T>) {
@@ -357,8 +384,39 @@ impl<T> Queue<T> {
 mod tests {
     use rand::SeedableRng;
     use tidelog_protocol::timing::RETRY;
+    use tidelog_protocol::{Partitioner, Slots};
 
     use super::*;
+
+    /// The second in which a batch with a timeout of 8 s and 20 s of overtime is given up, if its leader is heard in these.
+    fn given_up_at(is_heard: impl Fn(u64) -> bool, is_sent: bool) -> Option<u64> {
+        let at = |second| Instant(0) + Duration::from_secs(second);
+        let mut queue = Queue::new(StreamId(1), Place::new("readings", 0), KeyHash(0), 7);
+        let mut outcomes = Outcomes { answers: VecDeque::new(), held_bytes: 0, holes: Holes::default() };
+        let mut batch = SlotBatch::new(Slots::new(1, Partitioner::Murmur2).unwrap(), 0).unwrap();
+        batch.overtime = Duration::from_secs(20);
+        queue.push((), (batch, None), at(8), &mut outcomes);
+        if is_sent {
+            queue.next_to_send(at(0));
+        }
+        (0..60).find(|second| {
+            if is_heard(*second) {
+                queue.on_leader_heard(at(*second));
+            }
+            queue.expire(at(*second), &mut outcomes);
+            !outcomes.answers.is_empty()
+        })
+    }
+
+    #[test]
+    fn a_batch_has_overtime_only_while_its_leader_keeps_answering() {
+        for is_sent in [false, true] {
+            assert_eq!(given_up_at(|_| true, is_sent), Some(28));
+            assert_eq!(given_up_at(|second| second <= 10, is_sent), Some(16));
+            assert_eq!(given_up_at(|_| false, is_sent), Some(8));
+            assert_eq!(given_up_at(|second| second == 0 || second >= 8, is_sent), Some(8));
+        }
+    }
 
     #[test]
     fn long_pauses_at_a_parent_are_not_carried_on_to_its_child() {

@@ -231,6 +231,9 @@ impl<T> SlotWriter<T> {
             return;
         };
         let (stream, partition, is_probe) = (queue.stream, queue.partition, subject.serial.is_none());
+        if matches!(status, AckStatus::Committed { .. } | AckStatus::Pending | AckStatus::Busy) {
+            queue.on_leader_heard(now);
+        }
         let mut settle = |queue: &mut Queue<T>, serial, answer| {
             if !queue.settle(serial, answer, &mut self.outcomes) {
                 queue.doubt(now);

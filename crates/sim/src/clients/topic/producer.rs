@@ -24,6 +24,7 @@ const RETRY_BACKOFF: Duration = ms(20);
 const DELIVERY_TIMEOUT: Duration = secs(3);
 /// One without an id waits while it has this many batches in flight for a slot.
 const MAX_UNNUMBERED: usize = 20;
+const OVERTIME: Duration = secs(20);
 
 /// How a producer of the topic behaves.
 #[derive(Clone, Copy, Debug)]
@@ -38,7 +39,7 @@ pub struct Sending {
     pub loss: f64,
     /// The most that a record has in addition to its name.
     pub padding_bytes: usize,
-    /// Whose it has, if it has an id.
+    /// Whose it has.
     pub habits: Habits,
 }
 
@@ -53,6 +54,14 @@ pub enum Habits {
     KafkaJs,
     /// As librdkafka, when it has a batch refused elsewhere whenever one of these times out: it raises its epoch.
     LibrdkafkaWithRefusals,
+    /// It has no id, and gives a busy leader overtime. A timeout would have it double and reorder records, so none may come.
+    Patient,
+}
+
+impl Habits {
+    fn are_librdkafkas(self) -> bool {
+        matches!(self, Self::Librdkafka | Self::LibrdkafkaWithRefusals)
+    }
 }
 
 pub(crate) struct SlotProducer {
@@ -114,7 +123,7 @@ impl SlotProducer {
             // Like Kafka's clients, it lets what is in flight drain before it begins a new epoch.
             let is_draining = queue.is_stuck(now, checker) && queue.has_batch_in_flight();
             for place in 0..queue.window.len() {
-                let is_held = self.sending.habits != Habits::Java && !queue.is_next_in_order(place);
+                let is_held = self.sending.habits.are_librdkafkas() && !queue.is_next_in_order(place);
                 let Some(open) = queue.window.get_mut(place).filter(|open| open.send_at <= now) else {
                     continue;
                 };
@@ -131,6 +140,9 @@ impl SlotProducer {
                 }
                 batch.caution.doubts_new_epochs =
                     open.sequence.is_some() && checker.topic.has_cautious_gateways;
+                if self.sending.habits == Habits::Patient {
+                    batch.overtime = OVERTIME;
+                }
                 open.send_at = Instant::NEVER;
                 self.writer.submit(
                     (slot, open.id),
@@ -173,7 +185,9 @@ impl SlotProducer {
             (Err(AppendError::AlreadyStored), None) if checker.lineage.is_force_allowed => {
                 checker.on_batch_saved(id, None).map(|()| true)?
             }
-            (Err(AppendError::TimedOut), sequence) => sequence.is_none(),
+            (Err(AppendError::TimedOut), sequence) if self.sending.habits != Habits::Patient => {
+                sequence.is_none()
+            }
             (Err(AppendError::NoRoom), sequence) if checker.topic.may_be_short_of_memory => {
                 sequence.is_none()
             }
@@ -195,7 +209,7 @@ impl SlotProducer {
             (Err(error), _) => broken!(Saved, "batch {id} of slot {slot} failed without cause: {error}"),
         };
         open.send_at = if open.is_settled { Instant::NEVER } else { now + RETRY_BACKOFF };
-        if self.sending.habits != Habits::Java && is_saved && open.is_settled {
+        if self.sending.habits.are_librdkafkas() && is_saved && open.is_settled {
             for earlier in queue.window.range_mut(..place).filter(|open| !open.is_settled) {
                 checker.topic.on_implied(earlier.id);
                 (earlier.is_settled, earlier.send_at) = (true, Instant::NEVER);

@@ -1,0 +1,29 @@
+# A Kafka batch without an id timed out at a busy leader, and was overtaken
+
+**How it showed.** On overloaded disks, with no fault, librdkafka without an id doubled and reordered records. It was first seen after [disks were paced](votes-queued-behind-records.md).
+
+**Cause.** A slot's queue gave up each batch 8 s after it came, whatever the leader was saying. If the batch was in the log already, the client's retry doubled it.
+If it was not, the next batch took its place, and the retry came behind that. The pace makes the second case likelier, since it refuses what was once queued for the disk.
+But the mistake is older: in a flood of 60 s, release 0.2 stored 1,412 extra copies of 1,200 records, and 141 out of order.
+
+**Fix.** Such a batch has *overtime* while its leader keeps answering, if only that it is busy. The queue numbers it, so the queue's own retries double and reorder nothing.
+Overtime ends 2 s before the timeout that the request names, and at 28 s at most, since a client that hangs up sends everything again. It also ends when the leader has been silent for 6 s.
+Answers that begin only after the 8 s do not count, so a node that was cut off or paused keeps no batch that its client has taken elsewhere.
+
+**Tests.** `a_batch_without_an_id_outwaits_a_busy_leader` is a scenario, and `a_batch_has_overtime_only_while_its_leader_keeps_answering` has the limits.
+`tests/known-issues/stalls/busy_disks_hold_kafka_producers.py` is run by hand on real nodes. These are single runs, in which the native flood came from the command line:
+
+| flood | before | after |
+|---|---|---|
+| 20 s, 400 records | 488 doubled, 1 out of order | none of either |
+| 60 s, 1,200 records | 1,412 and 141 (release 0.2) | 665 and 49 |
+
+**Cost.** At a busy leader such a request can hold its connection's later answers, and its memory, for 28 s and not 8.
+
+**What is open.**
+- A wait that outlasts the overtime still doubles and reorders. The script shows that with `long`, and is expected to fail.
+  To fail all of the slot's batches at once would not be enough: the client may send the first again, with newer records, before it has heard of the second.
+  It would take a hang-up too, which doubles what the connection has under way for other slots. That was not tried.
+- A partition that has no leader for 6 s gets no overtime. An earlier form of the scenario narrowed the disks to 0.5 MB/s at once, and failed that way.
+- A light Kafka producer still waits with the heavy ones, 22 s in the short flood. A leader tells callers apart by their connections, and a node's Kafka producers share one.
+  Those without an id also share each slot's numbers, so none can go ahead of another.
