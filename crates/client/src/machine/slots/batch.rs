@@ -22,7 +22,8 @@ pub struct SlotBatch {
     pub(super) home: PartitionId,
     /// What its slot is not to guess, if it has a sequence.
     pub caution: Caution,
-    /// How long it may outstay its timeout while its leader keeps answering, and so is only busy.
+    /// How long it may outstay its timeout while its leader keeps answering, and so is only busy. Only a batch without a
+    /// sequence has any, and it shares the longest with the others that wait for its slot.
     pub overtime: Duration,
     pub(crate) encoded: Vec<u8>,
 }

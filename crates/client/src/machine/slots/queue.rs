@@ -47,8 +47,6 @@ pub(super) struct Pending<T> {
     /// The serial of its producer's previous batch, if that was unsettled when this came.
     previous: Option<u32>,
     deadline: Instant,
-    /// The end of its [overtime](SlotBatch::overtime).
-    last_deadline: Instant,
     sent_at: Instant,
 }
 
@@ -76,22 +74,26 @@ pub(super) struct Queue<T> {
     /// While it is in trouble: since when, and when the next probe goes.
     trouble: Option<(Instant, Instant)>,
     backoff: Backoff,
-    answering: Answering,
+    overtime: Overtime,
     /// It is on the writer's list of those with something to send.
     pub is_listed: bool,
 }
 
-/// The latest stretch of time in which a leader answered with no [`SILENCE`].
+/// The [overtime](SlotBatch::overtime) of the batches that came without a sequence.
 #[derive(Clone, Copy, Debug, Default)]
-struct Answering {
+struct Overtime {
+    /// They are joined, and settled in order, so they all have the longest that any asked for.
+    longest: Duration,
+    /// The latest stretch of time in which a leader answered with no [`SILENCE`].
     since: Instant,
     until: Instant,
 }
 
 impl<T> Pending<T> {
     /// Answers that begin after its deadline do not save it. They may have lain in a socket while this process was paused.
-    fn due_at(&self, Answering { since, until }: Answering) -> Instant {
-        if since < self.deadline { until.clamp(self.deadline, self.last_deadline) } else { self.deadline }
+    fn due_at(&self, Overtime { longest, since, until }: Overtime) -> Instant {
+        let has_overtime = !self.sequence.is_issued() && since < self.deadline;
+        if has_overtime { until.clamp(self.deadline, self.deadline + longest) } else { self.deadline }
     }
 
     fn bytes(&self) -> usize {
@@ -136,7 +138,7 @@ impl<T> Queue<T> {
             own,
             trouble,
             backoff,
-            answering: Answering::default(),
+            overtime: Overtime::default(),
             is_listed,
         }
     }
@@ -148,6 +150,11 @@ impl<T> Queue<T> {
         deadline: Instant,
         outcomes: &mut Outcomes<T>,
     ) {
+        if given.is_none() {
+            let is_alone = self.own.1 == 0 && self.unnumbered.is_empty();
+            let shared = if is_alone { Duration::ZERO } else { self.overtime.longest };
+            self.overtime.longest = shared.max(batch.overtime);
+        }
         let (sequence, count, records) = (given.unwrap_or(self.own.0), batch.count, batch.encoded);
         let (has_unclaimed_keys, caution) = (batch.has_unclaimed_keys, batch.caution);
         let (joined, previous, sent_at) = Default::default();
@@ -163,7 +170,6 @@ impl<T> Queue<T> {
             caution,
             previous,
             deadline,
-            last_deadline: deadline + batch.overtime,
             sent_at,
         };
         outcomes.held_bytes += batch.bytes();
@@ -188,7 +194,6 @@ impl<T> Queue<T> {
             batch.has_unclaimed_keys |= next.has_unclaimed_keys;
             batch.claimed_in = batch.claimed_in.into_iter().chain(next.claimed_in).min();
             (batch.count, batch.deadline) = (batch.count + next.count, batch.deadline.min(next.deadline));
-            batch.last_deadline = batch.last_deadline.min(next.last_deadline);
         }
         batch.sequence = self.own.0;
         self.own = (batch.sequence.after(batch.count), self.own.1 + 1);
@@ -302,8 +307,10 @@ impl<T> Queue<T> {
 
     /// A leader has answered, if only to say that it is busy.
     pub fn on_leader_heard(&mut self, now: Instant) {
-        let since = if now < self.answering.until { self.answering.since } else { now };
-        self.answering = Answering { since, until: now + SILENCE };
+        if now >= self.overtime.until {
+            self.overtime.since = now;
+        }
+        self.overtime.until = now + SILENCE;
     }
 
     /// The probe has reached the leader, so the wait so far is no fault of the entry node's.
@@ -347,19 +354,19 @@ impl<T> Queue<T> {
     /// Gives up the batches whose deadlines have passed, and says when the next one's will. A batch waits for its
     /// producer's earlier ones, however late their deadlines are.
     pub fn expire(&mut self, now: Instant, outcomes: &mut Outcomes<T>) -> Instant {
-        let answering = self.answering;
-        while let Some(batch) = self.unnumbered.pop_front_if(|batch| batch.due_at(answering) <= now) {
+        let overtime = self.overtime;
+        while let Some(batch) = self.unnumbered.pop_front_if(|batch| batch.due_at(overtime) <= now) {
             outcomes.give(self.place, batch, Err(AppendError::TimedOut));
         }
         let serials = (0..self.pending.len()).map(|place| self.serial_of(place));
         let overdue: Vec<_> =
-            serials.filter(|it| self.get(*it).is_some_and(|it| it.due_at(answering) <= now)).collect();
+            serials.filter(|it| self.get(*it).is_some_and(|it| it.due_at(overtime) <= now)).collect();
         if !overdue.is_empty() && self.sent > 0 {
             self.doubt(now);
         }
         overdue.into_iter().for_each(|serial| _ = self.settle(serial, Err(AppendError::TimedOut), outcomes));
         let left = self.pending.iter().flatten().chain(self.unnumbered.front());
-        left.map(|batch| batch.due_at(answering)).min().unwrap_or(Instant::NEVER)
+        left.map(|batch| batch.due_at(overtime)).min().unwrap_or(Instant::NEVER)
     }
 
     pub fn abandon(self, why: &AppendError, outcomes: &mut Outcomes<T>) {
@@ -388,14 +395,18 @@ mod tests {
 
     use super::*;
 
+    fn with_overtime(seconds: u64) -> SlotBatch {
+        let mut batch = SlotBatch::new(Slots::new(1, Partitioner::Murmur2).unwrap(), 0).unwrap();
+        batch.overtime = Duration::from_secs(seconds);
+        batch
+    }
+
     /// The second in which a batch with a timeout of 8 s and 20 s of overtime is given up, if its leader is heard in these.
     fn given_up_at(is_heard: impl Fn(u64) -> bool, is_sent: bool) -> Option<u64> {
         let at = |second| Instant(0) + Duration::from_secs(second);
         let mut queue = Queue::new(StreamId(1), Place::new("readings", 0), KeyHash(0), 7);
         let mut outcomes = Outcomes { answers: VecDeque::new(), held_bytes: 0, holes: Holes::default() };
-        let mut batch = SlotBatch::new(Slots::new(1, Partitioner::Murmur2).unwrap(), 0).unwrap();
-        batch.overtime = Duration::from_secs(20);
-        queue.push((), (batch, None), at(8), &mut outcomes);
+        queue.push((), (with_overtime(20), None), at(8), &mut outcomes);
         if is_sent {
             queue.next_to_send(at(0));
         }
@@ -416,6 +427,47 @@ mod tests {
             assert_eq!(given_up_at(|_| false, is_sent), Some(8));
             assert_eq!(given_up_at(|second| second == 0 || second >= 8, is_sent), Some(8));
         }
+    }
+
+    #[test]
+    fn a_batch_without_overtime_neither_ends_anothers_nor_has_it_sent_again() {
+        let at = |second| Instant(0) + Duration::from_secs(second);
+        for (overtimes, is_joined) in [([0, 20], true), ([20, 0], true), ([20, 0], false)] {
+            let mut queue = Queue::new(StreamId(1), Place::new("readings", 0), KeyHash(0), 7);
+            let mut outcomes = Outcomes { answers: VecDeque::new(), held_bytes: 0, holes: Holes::default() };
+            for overtime in overtimes {
+                queue.push((), (with_overtime(overtime), None), at(8), &mut outcomes);
+                if !is_joined {
+                    queue.next_to_send(at(0));
+                }
+            }
+            queue.next_to_send(at(0));
+            for second in 0..28 {
+                queue.on_leader_heard(at(second));
+                assert!(queue.expire(at(second), &mut outcomes) > at(second));
+                assert_eq!((outcomes.answers.len(), queue.stalled_since()), (0, None));
+            }
+            queue.expire(at(28), &mut outcomes);
+            assert_eq!(outcomes.answers.len(), 2);
+
+            // It ends with the batches that shared it.
+            queue.push((), (with_overtime(0), None), at(29), &mut outcomes);
+            queue.expire(at(29), &mut outcomes);
+            assert_eq!(outcomes.answers.len(), 3);
+        }
+    }
+
+    #[test]
+    fn a_batch_with_an_id_has_no_overtime_beside_one_that_has() {
+        let at = |second| Instant(0) + Duration::from_secs(second);
+        let mut queue = Queue::new(StreamId(1), Place::new("readings", 0), KeyHash(0), 7);
+        let mut outcomes = Outcomes { answers: VecDeque::new(), held_bytes: 0, holes: Holes::default() };
+        let sequence = Sequence { producer: 1, epoch: 0, first: 0 };
+        queue.push("without", (with_overtime(20), None), at(8), &mut outcomes);
+        queue.push("with", (with_overtime(0), Some(sequence)), at(8), &mut outcomes);
+        queue.on_leader_heard(at(7));
+        queue.expire(at(8), &mut outcomes);
+        assert_eq!(outcomes.answers, [("with", Err(AppendError::TimedOut))]);
     }
 
     #[test]
