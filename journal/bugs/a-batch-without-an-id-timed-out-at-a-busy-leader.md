@@ -23,6 +23,8 @@ A leader that is killed, frozen or cut off during the overtime doubles and reord
 | 20 s, 400 records | 488 doubled, 1 out of order | none of either |
 | 60 s, 1,200 records | 1,412 and 141 (release 0.2) | 665 and 49 |
 
+The second reader ran the script as it stands. The short flood gave 113 and 7, then 171 and 6, without overtime, and none of either, twice, with it. The long one still put 23 out of order.
+
 **Cost.** At a busy leader such a request can hold its connection's later answers, and its memory, for 28 s and not 8. The memory stays within its partition's share.
 A client with a short timeout that shares a slot and a node with a patient one may hang up before it is answered.
 
