@@ -25,4 +25,4 @@ The random search also restored clusters that had yet to write a catalogue, and 
 - The job that reads orphans stopped the node if one could not be read, and nothing repairs an orphan, so it did that at every start. Such a one now keeps all the shared files that there are.
   Test: `an_orphan_that_cannot_be_read_stops_no_node_and_keeps_its_shared_files`.
 - `dump` succeeded for an object that was cut short or had lost its first records, and for a file of noise, since it saw only gaps. Whoever believed it might delete the last copy. It now checks the count against
-  the footer. A segment has none, so a loss at either end of one still does not show. Bytes that are of no chunk are searched at about 1.5 MB/s in a debug build.
+  the footer. A segment has none, which was [a bug of its own](a-part-of-a-file-passed-for-all-of-it.md). Bytes that are of no chunk are searched at about 1.5 MB/s in a debug build.

@@ -95,4 +95,4 @@ impl Security {
         if let Self::Tls(file) = self { Some(file) } else { None }
     }
 }
-pub use tidelog_storage::{dump, records_by_footer};
+pub use tidelog_storage::{Dumped, dump};

@@ -1,10 +1,15 @@
 //! Reading the records out of a file that no node serves: an orphan, or an object that no map names.
 
-use tidelog_protocol::{Block, BlockWriter, Offset, PartitionId, codec};
+use std::ops::Range;
+
+use tidelog_protocol::{Block, Offset, PartitionId, codec};
 
 use crate::lines::append_lines;
 use crate::segment::{Footer, Found, scan};
 use crate::{FileName, Orphaned};
+
+/// Far more than any footer.
+const END_BYTES: usize = 16 << 20;
 
 /// What a file turned out to have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -15,30 +20,33 @@ pub struct Dumped {
     pub missing_records: u64,
     /// How many entries were left in shared files that are gone or damaged.
     pub missing_entries: u64,
-    next: Offset,
-}
-
-/// How many records a sealed file or an object should have, if `end` ends with its footer.
-pub fn records_by_footer(partition: PartitionId, end: &[u8]) -> Option<u64> {
-    Footer::parse(&partition, end).ok().map(|footer| footer.ending.offset.saturating_sub(footer.start))
+    /// It begins with bytes that are of no chunk, though every file begins with one.
+    pub lacks_start: bool,
+    /// It has no footer, and ends in bytes that are of no chunk.
+    pub lacks_end: bool,
+    /// How many records its footer says that it has. A segment has no footer.
+    pub expected_records: Option<u64>,
+    /// One past the last record that was given.
+    pub next: Offset,
 }
 
 /// Hands `print` the lines that `tidelog produce` reads, in order, for all that is intact in a partition's file or object.
-/// `read` is of that file, or else of the one beside it that it names, and a missing one is empty.
+/// `read` is of that file, which has `size` bytes, or else of the one beside it that it names, and a missing one is empty.
 pub fn dump<E>(
     partition: PartitionId,
+    size: u64,
     read: impl Fn(Option<FileName>, u64, usize) -> Result<Vec<u8>, E>,
     mut print: impl FnMut(&[u8]) -> Result<(), E>,
 ) -> Result<Dumped, E> {
-    let mut dumped = Dumped::default();
-    let take = |found: Found<'_>| {
+    let (mut dumped, mut end) = (Dumped::default(), 0);
+    let take = |place: Range<u64>, found: Found<'_>| {
+        dumped.lacks_start |= dumped.records + dumped.missing_entries == 0 && place.start > end;
+        end = place.end;
         let mut lines = Vec::new();
         match found {
-            Found::Records(records) => records.iter().for_each(|record| {
-                let mut block = BlockWriter::new(record.offset, record.encoded.len());
-                block.push(record.encoded);
-                dumped.add(partition, &block.finish(record.saved_at), &mut lines);
-            }),
+            Found::Records(records) => {
+                records.iter().for_each(|it| dumped.add(partition, &it.block(), &mut lines))
+            }
             Found::Stub(stub) => {
                 for location in stub.locations() {
                     // A folder that has lost its id numbers its shared files afresh.
@@ -64,11 +72,21 @@ pub fn dump<E>(
         }
         print(&lines)
     };
-    scan(partition, |at, bytes| read(None, at, bytes), take)?;
+    scan(partition, 0, |at, bytes| read(None, at, bytes), take)?;
+    let footer = Footer::parse(&partition, &read(None, size.saturating_sub(END_BYTES as u64), END_BYTES)?);
+    dumped.expected_records = footer.ok().map(|footer| footer.ending.offset.saturating_sub(footer.start));
+    dumped.lacks_end = dumped.expected_records.is_none() && end < size;
     Ok(dumped)
 }
 
 impl Dumped {
+    /// Whether all that the file ever had is known to have been given. Only a footer can show that, since a segment that
+    /// is cut between two chunks is the same in every byte as one that ended there.
+    pub fn is_whole(&self) -> bool {
+        self.missing_records + self.missing_entries == 0
+            && self.expected_records.is_some_and(|it| it <= self.records)
+    }
+
     /// A segment may end in chunks that were being written over, and their offsets go back.
     fn add(&mut self, partition: PartitionId, bytes: &[u8], lines: &mut Vec<u8>) {
         let Some(block) = Block::parse(bytes).ok().filter(|it| it.first_offset >= self.next) else { return };

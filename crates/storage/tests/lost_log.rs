@@ -61,7 +61,7 @@ fn dump(disk: &MemoryDisk) -> (Vec<u64>, Dumped) {
         text += str::from_utf8(lines).unwrap();
         Ok(())
     };
-    let dumped = tidelog_storage::dump(ID, read, print).unwrap();
+    let dumped = tidelog_storage::dump(ID, disk.size(orphan).unwrap(), read, print).unwrap();
     let offset = |line: &str| line.split([':', ',']).nth(3).unwrap().parse().unwrap();
     (text.lines().map(offset).collect(), dumped)
 }
@@ -119,17 +119,40 @@ fn an_orphan_that_cannot_be_read_stops_no_node_and_keeps_its_shared_files() {
     assert!(offsets.len() > 8000 && dumped.missing_entries == 0, "{dumped:?}");
 }
 
-/// `tidelog dump` fails for a segment only if something is counted as missing, or it has no record at all.
-#[test]
-#[should_panic(expected = "it passes for whole")]
-fn known_issue_a_segment_that_has_lost_its_first_records_passes_for_whole() {
-    let (disk, options) = (Arc::new(MemoryDisk::new()), SHARING.without_shared_files());
+fn orphan(options: Options) -> (Arc<MemoryDisk>, FileName) {
+    let (disk, orphan) = (Arc::new(MemoryDisk::new()), FileName::Orphan(Orphaned::Segment, ID.0, 0));
     fill(&mut open(&disk, options, &mut seeded(1)), ID);
-    let orphan = FileName::Orphan(Orphaned::Segment, ID.0, 0);
     disk.rename(FileName::Segment(ID), orphan).unwrap();
-    let (whole, _) = dump(&disk);
-    disk.tamper(orphan, |file| file[..100_000].fill(1));
-    let (left, dumped) = dump(&disk);
-    assert!(left.first() > whole.first());
-    assert!(dumped.missing_records + dumped.missing_entries > 0, "it passes for whole");
+    (disk, orphan)
+}
+
+#[test]
+fn a_segment_that_has_lost_its_first_records_does_not_pass_for_whole() {
+    for (options, filler) in
+        [(SHARING.without_shared_files(), 1), (SHARING.without_shared_files(), 0), (SHARING, 0)]
+    {
+        let (disk, orphan) = orphan(options);
+        let (whole, dumped) = dump(&disk);
+        assert!(!dumped.lacks_start);
+        disk.tamper(orphan, |file| file[..100_000].fill(filler));
+        let (left, dumped) = dump(&disk);
+        assert!(left.first() > whole.first());
+        assert!(dumped.lacks_start && !dumped.is_whole(), "it passes for whole");
+    }
+}
+
+#[test]
+fn a_segment_that_has_lost_its_last_records_does_not_pass_for_whole() {
+    for options in [SHARING.without_shared_files(), SHARING] {
+        let (disk, orphan) = orphan(options);
+        let (whole, dumped) = dump(&disk);
+        // Even this lacks those that were only in the write-ahead log.
+        assert!(whole.len() < 500 * 20 && !dumped.lacks_end && !dumped.is_whole());
+        let size = disk.size(orphan).unwrap() as usize;
+        disk.tamper(orphan, |file| file[size - 100_000..].fill(0));
+        let (left, dumped) = dump(&disk);
+        assert!(left.last() < whole.last() && dumped.lacks_end && !dumped.is_whole());
+        disk.tamper(orphan, Vec::clear);
+        assert!(!dump(&disk).1.is_whole());
+    }
 }

@@ -1,6 +1,7 @@
 //! Putting a chunk's records in the order of their hashes, and back in that of their offsets.
 
-use tidelog_protocol::{KeyHash, Offset, Timestamp};
+use bytes::Bytes;
+use tidelog_protocol::{BlockWriter, KeyHash, Offset, Timestamp};
 
 /// One record of a chunk.
 #[derive(Clone, Copy)]
@@ -9,6 +10,15 @@ pub struct Stored<'a> {
     pub offset: Offset,
     pub saved_at: Timestamp,
     pub encoded: &'a [u8],
+}
+
+impl Stored<'_> {
+    /// A block of this record alone.
+    pub fn block(&self) -> Bytes {
+        let mut block = BlockWriter::new(self.offset, self.encoded.len());
+        block.push(self.encoded);
+        block.finish(self.saved_at)
+    }
 }
 
 /// Sorts by hash and then offset. Plain numbers sort several times faster than records do, so each record is

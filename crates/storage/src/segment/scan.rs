@@ -1,11 +1,16 @@
 //! Finding the chunks of a file that nothing describes. A chunk's index and a stub each have a checksum that holds only
 //! at their own place, so every place is tried.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use tidelog_protocol::{PartitionId, codec};
 
 use super::chunk::Row;
 use super::order::{Stored, by_offset};
-use super::{Index, Pieces, Region, Stub};
+use super::stub::STUB_BYTES;
+use super::{Chunk, Effort, Index, Pieces, Region, SegmentFile, Stub};
+use crate::Fatal;
 use crate::piece::{self, CHECKSUM_BYTES};
 
 const READ_BYTES: usize = 1 << 20;
@@ -21,13 +26,14 @@ pub enum Found<'a> {
     Stub(Stub),
 }
 
-/// Hands `take` each chunk in turn. `read` gives fewer bytes only where the file ends.
+/// Hands `take` each chunk from `at` on, and where it lies. `read` gives fewer bytes only where the file ends.
 pub fn scan<E>(
     partition: PartitionId,
+    mut at: u64,
     read: impl Fn(u64, usize) -> Result<Vec<u8>, E>,
-    mut take: impl FnMut(Found<'_>) -> Result<(), E>,
+    mut take: impl FnMut(Range<u64>, Found<'_>) -> Result<(), E>,
 ) -> Result<(), E> {
-    let (mut at, mut window_at, mut window) = (0, 0, read(0, READ_BYTES)?);
+    let (mut window_at, mut window) = (at, read(at, READ_BYTES)?);
     loop {
         if window.len() == READ_BYTES && at + HEAD_BYTES as u64 > window_at + READ_BYTES as u64 {
             (window_at, window) = (at, read(at, READ_BYTES)?);
@@ -38,6 +44,7 @@ pub fn scan<E>(
         if head.starts_with(&ZEROS) {
             at += (head.iter().take_while(|byte| **byte == 0).count() - ZEROS.len()) as u64 + 1;
         } else if let Some((index, index_bytes)) = index_at(head, partition.seed(at)) {
+            let start = at;
             at += index_bytes as u64;
             let bytes = index.bytes(0..index.buckets.len()) as usize;
             let rest = read(at, bytes + HEAD_BYTES)?;
@@ -48,14 +55,31 @@ pub fn scan<E>(
                     .extend(index.records(&partition, at, bucket..bucket + 1, piece).into_iter().flatten());
                 at += u64::from(*size);
             }
-            take(Found::Records(by_offset(records)))?;
             at += table_bytes(left, partition.seed(at)).unwrap_or(0) as u64;
+            take(start..at, Found::Records(by_offset(records)))?;
         } else {
             let stub = Stub::parse(&partition, Region { at, bytes: u32::MAX, checksum: 0 }, head);
-            stub.map_or(Ok(()), |stub| take(Found::Stub(stub)))?;
+            stub.map_or(Ok(()), |stub| take(at..at + u64::from(STUB_BYTES), Found::Stub(stub)))?;
             at += 1;
         }
     }
+}
+
+/// The records that are left of a damaged chunk, in order. The blocks need not be those that it was made of.
+pub fn intact_blocks(file: &SegmentFile, Chunk { region, .. }: &Chunk) -> Result<Vec<Bytes>, Fatal> {
+    if let Some(stub) = Stub::read(file, *region, Effort::Recover)? {
+        let (entries, _) = stub.remaining_entries(&*file.disk)?;
+        return Ok(entries.into_iter().flatten().map(|entry| entry.block).collect());
+    }
+    let mut blocks = Vec::new();
+    let read = |at, bytes: usize| file.read(at, bytes.min(region.end().saturating_sub(at) as usize));
+    scan(file.partition, region.at, read, |_, found| {
+        if let Found::Records(records) = found {
+            blocks.extend(records.iter().map(Stored::block));
+        }
+        Ok(())
+    })?;
+    Ok(blocks)
 }
 
 fn index_at(head: &[u8], seed: u64) -> Option<(Index, usize)> {

@@ -22,7 +22,7 @@ use crate::wal::Location;
 use crate::{Disk, Entry, Fatal, piece};
 
 /// A stub and its copies fill a page.
-const STUB_BYTES: u32 = 4096;
+pub(super) const STUB_BYTES: u32 = 4096;
 
 #[derive(Debug)]
 pub struct Stub {

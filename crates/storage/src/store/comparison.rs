@@ -11,7 +11,7 @@ use tidelog_protocol::{Block, Ending, LogId, LogPosition, Offset, PartitionId, m
 use super::setting_aside::last_shared_index;
 use super::{Event, Store};
 use crate::error::if_intact;
-use crate::segment::{Chunk, Footer, Part, SegmentFile};
+use crate::segment::{Chunk, Footer, Part, SegmentFile, intact_blocks};
 use crate::{Entry, Fatal, Lane};
 
 /// How one step of a comparison ended.
@@ -32,6 +32,8 @@ pub struct Comparison {
     committed: u64,
     /// What is left to compare of the log: its chunks, and the entries after them.
     ours: (Vec<Chunk>, Vec<Entry>),
+    /// Those entries only stand for what is left of a damaged chunk. They have no terms, and may be parts of blocks.
+    is_damaged: bool,
     has_forked: bool,
     footer: Option<Footer>,
 }
@@ -61,7 +63,8 @@ impl Store {
         }
         let (file, image) = (SegmentFile::open(&self.shared.disk, partition), content.image());
         let ours = (image.outline.chunks, image.entries);
-        Some(Box::new(Comparison { file, ending, committed, ours, has_forked: false, footer: None }))
+        let (is_damaged, has_forked, footer) = Default::default();
+        Some(Box::new(Comparison { file, ending, committed, ours, is_damaged, has_forked, footer }))
     }
 
     /// Takes a comparison one step on, with the answer to its last need if it had one. [`Event::Compared`] follows.
@@ -101,7 +104,12 @@ impl Comparison {
                     };
                     theirs = Some((number, entries));
                 }
-                if theirs.iter().flat_map(|(_, entries)| entries).any(|it| it.block == entry.block) {
+                let mut blocks = theirs.iter().flat_map(|(_, entries)| entries).map(|it| &it.block);
+                if self.is_damaged && blocks.clone().any(|it| contains(it, &entry.block)) {
+                    self.ours.1.clear();
+                    continue;
+                }
+                if blocks.any(|it| *it == entry.block) {
                     marks::reached("storage: a log was found in its partition's records");
                     return Ok(self.verdict(LogPosition { term: entry.term, index: entry.index }));
                 }
@@ -120,7 +128,7 @@ impl Comparison {
         Compared::Forked(shared)
     }
 
-    /// Goes back to the last committed entry that has records. A chunk that is damaged has none to save.
+    /// Goes back to the last committed entry that has records.
     fn last_block(&mut self) -> Result<Option<(Entry, Range<Offset>)>, Fatal> {
         let (chunks, entries) = &mut self.ours;
         loop {
@@ -133,10 +141,27 @@ impl Comparison {
                     None => _ = entries.pop(),
                 }
             } else if let Some(chunk) = chunks.pop() {
-                *entries = if_intact(chunk.recover_entries(&self.file))?.unwrap_or_default();
+                let intact = if_intact(chunk.recover_entries(&self.file))?;
+                self.is_damaged = intact.is_none();
+                let stand_in = |block| Entry { index: chunk.last_index, block, ..Entry::default() };
+                *entries = match intact {
+                    Some(entries) => entries,
+                    None => intact_blocks(&self.file, &chunk)?.into_iter().map(stand_in).collect(),
+                };
             } else {
                 return Ok(None);
             }
         }
     }
+}
+
+/// Whether a block has all the records of `part`, at the same offsets and time.
+fn contains(block: &[u8], part: &[u8]) -> bool {
+    let (Ok(block), Ok(part)) = (Block::parse(block), Block::parse(part)) else { return false };
+    let records =
+        block.iter().skip_while(|(offset, ..)| *offset < part.first_offset).take(part.count as usize);
+    block.saved_at == part.saved_at
+        && records
+            .map(|(offset, _, bytes)| (offset, bytes))
+            .eq(part.iter().map(|(offset, _, bytes)| (offset, bytes)))
 }

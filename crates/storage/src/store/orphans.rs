@@ -50,13 +50,13 @@ pub fn shared_files(disk: &dyn Disk) -> Result<BTreeSet<u64>, Fatal> {
     let all = BTreeSet::from_iter(files.iter().filter_map(number));
     for file in files.into_iter().filter(|_| !all.is_empty()) {
         let FileName::Orphan(Orphaned::Sealed | Orphaned::Segment, partition, _) = file else { continue };
-        let note = |found: Found<'_>| {
+        let note = |_, found: Found<'_>| {
             if let Found::Stub(stub) = found {
                 numbers.extend(stub.files());
             }
             Ok(())
         };
-        if let Err(error) = scan(PartitionId(partition), |at, bytes| disk.read(file, at, bytes), note) {
+        if let Err(error) = scan(PartitionId(partition), 0, |at, bytes| disk.read(file, at, bytes), note) {
             tracing::warn!(%error, "an orphan cannot be read, so all the shared files that there are now are kept");
             return Ok(all);
         }

@@ -8,8 +8,8 @@ use super::{Event, Store};
 use crate::content::{Content, Outline};
 use crate::error::if_intact;
 use crate::lines::append_lines;
-use crate::segment::{Chunk, Footer, SegmentFile};
-use crate::{Disk, Entry, Fatal, FileName, Lane, WriteError};
+use crate::segment::{Chunk, Footer, SegmentFile, intact_blocks};
+use crate::{Disk, Entry, Fatal, FileName, Lane, WriteError, dump};
 
 const READ_BYTES: usize = 1 << 20;
 
@@ -141,26 +141,49 @@ impl Remainder {
     fn write(self, file: &SegmentFile) -> Result<(), WriteError> {
         let (disk, name) = (&file.disk, FileName::SetAside(file.partition));
         // A log gives the same lines again after a crash. A sealed file's follow those that its log once gave.
-        let (chunks, tail, after_index, start) = match self {
-            Self::Log { chunks, tail, after_index } => (chunks, tail, after_index, 0),
-            Self::SealedFile(kept) => match if_intact(Footer::read(file))?.filter(|it| it.ending != kept) {
-                Some(footer) => (footer.chunks, Vec::new(), 0, disk.size(name)?),
-                None => return Ok(()),
-            },
-        };
-        let (mut at, mut records, mut damaged_chunks) = (start, 0, 0);
-        for entries in
-            chunks.iter().map(|chunk| if_intact(chunk.recover_entries(file))).chain([Ok(Some(tail))])
-        {
-            let (entries, mut lines) = (entries?, Vec::new());
-            damaged_chunks += u32::from(entries.is_none());
-            for entry in entries.iter().flatten().filter(|entry| entry.index > after_index) {
-                records += append_lines(file.partition, &entry.block, &mut lines);
-            }
+        let start = if let Self::SealedFile(_) = self { disk.size(name)? } else { 0 };
+        let (mut at, mut records, mut is_damaged) = (start, 0, false);
+        let mut add = |lines: &[u8]| {
             if !lines.is_empty() {
-                disk.write(name, at, &lines).or_else(|error| disk.resize(name, start).and(Err(error)))?;
+                disk.write(name, at, lines).or_else(|error| disk.resize(name, start).and(Err(error)))?;
                 at += lines.len() as u64;
             }
+            Ok::<_, WriteError>(())
+        };
+        // The file is about to be deleted, so damage must take with it no more than it has touched.
+        let (chunks, tail, after_index) = match self {
+            Self::Log { chunks, tail, after_index } => (chunks, tail, after_index),
+            Self::SealedFile(kept) => match if_intact(Footer::read(file))? {
+                Some(footer) if footer.ending == kept => return Ok(()),
+                Some(footer) => (footer.chunks, Vec::new(), 0),
+                None => {
+                    let read = |beside, at, bytes| match beside {
+                        Some(FileName::Orphan(..)) => Ok(Vec::new()),
+                        _ => Ok(disk.read(beside.unwrap_or(file.name), at, bytes)?),
+                    };
+                    records = dump(file.partition, disk.size(file.name)?, read, &mut add)?.records;
+                    is_damaged = true;
+                    Default::default()
+                }
+            },
+        };
+        let later = |entries: Vec<Entry>| {
+            Vec::from_iter(entries.into_iter().filter(|it| it.index > after_index).map(|it| it.block))
+        };
+        let blocks_of = |chunk: &Chunk| match if_intact(chunk.recover_entries(file))? {
+            Some(entries) => Ok(later(entries)),
+            None => {
+                is_damaged = true;
+                intact_blocks(file, chunk)
+            }
+        };
+        for blocks in chunks.iter().map(blocks_of).chain([Ok(later(tail))]) {
+            let mut lines = Vec::new();
+            records += blocks?.iter().map(|it| append_lines(file.partition, it, &mut lines)).sum::<u64>();
+            add(&lines)?;
+        }
+        if is_damaged {
+            tracing::warn!(file = %file.name, "it is damaged, so only the records that are intact can be set aside");
         }
         if records > 0 {
             disk.resize(name, at)?;
@@ -168,7 +191,7 @@ impl Remainder {
             disk.sync_folder()?;
             marks::reached("storage: records set aside");
             tracing::warn!(
-                file = %name, records, damaged_chunks,
+                file = %name, records,
                 "records that may have been saved are left out of the log, and are kept in this file of the data \
                  folder. `tidelog produce --json` reads it, but that can double and reorder them"
             );

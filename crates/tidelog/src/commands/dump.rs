@@ -6,17 +6,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tidelog_protocol::PartitionId;
-use tidelog_server::{dump, records_by_footer};
+use tidelog_server::{Dumped, dump};
 
 use crate::output;
-
-/// Far more than any footer.
-const END_BYTES: usize = 16 << 20;
 
 #[derive(Debug, clap::Args)]
 #[command(
     after_help = "It prints lines that `tidelog produce --json` reads. They may be another cluster's, may be in the \
-    stream already, or at the end of a segment may never have been saved. So replaying them can double and reorder records."
+    stream already, or at the end of a segment may never have been saved. So replaying them can double and reorder records. \
+    It succeeds only if a footer shows that it has printed them all, and a segment has none."
 )]
 pub struct Args {
     /// An orphan-* file in a node's folder, or an object from the store's data/ under its own name
@@ -35,30 +33,42 @@ pub fn run(Args { files }: Args) -> Result<()> {
             let path = beside.map_or(file.clone(), |it| file.with_file_name(format!("{it}")));
             read(&path, at, bytes).with_context(|| format!("cannot read {}", path.display()))
         };
-        let dumped = dump(partition, read, |lines| Ok(io::stdout().write_all(lines)?))?;
+        let dumped = dump(partition, size, read, |lines| Ok(io::stdout().write_all(lines)?))?;
         output::note(format_args!("{name} has {}.", output::count(dumped.records, "record")));
-        if dumped.missing_records + dumped.missing_entries > 0 {
-            is_whole = false;
-            output::note(format_args!(
-                "It lacks {} between those, and {} that it had left in shared files.",
-                output::count(dumped.missing_records, "record"),
-                output::count(dumped.missing_entries, "block"),
-            ));
-        }
-        // Gaps do not show what is missing before the first record, or after the last.
-        let end = read(None, size.saturating_sub(END_BYTES as u64), END_BYTES)?;
         let is_segment = file.file_name().is_some_and(|it| it.to_string_lossy().contains("segment"));
-        let doubt = match records_by_footer(partition, &end) {
-            Some(records) if records > dumped.records => format!("It should have {records}."),
-            None if !is_segment => "Its end is damaged, or it has been cut short or renamed.".into(),
-            None if dumped.records == 0 && size > 0 => "It may be damaged, or have been renamed.".into(),
-            _ => continue,
-        };
-        is_whole = false;
-        output::note(format_args!("{doubt}"));
+        doubts(&dumped, is_segment).iter().for_each(|doubt| output::note(format_args!("{doubt}")));
+        is_whole &= dumped.is_whole();
     }
-    ensure!(is_whole, "some records are damaged or gone");
+    ensure!(is_whole, "these may not be all the records: keep the files, and look at other nodes' copies");
     Ok(())
+}
+
+/// Why the records may not be all.
+fn doubts(dumped: &Dumped, is_segment: bool) -> Vec<String> {
+    let mut doubts = Vec::new();
+    if dumped.lacks_start {
+        doubts.push("Its start is damaged.".into());
+    }
+    if dumped.missing_records + dumped.missing_entries > 0 {
+        doubts.push(format!(
+            "It lacks {} between its first and its last, and {} that it had left in shared files.",
+            output::count(dumped.missing_records, "record"),
+            output::count(dumped.missing_entries, "block"),
+        ));
+    }
+    match dumped.expected_records {
+        Some(records) if records > dumped.records => doubts.push(format!("It should have {records}.")),
+        Some(_) => {}
+        None if dumped.lacks_end || !is_segment => {
+            doubts.push("Its end is damaged, or it has been cut short or renamed.".into());
+        }
+        None => doubts.push(format!(
+            "A segment does not say where it ends. Any records from offset {} on were in the write-ahead log, or have \
+             been cut off.",
+            dumped.next
+        )),
+    }
+    doubts
 }
 
 /// The first number in the name, as in `orphan-segment-7.1` or `00000000000000000007-12`.

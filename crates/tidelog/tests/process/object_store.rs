@@ -253,6 +253,14 @@ fn dump_reads_an_object_that_no_cluster_serves() {
         std::fs::write(&copy, damaged).unwrap();
         tidelog(&format!("dump {}", copy.display())).fails(1, words);
     }
+
+    // Nor does a segment pass, even if nothing shows that it has been cut.
+    let name = original.file_name().unwrap().display();
+    let segment = cluster.folder().join(format!("orphan-segment-{name}"));
+    for (left, words) in [(&bytes[..bytes.len() / 2], "cut short"), (&[], "does not say where it ends")] {
+        std::fs::write(&segment, left).unwrap();
+        tidelog(&format!("dump {}", segment.display())).fails(1, words);
+    }
 }
 
 #[test]
