@@ -48,6 +48,8 @@ When a receipt is lost, the producer learns that its record is saved, but not wh
 - **Answer with the gap at the shard's present end.** Chosen. The writer's numbers still rise, which is what they are
   mostly used for. Reading *at* that number misses the record, and the guide says so.
 
+That was a wrong answer, and [has since been replaced](bugs/kinesis-named-the-wrong-record.md#no-number-is-guessed).
+
 ## What was seen
 
 boto3 and the AWS CLI passed the 21 tests on their first run, which proves less than it seems: the server and the tests

@@ -3,18 +3,44 @@
 **Found by** a review.
 
 **A sequence number.** When an ack is lost, the producer learns that a record is saved, but not where. The answer was then the shard's end, and `AT_SEQUENCE_NUMBER`
-skipped the record. The node now reads back from the end until it has found it. Test: `test_a_record_whose_ack_is_lost_gets_its_own_sequence_number`. It costs a short read after
-a failover. Records that are found so, and are alike in every byte, may be given each other's numbers.
+skipped the record. The first fix read back from the end until it had found it. Test: `test_a_record_whose_ack_is_lost_gets_its_own_sequence_number`.
+[Receipts have since replaced that read](#no-number-is-guessed).
 
 **The trim horizon.** Retention by size deleted one parent of a merge, and `AT_TRIM_HORIZON` then listed only the other. Both now go together. Test:
 `a_merges_parents_are_deleted_together`. It keeps one more partition for a while. Nor does a page in the object store end between them: `a_page_does_not_end_between_a_merges_parents`.
 
 **A second reader** found two more, which are now fixed. Each test was expected to fail until then.
 
-- A caller that may only write still got the shard's end. The node now asks the partition for the record's [receipt](kinesis-doubled-what-it-could-have-stopped.md#receipts), which needs only the right to write, and reads only if that fails.
+- A caller that may only write still got the shard's end. The node now asks the partition for the record's [receipt](kinesis-doubled-what-it-could-have-stopped.md#receipts), which needs only the right to write.
   Test: `test_a_caller_that_may_only_write_gets_its_own_sequence_number_when_an_ack_is_lost`.
 - The number that continues a subscription did not carry its `AT_TIMESTAMP`, so records from before that time were given too. Until a record has been given, it now has that in place of the partition. It is shorter, not longer, than
   other numbers, so that a consumer which compares them drops nothing. A node of release 0.2 refuses it. Test: `test_a_continued_subscription_keeps_a_time_that_is_yet_to_come`.
 
 That number first had the time only while it was yet to come. **A second reader** was given earlier records by a subscription that was still passing over them when the time came:
 `test_a_continued_subscription_keeps_a_time_that_has_come_before_it_has_caught_up`.
+
+## No number is guessed
+
+Two wrong answers were left. When the receipt could not be had, the node read the shard, and could take a record that was alike in every byte. When that failed too, it gave the shard's end.
+And it gave up on the receipt too soon: a question whose own ack was lost was not asked again.
+
+The read and the shard's end are both removed. The node asks for the receipt until it has an answer, for the 8 s that the two ways had between them. With none, the record is answered as saved,
+and its `SequenceNumber` is the word `unknown`, which `GetShardIterator` refuses. Tests: `a_record_that_cannot_be_found_is_answered_as_saved_and_with_no_number`, which was the one expected to fail,
+and `a_question_whose_own_ack_is_lost_is_asked_again`.
+
+**It costs** the number where the read would mostly have found it: after any lost ack below cluster version 3, or when the [receipt has gone](../../docs/kinesis.md#which-promises-it-cannot-carry).
+The word is outside the API's pattern for that field. SDKs pass it on, but an application that parses it as a number gets an error, for a record that is saved.
+
+**Rejected.**
+
+- *An error.* An SDK's retry is stored again just when the receipt has gone, and a failed entry of `PutRecords` comes back as a new call.
+- *No field, or an empty one.* The KPL takes that for a failure, and sends the record again.
+- *`0`.* It would pass for a number, below the writer's earlier ones.
+- *Reading, and taking only a sole match.* That needs a point which the record is known to be after. The lost ack may have said that an earlier attempt had stored it, anywhere in the lineage, and then the sole match is another's.
+  Below version 3 it could be sound, but each node would have to track every shard's end, for a state that an upgrade ends.
+- *Waiting longer.* The client's own timeout would have it send the record again.
+
+**The number cannot always be given.** The shard may go down for good between saying that a record is saved and saying where. Putting the place in every repeated ack would close that, but only from a table like that of the receipts, which must forget too.
+
+**On real nodes,** all 93,567 answers had the right number through 30 kills of the leader. In a build with receipts switched off, as below version 3, 4 of 5,467 said `unknown` through 6 kills.
+The rest were right, and boto3 sent none again. The KPL's rule was read in its source, and it has not been run against that word.

@@ -9,7 +9,7 @@ use tidelog_protocol::{HashRange, KeyHash, KinesisState, PartitionId, Stream};
 use crate::names::{HashKey, HashKeyRange, ShardId};
 
 #[derive(Clone, Copy)]
-pub(crate) struct Layout<'a>(&'a KinesisState);
+pub(crate) struct Layout<'a>(pub &'a KinesisState);
 
 impl<'a> Layout<'a> {
     pub fn of(stream: &'a Stream) -> Self {

@@ -1,88 +1,78 @@
 //! Finding the records whose acks were lost inside the cluster. They are known to be saved, but not where.
+//!
+//! Only a receipt can say. Reading the shard cannot, since another record may be alike in every byte.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidelog_client::{Outcome, Producer, Receipt, Write};
-use tidelog_protocol::{MAX_VALUE_BYTES, Offset, Page, PartitionId};
+use tidelog_client::{Outcome, Receipt, Write};
 
-use super::Context;
-use crate::error::Result;
-use crate::view::View;
+/// It outlasts a second failover. Added to the wait for the records, it is still within the SDKs' timeouts.
+const LONGEST_ASKING: Duration = Duration::from_secs(8);
 
-/// For each of the two ways. Added to the wait for the records, they are still within the SDKs' timeouts.
-const LONGEST_SEARCH: Duration = Duration::from_secs(4);
-const FIRST_STRETCH: u64 = 256;
-const READ_BYTES: usize = 128 << 10;
-
-/// A record's key and value.
-pub(super) type Content<'a> = (&'a [u8], &'a [u8]);
-
-/// Gives a place to each saved record that has none, if its partition still has its receipt.
-pub(super) async fn ask_for_offsets(writes: &[Write<'_>], outcomes: &mut [Outcome], producer: &Producer) {
-    let lost =
-        writes.iter().zip(outcomes).filter(|(_, it)| matches!(it, Outcome::Saved { offset: None, .. }));
-    let (questions, outcomes): (Vec<_>, Vec<_>) = lost
+/// Gives a place to each saved record that has none, if its partition still has its receipt and says so in time.
+/// No outcome becomes a failure, which would have the client store the record twice.
+pub(super) async fn ask_for_offsets<'a, Sent, Answer>(
+    writes: &[Write<'a>],
+    outcomes: &mut [Outcome],
+    mut send: impl FnMut(Vec<Write<'a>>) -> Sent,
+) where
+    Sent: Future<Output = Vec<Answer>>,
+    Answer: Future<Output = Outcome>,
+{
+    let mut lost: Vec<_> = (writes.iter().zip(outcomes))
+        .filter(|(_, outcome)| matches!(outcome, Outcome::Saved { offset: None, .. }))
         .filter_map(|(write, outcome)| {
             let Receipt::Keep(receipt) = write.receipt? else { return None };
             let question = Write { value: &[], receipt: Some(Receipt::Find(receipt)), ..*write };
-            Some((question.deadline(LONGEST_SEARCH), outcome))
+            Some((question.deadline(LONGEST_ASKING), outcome))
         })
-        .unzip();
+        .collect();
     let asking = async {
-        for (answer, outcome) in producer.send_all(&questions).await.into_iter().zip(outcomes) {
-            if let found @ Outcome::Saved { offset: Some(_), .. } = answer.await {
-                *outcome = found;
+        while !lost.is_empty() {
+            let answers = send(lost.iter().map(|(question, _)| *question).collect()).await;
+            for (answer, (question, outcome)) in answers.into_iter().zip(std::mem::take(&mut lost)) {
+                match answer.await {
+                    found @ Outcome::Saved { offset: Some(_), .. } => *outcome = found,
+                    // The question's own ack was lost.
+                    Outcome::Saved { offset: None, .. } => lost.push((question, outcome)),
+                    Outcome::Refused(_) | Outcome::Unknown(_) => {}
+                }
             }
         }
     };
-    if !questions.is_empty() {
-        _ = tokio::time::timeout(LONGEST_SEARCH, asking).await;
-    }
+    _ = tokio::time::timeout(LONGEST_ASKING, asking).await;
 }
 
-/// Gives an offset to each saved record that has none, if the caller may read the stream.
-pub(super) async fn find_offsets(contents: &[Content<'_>], outcomes: &mut [Outcome], context: &Context) {
-    let mut lost = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
-    for (content, outcome) in contents.iter().zip(outcomes) {
-        if let Outcome::Saved { partition, offset: offset @ None } = outcome {
-            lost.entry(*partition).or_default().entry(*content).or_default().push(offset);
-        }
-    }
-    let searches = async {
-        for (partition, wanted) in lost {
-            // To fail now would have the client store the record twice.
-            _ = search(partition, wanted, context).await;
-        }
-    };
-    _ = tokio::time::timeout(LONGEST_SEARCH, searches).await;
-}
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
 
-/// Reads back from the shard's end, in ever longer stretches. Of records that are alike, it takes the last.
-async fn search(
-    partition: PartitionId,
-    mut wanted: BTreeMap<Content<'_>, Vec<&mut Option<Offset>>>,
-    context: &Context,
-) -> Result<()> {
-    let mut shard = View::of(&context.session, context.stream()?, partition).await?;
-    let (mut end, mut stretch) = (shard.offsets.end, FIRST_STRETCH);
-    while end > shard.offsets.start && wanted.values().any(|places| !places.is_empty()) {
-        let start = end.saturating_sub(stretch).max(shard.offsets.start);
-        let (mut next, mut found) = (start, Vec::new());
-        while next < end {
-            let _room = context.session.answers.reserve(READ_BYTES + MAX_VALUE_BYTES).await?;
-            let pages = shard.read(next..end, READ_BYTES as u32).await?;
-            let read = pages.iter().flat_map(Page::iter).flatten().filter(|saved| saved.offset < end);
-            for saved in read {
-                let content = wanted.keys().find(|it| **it == (saved.record.key, saved.record.value));
-                found.extend(content.map(|content| (*content, saved.offset)));
-            }
-            next = pages.last().map_or(end, |page| page.next);
-        }
-        for (content, offset) in found.into_iter().rev() {
-            wanted.get_mut(&content).and_then(Vec::pop).into_iter().for_each(|place| *place = Some(offset));
-        }
-        (end, stretch) = (start, stretch.saturating_mul(2));
+    use tidelog_client::Reason;
+    use tidelog_protocol::{Offset, PartitionId};
+
+    use super::*;
+
+    fn saved(offset: Option<Offset>) -> Outcome {
+        Outcome::Saved { partition: PartitionId(1), offset }
     }
-    Ok(())
+
+    fn alike(receipt: u64) -> Write<'static> {
+        Write { receipt: Some(Receipt::Keep(receipt)), ..Write::new("van", "reading") }
+    }
+
+    #[tokio::test]
+    async fn a_question_whose_own_ack_is_lost_is_asked_again() {
+        let mut outcomes = [saved(None), saved(Some(6)), saved(None), saved(None)];
+        let gone = Outcome::Unknown(Reason::KeyMayHaveExpired);
+        let mut rounds =
+            [(vec![0, 2, 3], vec![saved(None), saved(Some(7)), gone]), (vec![0], vec![saved(Some(5))])]
+                .into_iter();
+        ask_for_offsets(&[0, 1, 2, 3].map(alike), &mut outcomes, |questions| {
+            let (asked, answers) = rounds.next().unwrap();
+            assert!(questions.iter().map(|it| it.receipt.unwrap()).eq(asked.into_iter().map(Receipt::Find)));
+            ready(answers.into_iter().map(ready).collect())
+        })
+        .await;
+        assert_eq!(outcomes, [Some(5), Some(6), Some(7), None].map(saved));
+    }
 }

@@ -3,11 +3,10 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use tidelog_client::{Outcome, Reason, Receipt, Write};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::wire::End;
-use tidelog_protocol::{HashFunction, MAX_VALUE_BYTES, PartitionId, Stream};
+use tidelog_protocol::{HashFunction, MAX_VALUE_BYTES, Stream};
 
 use super::{Context, placing};
 use crate::calls::{Call, CallId, SharedCall};
@@ -44,7 +43,21 @@ pub(crate) struct PutRecord {
 #[serde(rename_all = "PascalCase")]
 pub(super) struct Placed {
     shard_id: ShardId,
-    sequence_number: SequenceNumber,
+    #[serde(serialize_with = "number_or_unknown")]
+    sequence_number: Option<SequenceNumber>,
+}
+
+/// A record that is saved, and could not be found, gets a word. Any number would be wrong. An error would have it sent again,
+/// and so would an empty or missing field, which the KPL takes for a failure.
+#[expect(clippy::ref_option, reason = "serde passes a reference")]
+fn number_or_unknown<S: Serializer>(
+    number: &Option<SequenceNumber>,
+    serializer: S,
+) -> std::result::Result<S::Ok, S::Error> {
+    match number {
+        Some(number) => number.serialize(serializer),
+        None => serializer.serialize_str("unknown"),
+    }
 }
 
 impl PutRecord {
@@ -179,20 +192,10 @@ async fn store(
         *call = Call::default();
         (stream, outcomes) = send(sending, &mut call, &writer, context).await.map_err(doubted)?;
     }
-    if receipts.is_some() {
-        placing::ask_for_offsets(&sending.writes(&stream), &mut outcomes, &writer.producer).await;
-    }
-    let contents: Vec<_> = records.iter().map(|it| (it.key.as_bytes(), it.data)).collect();
-    placing::find_offsets(&contents, &mut outcomes, context).await;
-    let (mut results, mut bounds) = (Vec::new(), Vec::new());
-    for outcome in outcomes {
-        let number = sequence_number(outcome, &mut bounds, context).await.map_err(doubted);
-        results.push(
-            number
-                .map(|it| Placed { shard_id: Layout::of(&stream).shard(it.partition), sequence_number: it }),
-        );
-    }
-    Ok(results)
+    let producer = &writer.producer;
+    let ask = |questions: Vec<_>| async move { producer.send_all(&questions).await };
+    placing::ask_for_offsets(&sending.writes(&stream), &mut outcomes, ask).await;
+    Ok(outcomes.into_iter().map(|outcome| result_of(outcome, Layout::of(&stream)).map_err(doubted)).collect())
 }
 
 #[derive(Clone, Copy)]
@@ -258,14 +261,12 @@ fn check_hashes_with_md5(Stream { name, hash, .. }: &Stream) -> Result<()> {
     Kind::InvalidArgument.unless(*hash == HashFunction::Md5, &complaint)
 }
 
-async fn sequence_number(
-    outcome: Outcome,
-    bounds: &mut Vec<SequenceNumber>,
-    context: &Context,
-) -> Result<SequenceNumber> {
+fn result_of(outcome: Outcome, layout: Layout) -> Result<Placed> {
     match outcome {
-        Outcome::Saved { partition, offset: Some(offset) } => Ok(SequenceNumber::of(partition, offset)),
-        Outcome::Saved { partition, offset: None } => Ok(upper_bound(partition, bounds, context).await),
+        Outcome::Saved { partition, offset } => Ok(Placed {
+            shard_id: layout.shard(partition),
+            sequence_number: offset.map(|offset| SequenceNumber::of(partition, offset)),
+        }),
         Outcome::Refused(Reason::Cluster(refusal)) | Outcome::Unknown(Reason::Cluster(refusal)) => {
             Err((*refusal).into())
         }
@@ -276,43 +277,17 @@ async fn sequence_number(
     }
 }
 
-/// For a record that is known to be saved, and could not be found. The shard's present end is
-/// above it and below all later records, so a writer still sees its numbers rise.
-async fn upper_bound(id: PartitionId, known: &mut Vec<SequenceNumber>, context: &Context) -> SequenceNumber {
-    if let Some(bound) = known.iter().find(|bound| bound.partition == id) {
-        return *bound;
-    }
-    let end = match context.session.admin.end_of(id).await {
-        Ok(End::Open(end)) => end,
-        Ok(End::Sealed(succession)) => succession.end,
-        // To fail now would have the client store the record twice.
-        Err(_) => 0,
-    };
-    known.push(SequenceNumber::before(id, end));
-    SequenceNumber::before(id, end)
-}
-
 #[cfg(test)]
 mod tests {
-    use tidelog_client::Client;
+    use tidelog_protocol::{KinesisState, PartitionId};
 
     use super::*;
-    use crate::room::NodeRoom;
-    use crate::session::Session;
 
-    /// The record is at 5. Its ack is lost, neither search has found it, and the shard ends at 9 by now.
-    #[tokio::test]
-    #[should_panic(expected = "the number is not the record's")]
-    async fn known_issue_a_record_that_cannot_be_found_is_answered_with_the_shards_end() {
-        let session = Session::new(Client::new("127.0.0.1:1").unwrap(), &[0; 3].map(NodeRoom::within));
-        let context =
-            Context::new(session.into(), serde_json::from_str("{}").unwrap(), "", (None, 1, true), false);
-        let partition = PartitionId(1);
-        let mut ends = vec![SequenceNumber::before(partition, 9)];
-        if let Ok(number) =
-            sequence_number(Outcome::Saved { partition, offset: None }, &mut ends, &context).await
-        {
-            assert_eq!(number, SequenceNumber::of(partition, 5), "the number is not the record's");
-        }
+    #[test]
+    fn a_record_that_cannot_be_found_is_answered_as_saved_and_with_no_number() {
+        let lost = Outcome::Saved { partition: PartitionId(1), offset: None };
+        let placed = result_of(lost, Layout(&KinesisState::default())).unwrap();
+        let answer = serde_json::to_value(placed).unwrap();
+        assert_eq!(answer["SequenceNumber"], "unknown");
     }
 }
