@@ -71,6 +71,7 @@ Seed 5001244 fails on `72537a56`, with a failover of over five seconds. One of t
 
 Two more failed on `12c4ca50`, and pass now. In 30521 replicas shared a zone for good, since [a mended node stayed in quarantine](bugs/a-mended-node-stayed-in-quarantine.md).
 In 32342 [a key was refused after a forced seal](bugs/a-key-was-refused-after-a-loss.md), of which part was the client's fault and part the check's.
+Seed 40326 failed on `719d6fe8`, and passes now: [a batch was doubled after 271 timeouts](bugs/a-batch-was-doubled-after-271-timeouts.md).
 
 ## How often each rare branch ran
 

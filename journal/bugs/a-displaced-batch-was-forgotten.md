@@ -22,7 +22,7 @@
 
 **Cost.** A row with displaced batches has one more number, at version 3. Each new leader counts refusals afresh.
 
-**What is left.** Sixteen lost refusals, each through a node that had not sent the batch before, still look like a producer whose batches are all alike. A node can say that it has for only 255 epochs:
+**What is left.** Sixteen lost refusals, each through a node that had not sent the batch before, still look like a producer whose batches are all alike. A node says that it has for 255 epochs after [the last timeout](a-batch-was-doubled-after-271-timeouts.md):
 `known_issue_a_batch_whose_refusals_were_all_lost_is_not_stored_again`.
 
 To remember an acknowledged batch among several rivals can drop a record: `known_issue_a_batch_just_like_an_acknowledged_one_is_stored_after_a_late_request`. That was kept. It takes all that the double took, which

@@ -101,10 +101,10 @@ impl Batch<'_> {
         Some((epoch, (self.first_seq >> 32) as u32))
     }
 
-    /// The same batch, saying so.
+    /// The same batch, saying so. Past 255 epochs it names a later one, so that its slot takes fewer batches for unheard.
     #[must_use]
     pub fn having_been(self, former: Sequence) -> Self {
-        let back = u8::try_from(Sequence::of(&self).epoch.saturating_sub(former.epoch)).unwrap_or(0);
+        let back = u8::try_from(Sequence::of(&self).epoch.saturating_sub(former.epoch)).unwrap_or(u8::MAX);
         let producer = ProducerId(self.producer.0 | u128::from(back) << Self::EPOCHS_BACK_AT);
         Self { producer, first_seq: self.first_seq | u64::from(former.first) << 32, ..self }
     }
@@ -222,4 +222,37 @@ pub struct Jump {
     pub from: u64,
     /// Where it went on.
     pub to: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Tag;
+    use crate::{PartitionId, StreamId};
+
+    #[test]
+    fn a_batch_says_that_it_was_sent_before_however_many_epochs_ago() {
+        let at = |epoch| Sequence { producer: 7, epoch, first: 0 };
+        let said = |epoch| {
+            let batch = Batch {
+                tag: Tag::default(),
+                producer: at(epoch).producer_id(),
+                stream: StreamId(1),
+                partition: PartitionId(1),
+                epoch: 0,
+                first_seq: 0,
+                unsettled: 0,
+                fresh: false,
+                for_slot: true,
+                follows_gaps: false,
+                claimed_in: None,
+                records: &[],
+            };
+            batch.having_been(Sequence { first: 9, ..at(1) }).sent_before_as()
+        };
+        assert_eq!(
+            [1, 2, 256, 257, 1000].map(said),
+            [None, Some((1, 9)), Some((1, 9)), Some((2, 9)), Some((745, 9))]
+        );
+    }
 }

@@ -15,6 +15,8 @@ use tidelog_protocol::{FastMap, Instant, codec};
 /// At least this long, and at most twice. Clients hear of a failure, or give its request up, within a minute.
 const LIFE: Duration = Duration::from_mins(5);
 const MAX_HOLES: usize = 1 << 16;
+/// A batch is doubted for this many epochs after it last had no answer. A producer whose batches are all alike then gets through.
+const EPOCHS_IN_DOUBT: u16 = 255;
 
 /// A slot, in whichever topic has a certain name. A producer does not know when a topic is made again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -46,6 +48,8 @@ struct Hole {
     failed_in: u64,
     /// If it may be stored: the checksum of its records with their times, and the first sequence that they had.
     doubt: Option<(u32, Sequence)>,
+    /// The last epoch in which they had no answer.
+    unanswered_in: u16,
 }
 
 impl Holes {
@@ -63,11 +67,13 @@ impl Holes {
             self.overflowed_in = Some(self.age);
         } else if !self.has_one_below(place, sequence) {
             let (key, sum) = ((place, sequence.producer), in_doubt.map(codec::checksum));
-            let before = self.firsts.get(&key).and_then(|hole| hole.doubt);
+            let hole = self.firsts.get(&key);
+            let before = hole.and_then(|hole| hole.doubt);
+            let unanswered_in = hole.filter(|_| sum.is_none()).map_or(sequence.epoch, |it| it.unanswered_in);
             let doubt = before
                 .filter(|(was, _)| sum.is_none_or(|sum| sum == *was))
                 .or(sum.map(|sum| (sum, sequence)));
-            self.firsts.insert(key, Hole { sequence, failed_in: self.age, doubt });
+            self.firsts.insert(key, Hole { sequence, failed_in: self.age, doubt, unanswered_in });
         }
     }
 
@@ -86,7 +92,8 @@ impl Holes {
 
     /// The sequence under which these very records had no answer, if this is their producer's first batch in a later epoch.
     pub fn former(&self, place: Place, sequence: Sequence, records: &[u8]) -> Option<Sequence> {
-        let (sum, former) = self.firsts.get(&(place, sequence.producer))?.doubt?;
+        let is_recent = |hole: &&Hole| sequence.epoch.saturating_sub(hole.unanswered_in) <= EPOCHS_IN_DOUBT;
+        let (sum, former) = self.firsts.get(&(place, sequence.producer)).filter(is_recent)?.doubt?;
         (former.epoch < sequence.epoch && sequence.first == 0 && sum == codec::checksum(records))
             .then_some(former)
     }
@@ -103,6 +110,14 @@ mod tests {
 
     fn at(epoch: u16, first: u32) -> Sequence {
         Sequence { producer: 7, epoch, first }
+    }
+
+    #[test]
+    fn a_batch_is_doubted_for_as_long_as_it_has_no_answer_and_not_for_ever_after() {
+        let (mut holes, place) = (Holes::default(), Place::new("readings", 3));
+        (0..=1000).for_each(|epoch| holes.on_failed(place, at(epoch, 0), Some(b"a")));
+        (1001..1255).for_each(|epoch| holes.on_failed(place, at(epoch, 0), None));
+        assert_eq!([1255, 1256].map(|epoch| holes.former(place, at(epoch, 0), b"a")), [Some(at(0, 0)), None]);
     }
 
     #[test]
