@@ -17,3 +17,23 @@ had accepted no loss of them. The rows of Kafka's producers and the lists of cla
 
 **What is left.** With a bad object and no holder up, the heir still goes on, since no command gives up a partition that has an object. If the object is put back, a resend is stored twice:
 `known_issue_an_heir_that_went_on_past_a_missing_object_stores_a_resend_again`.
+
+## A second reader
+
+The new test is as strict as the one that it replaced: the same losses, the same write and the same limit, counted from the operator's word. The tests below are in `scenarios/waiting_heirs.rs`, and each failed before its fix.
+
+| fault | fix | test |
+|---|---|---|
+| A leader that saw an empty store, as with a folder that is not mounted, took the object for missing. A resend was stored twice. | An object counts as bad only in a store that has this cluster's catalogue. | `an_heir_does_not_go_on_without_its_keys_because_its_leader_sees_an_empty_store` |
+| Once an heir had turned to a store that failed, it never asked a holder again. | It asks both until one answers. | `an_heir_turns_back_to_a_holder_that_returns_while_the_store_fails` |
+| Once it had found an object bad, it never read it again. Beside a holder that lacked the file, it waited for ever. | The same. It goes on without a table only just after a read has failed. | `an_heir_reads_an_object_that_is_put_back_if_the_holder_lacks_its_file` |
+| `status` took any heir without records to be waiting. So it said to give up an ancestor whose holder was only restarting, which would have lost its records for nothing. | A leader that has waited for 2 s lists the heir among what it lacks. The report's format is the same. | `status_does_not_say_to_give_up_an_ancestor_whose_keys_an_idle_heir_has` |
+| It did not name an heir that waited for the store. | It names every heir that waits. | `status_names_an_heir_that_waits_for_the_store` |
+
+Where every holder is up and lacks the file, `status` now says to stop one first. These held: a forced seal of an heir that was still waiting, an ancestor that expires, and a slow holder beside a missing object.
+Mixed builds cannot meet an heir, which needs version 3.
+
+**Cost.** A leader that sees another store now waits, until that is mended or it is stopped.
+
+**Also left.** No command gives up an ancestor in a page that is lost, so its heir waits until the page is put back or expires: `known_issue_an_heir_goes_on_once_an_ancestor_in_a_lost_page_is_given_up`.
+An object from before version 3 has no table: `known_issue_an_heir_whose_ancestor_has_an_object_of_the_last_release_stores_a_resend_again`.

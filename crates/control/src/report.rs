@@ -52,7 +52,7 @@ pub struct Report {
     pub capacity: Capacity,
     /// The open partitions that it leads.
     pub led: Vec<PartitionReport>,
-    /// Sealed files that it should hold and does not, or has damaged.
+    /// Sealed files that it should hold and does not, or has damaged. Then the heirs that it leads and that lack their tables.
     pub lacking: Vec<PartitionId>,
     /// How many such files there are, listed or not.
     pub lacking_count: usize,

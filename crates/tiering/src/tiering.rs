@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidelog_control::{Archival, Attempt, Change, Map, MapPage, Object};
 use tidelog_protocol::wire::{Bootstrap, Call, Commits, Refusal, Response, Restored, StorePlan};
-use tidelog_protocol::{HashRange, Instant, NodeId, Now, Page, PartitionId};
+use tidelog_protocol::{ClusterId, HashRange, Instant, NodeId, Now, Page, PartitionId};
 use tidelog_storage::{Part, Store};
 
 use crate::bad_objects::{BadObjects, Failed, MAX_BAD_OBJECTS};
@@ -158,13 +158,20 @@ impl Tiering {
         self.reads.ask(ticket, stored, ask);
     }
 
-    /// Fetches a partition's key table. [`Event::Keys`] answers.
-    pub fn fetch_keys(&mut self, ticket: u64, stored: Stored, url: &str) {
+    /// Fetches a partition's key table. [`Event::Keys`] answers. It calls the object bad only in a store that is `cluster`'s.
+    pub fn fetch_keys(&mut self, ticket: u64, stored: Stored, url: &str, cluster: ClusterId) {
         let fetch = async move |bucket: Arc<dyn Bucket>| {
             let (source, mut keys) = (Source::open(&*bucket, stored, 0).await?, Vec::new());
             source.read_keys(&*bucket, |run| keys.extend_from_slice(run)).await.map(|()| keys)
         };
-        self.jobs.spawn(async move |bucket| Outcome::Keys(ticket, fetch(bucket).await)).aim_at(url);
+        let job = async move |bucket: Arc<dyn Bucket>| match fetch(bucket.clone()).await {
+            Err(error) if error.bad_object().is_some() => match claim::probe(&*bucket, cluster).await {
+                Ok(()) => Err(error),
+                Err(error) => Err(Error::Failed(error.to_string())),
+            },
+            keys => keys,
+        };
+        self.jobs.spawn(async move |bucket| Outcome::Keys(ticket, job(bucket).await)).aim_at(url);
     }
 
     /// Fetches some of an object's bytes, unchecked. [`Event::Part`] answers.

@@ -89,24 +89,31 @@ fn assess_sealed(survey: &Survey, sealed: &Partition) -> Result<Vec<Risk>, Refus
     Ok(vec![Risk { partition: id, range: sealed.range, lost, survivors: Vec::new(), reported }])
 }
 
-/// The heirs that have no records yet, and need the tables of an ancestor that nobody can give them.
+/// The heirs whose leaders say that they are waiting for an ancestor's tables, and what would end each wait.
 pub(super) fn waiting_heirs(survey: &Survey) -> Vec<String> {
     let (&Survey { now, map, liveness, .. }, mut problems) = (survey, Vec::new());
-    let is_empty = |it: &Partition| survey.loads.get(it.id).is_none_or(|load| load.next_offset <= it.start);
-    let is_out_of_reach = |it: &Partition| {
-        let mut heard = it.replicas.iter().filter_map(|node| liveness.latest(now, map, *node));
-        heard.all(|heard| heard.report.lacking.contains(&it.id))
+    let who_lacks = |it: &Partition| {
+        let heard = it.replicas.iter().filter_map(|node| liveness.latest(now, map, *node));
+        heard.map(|heard| heard.report.lacking.contains(&it.id)).collect::<Vec<_>>()
     };
-    for heir in map.all_open().map(|it| &it.partition).filter(|it| map.is_heir(it) && is_empty(it)) {
-        let name = map.stream(heir.stream).map_or("", |it| &it.name);
-        let ancestors = map.testators(heir, &mut BTreeMap::new()).unwrap_or_default();
-        for (Partition { id, .. }, _) in
-            ancestors.iter().filter(|it| it.1.is_none() && is_out_of_reach(&it.0))
-        {
+    let is_waiting = |it: &&Partition| map.is_heir(it) && who_lacks(it).contains(&true);
+    for heir in map.all_open().map(|it| &it.partition).filter(is_waiting) {
+        let (name, before) = (map.stream(heir.stream).map_or("", |it| &it.name), problems.len());
+        let wait = format!("partition {} of `{name}` takes no writes until it has read the keys of", heir.id);
+        for (ancestor, object) in map.testators(heir, &mut BTreeMap::new()).unwrap_or_default() {
+            let (id, lacks) = (ancestor.id, who_lacks(&ancestor));
+            if object.is_none() && !lacks.contains(&false) {
+                let are_all_up = lacks.len() == ancestor.replicas.len();
+                let first = if are_all_up { "stop one of its holders and " } else { "" };
+                problems.push(format!(
+                    "{wait} partition {id}, which no node that is up has. Start a node that has it, or {first}give it up \
+                     with `tidelog partition force-seal {name} {id}`"
+                ));
+            }
+        }
+        if problems.len() == before {
             problems.push(format!(
-                "partition {} of `{name}` takes no writes until it has read the keys of partition {id}, which no node that is up \
-                 has. Start a node that has it, or give it up with `tidelog partition force-seal {name} {id}`",
-                heir.id
+                "{wait} an earlier one, which neither a node nor the object store has given it"
             ));
         }
     }

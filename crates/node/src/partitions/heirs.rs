@@ -19,7 +19,7 @@ use super::Partitions;
 use crate::context::Context;
 use crate::message::PeerMessage;
 
-/// How long an heir waits for holders before it turns to the store, and for an object before it takes that to be bad.
+/// How long an heir waits for holders before it asks the store too, and for an object before it takes that to be bad.
 const PATIENCE: Duration = Duration::from_secs(2);
 const MAX_READING: usize = 256;
 
@@ -50,14 +50,15 @@ struct Gathering {
     tables: BTreeMap<PartitionId, Bytes>,
     /// What is being asked for, and all that comes before it.
     wanted: Option<(TablePart, Vec<u8>)>,
-    /// That of the request to the object store, while there is one.
-    ticket: Option<u64>,
-    /// The ancestor whose object has been found missing or damaged.
+    /// The ticket of the request to the object store, while there is one, and whose table that is for.
+    fetching: Option<(u64, PartitionId)>,
+    /// The ancestor whose object has just been found missing or damaged.
     bad_object: Option<PartitionId>,
     /// The holder that gave the last piece.
     giver: Option<NodeId>,
     tries: u32,
     ask_at: Instant,
+    fetch_at: Instant,
     advanced_at: Instant,
 }
 
@@ -66,12 +67,21 @@ impl Heirs {
         self.led.values().map(|it| it.ask_at).min().unwrap_or(Instant::NEVER)
     }
 
+    /// Those that have been given nothing for a while.
+    pub fn waiting(&self, now: Instant) -> impl Iterator<Item = PartitionId> {
+        self.led.iter().filter(move |(_, it)| it.is_stuck(now)).map(|(id, _)| *id)
+    }
+
     pub fn begin(&mut self, now: Instant, heir: PartitionId) {
         self.led.entry(heir).or_insert_with(|| Gathering { advanced_at: now, ..Gathering::default() });
     }
 }
 
 impl Gathering {
+    fn is_stuck(&self, now: Instant) -> bool {
+        now - self.advanced_at >= PATIENCE
+    }
+
     fn on_bytes(&mut self, now: Instant, bytes: &[u8], next: Option<usize>) {
         let Some((part, mut table)) = self.wanted.take() else { return };
         table.extend_from_slice(bytes);
@@ -123,28 +133,29 @@ impl Gathering {
             object,
             digest: it.digest,
         });
-        let waited = now - self.advanced_at;
-        let is_bad = stored.is_some() && self.bad_object == Some(ancestor.id);
-        match stored.zip(map.store_url()).filter(|_| !is_bad) {
-            Some((stored, url)) if holders.is_empty() || waited >= PATIENCE => {
-                *last_ticket += 1;
-                (self.wanted, self.ticket, self.ask_at) =
-                    (Some((first, Vec::new())), Some(*last_ticket), Instant::NEVER);
-                cx.tiering.fetch_keys(*last_ticket, stored, url);
-            }
-            // No command gives up a partition that has an object, so this wait could have no end.
-            _ if ancestor.replicas.is_empty() || is_bad && holders.is_empty() => self.give_up(now),
-            // All are asked for the first piece, since most of them may be dead or lack the file.
-            _ => {
-                let asked = holders.iter().cycle().skip(self.tries as usize % holders.len().max(1));
-                let asked = self.giver.filter(|_| self.tries == 0).into_iter().chain(asked.copied());
-                let count = if self.giver.is_some() { 1 } else { holders.len() };
-                asked
-                    .take(count)
-                    .for_each(|node| cx.peers.post(node, PeerMessage::Tables(TableMessage::Want(part))));
-                self.tries += 1;
-            }
+        let is_bad = self.bad_object.take() == Some(ancestor.id) && stored.is_some();
+        let source = stored.zip(map.store_url()).zip(map.bootstrap());
+        // No command gives up a partition that has an object, so the wait for a bad one could have no end.
+        if source.is_none() && ancestor.replicas.is_empty() || is_bad && holders.is_empty() {
+            self.give_up(now);
+            return None;
         }
+        // The holders are still asked meanwhile, since either may be the first to come back.
+        if let Some(((stored, url), bootstrap)) = source
+            && (holders.is_empty() || self.is_stuck(now))
+            && self.fetching.is_none()
+            && self.fetch_at <= now
+        {
+            *last_ticket += 1;
+            self.fetching = Some((*last_ticket, ancestor.id));
+            cx.tiering.fetch_keys(*last_ticket, stored, url, bootstrap.cluster);
+        }
+        // All are asked for the first piece, since most of them may be dead or lack the file.
+        let asked = holders.iter().cycle().skip(self.tries as usize % holders.len().max(1));
+        let asked = self.giver.filter(|_| self.tries == 0).into_iter().chain(asked.copied());
+        let count = if self.giver.is_some() { 1 } else { holders.len() };
+        asked.take(count).for_each(|node| cx.peers.post(node, PeerMessage::Tables(TableMessage::Want(part))));
+        self.tries += 1;
         None
     }
 }
@@ -174,9 +185,7 @@ impl Partitions {
                 }
             }
             TableMessage::Give(part, bytes, next) => {
-                let is_wanted = |it: &&mut Gathering| {
-                    it.ticket.is_none() && it.wanted.as_ref().is_some_and(|it| it.0 == part)
-                };
+                let is_wanted = |it: &&mut Gathering| it.wanted.as_ref().is_some_and(|it| it.0 == part);
                 if let Some(gathering) = self.heirs.led.get_mut(&part.heir).filter(is_wanted) {
                     gathering.on_bytes(cx.now.instant, &bytes, next);
                     gathering.giver = next.and(Some(from));
@@ -198,17 +207,23 @@ impl Partitions {
 
     /// The object store has given a whole table, or has failed to.
     pub fn on_keys_fetched(&mut self, now: Instant, ticket: u64, keys: Result<Vec<u8>, Error>) {
-        let Some(gathering) = self.heirs.led.values_mut().find(|it| it.ticket == Some(ticket)) else {
+        let fetched = |it: &mut Gathering| it.fetching.take_if(|it| it.0 == ticket);
+        let mut gatherings = self.heirs.led.values_mut();
+        let Some(((_, ancestor), gathering)) = gatherings.find_map(|it| Some((fetched(it)?, it))) else {
             return;
         };
-        gathering.ticket = None;
         match keys {
-            Ok(keys) => gathering.on_bytes(now, &keys, None),
-            Err(error) if error.bad_object().is_some() && now - gathering.advanced_at >= PATIENCE => {
-                gathering.bad_object = gathering.wanted.as_ref().map(|(part, _)| part.ancestor);
-                gathering.ask_at = now;
+            Ok(keys) => {
+                gathering.tables.insert(ancestor, keys.into());
+                (gathering.giver, gathering.tries) = (None, 0);
+                (gathering.ask_at, gathering.advanced_at) = (now, now);
             }
-            Err(_) => gathering.ask_at = now + RETRY * 4,
+            Err(error) => {
+                gathering.fetch_at = now + RETRY * 4;
+                gathering.ask_at = gathering.fetch_at;
+                let is_bad = error.bad_object().is_some() && gathering.is_stuck(now);
+                gathering.bad_object = is_bad.then_some(ancestor);
+            }
         }
     }
 }

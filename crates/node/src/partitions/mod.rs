@@ -212,6 +212,11 @@ impl Partitions {
         (led.collect(), self.commit_waits.take_for_report())
     }
 
+    /// The heirs that it leads, and that have waited for a while for their ancestors' tables.
+    pub fn waiting_heirs(&self, now: Instant) -> impl Iterator<Item = PartitionId> {
+        self.heirs.waiting(now)
+    }
+
     /// The partitions whose records this node should hold and does not. The controller takes any other to be safe here,
     /// and may let another holder delete it.
     pub fn lacking(&self) -> impl Iterator<Item = PartitionId> {

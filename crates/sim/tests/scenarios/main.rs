@@ -70,6 +70,7 @@ mod thin_links;
 mod topics;
 mod upgrades;
 mod votes_and_zones;
+mod waiting_heirs;
 mod witnesses;
 mod writes;
 mod zones;

@@ -1,0 +1,239 @@
+//! An heir's wait for its ancestor's tables has an end: a holder, the object, an operator's word, or retention.
+
+use std::cell::RefCell;
+
+use tidelog_protocol::wire::AdminChange;
+use tidelog_protocol::{PartitionId, Versions};
+use tidelog_sim::Damage;
+use tidelog_storage::FileName;
+
+use crate::heirs::{expect_outcome, numbered};
+use crate::object_store::{archiving, expect_problem, until_released};
+use crate::script::*;
+
+fn without_a_store() -> Scenario {
+    Scenario::of(7, 1).with_stream(|it| it.replicas = 1).losing_records()
+}
+
+fn with_file_and_object() -> Scenario {
+    archiving(7, 1).with_stream(|it| (it.replicas, it.local_retention) = (1, secs(3600))).losing_records()
+}
+
+/// P1's child loses its only node, and is sealed by force just after `mishap`. Gives P1's holder.
+fn seal_the_child(s: &mut Stage, mishap: impl Fn(&mut Stage, usize)) -> usize {
+    s.save(numbered(0, 0));
+    let child = s.rolled(P1);
+    let ([holder], [lost], voters) = (s.members(P1), s.members(child), s.members::<3>(METADATA));
+    s.assume(holder != lost && !voters.contains(&holder));
+    s.wait(secs(2));
+    s.cut_power(lost);
+    s.wait(secs(14));
+    let alive = s.cast_one(s.nodes().filter(|node| ![holder, lost].contains(node)));
+    s.write_through(alive);
+    mishap(s, holder);
+    s.administer(AdminChange::ForceSeal(STREAM.into(), child));
+    holder
+}
+
+fn lose_the_file(s: &mut Stage, holder: usize) {
+    s.kill(holder);
+    s.damage(holder, Some(FileName::Sealed(P1)), Damage::Lose);
+    s.start(holder);
+    s.wait(secs(3));
+}
+
+#[test]
+fn an_heir_turns_back_to_a_holder_that_returns_while_the_store_fails() {
+    with_file_and_object().play(|s| {
+        let holder = seal_the_child(s, |s, holder| {
+            let name = s.object_of(P1);
+            s.fail_reads_of(name);
+            s.kill(holder);
+            s.wait(secs(3));
+        });
+        s.wait(secs(4));
+        s.start(holder);
+        s.wait(secs(3));
+        expect_outcome(s, numbered(0, 0), "repeat");
+        s.fail_reads_of(None);
+    });
+}
+
+#[test]
+fn an_heir_reads_an_object_that_is_put_back_if_the_holder_lacks_its_file() {
+    with_file_and_object().play(|s| {
+        let bytes = RefCell::new(None);
+        seal_the_child(s, |s, holder| {
+            let name = s.object_of(P1).unwrap();
+            bytes.replace(Some((s.replace_object(&name, None), name)));
+            lose_the_file(s, holder);
+        });
+        s.wait(secs(10));
+        let (bytes, name) = bytes.take().unwrap();
+        s.replace_object(&name, Some(bytes));
+        expect_outcome(s, numbered(0, 0), "repeat");
+    });
+}
+
+#[test]
+fn an_heir_goes_on_once_a_holder_that_lacks_its_file_is_stopped_and_the_file_given_up() {
+    without_a_store().play(|s| {
+        let holder = seal_the_child(s, lose_the_file);
+        expect_problem(s, "takes no writes until");
+        s.kill(holder);
+        s.wait(secs(14));
+        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        s.save(numbered(0, 1));
+    });
+}
+
+#[test]
+fn an_heir_goes_on_once_its_ancestor_has_expired() {
+    without_a_store().with_stream(|it| it.retention.age = Some(secs(40))).play(|s| {
+        seal_the_child(s, |s, holder| {
+            s.cut_power(holder);
+            s.wait(secs(3));
+        });
+        s.wait(secs(60));
+        s.save(numbered(0, 1));
+    });
+}
+
+#[test]
+fn an_heir_whose_ancestors_object_is_missing_reads_the_holders_file() {
+    with_file_and_object().play(|s| {
+        let (name, bytes) = (RefCell::default(), RefCell::default());
+        let holder = seal_the_child(s, |s, holder| {
+            name.replace(s.object_of(P1).unwrap());
+            bytes.replace(s.replace_object(&name.borrow(), None));
+            s.slow_disk(holder, secs(3));
+        });
+        s.wait(secs(6));
+        s.repair_disk(holder);
+        s.wait(secs(3));
+        expect_outcome(s, numbered(0, 0), "repeat");
+        s.replace_object(&name.take(), Some(bytes.take()));
+    });
+}
+
+/// To follow that advice would lose records, for a node that may only be restarting.
+#[test]
+fn status_does_not_say_to_give_up_an_ancestor_whose_keys_an_idle_heir_has() {
+    without_a_store().play(|s| {
+        let holder = seal_the_child(s, |_, _| {});
+        s.wait(secs(3));
+        expect_outcome(s, numbered(0, 0), "repeat");
+        s.kill(holder);
+        s.wait(secs(5));
+        let problem = s.problem().unwrap().unwrap_or_default();
+        s.expect(Promise::Recovery, !problem.contains("takes no writes"), problem);
+        s.start(holder);
+    });
+}
+
+fn with_only_an_object() -> Scenario {
+    archiving(7, 1).with_stream(|it| it.replicas = 1).losing_records()
+}
+
+#[test]
+fn status_names_an_heir_that_waits_for_the_store() {
+    with_only_an_object().play(|s| {
+        seal_the_child(s, |s, _| {
+            until_released(s, P1);
+            let name = s.object_of(P1);
+            s.fail_reads_of(name);
+        });
+        expect_problem(s, "takes no writes until");
+        s.fail_reads_of(None);
+        expect_outcome(s, numbered(0, 0), "repeat");
+    });
+}
+
+/// As when a folder is not mounted. The object is not missing from the cluster's store.
+#[test]
+fn an_heir_does_not_go_on_without_its_keys_because_its_leader_sees_an_empty_store() {
+    with_only_an_object().play(|s| {
+        seal_the_child(s, |s, _| {
+            until_released(s, P1);
+            s.nodes().for_each(|node| s.give_own_store(node, true));
+        });
+        s.wait(secs(5));
+        s.nodes().for_each(|node| s.share_store(node));
+        expect_outcome(s, numbered(0, 0), "repeat");
+    });
+}
+
+/// The first heir never had the keys, so the second needs the same ancestor.
+#[test]
+fn the_heir_of_an_heir_that_was_still_waiting_knows_a_resend() {
+    Scenario::of(9, 1).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
+        let holder = seal_the_child(s, |s, holder| {
+            s.kill(holder);
+            s.wait(secs(3));
+        });
+        let (heir, voters) = (PartitionId(3), s.members::<3>(METADATA));
+        let [node] = s.members(heir);
+        s.assume(!voters.contains(&node));
+        s.wait(secs(1));
+        s.cut_power(node);
+        s.wait(secs(14));
+        s.administer(AdminChange::ForceSeal(STREAM.into(), heir));
+        expect_problem(s, &format!("force-seal {STREAM} {P1}`"));
+        s.start(holder);
+        s.write_through(holder);
+        expect_outcome(s, numbered(0, 0), "repeat");
+        expect_outcome(s, numbered(0, 1), "stored");
+    });
+}
+
+/// P1's child is sealed by force while P1 is in a page that is missing. Gives that page.
+fn seal_without_a_page(s: &mut Stage) -> (String, Vec<u8>) {
+    s.save_everywhere();
+    let child = s.rolled(P1);
+    s.rolled(P2);
+    s.until("it is in a page", |world| world.map().page_of(P1).is_some());
+    let name = tidelog_tiering::Name::Page(s.map().page_of(P1).unwrap()).to_string();
+    let (bytes, [lost]) = (s.replace_object(&name, None), s.members(child));
+    let alive = s.cast_one(s.nodes().filter(|node| *node != lost));
+    s.write_through(alive);
+    s.cut_power(lost);
+    s.wait(secs(14));
+    s.administer(AdminChange::ForceSeal(STREAM.into(), child));
+    (name, bytes)
+}
+
+#[test]
+fn an_heir_waits_for_a_missing_page_until_it_is_put_back() {
+    archiving(7, 2).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
+        let (name, bytes) = seal_without_a_page(s);
+        expect_problem(s, "takes no writes until");
+        s.replace_object(&name, Some(bytes));
+        s.save_everywhere();
+    });
+}
+
+#[test]
+#[should_panic(expected = "the stream has no partition 1")]
+fn known_issue_an_heir_goes_on_once_an_ancestor_in_a_lost_page_is_given_up() {
+    archiving(7, 2).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
+        seal_without_a_page(s);
+        expect_problem(s, "takes no writes until");
+        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        s.save_everywhere();
+    });
+}
+
+#[test]
+#[should_panic(expected = "is stored, and not repeat")]
+fn known_issue_an_heir_whose_ancestor_has_an_object_of_the_last_release_stores_a_resend_again() {
+    let old = archiving(3, 1).with_nodes(|node| node.storage.versions = Versions::OF_THE_LAST_RELEASE);
+    old.losing_records().play(|s| {
+        s.save(numbered(0, 0));
+        s.rolled(P1);
+        until_released(s, P1);
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.restore_beside_with(3, |new| new.install(Versions::OF_THIS_BUILD));
+        s.write_through(0);
+        expect_outcome(s, numbered(0, 0), "repeat");
+    });
+}
