@@ -4,6 +4,25 @@
 The numbers are the checklist's. **Held** means only as far as that line is checked: the checklist says what is left out.
 Each run before f03cd7d had nine or ten scenarios at once on eight cores, which that fills, of a machine that was busy building. The programs after 0aab3ce were release builds without LTO.
 
+## 719d6fe8 and two more commits, seed 7020900
+
+The two were "Let a Kafka batch without an id wait for a busy leader as long as its client will" and "Have the holders of a late partition draw lots for its upload", as first written. No other later fix was in it.
+All 228 scenarios were run once, 12 at a time on 32 cores, and 226 passed. None failed its set-up. Their highest load averages were 17 to 113. The folders were in memory, but for 29 scenarios on syncs, restarts, power and damage.
+No check found a saved record lost, doubled or reordered, but for the losses that scenarios bring about. The checks let a Kafka producer without an id double and reorder at a fault.
+
+| verdict | promises |
+|---|---|
+| broken | 83, twice, for librdkafka without idempotence. Both are known issues |
+| not checked | 15 at its count. 15, 16 and 119 at their speeds |
+| held | all others. That includes the five scenarios that failed at 8544d946, but one pass on a quieter machine does not show them mended. The three floods took 72 to 89 s |
+
+| failed | promise | what was seen |
+|---|---|---|
+| `kafka-reset-connections` | 83 | The producer without an id waited 6.8 s after the last of 40 resets, at a load average of 78. None of its 3,783 records was lost or reordered. **Eight were stored twice,** as they may be after a lost answer. |
+| `safe-to-stop` | 83 | That producer waited 10.5 s after the last of nine restarts, at a load average of 23. Its last refused dial was in the 0.1 s for which that node was down. None of its 6,903 records was lost, doubled or reordered. **That is a little over the 10 s of the known issue,** which now says so. |
+
+The harness noted no lag in either record, and no other producer went 1.5 s without an answer. Both waits fit librdkafka's pause before it dials again, but its log does not show that pause.
+
 ## 6f53c2e5: the review's reproductions
 
 All 171 were run once, eight at a time on twelve cores of a busy machine, and 162 showed no bug. The log of each of the others was read.
