@@ -13,6 +13,16 @@ of 32 cores, release 0.2 and the fixes in turn, three times each. 054658f has th
 The wait is unchanged. The median cost is 2% worse, which is within the spread of either build. Nothing was tuned.
 Topics, object stores and large key tables have costs of their own, which this workload does not show.
 
+The same again, once most of the second batch was in. No run had an error.
+
+| | 0aab3ce | 23d386bb |
+|---|---|---|
+| reshard wait p99, ms | 36.9, 36.6, 36.6 | 37.1, 37.1, 37.6 |
+| records a server CPU-second | 29,000, 29,400, 29,800 | 29,000, 29,100, 27,600 |
+| disk bytes a saved byte | 5.94, 6.16, 6.06 | 6.06, 6.00, 6.08 |
+
+By the medians the wait is 0.5 ms longer, and a CPU-second saves 1% fewer records.
+
 ## Under faults and floods
 
 The same way, with the second batch of fixes. Every run met its workload's limits, and none lost, doubled or reordered a record.
