@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from confluent_kafka import Producer
+from confluent_kafka import KafkaException, Producer
 from nodes import Nodes
 from programs import Site, read, wait_for
 from test_answers import VANS, values, write_by_crc32
@@ -123,13 +123,22 @@ def test_a_lost_claim_is_not_honoured_before_its_node_has_heard_of_the_seal(site
     time.sleep(8)
 
     def force():
-        for producer in producers * 4:
-            producer.list_topics(topic, timeout=60)
-        with contextlib.suppress(subprocess.CalledProcessError):
+        with contextlib.suppress(subprocess.CalledProcessError, KafkaException):
+            # A command that gave up waiting may have sealed it.
+            if nodes.json("stream", "describe", topic)[0]["partitions"][0]["id"] != partition["id"]:
+                return True
+            for producer in producers * 4:
+                producer.list_topics(topic, timeout=60)
             return nodes.json("partition", "force-seal", topic, partition["id"], "--accept-loss")
 
+    def write_natively():
+        """Through a node that has yet to hear of the seal, a record's outcome is rightly unknown."""
+        outcomes = {it["outcome"] for it in nodes.json("produce", topic, input=lines_of(VANS))}
+        assert "refused" not in outcomes
+        return outcomes == {"saved"}
+
     wait_for(force, lambda: "it is not sealed")
-    nodes.produce(topic, [(van, "native") for van in VANS])
+    wait_for(write_natively, lambda: "they are not saved")
     for van in VANS:
         producers[0].produce(topic, "kafka", van, on_delivery=lambda it, _: errors.append(it and it.name()))
     assert producers[0].flush(120) == 0

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{HashRange, Partition, PartitionId, RangeMap, StreamId};
 
-use super::{Map, Object, Pages, Unloaded};
+use super::{Entry, Map, Object, Pages, Unloaded};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Heirs {
@@ -33,6 +33,19 @@ impl Map {
     /// Whether saved records may be missing between an heir and its ancestors.
     pub fn may_follow_a_loss(&self, heir: PartitionId) -> bool {
         !self.safeguards.heirs.lossless.contains(&heir)
+    }
+
+    /// Whether an heir's [testators](Self::testators) go back past a loss, since the heir of that loss has no records.
+    pub(super) fn inherits_a_loss(&self, heir: &Partition) -> bool {
+        heir.parents.iter().filter_map(|id| self.entry(*id)).any(|Entry { partition, .. }| {
+            match partition.ending {
+                Some(it) if self.is_heir(partition) => {
+                    it.offset == partition.start && self.may_follow_a_loss(partition.id)
+                }
+                Some(it) => it.position.index == 0 && self.inherits_a_loss(partition),
+                None => false,
+            }
+        })
     }
 
     /// Its stream's epoch when a partition opened.

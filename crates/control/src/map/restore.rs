@@ -73,10 +73,14 @@ impl Map {
             let mut ours = losses.iter().filter(|loss| Some(&loss.stream) == name);
             self.has_safeguards() && ours.all(|loss| loss.range.intersection(it.partition.range).is_none())
         };
+        let open = self.all_open().map(|it| &it.partition);
+        let after_older_losses: Vec<_> = open.filter(|it| self.inherits_a_loss(it)).map(|it| it.id).collect();
         self.safeguards.heirs.lossless =
             self.all_open().filter(is_lossless).map(|it| it.partition.id).collect();
         let heirs: Vec<_> = self.all_open().map(|it| it.partition.id).collect();
         heirs.into_iter().for_each(|heir| self.note_any_loss(heir));
+        // Those losses have been noted.
+        self.safeguards.heirs.lossless.retain(|heir| !after_older_losses.contains(heir));
         self.archive.unarchived.clear();
         self.partitions.values_mut().for_each(|it| it.is_archived = it.partition.ending.is_some());
         (self, losses)

@@ -40,7 +40,7 @@ impl TestCluster {
         });
     }
 
-    fn until_archived(&self) {
+    pub fn until_archived(&self) {
         self.until_every_sealed_partition("all are archived", |it| it["archived"] == true);
     }
 

@@ -7,7 +7,7 @@ use tidelog_client::{AppendError, Client, SlotBatch, SlotClaim, SlotWriter, Writ
 use tidelog_protocol::wire::{Bootstrap, ClaimStep, Request, Reshard};
 use tidelog_protocol::{KeyHash, PartitionId, Record, Stream, Timestamp, Version};
 
-use crate::support::{PATIENCE, TestCluster, eventually};
+use crate::support::{PATIENCE, TestCluster, eventually, tidelog};
 
 /// Two slots, in a partition each.
 struct Topic {
@@ -280,6 +280,33 @@ async fn a_stray_is_refused_if_a_forced_seal_has_lost_its_claim() {
     let put = async |batch| topic.writer.append(&topic.stream, batch, None, PATIENCE).await;
     assert_eq!(put(batch).await, Err(AppendError::Unclaimed), "a key is in two slots");
     assert_eq!(put(topic.claimed_batch(&new).await).await, Ok(0));
+}
+
+/// The seal's heir has no records, so the restore's reads the tables from before the seal too.
+#[tokio::test]
+async fn a_claim_that_a_forced_seal_has_lost_is_gathered_after_a_restore_that_loses_nothing() {
+    let (mut old, mut new) = (TestCluster::running(3), TestCluster::planned(1));
+    let url = format!("file://{}", old.folder().join("store").display());
+    old.tidelog(&format!("init --object-store {url}")).succeeds();
+    let topic = Topic::on(&old).await;
+    let [theirs, ours] = topic.vans();
+    assert!(topic.takes_native(&ours).await);
+    old.reshard(&format!("roll s {}", old.open()[0]["id"]));
+    old.until_archived();
+    assert_eq!(
+        topic.writer.append(&topic.stream, topic.claimed_batch(&theirs).await, None, PATIENCE).await,
+        Ok(0)
+    );
+    lose_slot_0(&mut old);
+    old.until_archived();
+    old.expect_healthy();
+    old.kill_all().unwrap();
+    old.nodes().iter().for_each(|node| drop(tidelog(&format!("salvage {}", node.dir.display())).succeeds()));
+
+    new.up_with(&["--restore".into(), url]).unwrap();
+    let topic = Topic::of(&new).await;
+    assert!(!topic.takes_native(&theirs).await, "a key is in two slots");
+    assert!(topic.takes_native(&ours).await);
 }
 
 /// One that is cut off can go on answering after a forced seal.
