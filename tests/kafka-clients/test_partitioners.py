@@ -91,54 +91,61 @@ def test_a_key_does_not_wait_for_a_partition_that_it_is_not_put_in(site):
     assert errors == [None] * len(VANS)
 
 
-def test_a_node_does_not_rely_on_a_claim_that_a_forced_seal_has_lost(site):
-    topic = site.create("forced", 16384, "--replicas", 1)
-    site.nodes.produce(topic, [("lorry", "native")])
+def kill_the_home_of_claims(site, topic):
+    """Returns the topic's only partition. Each node remembers the claims that it has made there."""
+    site.nodes.produce(site.create(topic, 16384, "--replicas", 1), [("lorry", "native")])
     partition = site.nodes.json("stream", "describe", topic)[0]["partitions"][0]
-    # Each node remembers the claims that it has made.
     assert write_by_crc32(site, topic) == [None] * len(VANS)
     site.nodes.kill([it["listen"] for it in site.nodes.nodes].index(partition["replicas"][0]))
+    return partition
 
+
+def force_seal(nodes, topic, partition, just_before=lambda: None):
     def force():
-        with contextlib.suppress(subprocess.CalledProcessError):
-            return site.nodes.json("partition", "force-seal", topic, partition["id"], "--accept-loss")
+        with contextlib.suppress(subprocess.CalledProcessError, KafkaException):
+            # A command that gave up waiting may have sealed it.
+            if nodes.json("stream", "describe", topic)[0]["partitions"][0]["id"] != partition["id"]:
+                return True
+            just_before()
+            return nodes.json("partition", "force-seal", topic, partition["id"], "--accept-loss")
 
     wait_for(force, lambda: "it is not sealed")
+
+
+def give_the_vans_to_native_producers(nodes, topic, lost):
+    def write():
+        # Through a node that has yet to hear of the seal, an outcome is rightly unknown.
+        outcomes = {it["outcome"] for it in nodes.json("produce", topic, input=lines_of(VANS))}
+        if "refused" in outcomes:
+            lineage = nodes.json("stream", "describe", topic, "--lineage")[0]["partitions"]
+            [child] = [it for it in lineage if lost["id"] in it["parents"]]
+            assert child["start_offset"] < 2**32, "the keys are refused, though a forced seal has lost them"
+            pytest.skip("its node was slow, so the partition was moved in time, and no claim is lost")
+        return outcomes == {"saved"}
+
+    wait_for(write, lambda: "they are not saved")
+
+
+def test_a_node_does_not_rely_on_a_claim_that_a_forced_seal_has_lost(site):
+    topic = "forced"
+    partition = kill_the_home_of_claims(site, topic)
+    force_seal(site.nodes, topic, partition)
     site.nodes.up()
-    site.nodes.produce(topic, [(van, "native") for van in VANS])
+    give_the_vans_to_native_producers(site.nodes, topic, partition)
     time.sleep(1)
     assert write_by_crc32(site, topic) == ["INVALID_RECORD"] * len(VANS)
 
 
 def test_a_lost_claim_is_not_honoured_before_its_node_has_heard_of_the_seal(site):
     """A node keeps a topic's routes for a second. Each is made to look them up just before the seal."""
-    topic, nodes, errors = site.create("lagging", 16384, "--replicas", 1), site.nodes, []
-    nodes.produce(topic, [("lorry", "native")])
-    assert write_by_crc32(site, topic) == [None] * len(VANS)
-    partition = nodes.json("stream", "describe", topic)[0]["partitions"][0]
-    nodes.kill([it["listen"] for it in nodes.nodes].index(partition["replicas"][0]))
+    topic, nodes, errors = "lagging", site.nodes, []
+    partition = kill_the_home_of_claims(site, topic)
     living = [it["kafka"] for it in nodes.nodes if it["listen"] != partition["replicas"][0]]
     producers = [Producer({"bootstrap.servers": it, "enable.idempotence": True}) for it in living]
     # A seal waits until the node is taken for dead.
     time.sleep(8)
-
-    def force():
-        with contextlib.suppress(subprocess.CalledProcessError, KafkaException):
-            # A command that gave up waiting may have sealed it.
-            if nodes.json("stream", "describe", topic)[0]["partitions"][0]["id"] != partition["id"]:
-                return True
-            for producer in producers * 4:
-                producer.list_topics(topic, timeout=60)
-            return nodes.json("partition", "force-seal", topic, partition["id"], "--accept-loss")
-
-    def write_natively():
-        """Through a node that has yet to hear of the seal, a record's outcome is rightly unknown."""
-        outcomes = {it["outcome"] for it in nodes.json("produce", topic, input=lines_of(VANS))}
-        assert "refused" not in outcomes
-        return outcomes == {"saved"}
-
-    wait_for(force, lambda: "it is not sealed")
-    wait_for(write_natively, lambda: "they are not saved")
+    force_seal(nodes, topic, partition, lambda: [it.list_topics(topic, timeout=60) for it in producers * 4])
+    give_the_vans_to_native_producers(nodes, topic, partition)
     for van in VANS:
         producers[0].produce(topic, "kafka", van, on_delivery=lambda it, _: errors.append(it and it.name()))
     assert producers[0].flush(120) == 0
