@@ -108,6 +108,19 @@ To name the granting partition of each key, as was first thought, needs a list i
 **Cost.** New formats in version 3: a batch, a signal, an entry and a slot. One more entry in each partition after a loss. A gateway that lags has all its batches with strays refused until it has heard, even if their claims were elsewhere,
 and that can reorder a producer without an id. A topic that has had no loss refuses nothing more. A program that uses `SlotWriter` itself, and dates nothing, is trusted as before.
 
+### A second reading
+
+A second reader went through it for splits and merges, changes of leader, snapshots, cut-off partitions, retries of saved batches, and version 2, and found no fault in the dating itself. That was by reading, not by runs.
+A restore raises every epoch by 2^40, so none goes back. A repeat is answered before its date is looked at. A gateway dates a batch only after a refusal that version 2 never gives, and only version 3's lines in the golden files changed.
+The changed test is as strict: the same steps, an exact error, and a new claim that must be honoured.
+
+**A key could still get two slots,** by an older hole. A forced seal loses a claim, its heir takes no record, and the cluster is then salvaged and restored with no loss. An heir with no records may lack some tables, so the restore's heir reads
+those from before the seal too. It was taken to follow no loss, so it believed them, gathered nothing, and gave the key to a native producer. Now such an heir [inherits the loss](../../crates/control/src/map/heirs.rs):
+`a_claim_that_a_forced_seal_has_lost_is_gathered_after_a_restore_that_loses_nothing`, which failed before. It costs that partition one gathering, and no format changed.
+
+**The two tests with librdkafka could fail with right code.** With six at once on a crowded core, three did. The home's node was found slow and its partition was moved, so no claim was lost, and native producers were rightly refused.
+They now skip in that case, which they tell from the lineage. They also send a native record again if its outcome is unknown, and wait until the killed node has let go of its port: one more starved run had found it in use. What they demand of the gateway is the same.
+
 ## The bound
 
 Strays used to share a list with the keys whose home they landed in, which is why 25,000 was the limit when librdkafka came first. They no longer do, and native producers now get into 64 slots after 55,000: `a_stray_takes_no_room_from_the_keys_whose_home_it_lands_in`.

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import socket
 import subprocess
 import time
 
@@ -91,12 +92,19 @@ def test_a_key_does_not_wait_for_a_partition_that_it_is_not_put_in(site):
     assert errors == [None] * len(VANS)
 
 
+def is_listening(address):
+    host, port = address.split(":")
+    with socket.socket() as caller:
+        return caller.connect_ex((host, int(port))) == 0
+
+
 def kill_the_home_of_claims(site, topic):
     """Returns the topic's only partition. Each node remembers the claims that it has made there."""
     site.nodes.produce(site.create(topic, 16384, "--replicas", 1), [("lorry", "native")])
     partition = site.nodes.json("stream", "describe", topic)[0]["partitions"][0]
     assert write_by_crc32(site, topic) == [None] * len(VANS)
     site.nodes.kill([it["listen"] for it in site.nodes.nodes].index(partition["replicas"][0]))
+    wait_for(lambda: not is_listening(partition["replicas"][0]), lambda: "it is still dying")
     return partition
 
 
