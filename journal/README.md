@@ -263,6 +263,9 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A backup that started first took the store](bugs/a-backup-that-started-first-took-the-store.md)
   - [Nothing read what was kept](bugs/nothing-read-what-was-kept.md)
   - [A part of a file passed for all of it](bugs/a-part-of-a-file-passed-for-all-of-it.md)
+  - [A stub took another partition's entries](bugs/a-stub-took-another-partitions-entries.md)
+  - [A damaged footer set the kept file aside](bugs/a-damaged-footer-set-the-kept-file-aside.md)
+  - [A salvage named a file that it had not written](bugs/a-salvage-named-a-file-that-it-had-not-written.md)
   - [Rot waited for a start](bugs/rot-waited-for-a-start.md)
   - [A release did not wait for its reread](bugs/a-release-did-not-wait-for-its-reread.md)
   - [A change of settings undid another](bugs/a-change-of-settings-undid-another.md)

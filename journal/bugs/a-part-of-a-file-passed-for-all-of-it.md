@@ -25,3 +25,8 @@ not help much, since even an undamaged segment lacks the records that were still
 
 **Cost.** `dump` exits with 1 for an undamaged segment too. What is set aside of a damaged chunk, or of a file without its footer, may include records that the partition has kept.
 A chunk whose index is damaged still gives nothing, since only the index has its records' offsets.
+
+**A second reader** found that the fix had two faults of its own: it [set the kept file aside](a-damaged-footer-set-the-kept-file-aside.md) for a damaged footer, and took
+[what was not the chunk's](a-stub-took-another-partitions-entries.md) for a fork. Such a fork stops no node: it is logged, and records are set aside. Nothing in the scripts, the audit or the documents
+relies on `dump` succeeding for a segment. The replaced test is as strict: it has the same damage and two more kinds, and asserts the very condition that the command fails on.
+Its `!is_whole()` holds for every segment, so it is `lacks_start`, false before the damage and true after, that shows the loss to be noticed.

@@ -67,7 +67,7 @@ pub use health::{LONG_TURN, ReadBudget};
 pub use identity::DuplicateNode;
 pub use metrics::{Counters, Metrics, ReplicaView};
 pub use node::Node;
-pub use salvage::{Salvage, SalvageError};
+pub use salvage::{Salvage, SalvageError, SalvageReport};
 pub use tidelog_consensus::{Group, Purpose};
 pub use tidelog_replica::{Phase, Signal, Tuning};
 pub use wiretap::{Gist, PeerFrame, describe_peer_frame};

@@ -3,11 +3,12 @@
 //! A restore takes a salvaged folder for all that its node ever acknowledged. So the folder is marked before its list
 //! is published, and a node starts on a marked folder only once that list has been [withdrawn](Salvage::withdraw).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::Rng;
 use tidelog_control::{Attempt, Folder, Map, Remains, Salvaged, Standing};
-use tidelog_protocol::{ClusterId, Ending, LogId, Partition, PartitionId, Random};
+use tidelog_protocol::{ClusterId, LogId, Partition, PartitionId, Random};
 use tidelog_replica::{Spec, SurvivingLog};
 use tidelog_storage::{Disk, Export, FileName, OpenError, Store, WriteError};
 use tidelog_tiering::{Bucket, Catalogue, salvage, unlisted};
@@ -29,6 +30,17 @@ pub struct Salvage {
     may_claim: bool,
     /// The operator says that the folder may have gone back in time.
     is_old: bool,
+}
+
+/// What a salvage has done.
+#[derive(Debug)]
+pub struct SalvageReport {
+    /// What went to the store.
+    pub folder: Folder,
+    /// How many records it has put in each partition's `set-aside` file.
+    pub set_aside: BTreeMap<PartitionId, u64>,
+    /// How many it had no room for. They are still in their logs.
+    pub without_room: BTreeMap<PartitionId, u64>,
 }
 
 /// Why a folder cannot be salvaged.
@@ -104,18 +116,23 @@ impl Salvage {
     }
 
     /// Uploads whatever the store lacks, and then the list of it. This blocks between its requests.
-    pub async fn upload(mut self, bucket: &dyn Bucket) -> Result<Folder, SalvageError> {
+    pub async fn upload(mut self, bucket: &dyn Bucket) -> Result<SalvageReport, SalvageError> {
         self.check_store(bucket).await?;
         let is_intact = !self.is_old && !self.store.was_damaged() && !suspicion::is_suspect(&self.store);
         let mut folder = Folder { is_intact, ..self.empty_folder() };
         // Without a majority, a restore keeps only what is known to be committed. That is listed as a second, older folder.
         let (mut without_tails, second_attempt) = (self.empty_folder(), Attempt(self.attempt.0 + 1));
+        let (mut set_aside, mut without_room) = (BTreeMap::new(), BTreeMap::new());
         for id in self.map.placed_on(folder.node).collect::<Vec<_>>() {
             let Some((mut log, export)) = self.read(id, u64::MAX) else { continue };
             if log.tail_records() > 0
                 && let Some((cut, export)) = self.read(id, log.committed.position.index)
             {
-                self.set_tail_aside(id, log.committed)?;
+                match self.store.plan_setting_aside(id, log.committed).map_or(Ok(0), |write| write()) {
+                    Ok(0) => {}
+                    Err(WriteError::Full) => _ = without_room.insert(id, log.tail_records()),
+                    records => _ = set_aside.insert(id, records.map_err(OpenError::from)?),
+                }
                 let mut object = None;
                 if let Some(export) = export {
                     object =
@@ -138,18 +155,7 @@ impl Salvage {
             let list = salvage::List { map: self.map.clone(), folder: without_tails };
             salvage::publish(bucket, (self.cluster, second_attempt), &list).await?;
         }
-        self.publish(bucket, folder).await
-    }
-
-    /// On a full disk the records are left where they are, which is in the folder too.
-    fn set_tail_aside(&self, id: PartitionId, kept: Ending) -> Result<(), OpenError> {
-        match self.store.plan_setting_aside(id, kept).map_or(Ok(()), |write| write()) {
-            Err(WriteError::Full) => {
-                tracing::warn!(partition = %id, "there is no room to set its last records aside")
-            }
-            result => result?,
-        }
-        Ok(())
+        Ok(SalvageReport { folder: self.publish(bucket, folder).await?, set_aside, without_room })
     }
 
     /// Tells the store that the node may save more than was salvaged. It publishes a later list with nothing in it,

@@ -5,15 +5,14 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
 use rand::SeedableRng;
-use tidelog_control::Folder;
-use tidelog_node::{Config, Salvage, SalvageError};
+use tidelog_node::{Config, Salvage, SalvageError, SalvageReport};
 use tidelog_protocol::Random;
 use tidelog_storage::{Disk, FileName, RealDisk};
 use tidelog_tiering::Bucket;
 
 /// Uploads what the folder has and its cluster's object store lacks. It gives the store's URL and what went there.
 /// `url` names a store for a cluster that had none.
-pub fn salvage(dir: &Path, url: Option<&str>, is_old: bool) -> Result<(String, Folder)> {
+pub fn salvage(dir: &Path, url: Option<&str>, is_old: bool) -> Result<(String, SalvageReport)> {
     ensure!(dir.is_dir(), "{} is not a folder: give the --dir that the node ran with", dir.display());
     let blame = |error: anyhow::Error| anyhow!("{}: {error}", dir.display());
     let disk = RealDisk::open(dir).map_err(|error| blame(error.into()))?;

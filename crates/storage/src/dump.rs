@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
-use tidelog_protocol::{Block, Offset, PartitionId, codec};
+use tidelog_protocol::{Block, Offset, PartitionId};
 
 use crate::lines::append_lines;
-use crate::segment::{Footer, Found, scan};
-use crate::{FileName, Orphaned};
+use crate::segment::{Footer, Found, Region, Stub, scan};
+use crate::wal::OwnEntries;
+use crate::{Entry, FileName, Orphaned};
 
 /// Far more than any footer.
 const END_BYTES: usize = 16 << 20;
@@ -18,7 +19,7 @@ pub struct Dumped {
     pub records: u64,
     /// How many offsets between the first and the last of those had none that could be read.
     pub missing_records: u64,
-    /// How many entries were left in shared files that are gone or damaged.
+    /// How many entries were left in shared files that are gone, damaged or cannot be told from others.
     pub missing_entries: u64,
     /// It begins with bytes that are of no chunk, though every file begins with one.
     pub lacks_start: bool,
@@ -38,7 +39,9 @@ pub fn dump<E>(
     read: impl Fn(Option<FileName>, u64, usize) -> Result<Vec<u8>, E>,
     mut print: impl FnMut(&[u8]) -> Result<(), E>,
 ) -> Result<Dumped, E> {
-    let (mut dumped, mut end) = (Dumped::default(), 0);
+    let footer =
+        Footer::parse(&partition, &read(None, size.saturating_sub(END_BYTES as u64), END_BYTES)?).ok();
+    let (mut dumped, mut end, mut own) = (Dumped::default(), 0, OwnEntries::of(partition));
     let take = |place: Range<u64>, found: Found<'_>| {
         dumped.lacks_start |= dumped.records + dumped.missing_entries == 0 && place.start > end;
         end = place.end;
@@ -48,21 +51,10 @@ pub fn dump<E>(
                 records.iter().for_each(|it| dumped.add(partition, &it.block(), &mut lines))
             }
             Found::Stub(stub) => {
-                for location in stub.locations() {
-                    // A folder that has lost its id numbers its shared files afresh.
-                    let (mut names, mut entry) = (vec![FileName::Shared(location.file())], None);
-                    let orphans = (0..).map(|it| FileName::Orphan(Orphaned::Shared, location.file(), it));
-                    for orphan in orphans {
-                        if read(Some(orphan), 0, 1)?.is_empty() {
-                            break;
-                        }
-                        names.insert(names.len() - 1, orphan);
-                    }
-                    for name in names {
-                        let found = location.recover_from(|at, bytes| read(Some(name), at, bytes))?;
-                        entry =
-                            entry.or(found.filter(|it| codec::encoded_bytes(it) == location.bytes as usize));
-                    }
+                let chunks = footer.iter().flat_map(|footer| &footer.chunks);
+                let region = chunks.map(|chunk| chunk.region).find(|region| region.at == place.start);
+                let choices = choices(&stub, &mut own, &read)?;
+                for entry in choose(partition, stub, region, &choices) {
                     match entry {
                         Some(entry) => dumped.add(partition, &entry.block, &mut lines),
                         None => dumped.missing_entries += 1,
@@ -73,10 +65,52 @@ pub fn dump<E>(
         print(&lines)
     };
     scan(partition, 0, |at, bytes| read(None, at, bytes), take)?;
-    let footer = Footer::parse(&partition, &read(None, size.saturating_sub(END_BYTES as u64), END_BYTES)?);
-    dumped.expected_records = footer.ok().map(|footer| footer.ending.offset.saturating_sub(footer.start));
+    dumped.expected_records = footer.map(|footer| footer.ending.offset.saturating_sub(footer.start));
     dumped.lacks_end = dumped.expected_records.is_none() && end < size;
     Ok(dumped)
+}
+
+/// What each of a stub's entries may be. A folder that has lost its id numbers its shared files afresh.
+fn choices<E>(
+    stub: &Stub,
+    own: &mut OwnEntries,
+    read: impl Fn(Option<FileName>, u64, usize) -> Result<Vec<u8>, E>,
+) -> Result<Vec<Vec<Entry>>, E> {
+    let mut choices = Vec::new();
+    for location in stub.locations() {
+        let (mut names, mut entries) = (vec![FileName::Shared(location.file())], Vec::new());
+        for orphan in (0..).map(|it| FileName::Orphan(Orphaned::Shared, location.file(), it)) {
+            if read(Some(orphan), 0, 1)?.is_empty() {
+                break;
+            }
+            names.insert(names.len() - 1, orphan);
+        }
+        for name in names {
+            let found = own.find(name, *location, |at, bytes| read(Some(name), at, bytes))?;
+            entries.extend(found.filter(|it| !entries.contains(it)));
+        }
+        choices.push(entries);
+    }
+    Ok(choices)
+}
+
+/// A footer gives the chunk's `region`, whose checksum tells if no entry is lost. Otherwise each needs to be the only choice.
+fn choose(
+    partition: PartitionId,
+    stub: Stub,
+    region: Option<Region>,
+    choices: &[Vec<Entry>],
+) -> Vec<Option<Entry>> {
+    let Some(region) = region.filter(|_| choices.iter().all(|it| !it.is_empty())) else {
+        return choices.iter().map(|it| it.first().filter(|_| it.len() == 1).cloned()).collect();
+    };
+    let stub = stub.within(region);
+    let nth = |n: usize| choices.iter().map(|it| it[n.min(it.len() - 1)].clone()).collect();
+    match (0..choices.iter().map(Vec::len).max().unwrap_or(0)).find_map(|n| stub.assemble(&partition, nth(n)))
+    {
+        Some(rebuilt) => rebuilt.entries.into_iter().map(Some).collect(),
+        None => vec![None; choices.len()],
+    }
 }
 
 impl Dumped {

@@ -2,12 +2,13 @@
 
 mod common;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use common::{ended, entries, entry_after, events, open, seeded, settle};
 use tidelog_protocol::{Ending, LogId, PartitionId};
-use tidelog_storage::{Compared, Disk, Entry, Event, FileName, MemoryDisk, Options, Part, Store};
+use tidelog_storage::{Compared, Disk, Entry, Event, FileName, MemoryDisk, Options, Orphaned, Part, Store};
 
 const ID: PartitionId = PartitionId(1);
 const SHARING: Options = Options {
@@ -26,9 +27,13 @@ fn log_entries() -> Vec<Entry> {
 }
 
 fn store_with(entries: &[Entry], options: Options) -> (Arc<MemoryDisk>, Store) {
+    store_of(ID, entries, options)
+}
+
+fn store_of(id: PartitionId, entries: &[Entry], options: Options) -> (Arc<MemoryDisk>, Store) {
     let disk = Arc::new(MemoryDisk::new());
     let mut store = open(&disk, options, &mut seeded(1));
-    let log = store.log(LogId::Partition(ID));
+    let log = store.log(LogId::Partition(id));
     for entry in entries {
         log.append(vec![entry.clone()]);
         log.commit_to(entry.index);
@@ -46,7 +51,11 @@ fn sealed_store(entries: &[Entry], options: Options) -> (Arc<MemoryDisk>, Store)
 
 /// How many records are set aside if none is kept.
 fn set_aside(disk: &MemoryDisk, store: &mut Store) -> usize {
-    assert!(store.set_aside(ID, Ending::empty_at(0)));
+    set_aside_beyond(Ending::empty_at(0), disk, store)
+}
+
+fn set_aside_beyond(kept: Ending, disk: &MemoryDisk, store: &mut Store) -> usize {
+    assert!(store.set_aside(ID, kept));
     settle(store);
     disk.read(FileName::SetAside(ID), 0, usize::MAX).unwrap().iter().filter(|it| **it == b'\n').count()
 }
@@ -89,25 +98,160 @@ fn a_fork_in_a_damaged_chunk_is_found_and_damage_alone_is_no_fork() {
     for shared in [95, 100] {
         let (mut theirs, mut random) = (log_entries()[..shared].to_vec(), seeded(2));
         (0..10).for_each(|_| theirs.push(entry_after(&theirs, 2, 20, 200, &mut random)));
-        let sealed = sealed_store(&theirs, SHARING.without_shared_files())
-            .0
-            .read(FileName::Sealed(ID), 0, usize::MAX)
-            .unwrap();
         let (disk, mut store) = store_with(&log_entries(), SHARING.without_shared_files());
         damage_last_chunk(&disk);
-        let mut comparison = store.plan_comparison(ID, ended(ID, &theirs).ending.unwrap(), false).unwrap();
-        let mut answer = &[][..];
-        let verdict = loop {
-            store.compare(comparison, Bytes::copy_from_slice(answer));
-            let Some(Event::Compared(next, compared)) = events(&mut store).pop() else { panic!("no answer") };
-            comparison = next;
-            answer = match compared {
-                Compared::Needs(Part::Bytes { at, bytes }) => &sealed[at as usize..][..bytes as usize],
-                Compared::Needs(_) => &sealed,
-                verdict => break verdict,
-            };
-        };
-        let fork = if let Compared::Forked(after) = verdict { Some(after.index) } else { None };
+        let fork = fork_from(&theirs, &mut store);
         assert_eq!(fork, (shared < 100).then_some(90));
     }
+}
+
+/// The index after which the log is found to part from a sealed file of `theirs`.
+fn fork_from(theirs: &[Entry], store: &mut Store) -> Option<u64> {
+    let (disk, _) = sealed_store(theirs, SHARING.without_shared_files());
+    let sealed = disk.read(FileName::Sealed(ID), 0, usize::MAX).unwrap();
+    let mut comparison = store.plan_comparison(ID, ended(ID, theirs).ending.unwrap(), false).unwrap();
+    let mut answer = &[][..];
+    loop {
+        store.compare(comparison, Bytes::copy_from_slice(answer));
+        let Some(Event::Compared(next, compared)) = events(store).pop() else { panic!("no answer") };
+        comparison = next;
+        answer = match compared {
+            Compared::Needs(Part::Bytes { at, bytes }) => &sealed[at as usize..][..bytes as usize],
+            Compared::Needs(_) => &sealed,
+            Compared::Forked(after) => return Some(after.index),
+            Compared::Shared => return None,
+        };
+    }
+}
+
+/// The log, and a later leader's entry.
+fn continued() -> Vec<Entry> {
+    let mut entries = log_entries();
+    entries.push(entry_after(&entries, 2, 20, 200, &mut seeded(2)));
+    entries
+}
+
+/// Each start asks again, and replaying the file would store the whole partition twice.
+#[test]
+fn the_kept_file_is_not_set_aside_for_a_damaged_footer() {
+    for options in [SHARING.without_shared_files(), SHARING] {
+        let (disk, mut store) = sealed_store(&log_entries(), options);
+        disk.tamper(FileName::Sealed(ID), |file| _ = file.pop());
+        assert_eq!(set_aside_beyond(ended(ID, &log_entries()).ending.unwrap(), &disk, &mut store), 0);
+    }
+}
+
+#[test]
+fn a_file_is_not_taken_for_the_kept_one_because_all_that_follows_that_is_damaged() {
+    let (disk, mut store) = sealed_store(&log_entries(), SHARING.without_shared_files());
+    disk.tamper(FileName::Sealed(ID), |file| file.truncate(file.len() - 20_000));
+    assert!(set_aside_beyond(ended(ID, &log_entries()[..90]).ending.unwrap(), &disk, &mut store) > 1800);
+}
+
+#[test]
+#[should_panic(expected = "kept records are set aside")]
+fn known_issue_the_kept_file_is_set_aside_if_its_footer_and_some_records_are_damaged() {
+    let (disk, mut store) = sealed_store(&log_entries(), SHARING.without_shared_files());
+    disk.tamper(FileName::Sealed(ID), |file| file.truncate(file.len() - 20_000));
+    let records = set_aside_beyond(ended(ID, &log_entries()).ending.unwrap(), &disk, &mut store);
+    assert!(records == 0, "kept records are set aside");
+}
+
+#[test]
+fn a_sealed_file_is_set_aside_once_however_often_that_is_asked() {
+    for cut in [0, 1] {
+        let (disk, mut store) = sealed_store(&log_entries(), SHARING);
+        disk.tamper(FileName::Sealed(ID), |file| file.truncate(file.len() - cut));
+        (0..3).for_each(|_| assert_eq!(set_aside(&disk, &mut store), 2000));
+    }
+}
+
+/// A segment may have had other chunks, never committed, where one lies now.
+#[test]
+fn an_earlier_chunk_in_the_place_of_a_damaged_one_is_no_fork() {
+    let options = SHARING.without_shared_files();
+    let (earlier, _) =
+        store_with(&entries(110, 20, 200, &mut seeded(7)), Options { chunk_entries: 3, ..options });
+    let earlier = earlier.read(FileName::Segment(ID), 0, usize::MAX).unwrap();
+    let (disk, mut store) = store_with(&log_entries(), options);
+    disk.tamper(FileName::Segment(ID), |file| {
+        let end = file.len() - 60_000..file.len();
+        file[end.clone()].copy_from_slice(&earlier[end]);
+    });
+    assert_eq!(fork_from(&continued(), &mut store), None);
+}
+
+/// Gives `disk` the shared files of a folder whose partition `id` had other entries of the same sizes. They lie beside its
+/// own as orphans, or else take their place.
+fn add_other_shared_files(disk: &MemoryDisk, id: PartitionId, keeps_its_own: bool) {
+    let mut entries = log_entries();
+    for (ours, other) in entries.iter_mut().zip(common::entries(100, 20, 200, &mut seeded(7))) {
+        ours.block = other.block;
+    }
+    let (other, _) = store_of(id, &entries, SHARING);
+    for file in other.list().unwrap() {
+        let FileName::Shared(number) = file else { continue };
+        let name = if keeps_its_own { FileName::Orphan(Orphaned::Shared, number, 0) } else { file };
+        disk.write(name, 0, &other.read(file, 0, usize::MAX).unwrap()).unwrap();
+    }
+}
+
+#[test]
+fn another_partitions_shared_files_are_no_fork_and_are_not_set_aside() {
+    let (disk, mut store) = store_with(&log_entries(), SHARING);
+    let own = dump(&disk, FileName::Segment(ID)).0;
+    add_other_shared_files(&disk, PartitionId(2), false);
+    assert_eq!(fork_from(&continued(), &mut store), None);
+    set_aside(&disk, &mut store);
+    let lines = String::from_utf8(disk.read(FileName::SetAside(ID), 0, usize::MAX).unwrap()).unwrap();
+    assert!(lines.lines().all(|line| own.contains(line)));
+}
+
+/// The lines, and whether they are said to be all.
+fn dump(disk: &MemoryDisk, file: FileName) -> (BTreeSet<String>, bool) {
+    let mut all = BTreeSet::new();
+    let read = |beside: Option<FileName>, at, bytes| disk.read(beside.unwrap_or(file), at, bytes);
+    let print = |lines: &[u8]| {
+        all.extend(str::from_utf8(lines).unwrap().lines().map(String::from));
+        Ok(())
+    };
+    let dumped = tidelog_storage::dump(ID, disk.size(file).unwrap(), read, print).unwrap();
+    (all, dumped.is_whole())
+}
+
+/// Says whether it gives all of the file's own.
+fn dump_beside_other_files(file: FileName, id: PartitionId, keeps_its_own: bool) -> bool {
+    let make = if file == FileName::Sealed(ID) { sealed_store } else { store_with };
+    let (disk, _) = make(&log_entries(), SHARING);
+    let (own, _) = dump(&disk, file);
+    add_other_shared_files(&disk, id, keeps_its_own);
+    let (lines, is_whole) = dump(&disk, file);
+    assert!(
+        lines.is_subset(&own),
+        "{} are not its records, whole: {is_whole}",
+        lines.difference(&own).count()
+    );
+    assert!(!is_whole || lines == own);
+    lines == own
+}
+
+#[test]
+fn a_dump_has_no_records_of_another_partition() {
+    for file in [FileName::Sealed(ID), FileName::Segment(ID)] {
+        assert!(dump_beside_other_files(file, PartitionId(2), true));
+        assert!(!dump_beside_other_files(file, PartitionId(2), false));
+    }
+}
+
+#[test]
+fn a_dump_has_no_records_of_another_clusters_partition_of_the_same_number() {
+    assert!(dump_beside_other_files(FileName::Sealed(ID), ID, true));
+    assert!(!dump_beside_other_files(FileName::Sealed(ID), ID, false));
+    assert!(!dump_beside_other_files(FileName::Segment(ID), ID, true));
+}
+
+#[test]
+#[should_panic(expected = "are not its records")]
+fn known_issue_a_segment_without_its_shared_files_takes_another_clusters() {
+    dump_beside_other_files(FileName::Segment(ID), ID, false);
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidelog_client::machine::PoolOptions;
-use tidelog_node::{Salvage, SalvageError};
+use tidelog_node::{Salvage, SalvageError, SalvageReport};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::{AdminChange, Request, Restored, StorePlan};
 use tidelog_protocol::{Checkpoint, HashRange, Instant, PartitionId, Stream, Versions};
@@ -39,6 +39,17 @@ impl World {
         let folder = self.work_on_salvage(node, async |salvage, bucket| salvage.upload(bucket).await)?;
         tracing::info!("n{node} is salvaged: {folder:?}");
         Ok(())
+    }
+
+    /// Salvages a stopped node's folder, which has only this much room once it is open.
+    pub fn salvage_with_room(&mut self, node: usize, free_bytes: u64) -> Checked<Option<SalvageReport>> {
+        self.repair_disk(node);
+        self.servers[node].is_disk_full = true;
+        let disk = self.servers[node].disk.clone();
+        self.work_on_salvage(node, async |salvage, bucket| {
+            disk.set_capacity(Some(disk.used_bytes() + free_bytes));
+            salvage.upload(bucket).await
+        })
     }
 
     /// A start that ends once the folder has been opened, as when its salvage cannot be withdrawn.

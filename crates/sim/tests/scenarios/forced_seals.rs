@@ -283,6 +283,23 @@ fn a_restore_leaves_out_a_deposed_leaders_tail() {
     }
 }
 
+#[test]
+fn a_salvage_says_that_a_tail_is_set_aside_only_if_it_had_room() {
+    archiving(3, 1).losing_records().play(|s| {
+        let [a, _, _] = s.members(P1);
+        die_with_a_tail(s, a, 3);
+        s.nodes().for_each(|node| s.cut_power(node));
+        for (free_bytes, records) in [(100, 0), (1 << 20, 3)] {
+            let report = s.salvage_with_room(a, free_bytes).unwrap().unwrap();
+            expect_set_aside(s, a, P1, records);
+            let said = [&report.set_aside, &report.without_room].map(|it| it.values().sum::<u64>() as usize);
+            s.expect(Promise::Saved, said == [records, 3 - records], format_args!("it says {report:?}"));
+        }
+        s.restore_beside(3);
+        s.review_restore(|_| false);
+    });
+}
+
 /// Nobody says that the second folder is old. Its bytes are those of a follower that lagged behind a tail which was saved.
 #[test]
 #[should_panic(expected = "p1 ends at")]

@@ -37,6 +37,6 @@ pub use patchwork::Lent;
 pub use records::{MAX_CHUNKS_A_READ, Query, Scanned, read_page};
 pub use repair::{Part, Progress, Repair};
 pub use rewrite::{MAX_CHUNKS_A_REWRITE, Rewritten, rewrite};
-pub use scan::{Found, intact_blocks, scan};
+pub use scan::{Found, digest_without_footer, intact_blocks, scan};
 pub use stub::{Effort, Stub, fill_in};
 pub use write::{Appended, Appending, Closing, KEY_BYTES_A_PIECE, append, seal};

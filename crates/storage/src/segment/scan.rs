@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidelog_protocol::{PartitionId, codec};
+use tidelog_protocol::{Digest, PartitionId, codec};
 
 use super::chunk::Row;
 use super::order::{Stored, by_offset};
@@ -12,6 +12,7 @@ use super::stub::STUB_BYTES;
 use super::{Chunk, Effort, Index, Pieces, Region, SegmentFile, Stub};
 use crate::Fatal;
 use crate::piece::{self, CHECKSUM_BYTES};
+use crate::wal::OwnEntries;
 
 const READ_BYTES: usize = 1 << 20;
 /// No index and no stub is larger.
@@ -68,17 +69,57 @@ pub fn scan<E>(
 /// The records that are left of a damaged chunk, in order. The blocks need not be those that it was made of.
 pub fn intact_blocks(file: &SegmentFile, Chunk { region, .. }: &Chunk) -> Result<Vec<Bytes>, Fatal> {
     if let Some(stub) = Stub::read(file, *region, Effort::Recover)? {
-        let (entries, _) = stub.remaining_entries(&*file.disk)?;
-        return Ok(entries.into_iter().flatten().map(|entry| entry.block).collect());
+        return blocks_of(&stub, file);
     }
     let mut blocks = Vec::new();
     let read = |at, bytes: usize| file.read(at, bytes.min(region.end().saturating_sub(at) as usize));
-    scan(file.partition, region.at, read, |_, found| {
-        if let Found::Records(records) = found {
+    scan(file.partition, region.at, read, |place, found| {
+        // Any that begins further on is left over from before the chunk.
+        if let Found::Records(records) = found
+            && place.start == region.at
+        {
             blocks.extend(records.iter().map(Stored::block));
         }
         Ok(())
     })?;
+    Ok(blocks)
+}
+
+/// The digest of all the blocks that can be found in a file, unless some are in a damaged chunk.
+pub fn digest_without_footer(file: &SegmentFile) -> Result<Option<Digest>, Fatal> {
+    let (mut digest, mut is_intact) = (Digest::default(), true);
+    let take = |Range { start: at, end }: Range<u64>, found: Found<'_>| {
+        let blocks = match found {
+            Found::Stub(stub) => blocks_of(&stub, file)?,
+            Found::Records(_) => {
+                let bytes = file.read(at, (end - at) as usize)?;
+                let index_bytes = index_at(&bytes, file.seed(at)).map_or(0, |(_, bytes)| bytes as u32);
+                let chunk = Chunk {
+                    region: Region::of(at, &bytes),
+                    index_bytes,
+                    last_index: u64::MAX,
+                    end_offset: 0,
+                };
+                let entries = chunk.decode(file, &bytes);
+                is_intact &= entries.is_ok();
+                entries.unwrap_or_default().into_iter().map(|it| it.block).collect()
+            }
+        };
+        digest = blocks.iter().filter(|it| !it.is_empty()).fold(digest, |digest, it| digest.then(it));
+        Ok(())
+    };
+    scan(file.partition, 0, |at, bytes| file.read(at, bytes), take)?;
+    Ok(is_intact.then_some(digest))
+}
+
+fn blocks_of(stub: &Stub, file: &SegmentFile) -> Result<Vec<Bytes>, Fatal> {
+    let (mut own, mut blocks) = (OwnEntries::of(file.partition), Vec::new());
+    for location in stub.locations() {
+        let (name, _) = location.span();
+        blocks.extend(
+            own.find(name, *location, |at, bytes| file.disk.read(name, at, bytes))?.map(|it| it.block),
+        );
+    }
     Ok(blocks)
 }
 

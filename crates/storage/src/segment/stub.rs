@@ -89,6 +89,11 @@ impl Stub {
         Some(Self { region, end_offset_before, entries: gaps.into_iter().map(locate).collect() })
     }
 
+    /// The same, once it is known which chunk it stands for.
+    pub fn within(self, region: Region) -> Self {
+        Self { region, ..self }
+    }
+
     pub fn locations(&self) -> &[Location] {
         &self.entries
     }
@@ -129,7 +134,7 @@ impl Stub {
     }
 
     /// The chunk, if these are its entries.
-    pub fn assemble(&self, file: &SegmentFile, entries: Vec<Entry>) -> Option<Rebuilt> {
+    pub fn assemble(&self, file: &impl Pieces, entries: Vec<Entry>) -> Option<Rebuilt> {
         let region = Region { at: 0, bytes: 0, checksum: 0 };
         let previous = Chunk {
             region: Region { at: self.region.at, ..region },

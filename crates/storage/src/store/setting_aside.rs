@@ -1,6 +1,7 @@
 //! Keeping the records that a partition's chosen ending leaves out. They may have been saved, so they are never deleted.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use tidelog_protocol::{Ending, LogId, LogPosition, PartitionId, marks};
 
@@ -8,7 +9,7 @@ use super::{Event, Store};
 use crate::content::{Content, Outline};
 use crate::error::if_intact;
 use crate::lines::append_lines;
-use crate::segment::{Chunk, Footer, SegmentFile, intact_blocks};
+use crate::segment::{Chunk, Footer, SegmentFile, digest_without_footer, intact_blocks};
 use crate::{Disk, Entry, Fatal, FileName, Lane, WriteError, dump};
 
 const READ_BYTES: usize = 1 << 20;
@@ -32,7 +33,7 @@ impl Store {
         self.spawn(Lane::Write, work, move |store, result| {
             store.watch.list_soon();
             match store.unless_full(result)? {
-                Some(()) => store.events.push_back(Event::SetAside(partition)),
+                Some(_) => store.events.push_back(Event::SetAside(partition)),
                 None => store.without_room.push((partition, kept)),
             }
             Ok(())
@@ -40,12 +41,12 @@ impl Store {
         true
     }
 
-    /// The same work, for a caller that runs no jobs. It blocks.
+    /// The same work, for a caller that runs no jobs. It blocks, and says how many records it has set aside.
     pub fn plan_setting_aside(
         &self,
         partition: PartitionId,
         kept: Ending,
-    ) -> Option<impl FnOnce() -> Result<(), WriteError> + use<>> {
+    ) -> Option<impl FnOnce() -> Result<u64, WriteError> + use<>> {
         let file = self.file_of(partition)?;
         let remainder = match self.has_sealed(partition) {
             true => Remainder::SealedFile(kept),
@@ -68,7 +69,7 @@ impl Store {
         let remainder =
             Remainder::of_log(&self.logs.get(&LogId::Partition(partition))?.state().content, index)?;
         let file = self.file_of(partition)?;
-        Some(move || remainder.write(&file))
+        Some(move || remainder.write(&file).map(drop))
     }
 
     /// The `set-aside` files that were lately in the folder, and how many records each has.
@@ -138,7 +139,7 @@ impl Remainder {
         may_have_records.then_some(Self::Log { chunks, tail: image.entries, after_index })
     }
 
-    fn write(self, file: &SegmentFile) -> Result<(), WriteError> {
+    fn write(self, file: &SegmentFile) -> Result<u64, WriteError> {
         let (disk, name) = (&file.disk, FileName::SetAside(file.partition));
         // A log gives the same lines again after a crash. A sealed file's follow those that its log once gave.
         let start = if let Self::SealedFile(_) = self { disk.size(name)? } else { 0 };
@@ -154,8 +155,9 @@ impl Remainder {
         let (chunks, tail, after_index) = match self {
             Self::Log { chunks, tail, after_index } => (chunks, tail, after_index),
             Self::SealedFile(kept) => match if_intact(Footer::read(file))? {
-                Some(footer) if footer.ending == kept => return Ok(()),
+                Some(footer) if footer.ending == kept => return Ok(0),
                 Some(footer) => (footer.chunks, Vec::new(), 0),
+                None if digest_without_footer(file)? == Some(kept.digest) => return Ok(0),
                 None => {
                     let read = |beside, at, bytes| match beside {
                         Some(FileName::Orphan(..)) => Ok(Vec::new()),
@@ -186,7 +188,8 @@ impl Remainder {
             tracing::warn!(file = %file.name, "it is damaged, so only the records that are intact can be set aside");
         }
         if records > 0 {
-            disk.resize(name, at)?;
+            // Each start asks again, for as long as the sealed file is here.
+            disk.resize(name, if repeats(&**disk, name, start..at)? { start } else { at })?;
             disk.sync(name)?;
             disk.sync_folder()?;
             marks::reached("storage: records set aside");
@@ -196,6 +199,18 @@ impl Remainder {
                  folder. `tidelog produce --json` reads it, but that can double and reorder them"
             );
         }
-        Ok(())
+        Ok(records)
     }
+}
+
+/// Whether those bytes of a file are the same as the ones just before them.
+fn repeats(disk: &dyn Disk, name: FileName, Range { start, end }: Range<u64>) -> Result<bool, Fatal> {
+    for at in (start..end).step_by(READ_BYTES) {
+        let Some(earlier) = at.checked_sub(end - start) else { return Ok(false) };
+        let bytes = READ_BYTES.min((end - at) as usize);
+        if disk.read(name, at, bytes)? != disk.read(name, earlier, bytes)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }

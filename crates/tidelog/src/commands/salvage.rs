@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
 
 use crate::{output, units};
@@ -29,15 +29,23 @@ pub struct Args {
 }
 
 pub fn run(Args { dirs, object_store, restored, json }: Args) -> Result<()> {
+    let mut lacks_room = false;
     for dir in dirs {
-        let (url, folder) = tidelog_server::salvage(&dir, object_store.as_deref(), restored)?;
+        let (url, report) = tidelog_server::salvage(&dir, object_store.as_deref(), restored)?;
+        let folder = &report.folder;
         let objects = || folder.logs.values().filter_map(|log| log.object);
         let (partitions, bytes) = (objects().count(), objects().map(|object| object.bytes).sum::<u64>());
         let damaged: Vec<_> =
             folder.logs.iter().filter(|(_, log)| !log.is_intact).map(|(id, _)| id).collect();
-        let tails = folder.logs.iter().filter(|(_, log)| log.tail_records() > 0);
-        let tails =
-            Vec::from_iter(tails.map(|(id, log)| (dir.join(format!("set-aside-{id}")), log.tail_records())));
+        let file = |id| dir.join(format!("set-aside-{id}"));
+        let tails = Vec::from_iter(report.set_aside.iter().map(|(id, records)| (file(id), records)));
+        for (id, records) in &report.without_room {
+            output::note(format_args!(
+                "There is no room to put {records} record(s) in {}.",
+                file(id).display()
+            ));
+            lacks_room = true;
+        }
         if json {
             let set_aside =
                 Vec::from_iter(tails.iter().map(|(file, records)| json!({"file": file, "records": records})));
@@ -63,5 +71,9 @@ pub fn run(Args { dirs, object_store, restored, json }: Args) -> Result<()> {
             ))?;
         }
     }
+    ensure!(
+        !lacks_room,
+        "all is uploaded, but some records are not set aside: make room, and salvage again before the restore"
+    );
     Ok(())
 }
