@@ -43,4 +43,22 @@ The word is outside the API's pattern for that field. SDKs pass it on, but an ap
 **The number cannot always be given.** The shard may go down for good between saying that a record is saved and saying where. Putting the place in every repeated ack would close that, but only from a table like that of the receipts, which must forget too.
 
 **On real nodes,** all 93,567 answers had the right number through 30 kills of the leader. In a build with receipts switched off, as below version 3, 4 of 5,467 said `unknown` through 6 kills.
-The rest were right, and boto3 sent none again. The KPL's rule was read in its source, and it has not been run against that word.
+The rest were right, and boto3 sent none again. The KPL's rule was read in its source.
+
+### A second reader
+
+**Real clients take the word.** Against a build that gave it for every record, the KPL (aggregating and not) and the Java and JavaScript SDKs stored 37,650 records, each once. Those SDKs and boto3 also passed it
+as the next `SequenceNumberForOrdering`, which the node ignores: `test_the_word_given_in_place_of_a_number_will_do_for_ordering`. The audit's checks ask only whether a write's answer has the field.
+
+No wrong number was found by reading. Nor can a repeated question store anything, since it is a filler. The replaced test is as strict: it allows neither a number nor an error, where the old one allowed an error.
+
+Two things broke, and are fixed.
+
+- **The KPL doubled records that the node knew to be saved,** since the asking outlasted its timeout. In a build that held each request for 8 s and then had a silent shard, it stored 2,650 records three times each.
+  Its timeout is set to 6 s, though this version bore 12 s and not 16. The asking now ends when a KPL's request is 5 s old, and the same run doubled none. It costs the KPL its number after a longer failover.
+  Test: `the_kpl_is_told_of_a_saved_record_before_it_would_send_it_again`. A request whose *records* wait that long is still sent again. The other SDKs' retries are known by their receipts.
+- **One silent shard cost a request's other records their numbers.** The answers were awaited in order, so those behind it were dropped when the time ran out. Each is now awaited by itself.
+  Test: `a_silent_shard_does_not_cost_other_shards_records_their_numbers`.
+
+**Still open:** the word is outside the API's pattern, and the `ShardId` beside it can be a descendant's. It is in the README's known issues.
+Test: `known_issue_a_record_that_cannot_be_found_is_answered_outside_the_apis_pattern`.

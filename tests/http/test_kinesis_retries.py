@@ -73,6 +73,12 @@ def test_a_record_whose_ack_is_lost_gets_its_own_sequence_number(own, name):
     assert [it["SequenceNumber"] for it in answers] == [it["SequenceNumber"] for it in read[1:]]
 
 
+def test_the_word_given_in_place_of_a_number_will_do_for_ordering(nodes, stream):
+    record = dict(StreamName=stream, PartitionKey="k", Data=b"next")
+    nodes.kinesis().put_record(**record, SequenceNumberForOrdering="unknown")
+    assert values(nodes, stream) == ["next"]
+
+
 def as_one_call(kinesis, invocation):
     def name(request, **_):
         request.headers["amz-sdk-invocation-id"] = invocation

@@ -2,6 +2,7 @@
 //! those of [a call](crate::calls) that an SDK repeats.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize, Serializer};
 use tidelog_client::{Outcome, Reason, Receipt, Write};
@@ -173,6 +174,7 @@ async fn store(
     grace_seconds: u16,
     context: &Context,
 ) -> Result<Vec<Result<Placed>>> {
+    let began = Instant::now();
     records.iter().try_for_each(UserRecord::check)?;
     let writer = context.session.writer(context.stream()?).await?;
     let call =
@@ -194,7 +196,8 @@ async fn store(
     }
     let producer = &writer.producer;
     let ask = |questions: Vec<_>| async move { producer.send_all(&questions).await };
-    placing::ask_for_offsets(&sending.writes(&stream), &mut outcomes, ask).await;
+    let within = placing::time_to_ask(context.is_from_kpl, began.elapsed());
+    placing::ask_for_offsets(&sending.writes(&stream), &mut outcomes, within, ask).await;
     Ok(outcomes.into_iter().map(|outcome| result_of(outcome, Layout::of(&stream)).map_err(doubted)).collect())
 }
 
@@ -283,11 +286,21 @@ mod tests {
 
     use super::*;
 
+    fn answer_for_a_record_that_cannot_be_found() -> serde_json::Value {
+        let lost = Outcome::Saved { partition: PartitionId(1), offset: None };
+        serde_json::to_value(result_of(lost, Layout(&KinesisState::default())).unwrap()).unwrap()
+    }
+
     #[test]
     fn a_record_that_cannot_be_found_is_answered_as_saved_and_with_no_number() {
-        let lost = Outcome::Saved { partition: PartitionId(1), offset: None };
-        let placed = result_of(lost, Layout(&KinesisState::default())).unwrap();
-        let answer = serde_json::to_value(placed).unwrap();
-        assert_eq!(answer["SequenceNumber"], "unknown");
+        assert_eq!(answer_for_a_record_that_cannot_be_found()["SequenceNumber"], "unknown");
+    }
+
+    #[test]
+    #[should_panic(expected = "the API promises digits")]
+    fn known_issue_a_record_that_cannot_be_found_is_answered_outside_the_apis_pattern() {
+        let answer = answer_for_a_record_that_cannot_be_found();
+        let number = answer["SequenceNumber"].as_str().unwrap();
+        assert!(number.bytes().all(|it| it.is_ascii_digit()), "the API promises digits");
     }
 }
