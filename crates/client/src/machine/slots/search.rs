@@ -113,8 +113,9 @@ impl Search {
             }
             Mark::Offset(wanted) if !self.probes.is_multiple_of(3) => {
                 let ahead = wanted.saturating_sub(self.below).saturating_sub(AIM_SHORT);
-                let step = u128::from(end - start) * u128::from(ahead)
-                    / u128::from(self.above.offset.saturating_sub(self.below).max(ahead + 1));
+                // A bisection that lands in a jump finds no record, and lowers only `end`. No slot offset below it is higher.
+                let between = self.above.offset.min(end).saturating_sub(self.below);
+                let step = u128::from(end - start) * u128::from(ahead) / u128::from(between.max(ahead + 1));
                 start + step as u64
             }
             _ => start.midpoint(end),
@@ -180,5 +181,47 @@ impl Search {
     /// Retention has deleted the slot's records below `floor`.
     pub fn on_floor(&mut self, floor: Offset) {
         (self.offsets.start, self.is_at_floor) = (self.offsets.start.max(floor), true);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::{KeyHash, Record};
+
+    use super::*;
+
+    /// The slot has every fourth of 12,000 records, and then the jump of a restore. A page holds five of them.
+    #[test]
+    fn a_search_below_a_jump_does_not_creep() {
+        for wanted in [300, 2292, 2999] {
+            let mut search = Search {
+                slot: 0,
+                mark: Mark::Offset(wanted),
+                offsets: wanted..1 << 40,
+                below: 0,
+                above: Found { offset: 1 << 40, saved_at: None },
+                is_at_floor: false,
+                past_jumps: None,
+                probes: 0,
+                probed_from: wanted,
+                has_narrowed: false,
+                troubled_below: 0,
+                unlisted_below: 0,
+            };
+            while search.place().is_none() {
+                let first = search.begin_probe().div_ceil(4);
+                let is_over = (first..3000).any(|number| {
+                    let record = Record { slot_offset: Some(number), ..Record::new(KeyHash(0), b"", b"") };
+                    let saved = SavedRecord { offset: 4 * number, saved_at: Timestamp(0), record };
+                    !search.on_record(&saved)
+                        || (number - first) % 5 == 4 && !search.on_progress(4 * number + 1)
+                });
+                if !is_over {
+                    search.on_progress(1 << 40);
+                }
+            }
+            assert_eq!(search.place().map(|it| (it.found.offset, it.from)), Some((wanted, 4 * wanted)));
+            assert!(search.probes <= 20, "{wanted} took {} probes", search.probes);
+        }
     }
 }
