@@ -14,7 +14,7 @@ use tidelog_protocol::{ClusterId, CredentialId, NodeId, Timestamp, marks};
 use crate::catalogue::{self, Shards};
 use crate::horizon::Horizon;
 use crate::name::DATA;
-use crate::{Bucket, Catalogue, Error, salvage, unlisted};
+use crate::{Bucket, Catalogue, Error, Stored, salvage, unlisted};
 
 /// How many writes race for one name. Some stores honour the condition only when they are not busy.
 const RACERS: usize = 8;
@@ -80,8 +80,19 @@ pub(crate) async fn prepare(
 
 /// Whether this node sees the store that its cluster has claimed. It must not upload to any other.
 pub(crate) async fn probe(bucket: &dyn Bucket, cluster: ClusterId) -> Result<(), Error> {
+    newest_of(bucket, cluster).await.map(drop)
+}
+
+/// Whether this store should have an object. A replica of the bucket that has fallen behind is the cluster's too.
+pub(crate) async fn lists(bucket: &dyn Bucket, cluster: ClusterId, stored: Stored) -> Result<(), Error> {
+    let map = newest_of(bucket, cluster).await?.map()?;
+    let is_listed = map.object(stored.id) == Some(stored.object) || map.page_of(stored.id).is_some();
+    is_listed.then_some(()).ok_or_else(|| Error::Failed("its catalogue is older than the object".into()))
+}
+
+async fn newest_of(bucket: &dyn Bucket, cluster: ClusterId) -> Result<Catalogue, Error> {
     let (_, newest) = Catalogue::newest(bucket).await?.ok_or_else(catalogue::none_found)?;
-    if newest.cluster == cluster { Ok(()) } else { Err(belongs_to(newest.cluster)) }
+    if newest.cluster == cluster { Ok(newest) } else { Err(belongs_to(newest.cluster)) }
 }
 
 async fn restore(

@@ -158,15 +158,17 @@ impl Tiering {
         self.reads.ask(ticket, stored, ask);
     }
 
-    /// Fetches a partition's key table. [`Event::Keys`] answers. It calls the object bad only in a store that is `cluster`'s.
+    /// Fetches a partition's key table. [`Event::Keys`] answers. It calls the object bad only in a store where `cluster` lists it.
     pub fn fetch_keys(&mut self, ticket: u64, stored: Stored, url: &str, cluster: ClusterId) {
         let fetch = async move |bucket: Arc<dyn Bucket>| {
             let (source, mut keys) = (Source::open(&*bucket, stored, 0).await?, Vec::new());
             source.read_keys(&*bucket, |run| keys.extend_from_slice(run)).await.map(|()| keys)
         };
         let job = async move |bucket: Arc<dyn Bucket>| match fetch(bucket.clone()).await {
-            Err(error) if error.bad_object().is_some() => match claim::probe(&*bucket, cluster).await {
-                Ok(()) => Err(error),
+            Err(error) if error.bad_object().is_some() => match claim::lists(&*bucket, cluster, stored).await
+            {
+                // The right store may have come back only since that read.
+                Ok(()) => fetch(bucket).await,
                 Err(error) => Err(Error::Failed(error.to_string())),
             },
             keys => keys,

@@ -98,24 +98,23 @@ pub(super) fn waiting_heirs(survey: &Survey) -> Vec<String> {
     };
     let is_waiting = |it: &&Partition| map.is_heir(it) && who_lacks(it).contains(&true);
     for heir in map.all_open().map(|it| &it.partition).filter(is_waiting) {
-        let (name, before) = (map.stream(heir.stream).map_or("", |it| &it.name), problems.len());
+        let name = map.stream(heir.stream).map_or("", |it| &it.name);
         let wait = format!("partition {} of `{name}` takes no writes until it has read the keys of", heir.id);
-        for (ancestor, object) in map.testators(heir, &mut BTreeMap::new()).unwrap_or_default() {
-            let (id, lacks) = (ancestor.id, who_lacks(&ancestor));
-            if object.is_none() && !lacks.contains(&false) {
-                let are_all_up = lacks.len() == ancestor.replicas.len();
+        // The heir reads these last and in order. So it may have the keys of any but the last that is out of reach.
+        let ancestors = map.testators(heir, &mut BTreeMap::new()).unwrap_or_default();
+        let needed =
+            ancestors.iter().rfind(|(it, object)| object.is_none() && !who_lacks(it).contains(&false));
+        problems.push(match needed {
+            Some((ancestor, _)) => {
+                let (id, are_all_up) = (ancestor.id, who_lacks(ancestor).len() == ancestor.replicas.len());
                 let first = if are_all_up { "stop one of its holders and " } else { "" };
-                problems.push(format!(
+                format!(
                     "{wait} partition {id}, which no node that is up has. Start a node that has it, or {first}give it up \
                      with `tidelog partition force-seal {name} {id}`"
-                ));
+                )
             }
-        }
-        if problems.len() == before {
-            problems.push(format!(
-                "{wait} an earlier one, which neither a node nor the object store has given it"
-            ));
-        }
+            None => format!("{wait} an earlier one, which neither a node nor the object store has given it"),
+        });
     }
     problems
 }

@@ -114,8 +114,9 @@ impl Gathering {
             return None;
         };
         let ancestors = map.testators(partition, &mut cx.tiering.pages()).ok()?;
-        let Some((ancestor, object)) = ancestors.iter().find(|(it, _)| !self.tables.contains_key(&it.id))
-        else {
+        // Those that have no object come last. So `status` knows that the last of them that is out of reach is still needed.
+        let missing = ancestors.iter().filter(|(it, _)| !self.tables.contains_key(&it.id));
+        let Some((ancestor, object)) = missing.min_by_key(|(_, object)| object.is_none()) else {
             let tables = ancestors.iter().filter_map(|(it, _)| {
                 let bytes = self.tables.remove(&it.id)?;
                 Some(Tables { range: it.range, overcounted: map.overcounted_hashes(it), bytes })

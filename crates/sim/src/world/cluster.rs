@@ -290,7 +290,8 @@ impl World {
         Ok(self.problems()?.into_iter().next())
     }
 
-    fn problems(&mut self) -> Checked<Vec<String>> {
+    /// All of them.
+    pub fn problems(&mut self) -> Checked<Vec<String>> {
         let Ok(Response::Admin(AdminResponse::Status(status))) =
             self.ask(Request::Admin(AdminRequest::Status))?
         else {

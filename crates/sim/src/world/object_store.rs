@@ -14,7 +14,7 @@ use super::World;
 use crate::agenda::Agenda;
 use crate::clients::Moment;
 use crate::dice::Dice;
-use crate::objects::{ObjectStore, Service, Snapshot, at_once};
+use crate::objects::{ObjectStore, Objects, Service, Snapshot, at_once};
 use crate::{Checked, broken};
 
 pub(super) const URL: &str = "sim://store";
@@ -78,6 +78,20 @@ impl World {
             own.state().objects = self.objects.state().objects.clone();
         }
         self.servers[node].own_store = Some(own);
+    }
+
+    /// All that the cluster's store has now.
+    pub fn copy_store(&self) -> Objects {
+        self.objects.state().objects.clone()
+    }
+
+    /// From now on a node finds just these at the URL. So do its jobs that are under way in a store of its own.
+    pub fn show_store(&mut self, node: usize, objects: &Objects) {
+        if self.servers[node].own_store.is_none() {
+            self.give_own_store(node, true);
+        }
+        let mut own = self.servers[node].own_store.as_ref().expect("it has been given one").state();
+        (own.objects, own.held) = (objects.clone(), self.objects.state().held);
     }
 
     /// Has every request of one node's time out, until it [shares the store](Self::share_store) again.

@@ -237,3 +237,75 @@ fn known_issue_an_heir_whose_ancestor_has_an_object_of_the_last_release_stores_a
         expect_outcome(s, numbered(0, 0), "repeat");
     });
 }
+
+/// As with a replica of the bucket that has fallen behind. It has this cluster's catalogue, but never had the object.
+#[test]
+fn an_heir_does_not_go_on_without_its_keys_because_its_leader_sees_an_old_copy_of_the_store() {
+    with_only_an_object().play(|s| {
+        s.wait(secs(1));
+        let before = s.copy_store();
+        seal_the_child(s, |s, _| {
+            until_released(s, P1);
+            s.nodes().for_each(|node| s.show_store(node, &before));
+        });
+        s.wait(secs(5));
+        s.nodes().for_each(|node| s.share_store(node));
+        expect_outcome(s, numbered(0, 0), "repeat");
+    });
+}
+
+/// The child of P1 and P2 loses its only node, and is sealed by force just after `mishap`. Gives their holders.
+fn seal_the_merged(s: &mut Stage, mishap: impl Fn(&mut Stage, [usize; 2])) -> [usize; 2] {
+    let merge = s.merge(P1, P2);
+    s.succeeds(&merge);
+    let ([first], [second], [lost]) = (s.members(P1), s.members(P2), s.members(merge.child()));
+    let (cast, voters) = ([first, second, lost], s.members::<3>(METADATA));
+    s.assume(
+        first != second && ![first, second].contains(&lost) && !voters.iter().any(|it| cast.contains(it)),
+    );
+    s.wait(secs(2));
+    s.cut_power(lost);
+    s.wait(secs(14));
+    s.write_through(voters[0]);
+    mishap(s, [first, second]);
+    s.administer(AdminChange::ForceSeal(STREAM.into(), merge.child()));
+    [first, second]
+}
+
+#[test]
+fn status_does_not_say_to_give_up_an_ancestor_whose_keys_an_heir_has_while_it_waits_for_another() {
+    Scenario::of(12, 2).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
+        s.save_everywhere();
+        let [first, second] = seal_the_merged(s, |s, [first, _]| {
+            s.kill(first);
+            s.wait(secs(3));
+        });
+        s.wait(secs(3));
+        s.kill(second);
+        s.wait(secs(5));
+        let problems = s.problems().unwrap().join("\n");
+        let names = |id| problems.contains(&format!("force-seal {STREAM} {id}`"));
+        s.expect(Promise::Recovery, names(P1) && !names(P2), &problems);
+        s.start(first);
+        s.save_everywhere();
+        s.start(second);
+    });
+}
+
+/// The folder is mounted after the object has been looked for, and before the catalogue is.
+#[test]
+fn an_heir_does_not_go_on_without_its_keys_because_the_store_comes_back_in_mid_read() {
+    with_only_an_object().play(|s| {
+        seal_the_child(s, |s, _| {
+            until_released(s, P1);
+            s.hold_store_requests("catalogue", secs(1));
+            s.nodes().for_each(|node| s.show_store(node, &Default::default()));
+        });
+        s.wait(secs(5));
+        let whole = s.copy_store();
+        s.nodes().for_each(|node| s.show_store(node, &whole));
+        expect_outcome(s, numbered(0, 0), "repeat");
+        s.hold_store_requests("catalogue", secs(0));
+        s.nodes().for_each(|node| s.share_store(node));
+    });
+}
