@@ -73,6 +73,8 @@ Two more failed on `12c4ca50`, and pass now. In 30521 replicas shared a zone for
 In 32342 [a key was refused after a forced seal](bugs/a-key-was-refused-after-a-loss.md), of which part was the client's fault and part the check's.
 Seed 40326 failed on `719d6fe8`, and passes now: [a batch was doubled after 271 timeouts](bugs/a-batch-was-doubled-after-271-timeouts.md).
 
+Of 3,000 fresh seeds from 7100000 on `4f305bd0`, one failed. In 7100317 [a search for an offset crept below a jump](bugs/a-search-crept-below-a-jump.md). It passes now.
+
 ## How often each rare branch ran
 
 From the 1,008,000 seeds of `6a6eedd`. They came to 11.6 million simulated seconds, 17.5 million faults, 874 million writes and 29 million partitions, and took 20 minutes on 128 cores.

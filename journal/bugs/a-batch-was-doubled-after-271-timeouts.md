@@ -13,3 +13,5 @@ The node stops saying so 255 epochs after the last timeout, rather than the firs
 **Cost.** None in the protocol. Two bytes for each failed batch that a node remembers.
 
 **What is left.** A producer that misses 271 refusals in a row, each of which its node had in time, still has the batch stored again.
+
+**A second reader** found no fault, by reading only. An epoch that is later than the true one only shrinks the set of batches that the slot takes for unheard. One that falls out of it is refused as one that may be stored.

@@ -14,6 +14,7 @@ Answers that begin only after the 8 s do not count, so a node that was cut off o
 So one from a client with a timeout of 10 s ended the overtime of those joined to it. Behind them it could not be given up, and had the queue stop and send everything again at each sweep.
 Now they share the longest: `a_batch_without_overtime_neither_ends_anothers_nor_has_it_sent_again`.
 A leader that is killed, frozen or cut off during the overtime doubles and reorders nothing: `a_batch_without_an_id_outwaits_the_loss_of_a_busy_leader`, on disks of 4 MB/s.
+A third reader found no fault in the sharing, by reading only. No batch waits beyond its own deadline and the longest overtime, and one with an id gets none.
 
 **Tests.** `a_batch_without_an_id_outwaits_a_busy_leader` is a scenario, and `a_batch_has_overtime_only_while_its_leader_keeps_answering` has the limits.
 `tests/known-issues/stalls/busy_disks_hold_kafka_producers.py` is run by hand on real nodes. These are single runs, in which the native flood came from the command line:

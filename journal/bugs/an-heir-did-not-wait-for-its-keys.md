@@ -37,3 +37,20 @@ Mixed builds cannot meet an heir, which needs version 3.
 
 **Also left.** No command gives up an ancestor in a page that is lost, so its heir waits until the page is put back or expires: `known_issue_an_heir_goes_on_once_an_ancestor_in_a_lost_page_is_given_up`.
 An object from before version 3 has no table: `known_issue_an_heir_whose_ancestor_has_an_object_of_the_last_release_stores_a_resend_again`.
+
+## A third reader
+
+Three faults were found in those fixes. Each test is in `scenarios/waiting_heirs.rs`, and failed before its fix.
+
+| fault | fix | test |
+|---|---|---|
+| A leader that saw an old copy of the store found this cluster's catalogue there, and took the object for missing. A resend was stored twice. | An object counts as bad only if that store's newest catalogue lists it. | `an_heir_does_not_go_on_without_its_keys_because_its_leader_sees_an_old_copy_of_the_store` |
+| The same happened if the store came back between the read of the object and that of the catalogue. | The object is read again after the catalogue. | `an_heir_does_not_go_on_without_its_keys_because_the_store_comes_back_in_mid_read` |
+| With two ancestors, `status` said to give up one whose keys the heir had, while it waited for the other. | The heir reads those without an object last, and `status` names only the last that is out of reach. | `status_does_not_say_to_give_up_an_ancestor_whose_keys_an_heir_has_while_it_waits_for_another` |
+
+By reading only: no node of release 0.2 can get a report that lists an heir, and such an entry cannot make a node seem to hold a file.
+
+**Cost.** An heir goes on past a bad object only once a catalogue lists it. `status` names an heir's lost ancestors one at a time.
+
+**Also left.** A copy of the store that has the catalogue and not yet the object looks like a store that has lost it, which is the known issue above.
+By the code, `status` names no ancestor if another of the same heir is in a page. A page never parts a merge's parents, and a try at a scenario did not get there.
