@@ -15,3 +15,6 @@ In the same way, a chunk left over from earlier was taken for what remained of a
 
 **Still open.** Without the chunk's checksum, and with the right shared file gone, another cluster's partition of the same number passes: `known_issue_a_segment_without_its_shared_files_takes_another_clusters`.
 So does an entry whose write is damaged elsewhere beyond repair. A segment names neither its node nor its cluster, so it would take a checksum in the stub, which is a new format and no help for files that exist.
+
+**A second reader** damaged 222 logs and sealed files at random, with and without stubs and footers. Each time, as many records beyond the kept ending were set aside as before this fix and
+[the footer's](a-damaged-footer-set-the-kept-file-aside.md), and they included all that `dump` could find there. By reading only, neither fix hides a true fork.

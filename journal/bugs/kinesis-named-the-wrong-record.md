@@ -62,3 +62,5 @@ Two things broke, and are fixed.
 
 **Still open:** the word is outside the API's pattern, and the `ShardId` beside it can be a descendant's. It is in the README's known issues.
 Test: `known_issue_a_record_that_cannot_be_found_is_answered_outside_the_apis_pattern`.
+
+A third reader found no fault in the 5 s limit, by reading only: a question that runs out of time, or has none, changes no record's outcome.

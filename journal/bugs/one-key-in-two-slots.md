@@ -121,6 +121,10 @@ those from before the seal too. It was taken to follow no loss, so it believed t
 **The two tests with librdkafka could fail with right code.** With six at once on a crowded core, three did. The home's node was found slow and its partition was moved, so no claim was lost, and native producers were rightly refused.
 They now skip in that case, which they tell from the lineage. They also send a native record again if its outcome is unknown, and wait until the killed node has let go of its port: one more starved run had found it in use. What they demand of the gateway is the same.
 
+A third reader found them as strict about a key in two slots. They skip only if native producers were refused and offsets did not jump, which they do at every forced seal. A skip does not fail CI.
+They no longer show that the first native write after the seal is saved, and a retry can miss the second in which a node's routes are old. `a_stray_is_refused_if_a_forced_seal_has_lost_its_claim` has no such window and no skip.
+By reading, an inherited loss is passed on through further restores too.
+
 ## The bound
 
 Strays used to share a list with the keys whose home they landed in, which is why 25,000 was the limit when librdkafka came first. They no longer do, and native producers now get into 64 slots after 55,000: `a_stray_takes_no_room_from_the_keys_whose_home_it_lands_in`.
