@@ -4,6 +4,16 @@
 The numbers are the checklist's. **Held** means only as far as that line is checked: the checklist says what is left out.
 Each run before f03cd7d had nine or ten scenarios at once on eight cores, which that fills, of a machine that was busy building. The programs after 0aab3ce were release builds without LTO.
 
+## 1da85728, seed 7020952
+
+The same harness and scenarios, unchanged, but run and read by a maintainer. All 228 were run once, 12 at a time on 32 cores beside builds and simulations, and 226 passed.
+No check found a saved record lost, doubled or reordered, with the same exceptions as below.
+
+| failed | what was seen |
+|---|---|
+| `giving-up-while-a-node-is-away` | After the give-up, every record that an idempotent librdkafka sent to one slot failed for 27 s, where 20 are allowed. Its records' times are older than the loss, and the slot's partition was resharded about once a second. [Each new leader counted afresh](bugs/a-lost-kafka-batch-was-read-twice.md). |
+| `safe-to-stop` | The producer without an id waited 7.1 s at the fifth restart, at a load average of 117. That breaks 83, and fits the known issue of librdkafka's pause. It was not traced. |
+
 ## 719d6fe8 and two more commits, seed 7020900
 
 The two were "Let a Kafka batch without an id wait for a busy leader as long as its client will" and "Have the holders of a late partition draw lots for its upload", as first written. No other later fix was in it.
