@@ -368,6 +368,8 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A mended node stayed in quarantine while the cluster was idle](bugs/a-mended-node-stayed-in-quarantine.md)
   - [A batch was doubled after 271 timeouts](bugs/a-batch-was-doubled-after-271-timeouts.md)
   - [A search for an offset crept below a jump](bugs/a-search-crept-below-a-jump.md)
+  - [A stub without its first sector was not set aside](bugs/a-stub-without-its-first-sector-was-not-set-aside.md)
+  - [A page hid the ancestor that an heir waited for](bugs/a-page-hid-an-heirs-ancestor.md)
   - [A key was refused after a loss, if an answer was lost too](bugs/a-key-was-refused-after-a-loss.md)
   - [`node surplus` left a majority on one machine](bugs/surplus-ignored-machines.md)
   - [librdkafka was told that a record was delivered, and it was in no log](bugs/a-batch-took-the-place-of-one-that-timed-out.md)

@@ -30,3 +30,5 @@ A chunk whose index is damaged still gives nothing, since only the index has its
 [what was not the chunk's](a-stub-took-another-partitions-entries.md) for a fork. Such a fork stops no node: it is logged, and records are set aside. Nothing in the scripts, the audit or the documents
 relies on `dump` succeeding for a segment. The replaced test is as strict: it has the same damage and two more kinds, and asserts the very condition that the command fails on.
 Its `!is_whole()` holds for every segment, so it is `lacks_start`, false before the damage and true after, that shows the loss to be noticed.
+
+Another found that the scan [did not use a stub's copies](a-stub-without-its-first-sector-was-not-set-aside.md).

@@ -10,3 +10,6 @@ but found no record, and so left that slot offset as it was. So the interpolated
 **Test:** `a_search_below_a_jump_does_not_creep`. It took 88 probes without the fix, and may take 20.
 
 **Cost.** None.
+
+**A second reader** found no fault. The step stays below what is left, since its divisor is above `ahead`, and every third probe still bisects.
+`a_search_among_any_jumps_ends_at_the_right_record` makes 2,000 searches among up to four jumps. It has no retention and no failing store.

@@ -53,4 +53,13 @@ By reading only: no node of release 0.2 can get a report that lists an heir, and
 **Cost.** An heir goes on past a bad object only once a catalogue lists it. `status` names an heir's lost ancestors one at a time.
 
 **Also left.** A copy of the store that has the catalogue and not yet the object looks like a store that has lost it, which is the known issue above.
-By the code, `status` names no ancestor if another of the same heir is in a page. A page never parts a merge's parents, and a try at a scenario did not get there.
+
+## A fourth reader
+
+`status` named no ancestor if another of the same heir was in a page. That is [reproduced and fixed](a-page-hid-an-heirs-ancestor.md).
+
+By reading only, the third reader's fixes add no wait without an end while catalogues are written: the next one lists the object, and the heir takes the object's name from the map anew at each try.
+While none is written, an heir whose ancestor's object is bad and not yet listed waits, and `status` says that it does.
+
+**Also left,** by reading only. A leader reports that its heir waits, but not for whom. Say that the heir has read one ancestor, whose holders then go down, and that it waits for another that
+`status` takes to be within reach, such as the parent of one that has just been given up. Then `status` names the first, though its keys are not needed. To be exact, the report would have to name the ancestor.

@@ -255,3 +255,29 @@ fn a_dump_has_no_records_of_another_clusters_partition_of_the_same_number() {
 fn known_issue_a_segment_without_its_shared_files_takes_another_clusters() {
     dump_beside_other_files(FileName::Segment(ID), ID, false);
 }
+
+/// Nothing says where its chunk began, and the copies' checksum holds only for that place.
+#[test]
+fn a_stub_that_has_lost_its_first_sector_is_set_aside_from_a_file_without_its_footer() {
+    let (whole, _) = sealed_store(&log_entries(), SHARING);
+    let file = whole.read(FileName::Sealed(ID), 0, usize::MAX).unwrap();
+    let sector = |at: usize| &file[at..at + 512];
+    let is_copy = |at: usize| sector(at)[0] != 0 && sector(at) == sector(at + 512);
+    let is_first = |at: &usize| is_copy(*at) && (*at == 0 || !is_copy(at - 512));
+    let firsts = Vec::from_iter((0..file.len() - 1024).step_by(512).filter(is_first));
+    assert!(firsts.len() >= 5, "{firsts:?}");
+    for at in firsts {
+        let stub = &sector(at)[..usize::from(sector(at)[0])];
+        let start = (at.saturating_sub(511)..=at).find(|it| file[*it..].starts_with(stub)).unwrap();
+        for (fill, bytes) in [(0, 512 - start % 512), (0xff, 1536 - start % 512)] {
+            let (disk, mut store) = sealed_store(&log_entries(), SHARING);
+            disk.tamper(FileName::Sealed(ID), |file| {
+                file.pop();
+                file[start..start + bytes].fill(fill);
+            });
+            assert_eq!(set_aside(&disk, &mut store), 2000, "at {start}");
+            disk.tamper(FileName::SetAside(ID), Vec::clear);
+            assert_eq!(set_aside_beyond(ended(ID, &log_entries()).ending.unwrap(), &disk, &mut store), 0);
+        }
+    }
+}

@@ -1,7 +1,5 @@
 //! The controller's part in a forced seal: saying what is at risk, and choosing the best surviving logs.
 
-use std::collections::BTreeMap;
-
 use tidelog_protocol::wire::{Refusal, Risk};
 use tidelog_protocol::{HashRange, LogId, NodeId, Partition, PartitionId};
 
@@ -101,7 +99,7 @@ pub(super) fn waiting_heirs(survey: &Survey) -> Vec<String> {
         let name = map.stream(heir.stream).map_or("", |it| &it.name);
         let wait = format!("partition {} of `{name}` takes no writes until it has read the keys of", heir.id);
         // The heir reads these last and in order. So it may have the keys of any but the last that is out of reach.
-        let ancestors = map.testators(heir, &mut BTreeMap::new()).unwrap_or_default();
+        let ancestors = map.unpaged_testators(heir);
         let needed =
             ancestors.iter().rfind(|(it, object)| object.is_none() && !who_lacks(it).contains(&false));
         problems.push(match needed {

@@ -110,9 +110,23 @@ impl Map {
         heir: &Partition,
         pages: &mut dyn Pages,
     ) -> Result<Vec<(Partition, Option<Object>)>, Unloaded> {
+        self.testators_by(heir, |id| self.recall(id, pages))
+    }
+
+    /// Those of them that are in no page. Any that is has an object, and its own ancestors have left the map too.
+    pub(crate) fn unpaged_testators(&self, heir: &Partition) -> Vec<(Partition, Option<Object>)> {
+        let recall = |id| Ok(self.entry(id).map(|it| (it.partition.clone(), it.object)));
+        self.testators_by(heir, recall).unwrap_or_default()
+    }
+
+    fn testators_by(
+        &self,
+        heir: &Partition,
+        mut recall: impl FnMut(PartitionId) -> Result<Option<(Partition, Option<Object>)>, Unloaded>,
+    ) -> Result<Vec<(Partition, Option<Object>)>, Unloaded> {
         let (mut left, mut found) = (BTreeSet::from_iter(heir.parents.iter().copied()), Vec::new());
         while let Some(id) = left.pop_last() {
-            let Some((partition, object)) = self.recall(id, pages)? else { continue };
+            let Some((partition, object)) = recall(id)? else { continue };
             let Some(ending) =
                 partition.ending.filter(|_| partition.range.intersection(heir.range).is_some())
             else {

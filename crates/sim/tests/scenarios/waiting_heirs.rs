@@ -1,6 +1,7 @@
 //! An heir's wait for its ancestor's tables has an end: a holder, the object, an operator's word, or retention.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::AdminChange;
 use tidelog_protocol::{PartitionId, Versions};
@@ -307,5 +308,34 @@ fn an_heir_does_not_go_on_without_its_keys_because_the_store_comes_back_in_mid_r
         expect_outcome(s, numbered(0, 0), "repeat");
         s.hold_store_requests("catalogue", secs(0));
         s.nodes().for_each(|node| s.share_store(node));
+    });
+}
+
+/// Of a merge's parents, the one that is given up leads on to a partition in a page. The other has no object yet.
+#[test]
+fn status_names_an_ancestor_that_an_heir_needs_although_another_is_in_a_page() {
+    archiving(12, 2).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
+        s.save_everywhere();
+        let (left, right) = (s.rolled(P1), s.rolled(P2));
+        s.until("it is in a page", |world| world.map().page_of(P1).is_some());
+        s.save_everywhere();
+        s.hold_store_requests("data", secs(600));
+        let merge = s.merge(left, right);
+        s.succeeds(&merge);
+        let ([first], [second], [lost]) = (s.members(left), s.members(right), s.members(merge.child()));
+        let (cast, voters) = (BTreeSet::from([first, second, lost]), s.members::<3>(METADATA));
+        s.assume(!voters.iter().any(|it| cast.contains(it)));
+        s.wait(secs(2));
+        cast.iter().for_each(|node| s.cut_power(*node));
+        s.hold_store_requests("data", secs(0));
+        s.wait(secs(14));
+        s.write_through(voters[0]);
+        s.administer(AdminChange::ForceSeal(STREAM.into(), merge.child()));
+        s.administer(AdminChange::ForceSeal(STREAM.into(), left));
+        s.wait(secs(5));
+        let problems = s.problems().unwrap().join("\n");
+        s.expect(Promise::Recovery, problems.contains(&format!("keys of partition {right},")), &problems);
+        s.administer(AdminChange::ForceSeal(STREAM.into(), right));
+        s.save_everywhere();
     });
 }

@@ -35,6 +35,8 @@ pub fn scan<E>(
     mut take: impl FnMut(Range<u64>, Found<'_>) -> Result<(), E>,
 ) -> Result<(), E> {
     let (mut window_at, mut window) = (at, read(at, READ_BYTES)?);
+    // Where the last that was found ends.
+    let mut taken = at;
     loop {
         if window.len() == READ_BYTES && at + HEAD_BYTES as u64 > window_at + READ_BYTES as u64 {
             (window_at, window) = (at, read(at, READ_BYTES)?);
@@ -58,9 +60,12 @@ pub fn scan<E>(
             }
             at += table_bytes(left, partition.seed(at)).unwrap_or(0) as u64;
             take(start..at, Found::Records(by_offset(records)))?;
+            taken = at;
         } else {
-            let stub = Stub::parse(&partition, Region { at, bytes: u32::MAX, checksum: 0 }, head);
-            stub.map_or(Ok(()), |stub| take(at..at + u64::from(STUB_BYTES), Found::Stub(stub)))?;
+            if let Some((start, stub)) = Stub::find(&partition, taken, at, head) {
+                taken = start + u64::from(STUB_BYTES);
+                take(start..taken, Found::Stub(stub))?;
+            }
             at += 1;
         }
     }

@@ -74,11 +74,25 @@ impl Stub {
         Ok(slots(region).take(if effort == Effort::Read { 1 } else { usize::MAX }).find_map(parse))
     }
 
-    /// The stub of `region`, if `bytes` begin with that.
-    pub(super) fn parse(file: &impl Pieces, region: Region, bytes: &[u8]) -> Option<Self> {
+    /// The stub that `bytes`, read from `at`, begin with, and where its chunk begins. That is `at`, unless they are a copy.
+    /// A copy's checksum holds only for its chunk's place, so each one from `earliest` on is tried.
+    pub(super) fn find(file: &impl Pieces, earliest: u64, at: u64, bytes: &[u8]) -> Option<(u64, Self)> {
+        let reach = if at.is_multiple_of(SECTOR_BYTES as u64) { STUB_BYTES - 1 } else { 0 };
+        let bytes = Self::framed(bytes)?;
+        let parse = |at| Some((at, Self::parse(file, Region { at, bytes: u32::MAX, checksum: 0 }, bytes)?));
+        (at.saturating_sub(reach.into()).max(earliest.min(at))..=at).rev().find_map(parse)
+    }
+
+    /// As many of `bytes` as a stub at their start would have.
+    fn framed(bytes: &[u8]) -> Option<&[u8]> {
         let length =
             Some(usize::from(u16::from_le_bytes(*bytes.first_chunk()?))).filter(|it| *it < SECTOR_BYTES)?;
-        let stub = piece::open(bytes.get(..2 + length + piece::CHECKSUM_BYTES)?, !file.seed(region.at));
+        bytes.get(..2 + length + piece::CHECKSUM_BYTES)
+    }
+
+    /// The stub of `region`, if `bytes` begin with that.
+    fn parse(file: &impl Pieces, region: Region, bytes: &[u8]) -> Option<Self> {
+        let stub = piece::open(Self::framed(bytes)?, !file.seed(region.at));
         let (end_offset_before, gaps): (_, Vec<(u64, u32)>) = codec::decode(&stub.ok()?[2..]).ok()?;
         let mut end = 0u64;
         let locate = |(gap, bytes): (u64, u32)| {

@@ -224,4 +224,58 @@ mod tests {
             assert!(search.probes <= 20, "{wanted} took {} probes", search.probes);
         }
     }
+
+    /// Native offsets jump at each loss. Slot offsets jump by as much, by less or not at all.
+    #[test]
+    fn a_search_among_any_jumps_ends_at_the_right_record() {
+        let mut state = 1u64;
+        let mut below = |limit: u64| {
+            state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+            (state >> 16) % limit
+        };
+        for _ in 0..2000 {
+            let (mut records, mut offset, mut number) = (Vec::new(), 0, 0);
+            for _ in 0..=below(4) {
+                let spread = 1 << below(10);
+                for _ in 0..below(1500) {
+                    offset += below(spread);
+                    records.push((offset, number));
+                    (offset, number) = (offset + 1, number + 1);
+                }
+                let jump = 1 << below(41);
+                (offset, number) = (offset + jump, [number, number + jump, offset + jump][below(3) as usize]);
+            }
+            let near = records.get(below(records.len() as u64 + 1) as usize).map_or(0, |it| it.1);
+            let wanted = [near, near + 1, below(number + 1)][below(3) as usize];
+            let mut search = Search {
+                slot: 0,
+                mark: Mark::Offset(wanted),
+                offsets: if wanted < number { wanted } else { offset }..offset,
+                below: 0,
+                above: Found { offset: number, saved_at: None },
+                is_at_floor: false,
+                past_jumps: None,
+                probes: 0,
+                probed_from: wanted,
+                has_narrowed: false,
+                troubled_below: 0,
+                unlisted_below: 0,
+            };
+            let from = |offset| &records[records.partition_point(|it| it.0 < offset)..];
+            while search.place().is_none() {
+                assert!(search.probes < 3 * 44, "every third probe halves what is left");
+                let is_over = from(search.begin_probe()).iter().zip(1..).any(|(&(offset, number), count)| {
+                    let record = Record { slot_offset: Some(number), ..Record::new(KeyHash(0), b"", b"") };
+                    !search.on_record(&SavedRecord { offset, saved_at: Timestamp(0), record })
+                        || count % 5 == 0 && !search.on_progress(offset + 1)
+                });
+                if !is_over {
+                    search.on_progress(offset);
+                }
+            }
+            let (place, right) = (search.place().unwrap(), records.iter().find(|it| it.1 >= wanted));
+            assert_eq!(place.found.offset, right.map_or(number, |it| it.1));
+            assert_eq!(from(place.from).first(), right);
+        }
+    }
 }

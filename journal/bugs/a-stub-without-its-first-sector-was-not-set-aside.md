@@ -1,0 +1,13 @@
+# A stub without its first sector was not set aside
+
+**Found by** reading. A sealed file lost its footer and the first sector of one stub. 1,800 of its 2,000 records were set aside before it was deleted, though the other 200 were intact in the shared files.
+
+**Cause.** A stub has a copy in each of the next few sectors, but their checksum holds only for the place where the chunk begins. Without a footer nothing gave that place, and the scan tried each copy only at its own.
+
+**Fix.** At the start of a sector, the scan tries each place within a page before it, back to the end of what it found last. `dump`, the check of the kept file's digest and the search of orphans use the same scan.
+
+**Test:** `a_stub_that_has_lost_its_first_sector_is_set_aside_from_a_file_without_its_footer`, which failed before.
+
+**Cost.** Up to 4,096 short checksums for a sector that is of no chunk, and begins as a stub might. No format has changed.
+
+**What is left.** A stub that has lost its whole page gives nothing, like a chunk whose index is damaged. Nor does a damaged one that begins less than a page after another stub, since a stub does not say where its chunk ends.
