@@ -61,5 +61,6 @@ By reading only: no node of release 0.2 can get a report that lists an heir, and
 By reading only, the third reader's fixes add no wait without an end while catalogues are written: the next one lists the object, and the heir takes the object's name from the map anew at each try.
 While none is written, an heir whose ancestor's object is bad and not yet listed waits, and `status` says that it does.
 
-**Also left,** by reading only. A leader reports that its heir waits, but not for whom. Say that the heir has read one ancestor, whose holders then go down, and that it waits for another that
-`status` takes to be within reach, such as the parent of one that has just been given up. Then `status` names the first, though its keys are not needed. To be exact, the report would have to name the ancestor.
+**Also left.** A leader reports that its heir waits, but not for whom. Say that the heir has read one ancestor, whose holders then go down, and that it waits for another that
+`status` takes to be within reach, such as one on a stalled disk. Then `status` names the first, though its keys are not needed:
+`known_issue_status_names_an_ancestor_whose_keys_an_heir_has_while_it_waits_for_a_slow_one`. To be exact, the report would have to name the ancestor. That has not been tried.

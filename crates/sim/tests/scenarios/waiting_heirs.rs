@@ -339,3 +339,22 @@ fn status_names_an_ancestor_that_an_heir_needs_although_another_is_in_a_page() {
         s.save_everywhere();
     });
 }
+
+/// The heir has read P2, and waits for P1's holder, which is up but slow.
+#[test]
+#[should_panic(expected = "keys of partition 2,")]
+fn known_issue_status_names_an_ancestor_whose_keys_an_heir_has_while_it_waits_for_a_slow_one() {
+    Scenario::of(12, 2).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
+        s.save_everywhere();
+        let [first, second] = seal_the_merged(s, |s, [first, _]| s.slow_disk(first, secs(20)));
+        s.wait(secs(3));
+        s.kill(second);
+        s.wait(secs(5));
+        let problems = s.problems().unwrap().join("\n");
+        s.repair_disk(first);
+        s.wait(secs(20));
+        s.save_everywhere();
+        s.expect(Promise::Recovery, !problems.contains(&format!("keys of partition {P2},")), &problems);
+        s.start(second);
+    });
+}
