@@ -2,53 +2,133 @@
 //!
 //! To store one again would give its readers a second copy, and a batch does not say whether it has been sent before.
 //! But it was made before the loss, and was among the first few that its producer had no answer for.
+//!
+//! So a slot refuses that many different ones, and notes them in the log for its later leaders and its children. To lose
+//! a note only has more batches refused, so a refusal does not wait for its entry.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::Slots;
 use tidelog_protocol::wire::REMEMBERED_BATCHES;
 
 use super::checks::Contents;
+use super::row::RowKey;
 
 /// To forget one only has more of its batches refused.
 const MAX_PRODUCERS: usize = 1 << 14;
-/// A producer whose batches are all alike, times too, gets through after this many.
+/// A topic's slots share that number for their notes, but each has room for this many.
+const LEAST_ROOM: u32 = 4;
+/// A producer whose batches are all alike, times too, gets through once one leader has refused this many. They are not
+/// added up over leaders, since a change of leader is just when a refusal is lost and its batch comes again.
 const MAX_REFUSALS: usize = 16;
 
-/// The batches that a leader has refused, by slot and producer. A new leader counts afresh.
+/// The checksums of a batch's records, and of their times.
+type Sums = (u32, u32);
+
+/// What an entry says of a batch that has been refused for the first time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Refusal {
+    pub key: RowKey,
+    sums: Sums,
+    /// For how many producers its slot has room.
+    room: u32,
+}
+
+/// The different batches that a slot has refused since its latest loss, by producer and owner.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Refused {
+    batches: BTreeMap<(u64, u32), BTreeSet<Sums>>,
+    /// Of two copies, the one that has had more is kept.
+    changes: u64,
+}
+
+impl Refused {
+    /// What a producer takes in memory.
+    const PRODUCER_BYTES: usize = 160;
+
+    pub(super) fn note(&mut self, Refusal { key: (_, producer, owner), sums, room }: Refusal) {
+        if self.batches.len() >= room as usize && !self.batches.contains_key(&(producer, owner)) {
+            self.batches.pop_first();
+        }
+        self.batches.entry((producer, owner)).or_default().insert(sums);
+        self.changes += 1;
+    }
+
+    /// Its row says from now on that it is past the loss. Returns whether there was anything to forget.
+    pub(super) fn on_stored(&mut self, (_, producer, owner): RowKey) -> bool {
+        let was_there = self.batches.remove(&(producer, owner)).is_some();
+        self.changes += u64::from(was_there);
+        was_there
+    }
+
+    pub(super) fn inherit(&mut self, theirs: &Self) {
+        if theirs.changes > self.changes {
+            self.clone_from(theirs);
+        }
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.batches.len() * Self::PRODUCER_BYTES
+    }
+}
+
+/// The batches that one leader has refused, with repeats.
 #[derive(Default)]
-pub(super) struct Doubts(BTreeMap<(u32, u64), Vec<(u32, u32)>>);
+pub(super) struct Doubts {
+    own: BTreeMap<RowKey, Vec<Sums>>,
+    /// For the next entry.
+    pub new: Vec<Refusal>,
+}
 
 impl Doubts {
     /// Judges a batch that was made before the loss, from a producer that has had none stored here since.
-    pub fn refuses(&mut self, producer: (u32, u64), contents: Contents) -> bool {
-        if self.0.len() >= MAX_PRODUCERS && !self.0.contains_key(&producer) {
-            self.0.pop_last();
+    pub fn refuses(&mut self, key: RowKey, contents: Contents, (slots, noted): (Slots, &Refused)) -> bool {
+        if self.own.len() >= MAX_PRODUCERS && !self.own.contains_key(&key) {
+            self.own.pop_last();
         }
-        let (refused, this) = (self.0.entry(producer).or_default(), (contents.all, contents.times));
+        let (own, sums) = (self.own.entry(key).or_default(), (contents.all, contents.times));
         // A refusal may be lost too, so only different batches count.
-        let is_new = |(place, batch): &(usize, &(u32, u32))| !refused[..*place].contains(batch);
-        let others = refused.iter().enumerate().filter(is_new).filter(|(_, batch)| **batch != this).count();
-        let is_in_doubt = others < REMEMBERED_BATCHES && refused.len() < MAX_REFUSALS;
-        refused.extend(is_in_doubt.then_some(this));
+        let mut different = noted.batches.get(&(key.1, key.2)).cloned().unwrap_or_default();
+        different.extend(own.iter());
+        let is_new = !different.contains(&sums);
+        let is_in_doubt = (!is_new || different.len() < REMEMBERED_BATCHES) && own.len() < MAX_REFUSALS;
+        if is_in_doubt {
+            own.push(sums);
+            let room = (MAX_PRODUCERS as u32 / slots.count()).max(LEAST_ROOM);
+            self.new.extend(is_new.then_some(Refusal { key, sums, room }));
+        }
         is_in_doubt
     }
 
     /// Its row says from now on that it is past the loss.
-    pub fn on_stored(&mut self, producer: (u32, u64)) {
-        self.0.remove(&producer);
+    pub fn on_stored(&mut self, key: RowKey) {
+        self.own.remove(&key);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tidelog_protocol::{Partitioner, codec};
+
     use super::*;
+    use crate::slots::{SlotAdvances, SlotChecks, SlotTable};
+
+    /// Which of these batches a new leader refuses. The table goes through a snapshot afterwards.
+    fn term(table: &mut SlotTable, key: RowKey, batches: impl IntoIterator<Item = u32>) -> Vec<bool> {
+        let (mut doubts, slots) = (Doubts::default(), Slots::new(Slots::MAX, Partitioner::Murmur2).unwrap());
+        let noted = (slots, &table.slot(key.0.into()).refused);
+        let judge = |all| doubts.refuses(key, Contents { all, ..Default::default() }, noted);
+        let refusals = batches.into_iter().map(judge).collect();
+        table.apply(SlotAdvances::default(), SlotChecks { refusals: doubts.new, ..Default::default() });
+        *table = codec::decode(&codec::encode(table)).unwrap();
+        refusals
+    }
+
+    const KEY: RowKey = (0, 1, 0);
 
     fn refusals(batches: impl IntoIterator<Item = u32>) -> Vec<bool> {
-        let mut doubts = Doubts::default();
-        batches
-            .into_iter()
-            .map(|all| doubts.refuses((0, 1), Contents { all, ..Default::default() }))
-            .collect()
+        term(&mut SlotTable::new(0..1, 0), KEY, batches)
     }
 
     #[test]
@@ -62,5 +142,36 @@ mod tests {
     #[test]
     fn batches_that_are_all_alike_get_through_in_the_end() {
         assert_eq!(refusals([1; MAX_REFUSALS + 1]).iter().position(|it| !it), Some(MAX_REFUSALS));
+    }
+
+    #[test]
+    fn later_leaders_count_on_and_no_number_of_them_takes_a_batch_that_was_refused() {
+        let mut table = SlotTable::new(0..1, 0);
+        for batch in (1..=5).cycle().take(10 * MAX_REFUSALS) {
+            assert_eq!(term(&mut table, KEY, [batch]), [true]);
+        }
+        assert_eq!(term(&mut table, KEY, [6, 1]), [false, true]);
+        assert_eq!(term(&mut table, (0, 1, 9), [6]), [true], "another credential has a count of its own");
+    }
+
+    #[test]
+    fn a_child_counts_on_whichever_piece_comes_last_and_an_heir_counts_afresh() {
+        let [mut parent, mut child, mut heir] = [(); 3].map(|()| SlotTable::new(0..1, 0));
+        term(&mut parent, KEY, 1..=2);
+        let early = parent.rows_for(0..1, 0..0);
+        term(&mut parent, KEY, 3..=5);
+        let late = parent.rows_for(0..1, 0..0);
+        [&early, &late, &early].into_iter().for_each(|piece| child.inherit(piece));
+        assert_eq!(term(&mut child, KEY, [6]), [false]);
+        heir.adopt(&late, 1 << 32, true);
+        assert_eq!(term(&mut heir, KEY, 6..=11), [true, true, true, true, true, false]);
+    }
+
+    #[test]
+    fn a_slot_notes_only_its_share_of_producers() {
+        let (mut table, room) = (SlotTable::new(0..1, 0), LEAST_ROOM as usize);
+        (0..=room as u64).for_each(|producer| _ = term(&mut table, (0, producer, 0), 1..=5));
+        assert_eq!(table.slot(0).refused.batches.len(), room);
+        assert_eq!(term(&mut table, (0, 0, 0), [6]), [true]);
     }
 }

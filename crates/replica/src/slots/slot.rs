@@ -6,6 +6,7 @@ use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_protocol::wire::Jump;
 
+use super::doubts::Refused;
 use super::placer::Placer;
 use super::row::take;
 
@@ -21,10 +22,11 @@ pub(super) struct Slot {
     pub placer: Placer,
     /// In order. Retention may delete the records on both sides, and then nothing else tells a jump from those.
     pub jumps: Vec<Jump>,
+    pub refused: Refused,
 }
 
 /// What follows a slot's numbers if the first has its top bit set. Any other is just as it was before the safeguards.
-pub(crate) type SlotSafeguards = (Placer, Vec<Jump>);
+pub(crate) type SlotSafeguards = (Placer, Vec<Jump>, Refused);
 const HAS_SAFEGUARDS: u64 = 1 << 63;
 
 impl Slot {
@@ -32,6 +34,7 @@ impl Slot {
     pub fn inherit(&mut self, theirs: &Self) {
         (self.next, self.forgotten) = (self.next.max(theirs.next), self.forgotten.max(theirs.forgotten));
         self.placer.inherit(&theirs.placer);
+        self.refused.inherit(&theirs.refused);
         theirs.jumps.iter().for_each(|jump| self.note(*jump));
     }
 
@@ -47,11 +50,11 @@ impl Slot {
 
 impl Serialize for Slot {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { next, forgotten, placer, jumps } = self;
-        if *placer == Placer::default() && jumps.is_empty() {
+        let Self { next, forgotten, placer, jumps, refused } = self;
+        if *placer == Placer::default() && jumps.is_empty() && *refused == Refused::default() {
             (next, forgotten).serialize(serializer)
         } else {
-            (next | HAS_SAFEGUARDS, forgotten, (placer, jumps)).serialize(serializer)
+            (next | HAS_SAFEGUARDS, forgotten, (placer, jumps, refused)).serialize(serializer)
         }
     }
 }
@@ -73,8 +76,8 @@ impl<'de> Visitor<'de> for Fields {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Slot, A::Error> {
         let (next, forgotten): (u64, u64) = (take(&mut fields)?, take(&mut fields)?);
-        let (placer, jumps): SlotSafeguards =
+        let (placer, jumps, refused): SlotSafeguards =
             if next & HAS_SAFEGUARDS == 0 { Default::default() } else { take(&mut fields)? };
-        Ok(Slot { next: next & !HAS_SAFEGUARDS, forgotten, placer, jumps })
+        Ok(Slot { next: next & !HAS_SAFEGUARDS, forgotten, placer, jumps, refused })
     }
 }

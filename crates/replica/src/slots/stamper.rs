@@ -148,8 +148,9 @@ impl Stamper {
             && known.as_ref().is_none_or(is_before_a_jump)
             && sequence.producer <= spec.forgotten_producers.lowest(slots.range(slot))
             && Records(batch.records).flatten().all(is_older)
-            && self.doubts.refuses((slot, sequence.producer), contents)
+            && self.doubts.refuses(row_key, contents, (slots, &table.slot(slot).refused))
         {
+            self.checks.refusals.extend(self.doubts.new.drain(..).filter(|_| drafting.has_safeguards));
             marks::reached("a batch may have been read before a loss");
             return Err(AckStatus::MayBeStored);
         }
@@ -166,7 +167,7 @@ impl Stamper {
         }
         if decision == Decision::Append {
             self.claims.admit_strays((slot, batch), (slots, table), drafting)?;
-            self.doubts.on_stored((slot, sequence.producer));
+            self.doubts.on_stored(row_key);
         }
         // An earlier leader may have heard of the version before this node has.
         let may_check = drafting.has_safeguards || known.as_ref().is_some_and(|row| row.checks.run > 0);

@@ -8,6 +8,7 @@ use tidelog_protocol::wire::{Jump, Sequence, SlotEnds};
 use tidelog_protocol::{HashRange, KeyHash, Offset, Timestamp, marks};
 
 use super::checks::Check;
+use super::doubts::{Refusal, Refused};
 use super::placer::{Change, Stage};
 use super::row::{Placed, Row, RowKey};
 use super::rows::Rows;
@@ -27,10 +28,11 @@ pub(crate) struct SlotTable {
     summary: OnceCell<Summary>,
 }
 
-/// What its slots' placers come to.
+/// What its slots come to.
 #[derive(Debug)]
 struct Summary {
     listed_keys: usize,
+    refused_bytes: usize,
     is_guarded: bool,
 }
 
@@ -51,6 +53,7 @@ pub(crate) struct SlotChecks {
     /// One for each of its batches.
     pub(super) batches: Vec<Option<Check>>,
     pub(super) placers: Vec<Change>,
+    pub(super) refusals: Vec<Refusal>,
 }
 
 /// Part of a table, on its way to a child: all the child's slots, and some of their rows.
@@ -68,7 +71,7 @@ impl SlotAdvances {
 
 impl SlotChecks {
     pub fn is_empty(&self) -> bool {
-        self.placers.is_empty() && self.batches.iter().all(Option::is_none)
+        self.placers.is_empty() && self.refusals.is_empty() && self.batches.iter().all(Option::is_none)
     }
 }
 
@@ -116,9 +119,17 @@ impl SlotTable {
             }
             self.summary.take();
         }
+        for &refusal in &checks.refusals {
+            self.slot_mut(refusal.key.0.into()).refused.note(refusal);
+            self.summary.take();
+        }
         for (number, batch) in batches.into_iter().enumerate() {
             let ((slot, producer), check) = (batch.key, checks.batches.get(number).copied().flatten());
             let key = (slot, producer, check.map_or(0, |it| it.owner));
+            if check.is_some_and(|it| !it.is_renumbered) && self.slot_mut(slot.into()).refused.on_stored(key)
+            {
+                self.summary.take();
+            }
             let row = Row::with(self.row(key).or_else(|| self.row((slot, producer, 0))), batch, check);
             let place = self.rows.update(key, |_| row);
             self.changes.iter_mut().for_each(|changes| changes.push(place));
@@ -156,7 +167,10 @@ impl SlotTable {
     pub fn adopt(&mut self, part: &SlotRows, start: Offset, is_last: bool) {
         self.inherit(part);
         for (number, theirs) in &part.slots {
-            self.slot_mut(*number).note(Jump { from: theirs.next, to: start });
+            let slot = self.slot_mut(*number);
+            slot.note(Jump { from: theirs.next, to: start });
+            // What was refused after an earlier loss says nothing of what was in flight at this one.
+            slot.refused = Refused::default();
         }
         self.slots.iter_mut().filter(|_| is_last).for_each(|slot| slot.note(Jump { from: 0, to: start }));
         self.summary.take();
@@ -184,6 +198,7 @@ impl SlotTable {
     fn summary(&self) -> &Summary {
         self.summary.get_or_init(|| Summary {
             listed_keys: self.slots.iter().map(|it| it.placer.count_listed()).sum(),
+            refused_bytes: self.slots.iter().map(|it| it.refused.memory_bytes()).sum(),
             is_guarded: self
                 .slots
                 .iter()
@@ -249,5 +264,6 @@ impl SlotTable {
             + size_of_val(&self.slots[..])
             + size_of_val(self.changes())
             + self.summary().listed_keys * LISTED_KEY_BYTES
+            + self.summary().refused_bytes
     }
 }

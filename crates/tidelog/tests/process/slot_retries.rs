@@ -67,10 +67,14 @@ async fn send(
 
 impl Survivor {
     async fn whose_clock_says(made_at: Timestamp) -> Self {
+        Self::in_slots(1, made_at).await
+    }
+
+    async fn in_slots(slots: u32, made_at: Timestamp) -> Self {
         let (mut old, mut new) = (TestCluster::planned(1), TestCluster::planned(1));
         let url = format!("file://{}", old.folder().join("store").display());
         old.up_with(&["--object-store".into(), url.clone()]).unwrap();
-        old.tidelog("stream create s --slots 1 --replicas 1").succeeds();
+        old.tidelog(&format!("stream create s --slots {slots} --partitions 1 --replicas 1")).succeeds();
         let id = Client::new(&old.addresses()).unwrap().slot_writer().producer_id().await.unwrap();
         send(&old, (id, 0, 0), (0, made_at)).await.unwrap();
         old.reshard(&format!("roll s {}", old.open()[0]["id"]));
@@ -109,20 +113,55 @@ async fn a_batch_or_a_producer_from_after_a_loss_is_not_doubted() {
     send(&new, (newcomer, 0, 0), (0, LONG_AGO)).await.unwrap();
 }
 
-/// Each leader counts afresh.
 #[tokio::test]
-#[should_panic(expected = "far more than five have failed")]
-async fn known_issue_a_producer_of_old_records_gets_past_a_loss_while_its_partition_rolls() {
+async fn a_producer_of_old_records_gets_past_a_loss_while_its_partition_rolls() {
     let Survivor { id, new, old: _store } = Survivor::whose_clock_says(LONG_AGO).await;
-    for n in 1..=12 {
-        if send(&new, (id, n, 0), (n.into(), LONG_AGO)).await != Err(AppendError::MayBeStored) {
-            return;
-        }
-        if n % 4 == 0 {
+    for n in 1..=5 {
+        // The second time, its refusal was lost.
+        for _ in 0..2 {
+            assert_eq!(send(&new, (id, n, 0), (n.into(), LONG_AGO)).await, Err(AppendError::MayBeStored));
             new.reshard(&format!("roll s {}", new.open()[0]["id"]));
         }
     }
-    panic!("far more than five have failed");
+    send(&new, (id, 6, 0), (6, LONG_AGO)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_producer_of_old_records_gets_past_a_loss_through_a_split_a_merge_and_a_new_leader() {
+    let Survivor { id, mut new, old } = Survivor::in_slots(2, LONG_AGO).await;
+    for n in 1..=5 {
+        assert_eq!(send(&new, (id, n, 0), (n.into(), LONG_AGO)).await, Err(AppendError::MayBeStored));
+        let ids: Vec<_> = new.open().iter().map(|it| it["id"].to_string()).collect();
+        let verb = if ids.len() == 1 { "split" } else { "merge" };
+        if n < 5 {
+            assert_eq!(new.reshard(&format!("{verb} s {}", ids.join(" ")))["outcome"], "done");
+        }
+    }
+    // A refusal does not wait for its entry, but a later record does.
+    let newcomer = Client::new(&new.addresses()).unwrap().slot_writer().producer_id().await.unwrap();
+    send(&new, (newcomer, 0, 0), (0, LONG_AGO)).await.unwrap();
+    new.kill_all().unwrap();
+    new.up_with(&["--object-store".into(), format!("file://{}", old.folder().join("store").display())])
+        .unwrap();
+    assert_eq!(send(&new, (id, 5, 0), (5, LONG_AGO)).await, Err(AppendError::MayBeStored));
+    send(&new, (id, 6, 0), (6, LONG_AGO)).await.unwrap();
+}
+
+/// They look like one batch whose refusals are lost, so each leader counts them afresh.
+#[tokio::test]
+#[should_panic(expected = "far more than sixteen have failed")]
+async fn known_issue_a_producer_of_old_records_that_are_all_alike_gets_past_a_loss_while_its_partition_rolls()
+{
+    let Survivor { id, new, old: _store } = Survivor::whose_clock_says(LONG_AGO).await;
+    for n in 1..=36 {
+        if send(&new, (id, n, 0), (2, LONG_AGO)).await != Err(AppendError::MayBeStored) {
+            return;
+        }
+        if n % 12 == 0 {
+            new.reshard(&format!("roll s {}", new.open()[0]["id"]));
+        }
+    }
+    panic!("far more than sixteen have failed");
 }
 
 /// KafkaJS's retries look the same, since it sets their times afresh.
