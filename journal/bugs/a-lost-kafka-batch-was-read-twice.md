@@ -26,7 +26,20 @@ One that is still writing puts a new record in the batch that holds its backlog,
 Its caller is told, as a native producer's is, and a reader that had a record gets it again if the caller sends it again. franz-go takes a restored topic for another, before as now, and fails everything once it has asked about it.
 
 **A second reader** found no way to a false ack or a silent gap: a failed batch is a hole at its gateway, so those behind it are refused too. But batches also fail after a forced seal that lost nothing, and however long after it, if their times are old.
-And the count is each leader's own, so a slow producer of such records may never reach its sixth: `known_issue_a_producer_of_old_records_gets_past_a_loss_while_its_partition_rolls` is expected to fail. The cure is to keep the count in the slot's row.
+And the count was each leader's own, so a slow producer of such records might never reach its sixth.
+
+**The audit then met that,** in `giving-up-while-a-node-is-away`, seed 7020952, at 1da85728. A librdkafka that gave its records the time 1 had all those of one slot fail for 27 s, while the topic was resharded more than once a second.
+
+**Second fix.** A leader puts the checksums of each different batch that it refuses in the log. They are kept in the slot, which snapshots and children have already. A row would not do: the producer may have none,
+and to make one would change how its numbers are judged. A note that is lost only has one more batch fail, so the refusal does not wait for it. Two things are not carried on, since either could let a lost batch through:
+
+- An heir drops the notes. What was refused after one loss says nothing of what was in flight at the next.
+- Repeats are not added up over leaders. A change of leader is just when a refusal is lost, and its batch comes again.
+
+The tests are `a_producer_of_old_records_gets_past_a_loss_while_its_partition_rolls`, `a_producer_of_old_records_gets_past_a_loss_through_a_split_a_merge_and_a_new_leader`, and those in `doubts.rs`.
+It costs one more field in version 3's entries and slots, and up to five small entries for each such producer and slot. A topic's slots share room for 16,384 producers, at least four each. Beyond that a slot
+forgets the lowest id, which is then counted by each leader as before.
 
 **What is left.** A batch whose times are later than the loss is taken: KafkaJS's, which sets them at each try, or one from a clock that is ahead by more than the outage lasted. To fail those too would fail new batches of every producer.
 `known_issue_a_batch_that_was_read_and_then_lost_is_not_stored_again_whatever_its_times` is expected to fail.
+So is `known_issue_a_producer_of_old_records_that_are_all_alike_gets_past_a_loss_while_its_partition_rolls`: its batches cannot be told from one that is sent again, and are taken only once one leader has refused 16.
