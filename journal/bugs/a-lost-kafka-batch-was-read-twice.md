@@ -37,8 +37,10 @@ and to make one would change how its numbers are judged. A note that is lost onl
 - Repeats are not added up over leaders. A change of leader is just when a refusal is lost, and its batch comes again.
 
 The tests are `a_producer_of_old_records_gets_past_a_loss_while_its_partition_rolls`, `a_producer_of_old_records_gets_past_a_loss_through_a_split_a_merge_and_a_new_leader`, and those in `doubts.rs`.
-It costs one more field in version 3's entries and slots, and up to five small entries for each such producer and slot. A topic's slots share room for 16,384 producers, at least four each. Beyond that a slot
+It costs one more field in version 3's slots, and up to five small entries for each such producer and slot. A topic's slots share room for 16,384 producers, at least four each. Beyond that a slot
 forgets the lowest id, which is then counted by each leader as before.
+The first try gave the notes a list of their own, which made every entry of a topic a byte longer. That moved the simulator's timing, and
+`known_issue_a_batch_without_an_id_times_out_in_a_slow_failover` no longer showed its issue. They now go among an entry's other changes to slots.
 
 **What is left.** A batch whose times are later than the loss is taken: KafkaJS's, which sets them at each try, or one from a clock that is ahead by more than the outage lasted. To fail those too would fail new batches of every producer.
 `known_issue_a_batch_that_was_read_and_then_lost_is_not_stored_again_whatever_its_times` is expected to fail.

@@ -13,6 +13,7 @@ use tidelog_protocol::Slots;
 use tidelog_protocol::wire::REMEMBERED_BATCHES;
 
 use super::checks::Contents;
+use super::placer::Change;
 use super::row::RowKey;
 
 /// To forget one only has more of its batches refused.
@@ -27,7 +28,7 @@ const MAX_REFUSALS: usize = 16;
 type Sums = (u32, u32);
 
 /// What an entry says of a batch that has been refused for the first time.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Refusal {
     pub key: RowKey,
     sums: Sums,
@@ -78,7 +79,7 @@ impl Refused {
 pub(super) struct Doubts {
     own: BTreeMap<RowKey, Vec<Sums>>,
     /// For the next entry.
-    pub new: Vec<Refusal>,
+    pub new: Vec<Change>,
 }
 
 impl Doubts {
@@ -96,7 +97,7 @@ impl Doubts {
         if is_in_doubt {
             own.push(sums);
             let room = (MAX_PRODUCERS as u32 / slots.count()).max(LEAST_ROOM);
-            self.new.extend(is_new.then_some(Refusal { key, sums, room }));
+            self.new.extend(is_new.then_some(Change::Refuse(Refusal { key, sums, room })));
         }
         is_in_doubt
     }
@@ -120,7 +121,7 @@ mod tests {
         let noted = (slots, &table.slot(key.0.into()).refused);
         let judge = |all| doubts.refuses(key, Contents { all, ..Default::default() }, noted);
         let refusals = batches.into_iter().map(judge).collect();
-        table.apply(SlotAdvances::default(), SlotChecks { refusals: doubts.new, ..Default::default() });
+        table.apply(SlotAdvances::default(), SlotChecks { placers: doubts.new, ..Default::default() });
         *table = codec::decode(&codec::encode(table)).unwrap();
         refusals
     }

@@ -150,7 +150,7 @@ impl Stamper {
             && Records(batch.records).flatten().all(is_older)
             && self.doubts.refuses(row_key, contents, (slots, &table.slot(slot).refused))
         {
-            self.checks.refusals.extend(self.doubts.new.drain(..).filter(|_| drafting.has_safeguards));
+            self.checks.placers.extend(self.doubts.new.drain(..).filter(|_| drafting.has_safeguards));
             marks::reached("a batch may have been read before a loss");
             return Err(AckStatus::MayBeStored);
         }
@@ -195,7 +195,8 @@ impl Stamper {
             let (next, is_in_draft) = self.next_of(*slot, table);
             (*end, *is_in_draft) = (*next, false);
         }
-        (advances, SlotChecks { placers: self.claims.take_changes(), ..std::mem::take(&mut self.checks) })
+        self.checks.placers.extend(self.claims.take_changes());
+        (advances, std::mem::take(&mut self.checks))
     }
 
     /// The table has all the drafts up to this one.

@@ -8,7 +8,7 @@ use tidelog_protocol::wire::{Jump, Sequence, SlotEnds};
 use tidelog_protocol::{HashRange, KeyHash, Offset, Timestamp, marks};
 
 use super::checks::Check;
-use super::doubts::{Refusal, Refused};
+use super::doubts::Refused;
 use super::placer::{Change, Stage};
 use super::row::{Placed, Row, RowKey};
 use super::rows::Rows;
@@ -53,7 +53,6 @@ pub(crate) struct SlotChecks {
     /// One for each of its batches.
     pub(super) batches: Vec<Option<Check>>,
     pub(super) placers: Vec<Change>,
-    pub(super) refusals: Vec<Refusal>,
 }
 
 /// Part of a table, on its way to a child: all the child's slots, and some of their rows.
@@ -71,7 +70,7 @@ impl SlotAdvances {
 
 impl SlotChecks {
     pub fn is_empty(&self) -> bool {
-        self.placers.is_empty() && self.refusals.is_empty() && self.batches.iter().all(Option::is_none)
+        self.placers.is_empty() && self.batches.iter().all(Option::is_none)
     }
 }
 
@@ -113,14 +112,11 @@ impl SlotTable {
             slot.next = next;
         }
         for &change in &checks.placers {
-            match change.slot() {
-                Some(slot) => self.slot_mut(slot).placer.apply(change),
-                None => self.slots.iter_mut().for_each(|slot| slot.placer.apply(change)),
+            match (change.slot(), change) {
+                (Some(slot), Change::Refuse(refusal)) => self.slot_mut(slot).refused.note(refusal),
+                (Some(slot), _) => self.slot_mut(slot).placer.apply(change),
+                (None, _) => self.slots.iter_mut().for_each(|slot| slot.placer.apply(change)),
             }
-            self.summary.take();
-        }
-        for &refusal in &checks.refusals {
-            self.slot_mut(refusal.key.0.into()).refused.note(refusal);
             self.summary.take();
         }
         for (number, batch) in batches.into_iter().enumerate() {

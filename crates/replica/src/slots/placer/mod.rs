@@ -20,6 +20,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{HashRange, KeyHash, Slots};
 
+use super::doubts::Refusal;
+
 /// How far a slot has got. It only rises, until something is lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Stage {
@@ -61,6 +63,8 @@ pub(super) enum Change {
     Overflow(u32),
     /// They hear that claims from before this epoch may be lost.
     Loss(u64),
+    /// A slot notes a batch that may have been read before a loss. That is nothing to its placer.
+    Refuse(Refusal),
 }
 
 /// One slot's part.
@@ -88,6 +92,7 @@ impl Change {
     pub fn slot(self) -> Option<u32> {
         match self {
             Self::Reach(_) | Self::Gathered | Self::Loss(_) => None,
+            Self::Refuse(refusal) => Some(refusal.key.0.into()),
             Self::List(slot, ..) | Self::GiveRest(slot, _) | Self::Land(slot, _) | Self::Overflow(slot) => {
                 Some(slot)
             }
@@ -111,6 +116,7 @@ impl Placer {
             Change::Land(_, key) => self.landed.extend((!self.has_overflowed).then_some(key)),
             Change::Overflow(_) => (self.landed, self.has_overflowed) = (BTreeSet::new(), true),
             Change::Loss(epoch) => self.last_loss = self.last_loss.max(epoch),
+            Change::Refuse(_) => {}
         }
     }
 
