@@ -262,6 +262,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A backup of the cluster destroyed the archive](bugs/a-backup-of-the-cluster-destroyed-the-archive.md)
   - [A backup that started first took the store](bugs/a-backup-that-started-first-took-the-store.md)
   - [Nothing read what was kept](bugs/nothing-read-what-was-kept.md)
+  - [A failed try at a restore kept objects](bugs/a-failed-try-at-a-restore-kept-objects.md)
   - [A part of a file passed for all of it](bugs/a-part-of-a-file-passed-for-all-of-it.md)
   - [A stub took another partition's entries](bugs/a-stub-took-another-partitions-entries.md)
   - [A damaged footer set the kept file aside](bugs/a-damaged-footer-set-the-kept-file-aside.md)

@@ -69,9 +69,13 @@ impl Horizon {
     /// A restore that loses its race tries again, with a later map.
     fn is_of_a_failed_try(self, map: &Map) -> bool {
         let (Unknown::Above(id) | Unknown::Only(id)) = self.unknown;
-        let restored = map.restored_from().iter().find(|(last, _)| last.0 / JUMP == id.0 / JUMP);
-        restored.is_some_and(|&(last, attempt)| {
-            attempt != self.last_attempt || matches!(self.unknown, Unknown::Above(other) if other != last)
+        let restored = map.restored_from().iter().find(|(last, ..)| last.0 / JUMP == id.0 / JUMP);
+        restored.is_some_and(|(last, attempt, rolled_back)| {
+            let is_its_own = match self.unknown {
+                Unknown::Above(_) => id == *last,
+                Unknown::Only(_) => rolled_back.contains(&id),
+            };
+            *attempt != self.last_attempt || !is_its_own
         })
     }
 

@@ -19,7 +19,7 @@ use tidelog_protocol::{Ending, Intent, PartitionId, Timestamp, marks};
 
 use super::reshard::participants;
 use super::salvage::{Completeness, Folder, Salvage, Salvaged};
-use super::{Entry, Map, Object};
+use super::{Entry, Map, Object, Standing};
 use crate::Applied;
 
 /// More than a cluster uses of any of those in years.
@@ -33,6 +33,9 @@ pub struct Inheritance {
     /// The groups, until every shard has taken them in. All copies of the map share them.
     pub commits: Arc<Commits>,
 }
+
+/// A map that has been restored: its last partition and attempt, and the children of the reshards that were rolled back.
+pub type RestoredFrom = (PartitionId, super::Attempt, Vec<PartitionId>);
 
 impl Map {
     /// The first map of the cluster `bootstrap`, and where the old one's history breaks off.
@@ -83,6 +86,11 @@ impl Map {
         self.safeguards.heirs.lossless.retain(|heir| !after_older_losses.contains(heir));
         self.archive.unarchived.clear();
         self.partitions.values_mut().for_each(|it| it.is_archived = it.partition.ending.is_some());
+        let planned = intents.iter().flat_map(|it| &it.children).map(|child| child.id);
+        let dropped = planned.filter(|id| self.standing(*id) == Standing::Gone).collect();
+        if let Some((.., rolled_back)) = self.safeguards.restored_from.last_mut() {
+            *rolled_back = dropped;
+        }
         (self, losses)
     }
 
@@ -91,8 +99,8 @@ impl Map {
         &self.inheritance
     }
 
-    /// The last partition and attempt of each map that has been restored on the way to this one, from version 3 on.
-    pub fn restored_from(&self) -> &[(PartitionId, super::Attempt)] {
+    /// Each map that has been restored on the way to this one, from version 3 on.
+    pub fn restored_from(&self) -> &[RestoredFrom] {
         &self.safeguards.restored_from
     }
 
@@ -176,7 +184,7 @@ impl Map {
         // Its objects may be in the formats of that version.
         (self.version, self.safeguards) = (old.version, old.safeguards);
         if self.has_safeguards() {
-            self.safeguards.restored_from.push((old.last_partition, archive.last_attempt));
+            self.safeguards.restored_from.push((old.last_partition, archive.last_attempt, Vec::new()));
         }
         // They go by the map's index, which begins again.
         self.safeguards.stamps = Default::default();

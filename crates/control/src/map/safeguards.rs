@@ -15,8 +15,8 @@ use super::stamps::Stamps;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Safeguards {
     pub(super) stamps: Stamps,
-    /// The last partition and attempt of each map that has been restored on the way to this one.
-    pub(super) restored_from: Vec<(tidelog_protocol::PartitionId, super::Attempt)>,
+    /// Each map that has been restored on the way to this one.
+    pub(super) restored_from: Vec<super::restore::RestoredFrom>,
     /// For each page that has been made since that version, the latest date of any seal or record in it.
     pub(super) page_dates: std::collections::BTreeMap<super::Attempt, tidelog_protocol::Timestamp>,
     pub(super) takeover: super::takeover::Takeover,

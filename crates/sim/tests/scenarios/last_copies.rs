@@ -165,6 +165,26 @@ fn a_page_does_not_end_between_a_merges_parents() {
     });
 }
 
+/// The first try took a partition for the child of an unfinished reshard, and no upload began before the second.
+#[test]
+fn a_restore_that_is_tried_again_keeps_nothing_for_a_child_that_only_its_first_try_dropped() {
+    let scenario = without_pages().with_nodes(|config| config.control.catalogue_every = secs(5));
+    scenario.losing_records().play(|s| {
+        s.wait(secs(6));
+        s.save_everywhere();
+        let (last, attempt) = (s.objects_in("catalogue/").pop(), s.map().last_attempt().0);
+        s.rolled(P1);
+        s.until("it is uploaded", |world| world.object_of(P1).is_some());
+        s.assume(s.objects_in("catalogue/").pop() == last);
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.replace_object(&format!("restored-from/only-{P1}-{attempt}"), Some(Vec::new()));
+        s.restore_beside(3);
+        s.administer(tidelog_protocol::wire::AdminChange::DeleteStream(STREAM.into()));
+        let is_swept = s.comes_true(secs(15), |world| world.objects_in("data/").is_empty());
+        s.expect(Promise::Recovery, is_swept, "a deleted stream's object stays");
+    });
+}
+
 /// The first try has noted where its map ended, and then lost the race for the store to the old cluster.
 #[test]
 fn a_restore_that_is_tried_again_keeps_nothing_for_its_first_try() {
