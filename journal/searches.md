@@ -74,6 +74,7 @@ In 32342 [a key was refused after a forced seal](bugs/a-key-was-refused-after-a-
 Seed 40326 failed on `719d6fe8`, and passes now: [a batch was doubled after 271 timeouts](bugs/a-batch-was-doubled-after-271-timeouts.md).
 
 Of 3,000 fresh seeds from 7100000 on `4f305bd0`, one failed. In 7100317 [a search for an offset crept below a jump](bugs/a-search-crept-below-a-jump.md). It passes now.
+Of 1,000 from 7200000 on `19fd4e2e`, one failed. In 7200971 [a restore's failed try kept an object for good](bugs/a-failed-try-at-a-restore-kept-objects.md). It passes now.
 
 ## How often each rare branch ran
 

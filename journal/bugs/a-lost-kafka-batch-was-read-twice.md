@@ -42,6 +42,12 @@ forgets the lowest id, which is then counted by each leader as before.
 The first try gave the notes a list of their own, which made every entry of a topic a byte longer. That moved the simulator's timing, and
 `known_issue_a_batch_without_an_id_times_out_in_a_slow_failover` no longer showed its issue. They now go among an entry's other changes to slots.
 
+**A second reader of that fix** went through a second loss, snapshots, children's pieces, seals and the older formats, and found no fault. The test that replaced the known issue's is stricter: it demands five refusals and then an ack,
+where any other answer would have done. Its mutant is caught. Two things are known only from reading:
+
+- A retry whose times are set afresh counts as a different batch, now over leaders too. So KafkaJS, with a clock that is still behind the loss, gets a lost batch through once five refusals in a row have gone astray. With a true clock it does at once.
+- A caller that cycles through more producers than a leader remembers gets a small entry for each batch. The slot's notes stay bounded.
+
 **What is left.** A batch whose times are later than the loss is taken: KafkaJS's, which sets them at each try, or one from a clock that is ahead by more than the outage lasted. To fail those too would fail new batches of every producer.
 `known_issue_a_batch_that_was_read_and_then_lost_is_not_stored_again_whatever_its_times` is expected to fail.
 So is `known_issue_a_producer_of_old_records_that_are_all_alike_gets_past_a_loss_while_its_partition_rolls`: its batches cannot be told from one that is sent again, and are taken only once one leader has refused 16.
