@@ -334,6 +334,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A record in doubt was lost, stored again, and read twice](bugs/a-lost-record-in-doubt-was-stored-again.md)
   - [A stored batch was failed after a forced seal](bugs/a-stored-batch-was-failed-after-a-forced-seal.md)
   - [Numbers were forgotten at a restore or a forced seal](bugs/numbers-were-forgotten-at-a-restore-or-a-forced-seal.md)
+  - [A restore made a young group skip](bugs/a-restore-made-a-young-group-skip.md)
   - [An heir did not wait for its keys](bugs/an-heir-did-not-wait-for-its-keys.md)
   - [One lost disk and one moved folder ended a cluster](bugs/one-lost-disk-ended-a-cluster.md)
   - [One node without its zone made every partition roll for ever](bugs/a-machine-in-two-zones-rolled-for-ever.md)

@@ -21,3 +21,15 @@ The test is `only_a_consumer_that_has_missed_records_is_out_of_range_after_a_res
 a consumer that was behind is then served from the jump and told nothing, since the error would make most clients skip more. Jumps from before version 3 are not known.
 
 **A second reader** added `only_a_consumer_that_has_missed_records_is_out_of_range_after_a_forced_seal`, which passed.
+
+## A jump whose start nobody knew
+
+A file of version 2 has no table of slots, so after a restore from release 0.2 every jump began at zero. Once retention had passed it, a consumer that had missed records was told nothing.
+
+**Fix.** The [read of old topics](../../crates/client/src/old_keys.rs) sees every slot offset anyway. It now tells each slot where its runs of records ended, and the slot fills in the jumps that did not say.
+`init --restore` makes that read, of topics with one slot too. The test is `a_consumer_behind_retention_is_told_so_after_a_restore_from_version_2`, which was expected to fail.
+
+**Cost.** A new step of a claim and a new change in an entry, in version 3. One more batch for each slot in that read. An upgrade now reads topics of one slot as well.
+
+**What is left.** If a slot's last record before the jump expires before the read, or cannot be read, nothing says where it ended. To answer "out of range" then would make every consumer that had read it all
+skip to the end: `known_issue_a_consumer_is_not_told_of_old_records_that_expired_before_the_topic_was_read`. After a later loss that goes back to a file of version 2, the read waits for an operator, whom `status` tells unless the topic has only one slot.

@@ -27,6 +27,6 @@ A salvage adds a catalogue with its folder's commits, if they are later. That ne
 An heir takes no writes until it has its tables, and waits for the store if only that has them. All but the groups needs cluster version 3.
 
 **What is left.** An heir [goes on without a table](an-heir-did-not-wait-for-its-keys.md) whose object is bad, if no holder is up.
-Objects from before version 3 have no table. Without a salvage nothing knows of a group that is younger than the catalogue.
+Objects from before version 3 have no table. Without a salvage, [only its running members](a-restore-made-a-young-group-skip.md) know of a group that is younger than the catalogue.
 
 **A check that changed.** The simulator's review of a restored topic wrote as producer 1, at number 1,000, counting on that producer being forgotten (seed 4). It now uses an id that has no row.

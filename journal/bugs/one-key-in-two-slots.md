@@ -22,7 +22,7 @@ still reads one hash, and says so.
 
 **A second reader** found two bugs in this fix, on real nodes. A batch that was *refused* had still claimed the partitions that native producers had not reached:
 after an upgrade, librdkafka had all of 300 records refused, and the native producer 204 of 300, for good. And in a topic that only librdkafka wrote, two dead partitions of six held up
-all of 300 records, where 0aab3ce saved 201. Now a gateway [asks every slot](../../crates/kafka/src/claims.rs) before it takes any, takes all or none, and tells each slot that it has. Later gateways
+all of 300 records, where 0aab3ce saved 201. Now a gateway [asks every slot](../../crates/kafka/src/claims/mod.rs) before it takes any, takes all or none, and tells each slot that it has. Later gateways
 need one answer from any partition. The tests are in `test_partitioners.py`. The cost is three rounds to every slot, once in a topic's life, and that one stray record on a topic that no native producer
 has written since version 3 keeps all of it. Two kinds that begin within the same round trip can still divide a topic.
 
@@ -64,7 +64,7 @@ librdkafka alone wrote 1.5 million keys to a topic, as fast after a refused nati
 The map now [notes the topics](../../crates/control/src/map/version.rs) that it has when the version is switched on, and the read strikes each off when it has claimed its keys. Until then the cluster is not healthy, and says what to run.
 The test is `an_upgrade_that_was_interrupted_leaves_the_cluster_unhealthy_until_it_is_run_again`. The map's format and one request are new. The simulator's waits for health passed over this problem at first, and a status with any problem does not wait for fresh reports. Now its operator strikes the topic off, and nothing is passed over.
 A restore from a store of version 2 raises the version too, and nothing read its topics or said so. They are now noted in the same way, but as a warning, since whatever waits for a restore to be healthy knows of no upgrade:
-`a_restore_that_raises_the_version_warns_until_its_topics_have_been_read`.
+that has [since changed](#a-restore-from-release-02).
 
 **What is left.** The old key is still unguarded meanwhile, as it was in version 2, so the expected failure stays. It is not silent: the read reports how many keys both sides have written. To guard it, a slot must refuse
 every key that it has not listed until the whole history has been read, since any may be an old one of the other side's. That would stop a fleet for hours at each upgrade, and for good after an upgrade by the command of 0.2, which reads nothing.
@@ -88,7 +88,7 @@ Both now wait until they have it all: `an_heir_lists_its_strays_only_once_it_has
 **What is left.**
 - A claim that was made by the upgrade's read has no list where its record is, until the key is written again. A list made by that read would be in an open partition, and lost in the same restore.
   So the map keeps which topics are that old, and after a loss in one `status` warns until `tidelog upgrade --to 3` has read it anew: `a_loss_in_a_topic_from_before_the_upgrade_is_warned_of_until_it_has_been_read_again`.
-  Meanwhile `known_issue_an_old_key_keeps_its_slot_if_a_restore_loses_its_claim` fails.
+  [A later change](#an-old-claim-that-was-lost) guards the key meanwhile.
 - A gateway takes up to a second to hear of the seal, or longer if it is paused or cut off. The next section closes that.
 - The wait for the other partitions has no bound, even in a topic that no Kafka producer has written, since what would show that is lost: `known_issue_a_partition_that_follows_a_loss_takes_native_writes_while_another_is_down`.
 
@@ -132,3 +132,39 @@ Strays used to share a list with the keys whose home they landed in, which is wh
 To lift the bound itself was not tried. It is a refusal that says why, and never a second slot. A slot cannot tell a new key from one of the other side's without remembering all of one side's, and it cannot know which side will stay small.
 A Bloom filter would still refuse some keys that nobody has. The sound design is to keep these lists as the table of `key_seq` is kept: bounded by `--memory`, and sent to children in pieces before writes pause.
 That charges every topic of native producers alone about 64 MB a replica for four million vans, for the sake of a producer that may never come, and the bound would only move.
+
+## An old claim that was lost
+
+**Fix.** The map keeps which kinds of producer the read found, and the epoch in which it began. After a later loss, the slots of the affected hashes [refuse](../../crates/replica/src/slots/claims.rs) one kind any key that they do not know to be its own,
+if the other kind had old keys. The read's own claims pass, and end that. A read that a loss had overtaken used to strike the topic off, and no longer does.
+To keep the keys themselves in the map would refuse nothing, but takes up to a megabyte for each topic, on every node and for good.
+
+**Tests.** `an_old_key_keeps_its_slot_if_a_restore_loses_its_claim` was expected to fail. Also `an_old_native_key_keeps_its_slot_if_a_restore_loses_its_claim` and `a_read_that_began_before_a_loss_does_not_end_the_doubt`.
+
+**Cost.** New formats in version 3: the map, a change and a step of a claim. A topic that only one kind had written refuses that kind nothing. In one that both had, new keys there are refused until `tidelog upgrade --to 3` has read it again,
+even if no claim was lost, and so are old ones whose claims were.
+
+## A restore from release 0.2
+
+`init --restore` now reads the topics that have never been read, and until then the cluster is not healthy. The tests are `a_restore_that_raises_the_version_reads_its_topics`, and
+`a_restore_that_raises_the_version_is_not_healthy_until_its_topics_have_been_read`, which replaces the test of the warning. It costs a new request, and that command takes as long as the read. If the read fails it says so, and still succeeds.
+
+## A refused key took its batch along
+
+A leader now [names the keys](../../crates/protocol/src/wire/ack.rs) that it refuses, to a batch that asks. The producer sends fillers for those alone, and the other records again under their own numbers.
+To skip the record at the leader would have saved a round, but after a lost ack a producer takes a number that is used up for saved. The test is `a_key_that_is_refused_takes_no_other_record_along`.
+
+**Cost.** A flag and an ack in version 3, and all that is in flight is sent again for each batch with another such key. Kafka's protocol has no outcome for part of a batch.
+
+## Tests that could skip
+
+The two tests with librdkafka no longer skip. Whether the seal lost the claims shows in the lineage before anything is tested. If it did not, they begin again with another topic, and fail after ten.
+A slow run can still miss the second in which a node's routes are old. So the node's half now has tests with no timing, as the slot's had: `a_node_that_has_not_heard_of_a_seal_dates_its_batch_by_its_old_routes` and `a_node_that_has_heard_of_a_seal_claims_its_keys_again`.
+
+## What has no fix
+
+Only a topic's records say whose an old key is, and to read them takes as long as its history is. A write of an unknown key that comes meanwhile must wait for the read, or go unjudged. To wait would stop a fleet for hours.
+To read first and switch afterwards changes nothing for such a write, which version 2 does not judge either. So in any design that keeps writes flowing, an old key is guarded only once the command has ended.
+
+**Also left,** and found by reading. A kind that fills a slot's list gets all that the other has not listed, and the read cannot take those back: it does not know which of them that kind has written meanwhile. It counts them as written by both.
+After a loss, a gathering that meets a list which has overflowed does the same to old native keys.

@@ -120,40 +120,61 @@ def force_seal(nodes, topic, partition, just_before=lambda: None):
     wait_for(force, lambda: "it is not sealed")
 
 
-def give_the_vans_to_native_producers(nodes, topic, lost):
+def lose_the_claims(site, prepare=lambda topic, partition: lambda: None):
+    """Returns a topic whose claims a forced seal has lost. What `prepare` returns is called before that.
+
+    A slow node's partition may be moved before the kill, and then loses nothing. That shows before
+    anything is tested, so it begins again with another topic.
+    """
+    nodes = site.nodes
+    for topic in [f"forced-{n}" for n in range(10)]:
+        partition = kill_the_home_of_claims(site, topic)
+        force_seal(nodes, topic, partition, prepare(topic, partition))
+        lineage = nodes.json("stream", "describe", topic, "--lineage")[0]["partitions"]
+        [child] = [it for it in lineage if partition["id"] in it["parents"]]
+        # Only a forced seal makes offsets jump.
+        if child["start_offset"] >= 2**31:
+            return topic
+        nodes.up()
+    pytest.fail("each partition was moved before its node was killed")
+
+
+def give_the_vans_to_native_producers(nodes, topic):
     def write():
         # Through a node that has yet to hear of the seal, an outcome is rightly unknown.
         outcomes = {it["outcome"] for it in nodes.json("produce", topic, input=lines_of(VANS))}
-        if "refused" in outcomes:
-            lineage = nodes.json("stream", "describe", topic, "--lineage")[0]["partitions"]
-            [child] = [it for it in lineage if lost["id"] in it["parents"]]
-            assert child["start_offset"] < 2**32, "the keys are refused, though a forced seal has lost them"
-            pytest.skip("its node was slow, so the partition was moved in time, and no claim is lost")
+        assert "refused" not in outcomes, "the keys are refused, though a forced seal has lost them"
         return outcomes == {"saved"}
 
     wait_for(write, lambda: "they are not saved")
 
 
 def test_a_node_does_not_rely_on_a_claim_that_a_forced_seal_has_lost(site):
-    topic = "forced"
-    partition = kill_the_home_of_claims(site, topic)
-    force_seal(site.nodes, topic, partition)
+    topic = lose_the_claims(site)
     site.nodes.up()
-    give_the_vans_to_native_producers(site.nodes, topic, partition)
+    give_the_vans_to_native_producers(site.nodes, topic)
     time.sleep(1)
     assert write_by_crc32(site, topic) == ["INVALID_RECORD"] * len(VANS)
 
 
 def test_a_lost_claim_is_not_honoured_before_its_node_has_heard_of_the_seal(site):
-    """A node keeps a topic's routes for a second. Each is made to look them up just before the seal."""
-    topic, nodes, errors = "lagging", site.nodes, []
-    partition = kill_the_home_of_claims(site, topic)
-    living = [it["kafka"] for it in nodes.nodes if it["listen"] != partition["replicas"][0]]
-    producers = [Producer({"bootstrap.servers": it, "enable.idempotence": True}) for it in living]
-    # A seal waits until the node is taken for dead.
-    time.sleep(8)
-    force_seal(nodes, topic, partition, lambda: [it.list_topics(topic, timeout=60) for it in producers * 4])
-    give_the_vans_to_native_producers(nodes, topic, partition)
+    """A node keeps a topic's routes for a second. Each is made to look them up just before the seal.
+
+    A slow run misses that second. Two tests without timing show the halves: the node's is
+    `a_node_that_has_not_heard_of_a_seal_dates_its_batch_by_its_old_routes`, and the slot's is
+    `a_stray_is_refused_if_a_forced_seal_has_lost_its_claim`.
+    """
+    nodes, producers, errors = site.nodes, [], []
+
+    def connect(topic, partition):
+        living = [it["kafka"] for it in nodes.nodes if it["listen"] != partition["replicas"][0]]
+        producers[:] = [Producer({"bootstrap.servers": it, "enable.idempotence": True}) for it in living]
+        # A seal waits until the node is taken for dead.
+        time.sleep(8)
+        return lambda: [it.list_topics(topic, timeout=60) for it in producers * 4]
+
+    topic = lose_the_claims(site, connect)
+    give_the_vans_to_native_producers(nodes, topic)
     for van in VANS:
         producers[0].produce(topic, "kafka", van, on_delivery=lambda it, _: errors.append(it and it.name()))
     assert producers[0].flush(120) == 0

@@ -81,6 +81,15 @@ impl Admin {
         Ok(all)
     }
 
+    /// The topics from before version 3 whose [old keys](crate::Client::claim_old_keys) have never been claimed. The
+    /// cluster must be at that version.
+    pub async fn unread_topics(&self) -> Result<Vec<Stream>, Error> {
+        let AdminResponse::Streams(unread) = self.ask(AdminRequest::ListUnreadTopics).await? else {
+            return Err(Error::Protocol);
+        };
+        Ok(unread)
+    }
+
     /// The stream with this name, from a node's own map. It spares the metadata group, and may be a moment behind.
     pub async fn stream(&self, name: &str) -> Result<Stream, Error> {
         Ok(self.routes(name).await?.0)

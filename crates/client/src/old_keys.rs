@@ -1,11 +1,11 @@
-//! Telling a topic's slots whose keys it had before the cluster kept claims.
+//! Telling a topic's slots whose keys it had before the cluster kept claims, and where they ended before each jump.
 //!
 //! Only its records say so. Those of Kafka's producers have a time of their own, and native ones have none.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tidelog_protocol::wire::{AdminChange, ClaimStep, Refusal};
-use tidelog_protocol::{KeyHash, Slots};
+use tidelog_protocol::wire::{AdminChange, ClaimStep, Jump, Refusal, Writers};
+use tidelog_protocol::{KeyHash, RangeMap, Slots};
 
 use crate::{AppendError, Client, Error, ReaderOptions, SlotClaim, SlotWriter};
 
@@ -24,17 +24,38 @@ impl Keys {
     }
 }
 
+/// For each slot, the offset that follows each of its runs of records. Jumps divide those.
+#[derive(Default)]
+struct Ends(BTreeMap<u32, Vec<u64>>);
+
+impl Ends {
+    fn add(&mut self, slot: u32, slot_offset: u64) {
+        let ends = self.0.entry(slot).or_default();
+        ends.pop_if(|end| slot_offset < *end + Jump::LEAST);
+        ends.push(slot_offset + 1);
+    }
+}
+
 impl Client {
     /// Reads a topic to its end, and claims each key for the kind of producer that has placed it, so that the other is
     /// refused it. One that both have written is left to native producers. Returns how many such keys it has found.
     ///
     /// The cluster is not healthy until that has been done for each topic that it had before version 3.
     pub async fn claim_old_keys(&self, topic: &str) -> Result<usize, Error> {
+        // The map must be able to tell whether a loss has come since the read began.
+        let (_, routes) = self.admin().routes_afresh(topic).await?;
+        let mut homes = RangeMap::default();
+        routes.partitions.iter().for_each(|(range, id)| homes.raise(*range, *id));
         let mut reader = self.reader(topic, ReaderOptions { until_end: true, ..Default::default() }).await?;
         let (topic, mut native, mut strays) = (reader.stream().clone(), Keys::default(), Keys::default());
         let Some(slots) = topic.hash.slots() else { return Ok(0) };
+        let mut ends = Ends::default();
         while let Some(records) = reader.next().await? {
-            for record in records.iter().map(|it| it.record).filter(|it| !it.null_key) {
+            for record in records.iter().map(|it| it.record) {
+                record.slot_offset.into_iter().for_each(|it| ends.add(slots.of_hash(record.hash), it));
+                if record.null_key || slots.count() == 1 {
+                    continue;
+                }
                 if !record.explicit_hash && record.created_at.is_none() {
                     native.add(slots, record.key);
                 } else if record.explicit_hash
@@ -45,7 +66,8 @@ impl Client {
             }
         }
         let (writer, timeout) = (self.slot_writer(), self.options().call_timeout);
-        let mut claims: Vec<_> = [(ClaimStep::Leave, native), (ClaimStep::Take, strays)]
+        let writers = Writers { has_native: !native.0.is_empty(), has_strays: !strays.0.is_empty() };
+        let mut claims: Vec<_> = [(ClaimStep::Leave, native), (ClaimStep::Recall, strays)]
             .into_iter()
             .flat_map(|(step, keys)| {
                 keys.0.into_iter().map(move |(home, keys)| (step, home, Vec::from_iter(keys)))
@@ -53,7 +75,10 @@ impl Client {
             .collect();
         // A side that has too many to list goes last, since it gets all the rest.
         claims.sort_by_key(|(_, _, keys)| keys.len() > slots.listed_keys());
-        let begin = |step, home, keys| (step, home, keys, writer.claim(&topic, (home, keys), step, timeout));
+        let begin = |step, home, keys| {
+            let partition = *homes.get(slots.range(home).first());
+            (step, home, keys, writer.claim_from(partition, &topic, (home, keys), step, timeout))
+        };
         let mut calls = VecDeque::new();
         for (step, home, keys) in &claims {
             calls.extend(keys.chunks(SlotWriter::MAX_CLAIMED_KEYS).map(|keys| begin(*step, *home, keys)));
@@ -73,7 +98,16 @@ impl Client {
                 Err(error) => return unfinished(&error.to_string()),
             }
         }
-        self.admin().change(AdminChange::OldKeysClaimed(topic.id)).await?;
+        let notes = ends.0.iter().map(|(slot, ends)| writer.note_ends(&topic, (*slot, ends), timeout));
+        for note in Vec::from_iter(notes) {
+            match note.await {
+                Ok(_) => {}
+                Err(AppendError::AlreadyStored) => return unfinished("a leader keeps no claims yet"),
+                Err(AppendError::StreamDeleted) => return Err(Error::StreamDeleted(topic.name.clone())),
+                Err(error) => return unfinished(&error.to_string()),
+            }
+        }
+        self.admin().change(AdminChange::OldKeysClaimed(topic.id, routes.epoch, writers)).await?;
         Ok(shared)
     }
 }

@@ -174,6 +174,14 @@ impl SlotWriter {
         }
     }
 
+    /// Tells a slot where it ended before each of its jumps, in order. It goes ahead whether or not this is polled.
+    pub(crate) fn note_ends(&self, topic: &Stream, ends: (u32, &[u64]), timeout: Duration) -> Appending {
+        let (sender, receiver) = oneshot::channel();
+        self.driver
+            .with(|Dispatcher(it), now| it.note_ends((sender, None), topic, ends, now.instant + timeout));
+        Appending(receiver)
+    }
+
     /// Waits until the slot's partition may have more of the buffer. It says `false` if that holds its share and has not
     /// answered for `patience`, so that the caller can refuse the batch and go on to those for other partitions.
     pub async fn room_for(&self, topic: &Stream, slot: u32, patience: Duration) -> bool {

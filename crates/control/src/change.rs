@@ -178,7 +178,7 @@ pub enum Edit {
     /// Has the leader take the object store over. From [`Version::SAFEGUARDS`] on.
     TakeOverStore,
     /// Notes that a topic's slots know the keys that it had before [`Version::SAFEGUARDS`].
-    OldKeysClaimed(StreamId),
+    OldKeysClaimed(StreamId, u64, tidelog_protocol::wire::Writers),
 }
 
 /// A stream that is about to be made.

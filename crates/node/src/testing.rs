@@ -36,6 +36,7 @@ pub fn batch(partition: u64) -> Batch<'static> {
         fresh: true,
         for_slot: false,
         follows_gaps: false,
+        wants_refused_keys: false,
         claimed_in: None,
         records: b"records",
     }

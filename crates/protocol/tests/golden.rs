@@ -82,6 +82,7 @@ fn golden_formats_of_records() {
         fresh: true,
         for_slot: false,
         follows_gaps: false,
+        wants_refused_keys: false,
         claimed_in: None,
         records: &record,
     };
@@ -103,6 +104,10 @@ fn golden_formats_of_records() {
         .bytes("a page", &page.finish(700).bytes)
         .bytes("a batch, after its connection", &writes(batch).encoded)
         .bytes("a batch that follows gaps", &writes(Batch { follows_gaps: true, ..batch }).encoded)
+        .bytes(
+            "a batch that wants its refused keys",
+            &writes(Batch { wants_refused_keys: true, ..batch }).encoded,
+        )
         .bytes("a batch that dates its claims", &writes(Batch { claimed_in: Some(300), ..batch }).encoded)
         .bytes("a batch for a slot", &writes(Batch { fresh: false, for_slot: true, ..batch }).encoded)
         .bytes("an ack that saves", &acks(saved))

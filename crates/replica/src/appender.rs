@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tidelog_consensus::{Group, Surroundings};
-use tidelog_protocol::wire::{AckStatus, Batch, Caller, Skip, WriteAcks, Writes};
+use tidelog_protocol::wire::{AckStatus, Batch, Caller, Skip, WriteAcks, Writers, Writes};
 use tidelog_protocol::{
     BlockWriter, FastMap, Instant, Offset, ProducerId, RangeMap, Record, Records, Version, codec, marks,
 };
@@ -66,6 +66,7 @@ pub(crate) struct Draft {
     refuses_new_keys: bool,
     may_forget_keys: bool,
     lossy_hashes: Option<RangeMap<bool>>,
+    forgotten_writers: Writers,
     /// Written rows.
     receipts: Vec<u8>,
     acks: Vec<(Caller, WriteAcks)>,
@@ -93,6 +94,7 @@ impl Appender {
                 || outlook.had_key_expiry
                 || state.keys.has_been_swept(),
             lossy_hashes: outlook.lossy_hashes.cloned(),
+            forgotten_writers: outlook.forgotten_writers,
             receipts: Vec::new(),
             acks: Vec::new(),
         }
@@ -223,6 +225,7 @@ impl Appender {
             number: self.drafts,
             refuses_new_rows: draft.refuses_new_keys,
             has_safeguards: around.store.version() >= Version::SAFEGUARDS,
+            forgotten_writers: draft.forgotten_writers,
             second: (around.now.instant - Instant(0)).as_secs() as u32,
         }
     }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use tidelog_protocol::wire::Writers;
 use tidelog_protocol::{
     HashFunction, HashRange, Intent, IntentId, NodeId, Offset, PartitionId, RangeMap, StreamId, TimeOfDay,
 };
@@ -94,6 +95,8 @@ pub struct Outlook<'a> {
     pub lossy_hashes: Option<&'a RangeMap<bool>>,
     /// Where a sealed partition of its stream has been given up, the highest partition id that there was by then.
     pub gaps: Option<&'a RangeMap<u64>>,
+    /// In a topic, the kinds of producer whose claims from the upgrade's read may have been lost here.
+    pub forgotten_writers: Writers,
     /// The cluster's time, if this node has heard it.
     pub time: Option<TimeOfDay>,
     /// One of its replicas has no memory for more keys, or its key table is full.

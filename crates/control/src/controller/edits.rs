@@ -83,9 +83,9 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
             require(map.has_safeguards(), || "that needs a newer cluster version".into())?;
             Ok(Edit::TakeOverStore)
         }
-        AdminChange::OldKeysClaimed(topic) => {
+        AdminChange::OldKeysClaimed(topic, epoch, writers) => {
             require(map.has_safeguards(), || "that needs a newer cluster version".into())?;
-            Ok(Edit::OldKeysClaimed(topic))
+            Ok(Edit::OldKeysClaimed(topic, epoch, writers))
         }
         AdminChange::Upgrade(version) => upgrade(survey, version),
     }

@@ -24,6 +24,7 @@ pub fn answer_from_map(map: &Map, request: &AdminRequest) -> Option<Result<Respo
         AdminRequest::Describe { stream, lineage } => Ok(describe(map, None, stream, *lineage).ok()?),
         AdminRequest::Change(..)
         | AdminRequest::ListCredentials
+        | AdminRequest::ListUnreadTopics
         | AdminRequest::AssessForceSeal(..)
         | AdminRequest::SafeToStop(_) => {
             return None;

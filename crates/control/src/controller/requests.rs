@@ -117,6 +117,9 @@ impl Controller {
             AdminRequest::SafeToStop(address) => stopping::obstacles(&survey, address, held.asked_at)
                 .map(|it| it.map(AdminResponse::Obstacles)),
             AdminRequest::ListStreams => Some(Ok(questions::streams(map))),
+            AdminRequest::ListUnreadTopics => {
+                Some(Ok(AdminResponse::Streams(map.unread_topics().cloned().collect())))
+            }
             AdminRequest::Change(nonce, change, by) => match map.answer(*nonce) {
                 Some(Answer::Given(answer)) => Some((**answer).clone()),
                 Some(Answer::Awaited) => return self.requests.wait(*nonce, held.call),

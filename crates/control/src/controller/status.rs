@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::{ClusterStatus, NodeStatus, StoreStatus};
-use tidelog_protocol::{Address, ClusterId, FastMap, Instant, LogId, NodeId, Version};
+use tidelog_protocol::{Address, ClusterId, FastMap, Instant, LogId, NodeId, Stream, Version};
 
 use super::archiving;
 use super::census::Census;
@@ -13,7 +13,6 @@ use super::sizing;
 use super::soundness::{Evidence, flaw_of_node};
 use super::survey::Survey;
 use super::voters;
-use crate::map::OldKeys;
 use crate::{Map, NodeInfo};
 
 /// The most problems that a status lists.
@@ -36,7 +35,7 @@ pub(super) fn cluster(survey: &Survey, census: &Census, deadline: Instant) -> Op
 
     let (warnings, leader) = (archiving::warnings(survey), address(map, liveness.me));
     let mut status = ClusterStatus { problems: abridged(problems), warnings, leader, ..outline(map) };
-    status.warnings.extend(abridged(unread_topics(map, true).collect()));
+    status.warnings.extend(abridged(map.topics_to_read_again().map(to_read_again).collect()));
     if let Some(voters) = liveness.voters(now, map, LogId::Metadata) {
         status.voters = voters.iter().filter_map(|id| address(map, *id)).collect();
     }
@@ -149,21 +148,25 @@ pub(super) fn problems(survey: &Survey, census: &Census) -> Vec<String> {
         }
     }
     problems.extend(census.problems(survey));
-    problems.extend(unread_topics(map, false));
+    problems.extend(map.unread_topics().map(unread));
     problems
 }
 
-/// After a forced seal or a restore they are only warned of, since whatever waits for health then knows of no upgrade.
-fn unread_topics(map: &Map, after_a_disaster: bool) -> impl Iterator<Item = String> {
-    let is_restored = map.bootstrap().is_some_and(|it| it.restore_from.is_some());
-    let is_wanted = move |keys| (is_restored || keys == OldKeys::MayBeLost) == after_a_disaster;
-    map.unread_topics().filter(move |(_, keys)| is_wanted(*keys)).map(|(topic, _)| {
-        format!(
-            "an old key of topic `{}` can be put in a second slot until `tidelog upgrade --to {}` has been run to its end",
-            topic.name,
-            Version::SAFEGUARDS
-        )
-    })
+fn unread(topic: &Stream) -> String {
+    let harm = match topic.hash.slots().map(|slots| slots.count()) {
+        Some(1) => format!("a consumer of topic `{}` can miss expired records and not be told", topic.name),
+        _ => format!("an old key of topic `{}` can be put in a second slot", topic.name),
+    };
+    format!("{harm} until `tidelog upgrade --to {}` has been run to its end", Version::SAFEGUARDS)
+}
+
+/// It is no problem, since no key gets a second slot meanwhile.
+fn to_read_again(topic: &Stream) -> String {
+    format!(
+        "topic `{}` may have forgotten whose its old keys are, and can refuse new ones until `tidelog upgrade --to {}` has been run to its end",
+        topic.name,
+        Version::SAFEGUARDS
+    )
 }
 
 fn node_problem(survey: &Survey, node: &NodeInfo) -> Option<String> {

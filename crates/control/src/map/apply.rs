@@ -122,8 +122,8 @@ impl Map {
             Ok(Edit::Revoke(id)) => self.keyring.revoke(*id),
             Ok(Edit::UseStore(url)) => self.use_store(url),
             Ok(Edit::TakeOverStore) => self.ask_for_takeover(),
-            Ok(Edit::OldKeysClaimed(topic)) => {
-                self.note_old_keys(*topic, super::OldKeys::Claimed);
+            Ok(Edit::OldKeysClaimed(topic, epoch, writers)) => {
+                self.note_read(*topic, *epoch, *writers);
                 Ok(())
             }
             Ok(Edit::Upgrade(version)) => self.upgrade(*version),

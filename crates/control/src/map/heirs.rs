@@ -71,10 +71,10 @@ impl Map {
             && self.may_follow_a_loss(heir)
             && let Some(entry) = self.entry(heir)
         {
-            let (Partition { stream, range, .. }, opened_at) = (entry.partition.clone(), entry.opened_at);
+            let Entry { partition: Partition { stream, range, .. }, opened_at, epoch, .. } = *entry;
             self.safeguards.heirs.lost_before.entry(stream).or_default().raise(range, opened_at.0);
             self.safeguards.heirs.lossy.entry(stream).or_default().set(range, true);
-            self.note_old_keys(stream, super::OldKeys::MayBeLost);
+            self.doubt_old_keys(stream, epoch);
         }
     }
 

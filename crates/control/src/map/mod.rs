@@ -59,7 +59,7 @@ use roster::Roster;
 pub use safeguards::Safeguards;
 pub use salvage::{Folder, Salvaged};
 pub use takeover::Superseded;
-pub(crate) use version::OldKeys;
+use version::OldKeys;
 
 /// Nodes, streams, lineage and intents, as of one index of the metadata group's log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -1,18 +1,25 @@
 //! The cluster's version. It only rises, and every node in the map speaks it.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::Refusal;
-use tidelog_protocol::{Stream, StreamId, Version};
+use tidelog_protocol::wire::{Refusal, Writers};
+use tidelog_protocol::{HashRange, Slots, Stream, StreamId, Version};
 
 use super::{Map, NodeInfo};
 
 /// What a topic's slots know of the keys that it had before [`Version::SAFEGUARDS`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum OldKeys {
-    Unread,
-    Claimed,
-    /// Such a key is not listed where its record is, so no gathering finds a claim that a forced seal or a restore has lost.
-    MayBeLost,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OldKeys {
+    /// The epoch in which the last read claimed them, and whose they were.
+    read: Option<(u64, Writers)>,
+    /// The epoch of the last loss. Such a key is not listed where its record is, so no gathering finds a claim that is lost.
+    lost_in: u64,
+}
+
+impl OldKeys {
+    /// The kinds of producer whose claims a forced seal or a restore may have lost since the last read, if there was one.
+    fn in_doubt(self) -> Option<Writers> {
+        self.read.filter(|(epoch, _)| *epoch < self.lost_in).map(|(_, writers)| writers)
+    }
 }
 
 impl Map {
@@ -43,21 +50,46 @@ impl Map {
     /// A restore does so too, if its nodes speak a later one than the catalogue has.
     pub(super) fn raise_version(&mut self, version: Version) {
         if !self.has_safeguards() && version >= Version::SAFEGUARDS {
-            let topics = self.streams().filter(|it| it.hash.slots().is_some_and(|slots| slots.count() > 1));
-            self.safeguards.old_topics = topics.map(|it| (it.id, OldKeys::Unread)).collect();
+            // A sole slot has every key, but after a restore only a read tells where it had ended.
+            let is_restored = self.bootstrap().is_some_and(|it| it.restore_from.is_some());
+            let is_wanted = |slots: Slots| slots.count() > 1 || is_restored;
+            let topics = self.streams().filter(|it| it.hash.slots().is_some_and(is_wanted));
+            self.safeguards.old_topics = topics.map(|it| (it.id, OldKeys::default())).collect();
         }
         self.version = self.version.max(version);
     }
 
     /// The topics from before [`Version::SAFEGUARDS`] whose slots have yet to be told which keys they had by then.
-    pub(crate) fn unread_topics(&self) -> impl Iterator<Item = (&Stream, OldKeys)> {
-        let unread = self.safeguards.old_topics.iter().filter(|(_, keys)| **keys != OldKeys::Claimed);
-        unread.filter_map(|(id, keys)| Some((self.stream(*id)?, *keys)))
+    pub(crate) fn unread_topics(&self) -> impl Iterator<Item = &Stream> {
+        let unread = self.safeguards.old_topics.iter().filter(|(_, keys)| keys.read.is_none());
+        unread.filter_map(|(id, _)| self.stream(*id))
+    }
+
+    /// Those that have been told, and may have forgotten.
+    pub(crate) fn topics_to_read_again(&self) -> impl Iterator<Item = &Stream> {
+        let in_doubt = self.safeguards.old_topics.iter().filter(|(_, keys)| keys.in_doubt().is_some());
+        in_doubt.filter_map(|(id, _)| self.stream(*id))
+    }
+
+    /// The kinds of producer that may have old keys in `range` which its slots no longer know of.
+    pub fn forgotten_writers(&self, topic: StreamId, range: HashRange) -> Writers {
+        let is_lossy = || self.lossy_hashes(topic).is_some_and(|it| it.ranges_within(range).next().is_some());
+        let in_doubt = self.safeguards.old_topics.get(&topic).and_then(|keys| keys.in_doubt());
+        in_doubt.filter(|_| is_lossy()).unwrap_or_default()
     }
 
     /// It does nothing for a later topic.
-    pub(super) fn note_old_keys(&mut self, topic: StreamId, keys: OldKeys) {
-        self.safeguards.old_topics.entry(topic).and_modify(|it| *it = keys);
+    pub(super) fn note_read(&mut self, topic: StreamId, epoch: u64, writers: Writers) {
+        if let Some(keys) = self.safeguards.old_topics.get_mut(&topic)
+            && keys.read.is_none_or(|(last, _)| last <= epoch)
+        {
+            keys.read = Some((epoch, writers));
+        }
+    }
+
+    /// A partition that may follow a loss has opened in this epoch.
+    pub(super) fn doubt_old_keys(&mut self, topic: StreamId, epoch: u64) {
+        self.safeguards.old_topics.entry(topic).and_modify(|it| it.lost_in = it.lost_in.max(epoch));
     }
 
     /// The nodes that may run again.

@@ -66,14 +66,17 @@ impl Clients {
                 cx.ask_controller(ControllerRequest::Call(call, request))
             }
             // The controller's node may still run a build that could not read it.
-            Request::Admin(AdminRequest::Change(
-                _,
-                AdminChange::AmendStream(..)
-                | AdminChange::ReplaceSettings(..)
-                | AdminChange::TakeOverStore
-                | AdminChange::OldKeysClaimed(_),
-                _,
-            )) if !map.has_safeguards() => cx.reply(
+            Request::Admin(
+                AdminRequest::Change(
+                    _,
+                    AdminChange::AmendStream(..)
+                    | AdminChange::ReplaceSettings(..)
+                    | AdminChange::TakeOverStore
+                    | AdminChange::OldKeysClaimed(..),
+                    _,
+                )
+                | AdminRequest::ListUnreadTopics,
+            ) if !map.has_safeguards() => cx.reply(
                 call,
                 Err(Refusal::Unavailable("this node is still at an older cluster version".into())),
             ),

@@ -179,6 +179,7 @@ fn outlook<'a>(map: &'a Map, tables: &Tables, time: Option<TimeOfDay>, replica: 
         had_key_expiry: stream.is_some_and(|stream| stream.had_key_expiry),
         gaps: map.gaps(replica.spec().stream),
         lossy_hashes: map.lossy_hashes(replica.spec().stream),
+        forgotten_writers: map.forgotten_writers(replica.spec().stream, replica.spec().range),
         refuses_new_keys: tables.refuses_new_keys(&replica.spec().replicas),
         room_for_receipts: tables.room_for_receipts,
         has_safeguards: map.has_safeguards(),

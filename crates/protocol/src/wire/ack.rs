@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Tag;
 use crate::codec::{self, Malformed, put_varint, take_varint};
-use crate::{Address, HashRange, Offset, PartitionId};
+use crate::{Address, HashRange, KeyHash, Offset, PartitionId};
 
 /// The answer to a [`Batch`](super::Batch).
 ///
@@ -125,6 +125,9 @@ pub enum AckStatus {
     /// The batch is for a slot, which has the very same records under an earlier epoch, or may have had them
     /// before a loss. It did not store them again.
     MayBeStored,
+    /// A topic does not take these keys from native producers, for this reason, and none of the batch was stored. It may
+    /// have more such keys. Only a batch that [asks for it](super::Batch::wants_refused_keys) gets this.
+    KeysRefused(Vec<KeyHash>, String),
 }
 
 impl AckStatus {

@@ -36,6 +36,9 @@ pub enum AdminRequest {
     Claim(Hidden),
     /// What stopping the node at this address would halt. Answered with [`AdminResponse::Obstacles`].
     SafeToStop(Address),
+    /// The topics from before [`Version::SAFEGUARDS`] that have yet to be read. Answered with [`AdminResponse::Streams`],
+    /// from that version on.
+    ListUnreadTopics,
 }
 
 /// A change to the cluster.
@@ -88,8 +91,9 @@ pub enum AdminChange {
     /// Says that this is the real cluster, and no backup of it, so that it is to have the object store. From
     /// [`Version::SAFEGUARDS`] on.
     TakeOverStore,
-    /// Says that this topic's keys from before [`Version::SAFEGUARDS`] have all been claimed. From that version on.
-    OldKeysClaimed(crate::StreamId),
+    /// Says that this topic's keys from before [`Version::SAFEGUARDS`] have all been claimed, from the partitions that were
+    /// open in this [epoch](super::Routes::epoch), and whose they are. From that version on.
+    OldKeysClaimed(crate::StreamId, u64, super::Writers),
 }
 
 /// New settings, and those that they were made from.

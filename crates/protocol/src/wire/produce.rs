@@ -48,6 +48,8 @@ pub struct Batch<'a> {
     /// Each of its records that has a `key_seq` follows one that may not be stored, and so must not be its key's first.
     /// It gets [`NoRoomForKey`](super::Skip::NoRoomForKey) instead. A build that does not know this flag ignores it.
     pub follows_gaps: bool,
+    /// Its sender can read [`KeysRefused`](super::AckStatus::KeysRefused). This flag is ignored likewise.
+    pub wants_refused_keys: bool,
     /// It is for a slot, and has keys that belong in others. They were [claimed](Batch::claimed_slot) from the partitions
     /// that were open in this [epoch](super::Routes::epoch). Only a cluster that keeps claims can read it.
     pub claimed_in: Option<u64>,
@@ -70,6 +72,7 @@ impl<'a> Batch<'a> {
             fresh,
             for_slot,
             follows_gaps,
+            wants_refused_keys,
             claimed_in,
             records,
         } = *self;
@@ -79,7 +82,7 @@ impl<'a> Batch<'a> {
             put_varint(number, out);
         }
         let flags = u8::from(fresh) | u8::from(for_slot) << 1 | u8::from(follows_gaps) << 2;
-        out.push(flags | u8::from(claimed_in.is_some()) << 3);
+        out.push(flags | u8::from(claimed_in.is_some()) << 3 | u8::from(wants_refused_keys) << 4);
         claimed_in.into_iter().for_each(|epoch| put_varint(epoch, out));
         put_varint(records.len() as u64, out);
         out.extend_from_slice(records);
@@ -105,6 +108,7 @@ impl<'a> Batch<'a> {
             },
             for_slot: flags & 2 != 0,
             follows_gaps: flags & 4 != 0,
+            wants_refused_keys: flags & 16 != 0,
             claimed_in: if flags & 8 != 0 { Some(take_varint(&mut rest)?) } else { None },
             records: take_field(&mut rest)?,
         };

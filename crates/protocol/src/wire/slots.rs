@@ -185,6 +185,20 @@ pub enum ClaimStep {
     Confirm,
     /// That the keys be left to native producers, which wrote them before the cluster kept claims.
     Leave,
+    /// That they be Kafka's, since a read of the topic has found them in other slots.
+    Recall,
+    /// That the slot note where it ended before each [`Jump`] that does not say. Its records' values are such offsets,
+    /// highest first.
+    NoteEnds,
+}
+
+/// The kinds of producer whose keys a read of a topic has found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Writers {
+    /// Native ones.
+    pub has_native: bool,
+    /// Kafka's that put a key in another slot than the topic's partitioner does.
+    pub has_strays: bool,
 }
 
 impl ClaimStep {
@@ -197,7 +211,7 @@ impl ClaimStep {
 
     /// That of a claim.
     pub fn of(batch: &Batch<'_>) -> Self {
-        [Self::Take, Self::Confirm, Self::Leave]
+        [Self::Take, Self::Confirm, Self::Leave, Self::Recall, Self::NoteEnds]
             .into_iter()
             .find(|it| *it as u64 == batch.first_seq)
             .unwrap_or(Self::Ask)
@@ -224,6 +238,11 @@ pub struct Jump {
     pub to: u64,
 }
 
+impl Jump {
+    /// Each passes over more offsets than this.
+    pub const LEAST: u64 = 1 << 31;
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -245,6 +264,7 @@ mod tests {
                 fresh: false,
                 for_slot: true,
                 follows_gaps: false,
+                wants_refused_keys: false,
                 claimed_in: None,
                 records: &[],
             };

@@ -3,10 +3,14 @@
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::{AckStatus, Batch, ClaimStep};
-use tidelog_protocol::{KeyHash, Records, Slots, marks};
+use tidelog_protocol::{KeyHash, Records, Slots, codec, marks};
 
-use super::placer::{Change, NOT_FOR_NATIVE_PRODUCERS, Placer, Side, Stage};
+use super::placer::{Change, MAY_BE_FORGOTTEN, NOT_FOR_NATIVE_PRODUCERS, Placer, Side, Stage};
+use super::slot::MAX_JUMPS;
 use super::{Drafting, SlotTable};
+
+/// The most that one ack names.
+const MAX_REFUSED_KEYS: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Claims {
@@ -46,6 +50,13 @@ impl Claims {
             return Ok(None);
         }
         let step = ClaimStep::of(batch);
+        if step == ClaimStep::NoteEnds {
+            let ends =
+                Records(batch.records).flatten().filter_map(|(record, _)| codec::decode(record.value).ok());
+            let ends = ends.filter(|end| table.slot(slot).vague_jump_after(*end).is_some());
+            ends.take(MAX_JUMPS).for_each(|end| self.change(Change::Ended(slot, end)));
+            return Ok(Some(ClaimStep::TAKEN));
+        }
         if step == ClaimStep::Leave {
             return self.take_native(keys, slots, drafting).map(|()| Some(ClaimStep::TAKEN));
         }
@@ -54,8 +65,11 @@ impl Claims {
                 marks::reached("a native producer's key was kept out of a second slot");
                 return Err(AckStatus::Behind);
             }
+            let is_taken = keys.clone().all(|(_, key)| self.placer(slot).has(Side::Kafka, key));
+            if !is_taken && drafting.forgotten_writers.has_native && step != ClaimStep::Recall {
+                return Err(AckStatus::Behind);
+            }
             if step == ClaimStep::Ask {
-                let is_taken = keys.clone().all(|(_, key)| self.placer(slot).has(Side::Kafka, key));
                 return Ok(Some(if is_taken { ClaimStep::TAKEN } else { ClaimStep::FREE }));
             }
             keys.for_each(|(_, key)| self.give((slots, slot), Side::Kafka, key, drafting.refuses_new_rows));
@@ -123,8 +137,17 @@ impl Claims {
             .flatten()
             .filter(|(record, _)| !record.filler && !record.explicit_hash)
             .map(|(record, _)| (slots.of_hash(record.hash), record.hash));
-        if keys.clone().any(|(slot, key)| self.placer(slot).refuses(Side::Native, key)) {
-            return Err(AckStatus::Invalid(NOT_FOR_NATIVE_PRODUCERS.into()));
+        let refuse = |is_refused: &dyn Fn(&Placer, KeyHash) -> bool, why: &str| {
+            let refused = keys.clone().filter(|(slot, key)| is_refused(self.placer(*slot), *key));
+            match Vec::from_iter(refused.map(|(_, key)| key).take(MAX_REFUSED_KEYS)) {
+                keys if keys.is_empty() => Ok(()),
+                keys if batch.wants_refused_keys => Err(AckStatus::KeysRefused(keys, why.into())),
+                _ => Err(AckStatus::Invalid(why.into())),
+            }
+        };
+        refuse(&|placer, key| placer.refuses(Side::Native, key), NOT_FOR_NATIVE_PRODUCERS)?;
+        if drafting.forgotten_writers.has_strays {
+            refuse(&|placer, key| !placer.has(Side::Native, key), MAY_BE_FORGOTTEN)?;
         }
         self.take_native(keys, slots, drafting)
     }

@@ -11,7 +11,7 @@ use super::placer::Placer;
 use super::row::take;
 
 /// A slot remembers this many of its latest jumps. Only a disaster makes one.
-const MAX_JUMPS: usize = 8;
+pub(super) const MAX_JUMPS: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Slot {
@@ -45,6 +45,18 @@ impl Slot {
             Err(place) => self.jumps.insert(place, jump),
         }
         self.jumps.drain(..self.jumps.len().saturating_sub(MAX_JUMPS));
+    }
+
+    /// The place of the jump that follows the offset `end`, if nothing has said where that began.
+    pub fn vague_jump_after(&self, end: u64) -> Option<usize> {
+        self.jumps.iter().position(|it| end < it.to).filter(|place| self.jumps[*place].from == 0)
+    }
+
+    /// A read has found no record from `end` up to the next jump.
+    pub fn note_end(&mut self, end: u64) {
+        if let Some(place) = self.vague_jump_after(end) {
+            self.jumps[place].from = end;
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! A leader's view of its slots: the committed table, and its own entries that are in flight.
 
-use tidelog_protocol::wire::{AckStatus, Batch, Sequence};
+use tidelog_protocol::wire::{AckStatus, Batch, Jump, Sequence, Writers};
 use tidelog_protocol::{FastMap, Record, Records, Slots, marks};
 
 use super::checks::{Check, Contents};
@@ -9,9 +9,6 @@ use super::doubts::Doubts;
 use super::row::{Claim, Decision, Placed, Row, RowKey};
 use super::table::{SlotAdvances, SlotChecks, SlotTable};
 use crate::Spec;
-
-/// A forced seal or a restore makes a slot's offsets jump by more than this.
-const LEAST_JUMP: u64 = 1 << 31;
 
 /// Lives for one term of leadership.
 #[derive(Default)]
@@ -40,6 +37,8 @@ pub(crate) struct Drafting {
     pub refuses_new_rows: bool,
     /// The cluster's version allows checks and placers.
     pub has_safeguards: bool,
+    /// Any key that a slot does not know of may be theirs, until the topic has been read again.
+    pub forgotten_writers: Writers,
     /// By the monotonic clock.
     pub second: u32,
 }
@@ -126,7 +125,7 @@ impl Stamper {
             caution,
         };
         let next = sequence.after(count).first;
-        let is_before_a_jump = |row: &Row| table.slot(slot).next.saturating_sub(row.rank().0) >= LEAST_JUMP;
+        let is_before_a_jump = |row: &Row| table.slot(slot).next.saturating_sub(row.rank().0) >= Jump::LEAST;
         let is_before_a_loss =
             |row: &Row| is_before_a_jump(row) && spec.heir.is_none_or(|heir| heir.may_follow_a_loss);
         let decision = match claim.judge(known.as_ref(), if known.is_none() { forgotten() } else { 0 }) {

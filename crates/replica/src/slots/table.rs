@@ -114,6 +114,7 @@ impl SlotTable {
         for &change in &checks.placers {
             match (change.slot(), change) {
                 (Some(slot), Change::Refuse(refusal)) => self.slot_mut(slot).refused.note(refusal),
+                (Some(slot), Change::Ended(_, end)) => self.slot_mut(slot).note_end(end),
                 (Some(slot), _) => self.slot_mut(slot).placer.apply(change),
                 (None, _) => self.slots.iter_mut().for_each(|slot| slot.placer.apply(change)),
             }

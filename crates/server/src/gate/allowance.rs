@@ -56,7 +56,9 @@ pub(super) fn answer_bytes(map: &Map, request: &Request) -> usize {
         Request::Admin(AdminRequest::Status) => {
             DESCRIPTION_BYTES * map.nodes().len() + ROUTE_BYTES * map.count_open()
         }
-        Request::Admin(AdminRequest::ListStreams) => map.streams().map(codec::encoded_bytes).sum(),
+        Request::Admin(AdminRequest::ListStreams | AdminRequest::ListUnreadTopics) => {
+            map.streams().map(codec::encoded_bytes).sum()
+        }
         Request::Admin(AdminRequest::ListCredentials) => DESCRIPTION_BYTES * map.credentials().count(),
         Request::Admin(AdminRequest::Change(..)) => CHANGE_BYTES,
         _ => 0,

@@ -302,9 +302,10 @@ impl World {
         let all: Vec<_> = status.problems.into_iter().chain(warnings).collect();
         // The operator finishes the upgrade. No key here is written by both kinds of producer, so it has none to claim.
         if let Some(topic) = self.checker.topic.stream.as_ref().filter(|_| self.checker.topic.is_old)
-            && all.iter().any(|it| it.starts_with("an old key of topic"))
+            && all.iter().any(|it| it.ends_with("has been run to its end"))
         {
-            self.change(AdminChange::OldKeysClaimed(topic.id));
+            let epoch = self.map().routes(topic.id, u64::MAX).map_or(0, |it| it.epoch);
+            self.change(AdminChange::OldKeysClaimed(topic.id, epoch, Default::default()));
         }
         Ok(all)
     }

@@ -109,6 +109,52 @@ fn a_damaged_object_is_an_error_and_not_a_gap() {
     cluster.expect_healthy();
 }
 
+/// The member that is left did not make the group, and has never had some of its hashes.
+#[test]
+fn a_member_that_outlives_its_cluster_skips_nothing_though_no_catalogue_has_its_group() {
+    let (mut cluster, store) = archiving(1, "--replicas 1");
+    cluster.save_numbers(0..100);
+    cluster.roll_all();
+    cluster.until_archived();
+    let away = store.with_extension("away");
+    fs::rename(&store, &away).unwrap();
+    let join = || cluster.tidelog("consume s --json --group g --from latest").spawn();
+    let has_members = |count| {
+        let group = cluster.tidelog("group describe s g --json").run();
+        (group.code == Some(0) && group.json()[0]["members"].as_array()?.len() == count).then_some(())
+    };
+    let first = join();
+    eventually("it has made the group", || has_members(1));
+    let second = join();
+    eventually("the other has joined", || has_members(2));
+    let mut next = 100;
+    eventually("the other reads", || {
+        cluster.save_numbers(next..next + 20);
+        next += 20;
+        second.printed().any(|(_, line)| line["value"].is_string()).then_some(())
+    });
+    second.signal(Signal::STOP);
+    drop(first);
+
+    cluster.kill_all().unwrap();
+    fs::remove_dir_all(&cluster.nodes()[0].dir).unwrap();
+    _ = fs::remove_dir_all(&store);
+    fs::rename(&away, &store).unwrap();
+    cluster.up_with(&["--restore".into(), format!("file://{}", store.display())]).unwrap();
+    cluster.save_numbers(100_000..100_100);
+    second.signal(Signal::CONT);
+    let has_members = || cluster.tidelog("group describe s g").run().code == Some(0);
+    eventually("it has made the group anew", || has_members().then_some(()));
+    cluster.save_numbers(100_100..100_200);
+
+    let mut numbers = std::collections::BTreeSet::<u32>::new();
+    while numbers.range(100_100..).count() < 100 {
+        numbers.extend(second.next_json()["value"].as_str().map(|it| it.parse::<u32>().unwrap()));
+    }
+    assert!(numbers.first() >= Some(&100), "it has records from before its group");
+    assert_eq!(numbers.range(100_000..).count(), 200, "the group has skipped records");
+}
+
 #[test]
 fn a_restore_keeps_checkpoints_and_groups_and_fences_the_old_cluster() {
     let (old, store) = archiving(3, "");

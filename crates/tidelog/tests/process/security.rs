@@ -101,6 +101,7 @@ fn a_client_cannot_reach_another_stream_by_naming_its_partition() {
         fresh: true,
         for_slot: false,
         follows_gaps: false,
+        wants_refused_keys: false,
         claimed_in: None,
         records: &records,
     };

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use tidelog_client::machine::bootstrap_for;
-use tidelog_client::{AppendError, Client, SlotBatch, SlotClaim, SlotWriter, Write};
-use tidelog_protocol::wire::{Bootstrap, ClaimStep, Request, Reshard};
+use tidelog_client::{AppendError, Client, Outcome, SlotBatch, SlotClaim, SlotWriter, Write};
+use tidelog_protocol::wire::{
+    AdminChange, AdminRequest, Bootstrap, ClaimStep, Nonce, Request, Reshard, Writers,
+};
 use tidelog_protocol::{KeyHash, PartitionId, Record, Stream, Timestamp, Version};
 
 use crate::support::{PATIENCE, TestCluster, eventually, tidelog};
@@ -110,6 +112,38 @@ async fn the_first_native_write_finds_the_keys_that_are_in_other_partitions() {
     assert_eq!(topic.put_in_slot_1(&ours, true).await, Err(AppendError::Unclaimed));
 }
 
+#[tokio::test]
+async fn a_key_that_is_refused_takes_no_other_record_along() {
+    let cluster = TestCluster::running(1);
+    let topic = Topic::on(&cluster).await;
+    let vans: [String; 40] = topic.vans();
+    let is_theirs = |van: &String| [7, 8, 31].iter().any(|place| vans[*place] == *van);
+    assert!(topic.takes_native(&vans[0]).await);
+    for van in vans.iter().filter(|it| is_theirs(it)) {
+        assert_eq!(topic.claim(0, Some(van), ClaimStep::Take).await, SlotClaim::Granted);
+    }
+
+    let (producer, mut sent) = (topic.client.producer("s").await.unwrap(), Vec::new());
+    for (number, van) in vans.iter().cycle().take(4000).enumerate() {
+        // They fill many batches, and half of the vans number their readings.
+        let (value, key_seq) = (format!("{number:0500}"), (number % 2 == 0).then_some(number as u64 / 40));
+        let outcome = producer.send(Write { key_seq, ..Write::new(van, &value) }).await;
+        sent.push((van, value, outcome));
+    }
+    let mut saved = vec!["native".to_owned()];
+    for (van, value, outcome) in sent {
+        match outcome.await {
+            Outcome::Saved { .. } if !is_theirs(van) => saved.push(value),
+            Outcome::Refused(_) if is_theirs(van) => {}
+            other => panic!("a record of {van} is {other:?}"),
+        }
+    }
+    let log = cluster.tidelog("consume s --until-end --json").lines();
+    let log = Vec::from_iter(log.iter().filter_map(|it| it["value"].as_str()));
+    let wrong = log.iter().zip(&saved).position(|(stored, sent)| stored != sent);
+    assert_eq!((log.len(), wrong), (saved.len(), None), "the log is not what was saved");
+}
+
 /// The store has the partition that the record is in, and not the one with the claim. It may have that one's parent.
 #[tokio::test]
 async fn a_key_keeps_its_slot_if_a_restore_loses_its_claim_and_not_its_record() {
@@ -185,8 +219,33 @@ async fn an_upgrade_that_was_interrupted_leaves_the_cluster_unhealthy_until_it_i
 }
 
 #[tokio::test]
-async fn a_restore_that_raises_the_version_warns_until_its_topics_have_been_read() {
-    let (mut old, mut new) = (at_version_2().await, TestCluster::planned(1));
+async fn a_restore_that_raises_the_version_reads_its_topics() {
+    let (_old, url, theirs) = store_of_version_2().await;
+    let mut new = TestCluster::planned(1);
+    new.up_with(&["--restore".into(), url]).unwrap();
+    let topic = Topic::of(&new).await;
+    assert!(!topic.takes_native(&theirs).await, "a key is in two slots");
+    assert!(!format!("{:?}", topic.client.admin().status().await.unwrap()).contains("upgrade --to 3"));
+}
+
+/// The command is interrupted once the cluster is restored.
+#[tokio::test]
+async fn a_restore_that_raises_the_version_is_not_healthy_until_its_topics_have_been_read() {
+    let (_old, url, theirs) = store_of_version_2().await;
+    let mut new = TestCluster::planned(1);
+    new.start(0).unwrap();
+    Client::new(&new.addresses()).unwrap().admin().restore(&url).await.unwrap();
+    let admin = Client::new(&new.addresses()).unwrap().admin();
+    admin.stream_afresh("s").await.unwrap();
+    let is_unread = async || admin.status().await.unwrap().problems.concat().contains("upgrade --to 3");
+    assert!(is_unread().await);
+    new.tidelog("upgrade --to 3").succeeds();
+    assert!(!is_unread().await && !Topic::of(&new).await.takes_native(&theirs).await);
+}
+
+/// It has one stray, whose key is given after its URL.
+async fn store_of_version_2() -> (TestCluster, String, String) {
+    let mut old = at_version_2().await;
     let url = format!("file://{}", old.folder().join("store").display());
     old.tidelog(&format!("init --object-store {url}")).succeeds();
     let topic = Topic::on(&old).await;
@@ -198,14 +257,7 @@ async fn a_restore_that_raises_the_version_warns_until_its_topics_have_been_read
         description["partitions"].as_array()?.iter().any(|it| it["archived"] == true).then_some(())
     });
     old.kill_all().unwrap();
-
-    new.up_with(&["--restore".into(), url]).unwrap();
-    let topic = Topic::of(&new).await;
-    let warns =
-        async || topic.client.admin().status().await.unwrap().warnings.concat().contains("upgrade --to 3");
-    assert!(warns().await);
-    new.tidelog("upgrade --to 3").succeeds();
-    assert!(!warns().await && !topic.takes_native(&theirs).await);
+    (old, url, theirs)
 }
 
 /// The command is interrupted once it has switched the version on.
@@ -251,9 +303,50 @@ async fn a_loss_in_a_topic_from_before_the_upgrade_is_warned_of_until_it_has_bee
 }
 
 #[tokio::test]
-#[should_panic(expected = "a key is in two slots")]
-async fn known_issue_an_old_key_keeps_its_slot_if_a_restore_loses_its_claim() {
-    let (_clusters, topic, theirs) = restored_without_an_old_claim().await;
+async fn an_old_key_keeps_its_slot_if_a_restore_loses_its_claim() {
+    let ([_old, cluster], topic, theirs) = restored_without_an_old_claim().await;
+    assert!(!topic.takes_native(&theirs).await, "a key is in two slots");
+    // Kafka's producers had the topic to themselves, so they are refused nothing.
+    let [_, new, ours] = topic.vans();
+    assert_eq!(topic.claim(0, Some(&new), ClaimStep::Take).await, SlotClaim::Granted);
+    cluster.tidelog("upgrade --to 3").succeeds();
+    assert!(!topic.takes_native(&theirs).await && topic.takes_native(&ours).await);
+}
+
+/// The record is in a file of version 2, which has no table, and the claim in the partition that followed it.
+#[tokio::test]
+async fn an_old_native_key_keeps_its_slot_if_a_restore_loses_its_claim() {
+    let (mut old, mut new) = (at_version_2().await, TestCluster::planned(1));
+    let url = format!("file://{}", old.folder().join("store").display());
+    old.tidelog(&format!("init --object-store {url}")).succeeds();
+    let topic = Topic::on(&old).await;
+    let [ours, also_ours, theirs] = topic.vans();
+    assert!(topic.takes_native(&ours).await);
+    old.reshard(&format!("roll s {}", old.open()[0]["id"]));
+    old.tidelog("upgrade --to 3").succeeds();
+    // Only a catalogue from after the read can have this one.
+    old.reshard(&format!("roll s {}", old.open()[1]["id"]));
+    old.until_archived();
+    old.kill_all().unwrap();
+
+    new.up_with(&["--restore".into(), url]).unwrap();
+    let topic = Topic::of(&new).await;
+    for step in [ClaimStep::Ask, ClaimStep::Take] {
+        assert_eq!(topic.claim(0, Some(&ours), step).await, SlotClaim::Refused, "a key is in two slots");
+    }
+    assert!(topic.takes_native(&also_ours).await);
+    new.tidelog("upgrade --to 3").succeeds();
+    assert_eq!(topic.claim(0, Some(&ours), ClaimStep::Take).await, SlotClaim::Refused);
+    assert_eq!(topic.claim(0, Some(&theirs), ClaimStep::Take).await, SlotClaim::Granted);
+}
+
+/// Some of its claims may have gone to partitions that are lost.
+#[tokio::test]
+async fn a_read_that_began_before_a_loss_does_not_end_the_doubt() {
+    let ([_old, _new], topic, theirs) = restored_without_an_old_claim().await;
+    let writers = Writers { has_native: false, has_strays: true };
+    let late = AdminChange::OldKeysClaimed(topic.stream.id, 1000, writers);
+    topic.client.admin().call(Request::Admin(AdminRequest::Change(Nonce(1), late, None))).await.unwrap();
     assert!(!topic.takes_native(&theirs).await, "a key is in two slots");
 }
 

@@ -92,26 +92,45 @@ async fn only_a_consumer_that_has_missed_records_is_out_of_range_after_a_forced_
     assert_eq!(fetch(&cluster, 9).await, Err(FetchError::OutOfRange));
 }
 
-/// An object of version 2 does not say where its slots ended, so the jump is taken to begin at zero.
-#[tokio::test]
-#[should_panic(expected = "it is not told")]
-async fn known_issue_a_consumer_behind_retention_and_a_jump_of_unknown_start_is_not_told() {
-    let (mut old, mut new) = (at_version_2().await, TestCluster::planned(1));
+/// An object of version 2 does not say where its slots ended. It has ten records in each of two slots, or all in one.
+async fn store_of_version_2(slots: u32) -> (TestCluster, String) {
+    let mut old = at_version_2().await;
     let url = format!("file://{}", old.folder().join("store").display());
     old.tidelog(&format!("init --object-store {url}")).succeeds();
-    old.tidelog("stream create s --slots 2 --partitions 1 --replicas 1").succeeds();
+    old.tidelog(&format!("stream create s --slots {slots} --partitions 1 --replicas 1")).succeeds();
     save(&old, 10);
     roll(&old);
-    eventually("it is archived", || {
-        let description = old.tidelog("stream describe s --lineage --json").json();
-        description["partitions"].as_array()?.iter().any(|it| it["archived"] == true).then_some(())
-    });
+    old.until_archived();
     old.kill_all().unwrap();
-    new.up_with(&["--restore".into(), url]).unwrap();
-    new.tidelog("upgrade --to 3").succeeds();
+    (old, url)
+}
+
+#[tokio::test]
+async fn a_consumer_behind_retention_is_told_so_after_a_restore_from_version_2() {
+    for (slots, end) in [(2, 10), (1, 20)] {
+        let ((_old, url), mut new) = (store_of_version_2(slots).await, TestCluster::planned(1));
+        new.up_with(&["--restore".into(), url]).unwrap();
+        assert_eq!(fetch(&new, 5).await, Ok(5));
+
+        expire_all(&new);
+        save(&new, 1);
+        assert_eq!(fetch(&new, end - 1).await, Err(FetchError::OutOfRange), "it is not told");
+        assert!(fetch(&new, end).await.unwrap() > end);
+    }
+}
+
+/// The restore is interrupted before its read. Then nothing is left that says where the slot ended.
+#[tokio::test]
+#[should_panic(expected = "it is not told")]
+async fn known_issue_a_consumer_is_not_told_of_old_records_that_expired_before_the_topic_was_read() {
+    let ((_old, url), mut new) = (store_of_version_2(2).await, TestCluster::planned(1));
+    new.start(0).unwrap();
+    Client::new(&new.addresses()).unwrap().admin().restore(&url).await.unwrap();
+    Client::new(&new.addresses()).unwrap().admin().stream_afresh("s").await.unwrap();
     assert_eq!(fetch(&new, 5).await, Ok(5));
 
     expire_all(&new);
+    new.tidelog("upgrade --to 3").succeeds();
     save(&new, 1);
     assert!(fetch(&new, 5).await.is_err(), "it is not told that it has missed five records");
 }

@@ -48,6 +48,7 @@ fn a_batch_for_another_clusters_stream_is_not_stored() {
             fresh: true,
             for_slot: false,
             follows_gaps: false,
+            wants_refused_keys: false,
             claimed_in: None,
             records: &records,
         };

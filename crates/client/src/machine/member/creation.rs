@@ -1,8 +1,9 @@
 //! Making the group, when a member finds that there is none.
 
 use tidelog_protocol::wire::{CallId, GroupChange, GroupKey, GroupRequest, Refusal, Request};
-use tidelog_protocol::{HashRange, Instant};
+use tidelog_protocol::{HashRange, Instant, Offset, RangeMap};
 
+use super::landmark::is_restored_since;
 use crate::Error;
 use crate::machine::read::Opening;
 use crate::machine::{Endpoints, Start};
@@ -12,14 +13,17 @@ use crate::machine::{Endpoints, Start};
 pub(super) struct Creation {
     stream: String,
     opening: Opening,
+    /// Where the group was, if this member has seen it.
+    former: Option<RangeMap<Offset>>,
     call: Option<CallId>,
 }
 
 impl Creation {
-    pub fn new(stream: &str, start: Start) -> Self {
+    pub fn new(stream: &str, start: Start, former: Option<RangeMap<Offset>>) -> Self {
         Self {
             stream: stream.into(),
             opening: Opening::new(stream, HashRange::ALL, Some(start), false),
+            former,
             call: None,
         }
     }
@@ -44,7 +48,9 @@ impl Creation {
             if bounds.stream.id != key.stream {
                 return Err(Error::StreamDeleted(self.stream.clone()));
             }
-            let create = GroupRequest::Change(key.clone(), GroupChange::Create(bounds.start));
+            let former = self.former.take().filter(|former| is_restored_since(former, &bounds.start));
+            let create =
+                GroupRequest::Change(key.clone(), GroupChange::Create(former.unwrap_or(bounds.start)));
             self.call = Some(endpoints.call(Request::Group(create)));
         }
         Ok(Some(self.opening.due()))

@@ -2,6 +2,7 @@
 
 mod creation;
 mod finish;
+mod landmark;
 mod lifeline;
 mod membership;
 mod options;

@@ -11,13 +11,14 @@ use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, RangeMap, Stream,
 
 use super::creation::Creation;
 use super::finish::Finish;
+use super::landmark::Landmark;
 use super::membership::{Membership, News};
 use super::pace::Pace;
 use super::progress::{OwnerChange, Progress};
 use super::{GroupEvent, GroupOptions};
 use crate::Error;
-use crate::machine::Endpoints;
 use crate::machine::read::{Bounds, Walk};
+use crate::machine::{Endpoints, Start};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stay {
@@ -48,6 +49,7 @@ pub(super) struct Session {
     last_polled: Instant,
     stay: Stay,
     creation: Option<Creation>,
+    landmark: Landmark,
     finish: Option<Finish>,
 }
 
@@ -71,6 +73,7 @@ impl Session {
             last_polled: now,
             stay: Stay::Staying,
             creation: None,
+            landmark: Landmark::default(),
             finish: options.until_end.then(|| Finish::new(bounds.end)),
             stream: bounds.stream,
             options,
@@ -185,12 +188,17 @@ impl Session {
         endpoints: &mut Endpoints,
         net: &mut dyn Network,
     ) -> Result<Instant, Error> {
+        self.landmark.listen(endpoints);
         match self.membership.listen(endpoints)? {
             Some(News::Accepted(progress)) => {
-                progress.into_iter().for_each(|(range, next)| self.confirmed.raise(range, next))
+                progress.into_iter().for_each(|(range, next)| self.confirmed.raise(range, next));
+                if self.options.start == Start::Latest {
+                    self.landmark.look(&self.key, endpoints);
+                }
             }
             Some(News::NoSuchGroup) => {
-                self.creation = Some(Creation::new(&self.stream.name, self.options.start.clone()))
+                let former = self.landmark.take(&self.confirmed);
+                self.creation = Some(Creation::new(&self.stream.name, self.options.start.clone(), former))
             }
             Some(News::Dismissed { cleanly }) => {
                 self.membership.lifeline.close(net);

@@ -129,7 +129,11 @@ impl<T> Pool<T> {
                 let gone = Refusal::UnknownStream(producer.stream.name.clone());
                 self.abandon(owner, &Reason::StreamDeleted, gone);
             }
-            // A topic may refuse some keys and take others.
+            AckStatus::KeysRefused(keys, why) => {
+                queue.withdraw(keys, Reason::Cluster(Box::new(Refusal::Invalid(why))));
+                self.hurry(now);
+            }
+            // Nothing says which of its records a topic objects to, and it may take later ones.
             AckStatus::Invalid(why)
                 if self.producers[owner].target().is_some_and(|it| it.hash.slots().is_some()) =>
             {

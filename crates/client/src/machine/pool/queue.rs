@@ -10,12 +10,12 @@
 //! A record gets its number when it is first sent, and is in doubt from then until an ack settles
 //! it. It never changes its number or its session while in doubt, so the partition can tell a repeat.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidelog_protocol::timing::{ACK_TIMEOUT, CONNECT_TIMEOUT};
 use tidelog_protocol::wire::Skip;
-use tidelog_protocol::{Instant, Offset, PartitionId, ProducerId, Random, Record, marks};
+use tidelog_protocol::{Instant, KeyHash, Offset, PartitionId, ProducerId, Random, Record, marks};
 
 use super::ProducerHandle;
 use super::gaps::Gaps;
@@ -48,8 +48,7 @@ pub(super) struct Queue<T> {
     resent_below: u64,
     /// Fillers are outside the buffer's limit. So no new record is numbered until all below this are decided.
     fillers_below: u64,
-    /// The partition has refused one of the numbers below this, so fillers are sent for them all.
-    refusal: Option<Box<(u64, Reason)>>,
+    withdrawn: Option<Box<Withdrawn>>,
     /// One lost batch draws a gap for every batch behind it, and only the first is news.
     rewound_to: Option<u64>,
     in_flight_bytes: usize,
@@ -64,6 +63,20 @@ pub(super) struct Queue<T> {
     progress_at: Instant,
     /// When it last got an ack, or sent with nothing in flight.
     waiting_since: Instant,
+}
+
+/// Records that the partition has refused. Fillers are sent in their place, so each is then known to be stored or refused.
+#[derive(Debug, Default)]
+struct Withdrawn {
+    /// Only those that were numbered by then count.
+    below: u64,
+    keys: BTreeMap<KeyHash, Reason>,
+}
+
+impl Withdrawn {
+    fn reason_for(&self, seq: u64, key: KeyHash) -> Option<&Reason> {
+        self.keys.get(&key).filter(|_| seq < self.below)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,7 +127,7 @@ impl<T> Queue<T> {
             numbered: 0,
             resent_below: 0,
             fillers_below: 0,
-            refusal: None,
+            withdrawn: None,
             rewound_to: None,
             in_flight_bytes: 0,
             was_busy: false,
@@ -264,7 +277,8 @@ impl<T> Queue<T> {
                 }
                 record.followed_gap |= follows_gap;
             }
-            match self.refusal.as_ref().filter(|it| self.next_seq + (self.cursor as u64) < it.0) {
+            let seq = self.next_seq + self.cursor as u64;
+            match self.withdrawn.as_ref().and_then(|it| it.reason_for(seq, record.hash)) {
                 Some(_) => Record::FILLER.encode_into(batch),
                 None => batch.extend_from_slice(record.encoded()),
             }
@@ -318,7 +332,8 @@ impl<T> Queue<T> {
             _ => buffer.gaps.open(&record),
         }
         // The record has been counted already.
-        if let Some((_, reason)) = self.refusal.as_deref().filter(|(below, _)| self.next_seq <= *below)
+        if let Some(reason) =
+            self.withdrawn.as_ref().and_then(|it| it.reason_for(self.next_seq - 1, record.hash))
             && matches!(place, None | Some(Err(Skip::Filler)))
         {
             buffer.give_up(&mut record, place.is_none(), reason.clone());
@@ -371,14 +386,23 @@ impl<T> Queue<T> {
         }
     }
 
-    /// The partition will not take one of the batches in flight, and does not say which. Fillers are sent in the place of
-    /// all their records, so each is then known to be stored or refused, and later records can have their turn.
-    pub fn withdraw_in_flight(&mut self, reason: Reason) {
-        if self.refusal.as_ref().is_none_or(|it| it.0 <= self.next_seq) {
+    /// The partition will not take these keys. The other records that were sent with theirs are sent again.
+    pub fn withdraw(&mut self, keys: Vec<KeyHash>, reason: Reason) {
+        let mut withdrawn = self.withdrawn.take().filter(|it| it.below > self.next_seq).unwrap_or_default();
+        let known = withdrawn.keys.len();
+        keys.into_iter().for_each(|key| _ = withdrawn.keys.entry(key).or_insert_with(|| reason.clone()));
+        // Otherwise it is the answer to an earlier attempt.
+        if withdrawn.keys.len() > known {
             marks::reached("a topic refused a native producer's key");
-            (self.refusal, self.fillers_below) = (Some(Box::new((self.end_seq(), reason))), self.end_seq());
+            (withdrawn.below, self.fillers_below) = (self.end_seq(), self.end_seq());
             (self.cursor, self.in_flight_bytes, self.rewound_to) = (0, 0, None);
         }
+        self.withdrawn = Some(withdrawn);
+    }
+
+    /// The partition will not take one of the batches in flight, and does not say which.
+    pub fn withdraw_in_flight(&mut self, reason: Reason) {
+        self.withdraw(self.records.range(..self.numbered).map(|it| it.hash).collect(), reason);
     }
 
     /// Whether a bounce of `first_seq` proves that nothing here is stored: that record's only attempt

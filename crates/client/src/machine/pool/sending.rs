@@ -92,6 +92,7 @@ impl<T> Pool<T> {
         let (tag, queue) = (self.queues.tag(slot), &mut self.queues[slot]);
         let target = self.producers[queue.owner].target().expect("only a producer with a stream has queues");
         let (producer, stream, partition, epoch) = (queue.id, target.stream, queue.partition, target.epoch);
+        let wants_refused_keys = target.hash.slots().is_some();
         records.clear();
         let Numbering { first_seq, unsettled, fresh, follows_gaps } = queue.next_batch(
             now,
@@ -111,6 +112,7 @@ impl<T> Pool<T> {
             fresh,
             for_slot: false,
             follows_gaps,
+            wants_refused_keys,
             claimed_in: None,
             records,
         }

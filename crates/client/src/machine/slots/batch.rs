@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidelog_protocol::frame::MAX_REQUEST_BYTES;
 use tidelog_protocol::wire::Caution;
-use tidelog_protocol::{KeyHash, PartitionId, Record, Slots};
+use tidelog_protocol::{KeyHash, PartitionId, Record, Slots, codec};
 
 /// With whatever else is in its frame, a batch must stay under a node's limit.
 const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES - (512 << 10);
@@ -131,11 +131,25 @@ impl SlotBatch {
         self.claimed_in = Some(epoch);
     }
 
+    /// That epoch, if it has been said.
+    pub fn claimed_in(&self) -> Option<u64> {
+        self.claimed_in
+    }
+
     /// What a claim of these keys sends. It counts as having no records.
     pub(super) fn naming(mut self, keys: &[KeyHash], home: PartitionId) -> Self {
         self.home = home;
         for key in keys {
             Record { explicit_hash: true, ..Record::new(*key, &[], &[]) }.encode_into(&mut self.encoded);
+        }
+        self
+    }
+
+    /// The same for the offsets at which its slot has ended, which rise.
+    pub(super) fn naming_ends(mut self, ends: &[u64]) -> Self {
+        let hash = self.slots.range(self.slot).first();
+        for end in ends.iter().rev().map(codec::encode) {
+            Record { explicit_hash: true, ..Record::new(hash, &[], &end) }.encode_into(&mut self.encoded);
         }
         self
     }

@@ -6,6 +6,7 @@
 
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::{BACKOFF, RECENT, REQUEST_TIMEOUT};
+use tidelog_protocol::wire::Jump;
 use tidelog_protocol::{FastMap, HashRange, Instant, Now, RangeMap, Slots, Stream, marks};
 
 use super::cursor::{Cursor, Source};
@@ -19,8 +20,6 @@ use crate::machine::read::Walk;
 
 /// A fetch that has nothing yet may have the cursors of other slots take in this many times their usual share.
 const OVERDRAFT: usize = 4;
-/// A forced seal or a restore makes offsets jump by more than this.
-const LEAST_JUMP: u64 = 1 << 31;
 
 /// What is wanted of one slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -201,7 +200,7 @@ impl SlotReader {
         if cursor.source == Source::Walk && !cursor.has_records() {
             let range = self.slots.range(slot);
             let next = self.walk.next().lowest(range);
-            if next.saturating_sub(cursor.looked_at) >= LEAST_JUMP {
+            if next.saturating_sub(cursor.looked_at) >= Jump::LEAST {
                 (cursor.source, cursor.looked_at) = (Source::Unknown, next);
                 self.walk.abandon(range, &mut self.endpoints);
             }
@@ -279,7 +278,7 @@ fn source_of(offset: u64, place: Result<Place, Error>) -> Source {
     };
     // Anywhere but at the floor, a higher slot offset is a jump. There, it may be records that have been deleted.
     let is_deleted = is_at_floor && found.offset > past_jumps.unwrap_or(offset);
-    if is_deleted && past_jumps.is_none() && found.offset >= LEAST_JUMP {
+    if is_deleted && past_jumps.is_none() && found.offset >= Jump::LEAST {
         Source::Unknown
     } else if is_deleted || found.offset < offset {
         Source::Failed(FetchError::OutOfRange)

@@ -161,6 +161,19 @@ impl<T> SlotWriter<T> {
         self.enqueue(token, (stream, slots), (empty.naming(keys, home), Some(nobodys)), deadline);
     }
 
+    /// Tells `slot` where it ended before its jumps. It is answered as a claim is.
+    pub fn note_ends(&mut self, token: T, stream: &Stream, (slot, ends): (u32, &[u64]), deadline: Instant) {
+        let Some((slots, empty)) = stream.hash.slots().and_then(|it| Some((it, SlotBatch::new(it, slot)?)))
+        else {
+            return self
+                .outcomes
+                .answers
+                .push_back((token, Err(AppendError::Invalid("no such slot".into()))));
+        };
+        let nobodys = Sequence { producer: 0, epoch: 0, first: ClaimStep::NoteEnds as u32 };
+        self.enqueue(token, (stream, slots), (empty.naming_ends(ends), Some(nobodys)), deadline);
+    }
+
     /// The caller has refused a batch itself, and must say so before it submits that producer's next.
     pub fn on_refused(&mut self, now: Instant, (topic, slot): (&str, u32), sequence: Sequence) {
         self.outcomes.holes.set_time(now);
@@ -299,7 +312,9 @@ impl<T> SlotWriter<T> {
                 _,
             ) => queue.pause(now, is_probe, self.endpoints.random()),
             (AckStatus::StreamDeleted, _) => return self.abandon(stream, &AppendError::StreamDeleted),
-            (AckStatus::Invalid(why), _) => return self.abandon(stream, &AppendError::Invalid(why)),
+            (AckStatus::Invalid(why) | AckStatus::KeysRefused(_, why), _) => {
+                return self.abandon(stream, &AppendError::Invalid(why));
+            }
             (AckStatus::Denied(why), _) => return self.abandon(stream, &AppendError::Denied(why)),
         }
         list(&mut self.listed, subject.queue, queue);
@@ -428,6 +443,7 @@ fn probe<T>(id: QueueId, queue: &Queue<T>, routing: &Routing) -> Batch<'static> 
         fresh: false,
         for_slot: true,
         follows_gaps: false,
+        wants_refused_keys: false,
         claimed_in: None,
         records: &[],
     }

@@ -13,6 +13,9 @@
 //! have heard of the loss. So a batch says in which epoch its keys were claimed, and a slot that has given its list refuses
 //! those from before the loss.
 //!
+//! Keys from before there were claims are claimed by a read of the topic, and listed nowhere else. So after a loss, a side
+//! gets no new key there if the other had any that old, until the topic has been read again.
+//!
 //! Lists are bounded. The side that fills one gets all the slot's keys that the other has not listed.
 
 use std::collections::BTreeSet;
@@ -65,6 +68,8 @@ pub(super) enum Change {
     Loss(u64),
     /// A slot notes a batch that may have been read before a loss. That is nothing to its placer.
     Refuse(Refusal),
+    /// A slot hears that it ended at this offset before a jump. Nor is that.
+    Ended(u32, u64),
 }
 
 /// One slot's part.
@@ -93,9 +98,11 @@ impl Change {
         match self {
             Self::Reach(_) | Self::Gathered | Self::Loss(_) => None,
             Self::Refuse(refusal) => Some(refusal.key.0.into()),
-            Self::List(slot, ..) | Self::GiveRest(slot, _) | Self::Land(slot, _) | Self::Overflow(slot) => {
-                Some(slot)
-            }
+            Self::List(slot, ..)
+            | Self::GiveRest(slot, _)
+            | Self::Land(slot, _)
+            | Self::Overflow(slot)
+            | Self::Ended(slot, _) => Some(slot),
         }
     }
 }
@@ -116,7 +123,7 @@ impl Placer {
             Change::Land(_, key) => self.landed.extend((!self.has_overflowed).then_some(key)),
             Change::Overflow(_) => (self.landed, self.has_overflowed) = (BTreeSet::new(), true),
             Change::Loss(epoch) => self.last_loss = self.last_loss.max(epoch),
-            Change::Refuse(_) => {}
+            Change::Refuse(_) | Change::Ended(..) => {}
         }
     }
 
@@ -186,6 +193,9 @@ impl Placer {
 pub(super) const NOT_FOR_NATIVE_PRODUCERS: &str = "a Kafka producer has put this key in another slot than the topic's \
     partitioner does, or has put too many there to tell, so this write could leave a key in two slots and in no order: \
     write through Kafka as it does, or make a topic with its --partitioner (crc32 for librdkafka)";
+
+pub(super) const MAY_BE_FORGOTTEN: &str = "a forced seal or a restore may have made this topic forget that a Kafka \
+    producer has put this key in another slot: run `tidelog upgrade --to 3`, which reads the topic again";
 
 #[cfg(test)]
 mod tests;

@@ -45,6 +45,7 @@ fn batch(records: &[u8]) -> Batch<'_> {
         fresh: false,
         for_slot: true,
         follows_gaps: false,
+        wants_refused_keys: false,
         claimed_in: None,
         records,
     }
@@ -65,7 +66,13 @@ fn record_in(slot: u32, key: &str) -> Vec<u8> {
 impl Partition {
     fn entry<T>(&mut self, act: impl FnOnce(&mut Stamper, &SlotTable, Drafting) -> T) -> T {
         let (mut stamper, has_safeguards) = (Stamper::default(), self.has_safeguards);
-        let drafting = Drafting { number: 0, refuses_new_rows: false, has_safeguards, second: 0 };
+        let drafting = Drafting {
+            number: 0,
+            refuses_new_rows: false,
+            has_safeguards,
+            forgotten_writers: Default::default(),
+            second: 0,
+        };
         let outcome = act(&mut stamper, &self.table, drafting);
         let (advances, checks) = stamper.finish_draft(&self.table);
         self.table.apply(advances, checks);

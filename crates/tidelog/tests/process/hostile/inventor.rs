@@ -130,6 +130,7 @@ impl<'a> Inventor<'a> {
                 fresh,
                 for_slot: false,
                 follows_gaps: false,
+                wants_refused_keys: false,
                 claimed_in: None,
                 records,
             }

@@ -92,6 +92,7 @@ fn any_batch(stream: StreamId, function: HashFunction, random: &mut Random) -> C
         fresh: random.random(),
         for_slot: random.random_bool(0.2),
         follows_gaps: false,
+        wants_refused_keys: false,
         claimed_in: None,
         records: &records,
     };

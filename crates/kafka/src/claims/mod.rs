@@ -212,6 +212,10 @@ fn refusal(topic: &Topic) -> Error {
         Partitioner::Murmur2 => "murmur2, as Java does (partitioner=murmur2_random in librdkafka)",
         Partitioner::Crc32 => "CRC32, as librdkafka does by default",
     };
-    let why = "native producers put a key of this batch in another partition, or have too many keys to tell";
+    let why = "native producers put a key of this batch in another partition, or have too many keys to tell, or \
+        the topic has yet to be read again after a loss (see `tidelog status`)";
     Error::new(ResponseError::InvalidRecord, format!("{why}: choose partitions by {advice}"))
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,17 @@
+# A restore made a young group skip
+
+**Found by** a review. A group that is in no catalogue and no salvaged folder is made anew by its first member. With `--from latest` that is at the stream's end, so it skipped
+whatever it had yet to read, and all that was written between the restore and that moment. Even a member that had kept running did so, though it knew better.
+
+**Fix.** Such a member [looks once](../../crates/client/src/machine/member/landmark.rs) at the commits of its whole group. If it later finds the group missing, and offsets have jumped as only a restore makes them,
+it makes the group there, or at its own later commits. Its own hashes alone would not do, since the first member to come back chooses for all. A group that somebody has deleted still begins anew.
+
+**Test.** `a_member_that_outlives_its_cluster_skips_nothing_though_no_catalogue_has_its_group`.
+
+**Cost.** One more call when a member that starts at the end joins. Other members' hashes repeat from where they were at that moment, which is after the last catalogue. No format has changed.
+
+## What has no fix
+
+A member that has been started again remembers nothing. To the restored cluster it is then, byte for byte, the first member of a new group, which must begin at the end. The store is the same in both cases too.
+The only way round is to hand out no record until a catalogue has the group. Then no such group could begin while the store is down, which is when most go uncatalogued. Nor would it help Kafka's consumers:
+they choose the end by themselves, and need not tell the group before they read. `known_issue_a_restore_without_a_salvage_forgets_a_group_that_no_catalogue_has` stays.
