@@ -15,8 +15,7 @@ had accepted no loss of them. The rows of Kafka's producers and the lists of cla
 
 **Rejected.** Answering `unknown` for keys that the table might hold. That is every key, so no numbered record could be stored.
 
-**What is left.** With a bad object and no holder up, the heir still goes on, since no command gives up a partition that has an object. If the object is put back, a resend is stored twice:
-`known_issue_an_heir_that_went_on_past_a_missing_object_stores_a_resend_again`.
+**What was left.** With a bad object and no holder up, the heir still went on. That, and all else that is called left below, has been [fixed since](an-heir-went-on-without-keys-that-it-could-have-had.md).
 
 ## A second reader
 
@@ -35,8 +34,8 @@ Mixed builds cannot meet an heir, which needs version 3.
 
 **Cost.** A leader that sees another store now waits, until that is mended or it is stopped.
 
-**Also left.** No command gives up an ancestor in a page that is lost, so its heir waits until the page is put back or expires: `known_issue_an_heir_goes_on_once_an_ancestor_in_a_lost_page_is_given_up`.
-An object from before version 3 has no table: `known_issue_an_heir_whose_ancestor_has_an_object_of_the_last_release_stores_a_resend_again`.
+**Also left.** No command gives up an ancestor in a page that is lost, so its heir waits until the page is put back or expires.
+An object from before version 3 has no table.
 
 ## A third reader
 
@@ -52,7 +51,7 @@ By reading only: no node of release 0.2 can get a report that lists an heir, and
 
 **Cost.** An heir goes on past a bad object only once a catalogue lists it. `status` names an heir's lost ancestors one at a time.
 
-**Also left.** A copy of the store that has the catalogue and not yet the object looks like a store that has lost it, which is the known issue above.
+**Also left.** A copy of the store that has the catalogue and not yet the object looks like a store that has lost it.
 
 ## A fourth reader
 
@@ -62,5 +61,4 @@ By reading only, the third reader's fixes add no wait without an end while catal
 While none is written, an heir whose ancestor's object is bad and not yet listed waits, and `status` says that it does.
 
 **Also left.** A leader reports that its heir waits, but not for whom. Say that the heir has read one ancestor, whose holders then go down, and that it waits for another that
-`status` takes to be within reach, such as one on a stalled disk. Then `status` names the first, though its keys are not needed:
-`known_issue_status_names_an_ancestor_whose_keys_an_heir_has_while_it_waits_for_a_slow_one`. To be exact, the report would have to name the ancestor. That has not been tried.
+`status` takes to be within reach, such as one on a stalled disk. Then `status` names the first, though its keys are not needed. To be exact, the report would have to name the ancestor.

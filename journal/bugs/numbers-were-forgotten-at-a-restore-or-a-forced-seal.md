@@ -26,7 +26,6 @@ A salvage adds a catalogue with its folder's commits, if they are later. That ne
 **Cost.** Each object grows by its key table: 22 bytes and the key, for each key of its range. With 4 million vans that is about 140 MB at each roll of the whole stream.
 An heir takes no writes until it has its tables, and waits for the store if only that has them. All but the groups needs cluster version 3.
 
-**What is left.** An heir [goes on without a table](an-heir-did-not-wait-for-its-keys.md) whose object is bad, if no holder is up.
-Objects from before version 3 have no table. Without a salvage, [only its running members](a-restore-made-a-young-group-skip.md) know of a group that is younger than the catalogue.
+**What is left.** [An heir whose ancestor gives no table](an-heir-went-on-without-keys-that-it-could-have-had.md) reads its records, or waits. Without a salvage, [only its running members](a-restore-made-a-young-group-skip.md) know of a group that is younger than the catalogue.
 
 **A check that changed.** The simulator's review of a restored topic wrote as producer 1, at number 1,000, counting on that producer being forgotten (seed 4). It now uses an id that has no row.

@@ -179,6 +179,8 @@ pub enum Edit {
     TakeOverStore,
     /// Notes that a topic's slots know the keys that it had before [`Version::SAFEGUARDS`].
     OldKeysClaimed(StreamId, u64, tidelog_protocol::wire::Writers),
+    /// Lets heirs go on without the keys that they wait for. From [`Version::SAFEGUARDS`] on.
+    Waive(Vec<crate::Wait>),
 }
 
 /// A stream that is about to be made.

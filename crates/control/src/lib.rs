@@ -17,11 +17,12 @@ mod tails;
 
 pub use change::{Applied, Archival, Change, Edit, ForcedSeal, NewStream, Plan, Registration};
 pub use controller::{Controller, Order, answer_from_map};
+pub use map::{Ancestors, COORDINATOR_SHARDS, Map, NodeInfo, Safeguards, Standing, Superseded, Testator};
 pub use map::{
     Attempt, Folder, Inheritance, JUMP, MapPage, Object, Paged, Pages, Salvaged, Unloaded, Upload,
 };
-pub use map::{COORDINATOR_SHARDS, Map, NodeInfo, Safeguards, Standing, Superseded};
 pub use policy::Policy;
 pub use report::{
-    Capacity, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY, PartitionReport, Remains, Report, Survivor,
+    Capacity, Lack, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY, PartitionReport, Remains, Report, Survivor,
+    Wait,
 };

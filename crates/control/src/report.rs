@@ -52,7 +52,7 @@ pub struct Report {
     pub capacity: Capacity,
     /// The open partitions that it leads.
     pub led: Vec<PartitionReport>,
-    /// Sealed files that it should hold and does not, or has damaged. Then the heirs that it leads and that lack their tables.
+    /// Sealed files that it should hold and does not, or has damaged.
     pub lacking: Vec<PartitionId>,
     /// How many such files there are, listed or not.
     pub lacking_count: usize,
@@ -81,6 +81,31 @@ pub struct Report {
     pub store_error: Option<String>,
     /// Some objects that the map names, and that it has found missing or damaged.
     pub bad_objects: Vec<String>,
+    /// The heirs that it leads, and that have waited for a while. An older node has none, so they are sent after the rest.
+    #[serde(skip)]
+    pub waits: Vec<Wait>,
+}
+
+/// An heir takes no writes for want of an ancestor's keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    /// The heir.
+    pub heir: PartitionId,
+    /// The ancestor.
+    pub ancestor: PartitionId,
+    /// What the store lacks, if it has answered.
+    pub lack: Option<Lack>,
+}
+
+/// Why the object store does not give an ancestor's keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lack {
+    /// Its object is missing or damaged.
+    Object,
+    /// A page of the map is.
+    Page,
+    /// Its object has no table that can be read, so the keys are being read from its records and its ancestors'.
+    Table,
 }
 
 impl Report {

@@ -187,6 +187,17 @@ pub(crate) enum ControllerRequest {
     Notices(NodeId, crate::notices::Notices),
     /// The nodes that the sender has been told to give up. Since [`Version::SAFEGUARDS`].
     GivenUp(Vec<NodeId>),
+    /// A report that has [waits](Report::waits). Only heirs wait, so it is not sent before [`Version::SAFEGUARDS`].
+    ReportWithWaits(Report, Vec<tidelog_control::Wait>),
+}
+
+impl ControllerRequest {
+    pub fn of(mut report: Report) -> Self {
+        match std::mem::take(&mut report.waits) {
+            waits if waits.is_empty() => Self::Report(report),
+            waits => Self::ReportWithWaits(report, waits),
+        }
+    }
 }
 
 /// A step in the transfer of one message, which is about the map or about a group's log.

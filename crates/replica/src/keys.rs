@@ -63,8 +63,8 @@ impl From<RangeInclusive<u64>> for Span {
 #[derive(Clone, Copy)]
 pub(crate) struct Row<'a> {
     pub key: &'a [u8],
-    span: Span,
-    saved_in_second: u32,
+    pub span: Span,
+    pub saved_in_second: u32,
     is_undated: bool,
 }
 
@@ -158,6 +158,14 @@ impl KeyTable {
     /// Takes in rows from a parent. Of two rows for a key the later wins, so order does not matter.
     pub fn inherit(&mut self, encoded: &[u8]) {
         rows(encoded).for_each(|row| self.put(row));
+    }
+
+    /// Gives a key these numbers, whatever it had, and a rank of at least this second.
+    pub fn replace(&mut self, key: &[u8], span: Span, second: u32) {
+        let row = Row { key, span, saved_in_second: second, is_undated: true };
+        let place = self.place_of(key).unwrap_or_else(|| self.insert(row));
+        let saved_in_second = second.max(self.row_at(place).saved_in_second);
+        Row { saved_in_second, ..row }.write(&mut self.rows[place as usize..]);
     }
 
     fn put(&mut self, row: Row<'_>) {

@@ -39,6 +39,15 @@ pub(crate) struct Legacy {
     is_done: bool,
 }
 
+/// The rows of the key table that `tables` begin with.
+pub(crate) fn key_rows(mut tables: &[u8]) -> impl Iterator<Item = Row<'_>> {
+    std::iter::from_fn(move || {
+        let row = Row::parse(tables).filter(|_| !tables.starts_with(&SLOTS_FOLLOW))?;
+        tables = &tables[row.bytes()..];
+        Some(row)
+    })
+}
+
 impl State {
     /// Its tables, as an heir reads them.
     pub fn into_legacy(mut self) -> Bytes {
@@ -80,10 +89,7 @@ impl Legacy {
             pass_on(SlotTable::new(spec.slots_within(spec.range), 0));
         }
         for Tables { range, overcounted, mut bytes } in tables {
-            let mut rest = &bytes[..];
-            while let Some(row) = Row::parse(rest).filter(|_| !rest.starts_with(&SLOTS_FOLLOW)) {
-                rest = &rest[row.bytes()..];
-            }
+            let rest = &bytes[key_rows(&bytes).map(|row| row.bytes()).sum()..];
             if let Some(Ok(rows)) = rest.strip_prefix(&SLOTS_FOLLOW).map(codec::decode) {
                 let mut table = SlotTable::new(spec.slots_within(range), 0);
                 table.inherit(&rows);
@@ -93,6 +99,11 @@ impl Legacy {
             keys.push_back((bytes, overcounted));
         }
         Self { keys, slots, may_follow_a_loss, is_done: false }
+    }
+
+    /// Lets each key jump, if so.
+    pub fn short(self, may_be_short: bool) -> Self {
+        Self { may_follow_a_loss: self.may_follow_a_loss || may_be_short, ..self }
     }
 
     /// The next entry, until the last has been given.

@@ -15,10 +15,10 @@ use crate::bad_objects::{BadObjects, Failed, MAX_BAD_OBJECTS};
 use crate::cataloguer::{self, Cataloguer};
 use crate::job::{Jobs, Work};
 use crate::pages::{Loaded, PageCache};
-use crate::reads::{Fetched, Key, Reads, Source};
+use crate::reads::{Fetched, Key, Reads};
 use crate::second_look::{self, Look, MAX_LOOKS};
 use crate::uploads::{Failure, Uploaded, Uploads};
-use crate::{Ask, Bucket, Error, Lookup, Name, Pinned, Stored, claim};
+use crate::{Ask, Bucket, Error, Keys, Lookup, Name, Pinned, Stored, claim};
 
 const MAY_BE_A_BACKUP: &str = "its folder is a copy or is new, so the cluster may be a backup, and leaves the store alone. \
     If it is the real one, run `tidelog init --take-over-store`";
@@ -59,7 +59,7 @@ pub enum Event {
     /// The answer to [`Ask::Count`], with its ticket.
     Counted(u64, Result<u64, Error>),
     /// The answer to [`Tiering::fetch_keys`], with its ticket.
-    Keys(u64, Result<Vec<u8>, Error>),
+    Keys(u64, Result<Keys, Error>),
     /// The answer to [`Tiering::fetch_part`].
     Part(PartitionId, Part, Result<Bytes, Error>),
     /// A page of the map has come, or has failed to. Whatever waited for it should be tried again in this turn.
@@ -86,7 +86,7 @@ enum Outcome {
     Retried((Name, bool)),
     Looked(NodeId, Look),
     Fetched(Fetched),
-    Keys(u64, Result<Vec<u8>, Error>),
+    Keys(u64, Result<Keys, Error>),
     Part(PartitionId, Part, Result<Bytes, Error>),
     PageLoaded(Loaded),
     /// Of the cataloguer of this term.
@@ -158,12 +158,16 @@ impl Tiering {
         self.reads.ask(ticket, stored, ask);
     }
 
-    /// Fetches a partition's key table. [`Event::Keys`] answers. It calls the object bad only in a store where `cluster` lists it.
-    pub fn fetch_keys(&mut self, ticket: u64, stored: Stored, url: &str, cluster: ClusterId) {
-        let fetch = async move |bucket: Arc<dyn Bucket>| {
-            let (source, mut keys) = (Source::open(&*bucket, stored, 0).await?, Vec::new());
-            source.read_keys(&*bucket, |run| keys.extend_from_slice(run)).await.map(|()| keys)
-        };
+    /// Fetches a partition's key table, or else a `chunk`'s records of some hashes. [`Event::Keys`] answers. It calls the
+    /// object bad only in a store where `cluster` lists it.
+    pub fn fetch_keys(
+        &mut self,
+        ticket: u64,
+        (stored, chunk): (Stored, Option<(usize, HashRange)>),
+        url: &str,
+        cluster: ClusterId,
+    ) {
+        let fetch = async move |bucket: Arc<dyn Bucket>| Keys::fetch(&*bucket, stored, chunk).await;
         let job = async move |bucket: Arc<dyn Bucket>| match fetch(bucket.clone()).await {
             Err(error) if error.bad_object().is_some() => match claim::lists(&*bucket, cluster, stored).await
             {

@@ -3,6 +3,7 @@
 use tidelog_protocol::wire::{Refusal, Risk};
 use tidelog_protocol::{HashRange, LogId, NodeId, Partition, PartitionId};
 
+use super::heirs::{self, to_waive};
 use super::liveness::Fitness;
 use super::placement::{IDLE_WEIGHT, Placer};
 use super::survey::Survey;
@@ -16,6 +17,10 @@ pub(super) fn edit(
     stream: &str,
     id: PartitionId,
 ) -> Result<Edit, Refusal> {
+    let waits = to_waive(survey, stream, id)?;
+    if !waits.is_empty() {
+        return Ok(Edit::Waive(waits));
+    }
     assess(survey, stream, id)?;
     Ok(match survey.map.entry(id).filter(|entry| entry.partition.ending.is_some()) {
         Some(sealed) => Edit::GiveUpHistory(id, placer.place(survey, sealed.copies.into(), 0.0)),
@@ -26,11 +31,18 @@ pub(super) fn edit(
 /// What forcing the seal of `id` would put at risk. It is refused unless the partition is really stuck.
 pub(super) fn assess(survey: &Survey, stream: &str, id: PartitionId) -> Result<Vec<Risk>, Refusal> {
     let Survey { now, map, liveness, policy, .. } = *survey;
+    let waits = to_waive(survey, stream, id)?;
+    if !waits.is_empty() {
+        return Ok(heirs::risks(survey, &waits));
+    }
     let stream = map.stream_named(stream).ok_or_else(|| Refusal::UnknownStream(stream.into()))?;
     if let Standing::Sealed(sealed) = map.standing(id)
         && sealed.stream == stream.id
     {
         return assess_sealed(survey, sealed);
+    }
+    if map.stream_of_paged(id) == Some(stream.id) {
+        return Err(sealed_already(id));
     }
     map.open_partition(stream.id, id)?;
     let risks: Vec<_> = map.entangled(id).into_iter().filter_map(|id| risk(survey, id)).collect();
@@ -70,9 +82,7 @@ fn assess_sealed(survey: &Survey, sealed: &Partition) -> Result<Vec<Risk>, Refus
     let is_out_of_reach = sealed.replicas.iter().any(is_down)
         && sealed.replicas.iter().all(|node| is_down(node) || lacks(*node));
     if !is_out_of_reach || map.object(id).is_some() {
-        return Err(Refusal::Invalid(format!(
-            "partition {id} is sealed already. It can be given up only once every copy of it is gone"
-        )));
+        return Err(sealed_already(id));
     }
     if !map.has_safeguards() {
         return Err(Refusal::Invalid(
@@ -87,34 +97,10 @@ fn assess_sealed(survey: &Survey, sealed: &Partition) -> Result<Vec<Risk>, Refus
     Ok(vec![Risk { partition: id, range: sealed.range, lost, survivors: Vec::new(), reported }])
 }
 
-/// The heirs whose leaders say that they are waiting for an ancestor's tables, and what would end each wait.
-pub(super) fn waiting_heirs(survey: &Survey) -> Vec<String> {
-    let (&Survey { now, map, liveness, .. }, mut problems) = (survey, Vec::new());
-    let who_lacks = |it: &Partition| {
-        let heard = it.replicas.iter().filter_map(|node| liveness.latest(now, map, *node));
-        heard.map(|heard| heard.report.lacking.contains(&it.id)).collect::<Vec<_>>()
-    };
-    let is_waiting = |it: &&Partition| map.is_heir(it) && who_lacks(it).contains(&true);
-    for heir in map.all_open().map(|it| &it.partition).filter(is_waiting) {
-        let name = map.stream(heir.stream).map_or("", |it| &it.name);
-        let wait = format!("partition {} of `{name}` takes no writes until it has read the keys of", heir.id);
-        // The heir reads these last and in order. So it may have the keys of any but the last that is out of reach.
-        let ancestors = map.unpaged_testators(heir);
-        let needed =
-            ancestors.iter().rfind(|(it, object)| object.is_none() && !who_lacks(it).contains(&false));
-        problems.push(match needed {
-            Some((ancestor, _)) => {
-                let (id, are_all_up) = (ancestor.id, who_lacks(ancestor).len() == ancestor.replicas.len());
-                let first = if are_all_up { "stop one of its holders and " } else { "" };
-                format!(
-                    "{wait} partition {id}, which no node that is up has. Start a node that has it, or {first}give it up \
-                     with `tidelog partition force-seal {name} {id}`"
-                )
-            }
-            None => format!("{wait} an earlier one, which neither a node nor the object store has given it"),
-        });
-    }
-    problems
+fn sealed_already(id: PartitionId) -> Refusal {
+    Refusal::Invalid(format!(
+        "partition {id} is sealed already. It can be given up only once every copy of it is gone"
+    ))
 }
 
 /// Such a partition is known to be stuck. Every other replica must be there to give its remains.

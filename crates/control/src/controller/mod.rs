@@ -33,6 +33,7 @@ mod deletions;
 mod edits;
 mod exposure;
 mod force_seal;
+mod heirs;
 mod liveness;
 mod loads;
 mod placement;

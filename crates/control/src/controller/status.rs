@@ -7,7 +7,7 @@ use tidelog_protocol::{Address, ClusterId, FastMap, Instant, LogId, NodeId, Stre
 
 use super::archiving;
 use super::census::Census;
-use super::force_seal;
+use super::heirs;
 use super::liveness::Fitness;
 use super::sizing;
 use super::soundness::{Evidence, flaw_of_node};
@@ -113,7 +113,7 @@ pub(super) fn problems(survey: &Survey, census: &Census) -> Vec<String> {
     let Survey { now, map, liveness, .. } = *survey;
     let needed = map.nodes().filter(|node| map.needs(node.member.id));
     // These come first, since many nodes may be down, and a status lists only so much.
-    let mut problems = force_seal::waiting_heirs(survey);
+    let mut problems = heirs::problems(survey);
     problems.extend(needed.filter_map(|node| node_problem(survey, node)));
     for ((node, flaw), groups) in (Evidence { survey, stop: None }).complaints() {
         problems.extend(address(map, node).map(|address| format!("{address} {flaw}, in {groups} group(s)")));

@@ -133,6 +133,11 @@ impl Map {
                 response = AdminResponse::Resharded(tidelog_protocol::wire::ReshardOutcome::Done(Vec::new()));
                 self.give_up_history(*id, holders, applied)
             }
+            Ok(Edit::Waive(waits)) => {
+                response = AdminResponse::Resharded(tidelog_protocol::wire::ReshardOutcome::Done(Vec::new()));
+                self.waive(waits, applied);
+                Ok(())
+            }
             Ok(Edit::IssueProducerIds(count)) => {
                 response = self.issue_producer_ids(*count);
                 Ok(())

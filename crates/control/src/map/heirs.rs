@@ -6,14 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{HashRange, Partition, PartitionId, RangeMap, StreamId};
+use tidelog_protocol::{HashRange, Partition, PartitionId, RangeMap, StreamId, Timestamp};
 
-use super::{Entry, Map, Object, Pages, Unloaded};
+use super::{Entry, Map, Standing};
+use crate::{Applied, Lack, Wait};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Heirs {
     /// Partitions below this were planned before the cluster had its safeguards, and inherit nothing.
     pub first: PartitionId,
+    /// Those below this may have objects without tables. A restore from an older store raises it too.
+    pub first_with_tables: PartitionId,
     /// Those that the last restore opened over hashes that lost nothing.
     pub lossless: BTreeSet<PartitionId>,
     /// The hashes over which any other has ever opened.
@@ -22,6 +25,8 @@ pub(super) struct Heirs {
     pub lost_before: BTreeMap<StreamId, RangeMap<u64>>,
     /// Where a sealed partition has been given up, the highest id that there was by then.
     pub gaps: BTreeMap<StreamId, RangeMap<u64>>,
+    /// What an operator has let each go on without, and at which ancestor.
+    pub waivers: BTreeMap<PartitionId, BTreeSet<(Lack, PartitionId)>>,
 }
 
 impl Map {
@@ -35,7 +40,7 @@ impl Map {
         !self.safeguards.heirs.lossless.contains(&heir)
     }
 
-    /// Whether an heir's [testators](Self::testators) go back past a loss, since the heir of that loss has no records.
+    /// Whether an heir's [testators](super::Testator) go back past a loss, since the heir of that loss has no records.
     pub(super) fn inherits_a_loss(&self, heir: &Partition) -> bool {
         heir.parents.iter().filter_map(|id| self.entry(*id)).any(|Entry { partition, .. }| {
             match partition.ending {
@@ -104,42 +109,37 @@ impl Map {
         partition.children.iter().any(|child| self.is_new(*child))
     }
 
-    /// The ancestors whose tables an heir needs, with their objects. Those that have expired are left out.
-    pub fn testators(
-        &self,
-        heir: &Partition,
-        pages: &mut dyn Pages,
-    ) -> Result<Vec<(Partition, Option<Object>)>, Unloaded> {
-        self.testators_by(heir, |id| self.recall(id, pages))
+    /// What an operator has let an heir go on without, and at which ancestor.
+    pub fn waivers(&self, heir: PartitionId) -> impl Iterator<Item = (Lack, PartitionId)> {
+        self.safeguards.heirs.waivers.get(&heir).into_iter().flatten().copied()
     }
 
-    /// Those of them that are in no page. Any that is has an object, and its own ancestors have left the map too.
-    pub(crate) fn unpaged_testators(&self, heir: &Partition) -> Vec<(Partition, Option<Object>)> {
-        let recall = |id| Ok(self.entry(id).map(|it| (it.partition.clone(), it.object)));
-        self.testators_by(heir, recall).unwrap_or_default()
-    }
-
-    fn testators_by(
-        &self,
-        heir: &Partition,
-        mut recall: impl FnMut(PartitionId) -> Result<Option<(Partition, Option<Object>)>, Unloaded>,
-    ) -> Result<Vec<(Partition, Option<Object>)>, Unloaded> {
-        let (mut left, mut found) = (BTreeSet::from_iter(heir.parents.iter().copied()), Vec::new());
-        while let Some(id) = left.pop_last() {
-            let Some((partition, object)) = recall(id)? else { continue };
-            let Some(ending) =
-                partition.ending.filter(|_| partition.range.intersection(heir.range).is_some())
-            else {
-                continue;
-            };
-            // Its log is lost, or it is an heir that may not have got all its tables.
-            let has_log = ending.position.index > 0;
-            if !has_log || self.was_born_open(&partition) && ending.offset == partition.start {
-                left.extend(&partition.parents);
+    /// To its keys and its Kafka producers, it is then as if records had been lost.
+    pub(super) fn waive(&mut self, waits: &[Wait], applied: &mut Applied) {
+        let mut waivers = std::mem::take(&mut self.safeguards.heirs.waivers);
+        for &Wait { heir, ancestor, lack } in waits {
+            waivers.entry(heir).or_default().extend(lack.map(|lack| (lack, ancestor)));
+            if self.safeguards.heirs.lossless.remove(&heir) {
+                self.note_any_loss(heir);
             }
-            found.extend(has_log.then_some((partition, object)));
+            applied.touched.push(heir);
         }
-        Ok(found)
+        waivers.retain(|heir, _| matches!(self.standing(*heir), Standing::Open(_)));
+        self.safeguards.heirs.waivers = waivers;
+    }
+
+    /// A key that has had no record since then had expired when this heir opened.
+    pub fn keys_silent_since(&self, heir: PartitionId) -> Timestamp {
+        let since = |it: &Entry| {
+            let expiry = self.stream(it.partition.stream)?.settings.key_expiry?;
+            Some(Timestamp(it.opened_at.0.saturating_sub(expiry.as_millis() as u64)))
+        };
+        self.entry(heir).and_then(since).unwrap_or_default()
+    }
+
+    /// Whether a partition is from before objects had tables, and before heirs took them over.
+    pub fn may_lack_tables(&self, id: PartitionId) -> bool {
+        id < self.safeguards.heirs.first_with_tables
     }
 
     fn is_new(&self, id: PartitionId) -> bool {

@@ -8,6 +8,7 @@
 //! - the cluster version never falls, and no node registers a build that does not speak it.
 
 mod ages;
+mod ancestors;
 mod answers;
 mod apply;
 mod archive;
@@ -43,6 +44,7 @@ use tidelog_protocol::{
     StreamId, Timestamp, Version,
 };
 
+pub use ancestors::{Ancestors, Testator};
 pub(crate) use answers::Answer;
 use answers::Answers;
 pub use apply::COORDINATOR_SHARDS;

@@ -4,7 +4,7 @@
 //! The map keeps just enough of each to tell who needs it. Whoever does is handed a [`Pages`], and gives up
 //! with [`Unloaded`] if the page is not at hand, to be asked again when it is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -209,6 +209,30 @@ impl Map {
         let (page, place) = (pages.get(summary.attempt)?, summary.ids.rank(id.0) as usize - 1);
         let paged = page.partitions.get(place).filter(|paged| paged.partition.id == id);
         Ok(paged.map(|paged| (paged.partition.clone(), paged.object)))
+    }
+
+    /// For each of these hashes, the newest partition in a page before `page`, but for the pages that are `lost`.
+    pub(super) fn before_page(
+        &self,
+        page: Attempt,
+        mut hashes: RangeMap<bool>,
+        lost: &BTreeSet<Attempt>,
+        pages: &mut dyn Pages,
+    ) -> Result<Vec<(PartitionId, RangeMap<bool>)>, Unloaded> {
+        let lineage = self.lineages().find(|lineage| lineage.pages.iter().any(|it| it.attempt == page));
+        let earlier =
+            lineage.into_iter().flat_map(|it| it.pages.iter().rev()).skip_while(|it| it.attempt != page);
+        let mut found = Vec::new();
+        for summary in earlier.filter(|it| !lost.contains(&it.attempt)) {
+            if hashes.ranges().any(|run| summary.ends.within(run).any(|(_, end)| *end > 0)) {
+                for Paged { partition, .. } in pages.get(summary.attempt)?.partitions.iter().rev() {
+                    let own: RangeMap<bool> = hashes.ranges_within(partition.range).collect();
+                    hashes.set(partition.range, false);
+                    found.extend((own != RangeMap::default()).then_some((partition.id, own)));
+                }
+            }
+        }
+        Ok(found)
     }
 
     pub(super) fn begin_page(&mut self, stream: StreamId, count: usize) {

@@ -50,6 +50,7 @@ impl Map {
     /// A restore does so too, if its nodes speak a later one than the catalogue has.
     pub(super) fn raise_version(&mut self, version: Version) {
         if !self.has_safeguards() && version >= Version::SAFEGUARDS {
+            self.safeguards.heirs.first_with_tables.0 = self.last_partition.0 + 1;
             // A sole slot has every key, but after a restore only a read tells where it had ended.
             let is_restored = self.bootstrap().is_some_and(|it| it.restore_from.is_some());
             let is_wanted = |slots: Slots| slots.count() > 1 || is_restored;

@@ -57,7 +57,8 @@ impl MetadataHost {
         let detour = || {
             let voter = cx.likely_leader(LogId::Metadata, membership.wanted());
             // Nodes on its side of the cut send it their reports, and would be called down.
-            let is_report = matches!(request, ControllerRequest::Report(_));
+            let is_report =
+                matches!(request, ControllerRequest::Report(_) | ControllerRequest::ReportWithWaits(..));
             voter.filter(|_| is_adrift && hops == 0 || is_adrift && hops == 1 && is_report)
         };
         let next = membership.route(cx).or_else(guide).or_else(detour);
@@ -75,6 +76,9 @@ impl MetadataHost {
         let (now, map) = (cx.now, &replica.state().0);
         cx.counters.metadata_requests += 1;
         match request {
+            ControllerRequest::ReportWithWaits(report, waits) => {
+                self.hear(ControllerRequest::Report(tidelog_control::Report { waits, ..report }), cx)
+            }
             ControllerRequest::Report(report) => {
                 cx.peers.post(report.member.id, PeerMessage::Leader(LogId::Metadata, cx.me));
                 if let Some(time) = office.controller.time_of_day(now, map) {

@@ -256,6 +256,7 @@ impl Node {
                 }
                 Event::PageArrived(attempt, page) => {
                     self.partitions.feeds_mut().on_fetched(cx.now.instant);
+                    self.partitions.tell_heirs_of_page(cx.now.instant, attempt, page.as_ref().err());
                     self.clients.on_page_arrived(attempt, &page, cx);
                 }
                 Event::Propose(change) => self.metadata.propose(change),

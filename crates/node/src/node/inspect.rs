@@ -117,12 +117,8 @@ impl Node {
                 free_bytes: cx.store.free_bytes(),
             },
             led,
-            lacking: self
-                .partitions
-                .lacking()
-                .chain(self.partitions.waiting_heirs(cx.now.instant))
-                .take(MAX_LACKING)
-                .collect(),
+            lacking: self.partitions.lacking().take(MAX_LACKING).collect(),
+            waits: self.partitions.waiting_heirs(cx.now.instant).take(MAX_LACKING).collect(),
             lacking_count: self.partitions.lacking().count(),
             no_room_for: files.archive().no_room_for().take(MAX_LACKING).collect(),
             unchecked: files.unchecked(self.map(), &cx.store),

@@ -315,7 +315,7 @@ impl Node {
             self.follow_map();
             self.partitions.report_survivors(&mut self.cx);
             let report = self.report(interval);
-            self.cx.ask_controller(ControllerRequest::Report(report));
+            self.cx.ask_controller(ControllerRequest::of(report));
         }
         self.carry_out_effects();
     }

@@ -6,6 +6,7 @@ mod commit_waits;
 mod files;
 mod forced;
 mod forks;
+mod gathering;
 mod heirs;
 mod reconcile;
 mod redirects;
@@ -213,7 +214,7 @@ impl Partitions {
     }
 
     /// The heirs that it leads, and that have waited for a while for their ancestors' tables.
-    pub fn waiting_heirs(&self, now: Instant) -> impl Iterator<Item = PartitionId> {
+    pub fn waiting_heirs(&self, now: Instant) -> impl Iterator<Item = tidelog_control::Wait> {
         self.heirs.waiting(now)
     }
 

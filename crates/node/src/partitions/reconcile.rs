@@ -8,9 +8,10 @@ use tidelog_consensus::Trust;
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::timing::{CONNECT_TIMEOUT, RETRY};
 use tidelog_protocol::{Child, Instant, LogId, Partition, PartitionId, marks};
-use tidelog_replica::{Heir, Replica, Spec};
+use tidelog_replica::{Replica, Spec};
 
 use super::Partitions;
+use super::heirs::{as_heir, heed_waivers};
 use crate::context::{Context, Effect};
 use crate::map_copy::Touched;
 use crate::suspicion::registered_at;
@@ -99,7 +100,7 @@ impl Partitions {
             replica.group.peers().for_each(|peer| cx.peers.watch(peer));
             self.replicas.insert(id, replica);
         }
-        self.replicas.touch(id);
+        self.replicas.touch(id).into_iter().for_each(|replica| heed_waivers(replica, map));
     }
 
     pub(super) fn spec_of(&mut self, id: PartitionId, map: &Map, cx: &mut Context) -> Option<(Spec, Trust)> {
@@ -116,12 +117,7 @@ impl Partitions {
         let planned_at = if replicas.is_empty() { 0 } else { map.planned_at(id) };
         let trust = cx.suspicion.trust(LogId::Partition(id), planned_at, map, &mut cx.store);
         let (hash, forgotten_producers) = (map.stream(stream)?.hash, map.forgotten_producers(stream, range));
-        let is_heir =
-            matches!(map.standing(id), Standing::Open(it) | Standing::Sealed(it) if map.is_heir(it));
-        let heir = map
-            .opening_epoch(id)
-            .filter(|_| is_heir)
-            .map(|epoch| Heir { may_follow_a_loss: map.may_follow_a_loss(id), epoch });
+        let heir = as_heir(id, map);
         let lost_before = map.lost_before(stream, range);
         Some((
             Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers, lost_before, heir },

@@ -1,7 +1,7 @@
 //! An heir's first duty: taking in the tables of its ancestors.
 
 use bytes::Bytes;
-use tidelog_protocol::codec;
+use tidelog_protocol::{RangeMap, codec};
 
 use super::Replica;
 use crate::gap::Gap;
@@ -16,11 +16,17 @@ impl Replica {
         self.state.is_adopting(&self.spec) && self.lead.as_ref().is_some_and(|lead| lead.legacy.is_none())
     }
 
-    /// Gives it the tables from its ancestors' files.
-    pub fn adopt(&mut self, tables: Vec<Tables>) {
+    /// Gives it the tables from its ancestors' files. They `may_be_short` of a key's last numbers, even if it follows no loss.
+    pub fn adopt(&mut self, tables: Vec<Tables>, may_be_short: bool) {
         if let (true, Some(lead)) = (self.wants_tables(), &mut self.lead) {
-            lead.legacy = Some(Legacy::new(&self.spec, tables, self.tuning.piece_bytes));
+            lead.legacy = Some(Legacy::new(&self.spec, tables, self.tuning.piece_bytes).short(may_be_short));
         }
+    }
+
+    /// It is an heir that may go on without some tables.
+    pub fn follow_a_loss(&mut self, lost_before: RangeMap<u64>) {
+        self.spec.heir.iter_mut().for_each(|heir| heir.may_follow_a_loss = true);
+        self.spec.lost_before = lost_before;
     }
 
     /// Nothing else is proposed meanwhile, so the log soon drains.

@@ -160,25 +160,6 @@ fn an_heir_waits_for_holders_that_are_away_and_knows_a_resend() {
     });
 }
 
-/// The object is put back, so the reading is still in the log.
-#[test]
-#[should_panic(expected = "is stored, and not repeat")]
-fn known_issue_an_heir_that_went_on_past_a_missing_object_stores_a_resend_again() {
-    in_small_pieces(archiving(3, 1)).play(|s| {
-        save_numbers(s, 0..1);
-        s.rolled(P1);
-        s.until("it is archived", |world| world.map().is_archived(P1));
-        s.nodes().for_each(|node| s.cut_power(node));
-        let name = s.object_of(P1).unwrap();
-        let bytes = s.replace_object(&name, None);
-        s.restore_beside(3);
-        s.write_through(0);
-        s.save(numbered(1, 1));
-        s.replace_object(&name, Some(bytes));
-        expect_outcome(s, numbered(0, 0), "repeat");
-    });
-}
-
 /// No record follows the jump, so nothing else would move a consumer on.
 #[test]
 fn consumers_reach_the_end_of_a_topic_that_is_quiet_after_a_forced_seal() {

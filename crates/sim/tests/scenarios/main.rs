@@ -46,6 +46,7 @@ mod last_copies;
 mod late_signals;
 mod lifelines;
 mod links;
+mod lost_tables;
 mod memberships;
 mod memory;
 mod missing_pages;

@@ -21,7 +21,7 @@ fn with_file_and_object() -> Scenario {
 }
 
 /// P1's child loses its only node, and is sealed by force just after `mishap`. Gives P1's holder.
-fn seal_the_child(s: &mut Stage, mishap: impl Fn(&mut Stage, usize)) -> usize {
+pub fn seal_the_child(s: &mut Stage, mishap: impl Fn(&mut Stage, usize)) -> usize {
     s.save(numbered(0, 0));
     let child = s.rolled(P1);
     let ([holder], [lost], voters) = (s.members(P1), s.members(child), s.members::<3>(METADATA));
@@ -132,7 +132,7 @@ fn status_does_not_say_to_give_up_an_ancestor_whose_keys_an_idle_heir_has() {
     });
 }
 
-fn with_only_an_object() -> Scenario {
+pub fn with_only_an_object() -> Scenario {
     archiving(7, 1).with_stream(|it| it.replicas = 1).losing_records()
 }
 
@@ -214,8 +214,7 @@ fn an_heir_waits_for_a_missing_page_until_it_is_put_back() {
 }
 
 #[test]
-#[should_panic(expected = "the stream has no partition 1")]
-fn known_issue_an_heir_goes_on_once_an_ancestor_in_a_lost_page_is_given_up() {
+fn an_heir_goes_on_once_an_ancestor_in_a_lost_page_is_given_up() {
     archiving(7, 2).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
         seal_without_a_page(s);
         expect_problem(s, "takes no writes until");
@@ -225,8 +224,7 @@ fn known_issue_an_heir_goes_on_once_an_ancestor_in_a_lost_page_is_given_up() {
 }
 
 #[test]
-#[should_panic(expected = "is stored, and not repeat")]
-fn known_issue_an_heir_whose_ancestor_has_an_object_of_the_last_release_stores_a_resend_again() {
+fn an_heir_whose_ancestor_has_an_object_of_the_last_release_knows_a_resend() {
     let old = archiving(3, 1).with_nodes(|node| node.storage.versions = Versions::OF_THE_LAST_RELEASE);
     old.losing_records().play(|s| {
         s.save(numbered(0, 0));
@@ -342,8 +340,7 @@ fn status_names_an_ancestor_that_an_heir_needs_although_another_is_in_a_page() {
 
 /// The heir has read P2, and waits for P1's holder, which is up but slow.
 #[test]
-#[should_panic(expected = "keys of partition 2,")]
-fn known_issue_status_names_an_ancestor_whose_keys_an_heir_has_while_it_waits_for_a_slow_one() {
+fn status_does_not_name_an_ancestor_whose_keys_an_heir_has_while_it_waits_for_a_slow_one() {
     Scenario::of(12, 2).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
         s.save_everywhere();
         let [first, second] = seal_the_merged(s, |s, [first, _]| s.slow_disk(first, secs(20)));

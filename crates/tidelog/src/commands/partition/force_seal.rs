@@ -20,6 +20,10 @@ Records that only the lost replicas hold will be gone for good, even if they wer
 Producers will be told \"unknown\" for their records in doubt, and each key's key_seq may jump forward once.
 Make sure that the lost nodes are switched off. If they can be started again instead, nothing is lost.";
 
+const WITHOUT_KEYS: &str = "\
+No record is deleted. But one that is in that history, and is sent again, can then be stored twice, even with a key_seq.
+The same goes for any earlier object or page that cannot be read. If they can be put back, do that instead.";
+
 const SET_ASIDE: &str = "\
 A node that has records which were not kept, now or when it returns, puts them in the file set-aside-PARTITION of its folder,
 one on each line, and logs how many. `tidelog produce --json` reads that file, but replaying it can double and reorder them.";
@@ -28,7 +32,8 @@ pub async fn run(session: &Session, stream: &str, id: PartitionId, accept_loss: 
     let admin = session.admin()?;
     let risks = assess(&admin, stream, id).await?;
     risks.iter().for_each(|risk| output::note(explain(risk)));
-    output::note(CONSEQUENCES);
+    let loses_records = !risks.iter().all(is_of_keys);
+    output::note(if loses_records { CONSEQUENCES } else { WITHOUT_KEYS });
     let at_risk: Vec<_> = risks.iter().map(to_json).collect();
     if !accept_loss {
         if session.json {
@@ -41,7 +46,9 @@ pub async fn run(session: &Session, stream: &str, id: PartitionId, accept_loss: 
         if children.is_empty() { String::new() } else { format!(" Now open: {}.", output::list(&children)) };
     let for_people =
         format!("Done.{opened} `tidelog stream describe {stream} --lineage` shows what was kept.");
-    output::note(SET_ASIDE);
+    if loses_records {
+        output::note(SET_ASIDE);
+    }
     session.answer(json!({"outcome": "done", "children": children, "at_risk": at_risk}), for_people)
 }
 
@@ -61,7 +68,17 @@ async fn assess(admin: &Admin, stream: &str, id: PartitionId) -> Result<Vec<Risk
     }
 }
 
-fn explain(Risk { partition, range, lost, survivors, reported }: &Risk) -> String {
+/// It is an ancestor whose keys an heir waits for, and whose records are in the store.
+fn is_of_keys(risk: &Risk) -> bool {
+    risk.lost.is_empty() && risk.survivors.is_empty()
+}
+
+fn explain(risk @ Risk { partition, range, lost, survivors, reported }: &Risk) -> String {
+    if is_of_keys(risk) {
+        return format!(
+            "The hashes {range} will take writes without the key_seq numbers of partition {partition}."
+        );
+    }
     let stake = if survivors.is_empty() {
         "ALL its records will be lost."
     } else if survivors.len() > lost.len() {

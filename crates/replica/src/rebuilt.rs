@@ -1,0 +1,101 @@
+//! A key table that is made from records, for an heir whose ancestors' objects have none that can be read.
+//!
+//! A partition's table counts its ancestors' records too. So they are read from the newest back, until one has a table.
+
+use bytes::Bytes;
+use tidelog_protocol::{HashFunction, Page, RangeMap, Timestamp};
+
+use crate::keys::{KeyTable, Span};
+use crate::legacy::{Tables, key_rows};
+
+/// The latest run of numbers that each key has in some partitions. Any lower number may be stored too.
+#[derive(Default)]
+pub struct Rebuilt(KeyTable);
+
+impl Rebuilt {
+    /// Takes in the next records of one partition, as far as they are of these `hashes` and no older than `since`.
+    pub fn add(&mut self, page: &Page, hashes: &RangeMap<bool>, since: Timestamp) {
+        let records = page.iter().flatten().filter(|it| it.saved_at >= since && *hashes.get(it.record.hash));
+        for (key, key_seq) in records.filter_map(|it| Some((it.record.key, it.record.key_seq?))) {
+            let run = self.0.get(key).filter(|it| it.last.checked_add(1) == Some(key_seq));
+            let first = run.map_or(key_seq, |it| it.first);
+            self.0.replace(key, Span { has_jumped: true, ..Span::from(first..=key_seq) }, 0);
+        }
+    }
+
+    /// Takes in the whole of a partition that is older than all before it.
+    pub fn add_older(&mut self, older: &Self) {
+        for row in key_rows(older.0.encoded()) {
+            self.0.replace(row.key, self.0.get(row.key).map_or(row.span, |it| joined(row.span, it)), 0);
+        }
+    }
+
+    /// Its rows, which go on from those of the `older` tables, and outrank them.
+    pub fn finish(mut self, older: &[Tables], hash: HashFunction) -> Bytes {
+        for Tables { overcounted, bytes, .. } in older {
+            for row in key_rows(bytes) {
+                if let Some(span) = self.0.get(row.key) {
+                    let span =
+                        if *overcounted.get(hash.hash(row.key)) { span } else { joined(row.span, span) };
+                    self.0.replace(row.key, span, row.saved_in_second.saturating_add(1));
+                }
+            }
+        }
+        self.0.into_encoded()
+    }
+}
+
+fn joined(older: Span, newer: Span) -> Span {
+    let follows = older.last.checked_add(1) == Some(newer.first);
+    Span { first: if follows { older.first } else { newer.first }, ..newer }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::wire::Skip;
+    use tidelog_protocol::{HashRange, KeyHash, PageWriter, Record};
+
+    use super::*;
+
+    fn of(numbers: &[u64]) -> Rebuilt {
+        let (mut page, mut rebuilt) = (PageWriter::new(0, 0), Rebuilt::default());
+        for (offset, key_seq) in (0..).zip(numbers) {
+            let mut encoded = Vec::new();
+            Record { key_seq: Some(*key_seq), ..Record::new(KeyHash(0), b"van", b"") }
+                .encode_into(&mut encoded);
+            page.push(offset, Timestamp(0), &encoded);
+        }
+        rebuilt.add(&page.finish(numbers.len() as u64), &RangeMap::filled(true), Timestamp(0));
+        rebuilt
+    }
+
+    /// What an heir makes of each of the numbers 0 to 9, after partitions with these numbers and a `table` before them.
+    fn verdicts(newest_first: &[&[u64]], (first, last): (u64, u64), is_overcounted: bool) -> String {
+        let (mut rebuilt, mut table) = (Rebuilt::default(), KeyTable::default());
+        newest_first.iter().for_each(|numbers| rebuilt.add_older(&of(numbers)));
+        table.replace(b"van", Span::from(first..=last), 1000);
+        let (overcounted, bytes) = (RangeMap::filled(is_overcounted), table.encoded().to_vec().into());
+        let older = [Tables { range: HashRange::ALL, overcounted, bytes }];
+        table.inherit(&rebuilt.finish(&older, HashFunction::default()));
+        let verdict = |key_seq| match Span::admit(table.get(b"van"), key_seq) {
+            Ok(_) => '+',
+            Err(Skip::AlreadySaved) => '=',
+            Err(Skip::MayBeForgotten) => '?',
+            Err(_) => '-',
+        };
+        (0..10).map(verdict).collect()
+    }
+
+    #[test]
+    fn only_numbers_that_run_on_without_a_gap_are_called_saved() {
+        assert_eq!(verdicts(&[&[5, 6], &[], &[3, 4]], (1, 2), false), "?======+--");
+        assert_eq!(verdicts(&[&[5, 6], &[3, 4]], (1, 2), true), "???====+--");
+        assert_eq!(verdicts(&[&[5, 6], &[3]], (1, 2), false), "?????==+--");
+        assert_eq!(verdicts(&[&[3, 5, 6]], (1, 2), false), "?????==+--");
+    }
+
+    #[test]
+    fn a_key_that_began_again_goes_on_from_its_latest_number() {
+        assert_eq!(verdicts(&[&[0, 1], &[8]], (0, 7), false), "==+-------");
+    }
+}
