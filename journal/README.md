@@ -373,6 +373,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A stub without its first sector was not set aside](bugs/a-stub-without-its-first-sector-was-not-set-aside.md)
   - [An heir went on without keys that it could have had](bugs/an-heir-went-on-without-keys-that-it-could-have-had.md)
   - [`status` named an ancestor that its heir had read](bugs/status-named-an-ancestor-that-its-heir-had-read.md)
+  - [A batch that was given up was acknowledged](bugs/a-batch-that-was-given-up-was-acknowledged.md)
   - [A page hid the ancestor that an heir waited for](bugs/a-page-hid-an-heirs-ancestor.md)
   - [A key was refused after a loss, if an answer was lost too](bugs/a-key-was-refused-after-a-loss.md)
   - [`node surplus` left a majority on one machine](bugs/surplus-ignored-machines.md)

@@ -21,8 +21,7 @@ The child was younger than the gap, and trusted the first piece. Such a parent n
 **And after the salvage of a cluster at version 2.** The gap was noted before the map had its new version, and so was not noted. Test: `no_number_in_a_gap_is_called_saved_after_the_restore_of_an_older_cluster`.
 
 **Cost.** A flag, and a request in cluster version 3. An operator who restores without it, past a partition that `status` had warned of, gets the later records only from `tidelog dump`.
-A Kafka batch that was saved in a partition which is then given up is still acknowledged if its retry comes after that, as it would have been had its first answer arrived:
-`known_issue_a_late_retry_of_a_batch_that_was_given_up_is_acknowledged`. To doubt it needs a mark in each producer's row, which has not been tried.
+A Kafka batch's retry was still acknowledged after its partition had been given up, [until later](a-batch-that-was-given-up-was-acknowledged.md).
 
 **Rejected.** Refusing such a restore until the operator chooses: a script that restores must not stop because a holder was silent in the last catalogue.
 

@@ -1,4 +1,4 @@
-//! Sealed partitions that have been given up, as an open descendant sees them. Its key table still counts their records.
+//! Sealed partitions that have been given up, as an open descendant sees them. Its tables still count their records.
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{Digest, HashRange, KeyHash, PartitionId, RangeMap, codec};

@@ -93,6 +93,9 @@ impl Legacy {
             if let Some(Ok(rows)) = rest.strip_prefix(&SLOTS_FOLLOW).map(codec::decode) {
                 let mut table = SlotTable::new(spec.slots_within(range), 0);
                 table.inherit(&rows);
+                if let Some(slots) = spec.hash.slots() {
+                    table.note_gap(|slot| *overcounted.get(slots.range(slot).first()));
+                }
                 pass_on(table);
             }
             bytes.truncate(bytes.len() - rest.len());

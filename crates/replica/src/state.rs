@@ -64,7 +64,7 @@ pub(crate) enum Command {
         checks: SlotChecks,
         receipts: bytes::Bytes,
     },
-    /// An ancestor has been given up, so no number that these hashes' keys have had so far is called saved any more.
+    /// An ancestor has been given up, so no number that these hashes' keys or producers have had so far is called saved any more.
     NoteGap(Gap, HashFunction),
 }
 
@@ -221,6 +221,9 @@ impl State {
             Command::NoteGap(gap, hash) if self.has_yet_to_note(&gap) => {
                 marks::reached("a partition noted a gap in its history");
                 self.keys.note_gap(|key| gap.contains(hash.hash(key)));
+                if let Some(slots) = hash.slots() {
+                    self.slots.note_gap(|slot| gap.contains(slots.range(slot).first()));
+                }
                 self.inherited.insert(gap.source(), Reach::default());
             }
             Command::Abort(id) => self.abort(id),

@@ -61,6 +61,8 @@ pub(crate) struct Checks {
     pub(super) times: [u32; REMEMBERED_BATCHES],
     /// Of the latest batch's first record.
     pub(super) first_record: u32,
+    /// Zero, unless a sealed partition has been given up in its epoch. Then one more than how many numbers it has had since.
+    pub(super) since_gap: u32,
     pub(super) reuse: Option<Box<Reuse>>,
 }
 

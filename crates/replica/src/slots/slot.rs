@@ -23,16 +23,19 @@ pub(super) struct Slot {
     /// In order. Retention may delete the records on both sides, and then nothing else tells a jump from those.
     pub jumps: Vec<Jump>,
     pub refused: Refused,
+    /// A sealed partition has been given up, and may have had any of the offsets below this.
+    pub lost_below: u64,
 }
 
 /// What follows a slot's numbers if the first has its top bit set. Any other is just as it was before the safeguards.
-pub(crate) type SlotSafeguards = (Placer, Vec<Jump>, Refused);
+pub(crate) type SlotSafeguards = (Placer, Vec<Jump>, Refused, u64);
 const HAS_SAFEGUARDS: u64 = 1 << 63;
 
 impl Slot {
     /// Takes in a parent's copy. Everything in it only rises, so order does not matter.
     pub fn inherit(&mut self, theirs: &Self) {
         (self.next, self.forgotten) = (self.next.max(theirs.next), self.forgotten.max(theirs.forgotten));
+        self.lost_below = self.lost_below.max(theirs.lost_below);
         self.placer.inherit(&theirs.placer);
         self.refused.inherit(&theirs.refused);
         theirs.jumps.iter().for_each(|jump| self.note(*jump));
@@ -62,11 +65,15 @@ impl Slot {
 
 impl Serialize for Slot {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { next, forgotten, placer, jumps, refused } = self;
-        if *placer == Placer::default() && jumps.is_empty() && *refused == Refused::default() {
+        let Self { next, forgotten, placer, jumps, refused, lost_below } = self;
+        if *placer == Placer::default()
+            && jumps.is_empty()
+            && *refused == Refused::default()
+            && *lost_below == 0
+        {
             (next, forgotten).serialize(serializer)
         } else {
-            (next | HAS_SAFEGUARDS, forgotten, (placer, jumps, refused)).serialize(serializer)
+            (next | HAS_SAFEGUARDS, forgotten, (placer, jumps, refused, lost_below)).serialize(serializer)
         }
     }
 }
@@ -88,8 +95,8 @@ impl<'de> Visitor<'de> for Fields {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Slot, A::Error> {
         let (next, forgotten): (u64, u64) = (take(&mut fields)?, take(&mut fields)?);
-        let (placer, jumps, refused): SlotSafeguards =
+        let (placer, jumps, refused, lost_below): SlotSafeguards =
             if next & HAS_SAFEGUARDS == 0 { Default::default() } else { take(&mut fields)? };
-        Ok(Slot { next: next & !HAS_SAFEGUARDS, forgotten, placer, jumps, refused })
+        Ok(Slot { next: next & !HAS_SAFEGUARDS, forgotten, placer, jumps, refused, lost_below })
     }
 }

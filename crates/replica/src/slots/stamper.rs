@@ -128,7 +128,19 @@ impl Stamper {
         let is_before_a_jump = |row: &Row| table.slot(slot).next.saturating_sub(row.rank().0) >= Jump::LEAST;
         let is_before_a_loss =
             |row: &Row| is_before_a_jump(row) && spec.heir.is_none_or(|heir| heir.may_follow_a_loss);
-        let decision = match claim.judge(known.as_ref(), if known.is_none() { forgotten() } else { 0 }) {
+        let judged = claim.judge(known.as_ref(), if known.is_none() { forgotten() } else { 0 });
+        let may_be_given_up = match judged {
+            Ok(Decision::Repeat(at) | Decision::Renumber(at)) => at < table.slot(slot).lost_below,
+            Ok(Decision::OldRepeat) | Err(AckStatus::Behind) => {
+                known.as_ref().is_some_and(|row| row.may_have_lost(sequence.first))
+            }
+            _ => false,
+        };
+        let decision = match judged {
+            _ if may_be_given_up => {
+                marks::reached("a repeated batch may have been given up");
+                return Err(AckStatus::MayBeStored);
+            }
             // The batches between may have been acknowledged and lost, and will never come again.
             Err(AckStatus::Gap { .. }) if !claim.follows && known.as_ref().is_some_and(is_before_a_loss) => {
                 marks::reached("a producer jumped over its lost batches");

@@ -173,6 +173,19 @@ impl SlotTable {
         self.summary.take();
     }
 
+    /// Any batch that the `affected` slots have had so far may have been in a partition that is given up.
+    pub fn note_gap(&mut self, affected: impl Fn(u32) -> bool) {
+        for slot in self.numbers().filter(|slot| affected(*slot)) {
+            self.slot_mut(slot).lost_below = self.slot(slot).next;
+        }
+        self.rows.retain(|row| {
+            if affected(row.key().0.into()) {
+                row.note_gap();
+            }
+            true
+        });
+    }
+
     /// Has its slots take no stray unclaimed, and no native write until they have gathered their strays again.
     /// Nor do they honour a claim from before the epoch of the `loss`, since what they had heard of others is lost too.
     pub fn doubt_claims(&mut self, loss: u64) {

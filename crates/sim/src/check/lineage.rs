@@ -201,6 +201,11 @@ impl Lineage {
         over_hash.any(|(id, _)| self.was_forced(*id) && !self.lossless.contains(id))
     }
 
+    /// Whether an operator has given up a sealed partition of this stream over `hash`.
+    pub fn has_a_gap(&self, stream: StreamId, hash: KeyHash) -> bool {
+        self.is_force_allowed && self.map.gaps(stream).is_some_and(|gaps| *gaps.get(hash) > 0)
+    }
+
     /// The map's word is not enough, or a map that condemned at will would excuse itself.
     pub fn was_forced(&self, id: PartitionId) -> bool {
         self.is_force_allowed && (self.map.is_condemned(id) || self.condemned.contains(&id))

@@ -95,26 +95,56 @@ fn a_batch_that_was_stored_after_a_gap_is_known_after_a_forced_seal() {
     });
 }
 
-/// Its first answer was lost, and its retry comes through another gateway once the batch has left the log.
+/// Its first answer is lost, and its retry comes through another gateway once `mishap` has followed P1's loss.
+fn retry_a_batch_of_p1(s: &mut Stage, mishap: impl Fn(&mut Stage, PartitionId)) {
+    let producer = s.add_idempotent_producer(Sending { loss: 0.0, timeout: secs(60), ..LOSSY });
+    s.save_in_every_slot();
+    let nodes: Vec<_> = s.nodes().map(Host::Node).collect();
+    s.cut_one_way(&nodes, &[producer]);
+    s.wait(ms(300));
+    s.pause(producer);
+    let child = lose_p1(s);
+    let Standing::Open(&Partition { start, .. }) = s.map().standing(child) else { unreachable!() };
+    mishap(s, child);
+    let since = s.now();
+    s.restart_slot_gateway(producer);
+    s.reconnect_all();
+    s.wait(secs(5));
+    let is_sound = s.lowest_acked_since(since).is_none_or(|offset| offset >= start);
+    s.expect(Promise::Saved, is_sound, "a batch that was given up is acknowledged");
+    s.save_in_every_slot();
+}
+
+fn with_a_topic_that_doubts() -> Scenario {
+    with_one_copy_of_p1(9).with_slots(1).reaches("a repeated batch may have been given up")
+}
+
 #[test]
-#[should_panic(expected = "a batch that was given up is acknowledged")]
-fn known_issue_a_late_retry_of_a_batch_that_was_given_up_is_acknowledged() {
-    with_one_copy_of_p1(9).with_slots(1).play(|s| {
-        let producer = s.add_idempotent_producer(Sending { loss: 0.0, timeout: secs(60), ..LOSSY });
-        s.save_in_every_slot();
-        let nodes: Vec<_> = s.nodes().map(Host::Node).collect();
-        s.cut_one_way(&nodes, &[producer]);
-        s.wait(ms(300));
-        s.pause(producer);
-        let child = lose_p1(s);
-        let Standing::Open(&Partition { start, .. }) = s.map().standing(child) else { unreachable!() };
-        force(s, P1);
-        let since = s.now();
-        s.restart_slot_gateway(producer);
-        s.reconnect_all();
-        s.wait(secs(5));
-        let is_sound = s.lowest_acked_since(since).is_none_or(|offset| offset >= start);
-        s.expect(Promise::Saved, is_sound, "a batch that was given up is acknowledged");
+fn a_late_retry_of_a_batch_that_was_given_up_is_not_acknowledged() {
+    with_a_topic_that_doubts().play(|s| retry_a_batch_of_p1(s, |s, _| force(s, P1)));
+}
+
+#[test]
+fn a_child_does_not_acknowledge_a_late_retry_of_a_batch_that_was_given_up() {
+    with_a_topic_that_doubts().play(|s| {
+        retry_a_batch_of_p1(s, |s, child| {
+            force(s, P1);
+            s.rolled(child);
+        })
+    });
+}
+
+/// The child has lost its majority, and so never notes the gap.
+#[test]
+fn an_heir_does_not_acknowledge_a_late_retry_of_a_batch_that_was_given_up() {
+    with_a_topic_that_doubts().play(|s| {
+        retry_a_batch_of_p1(s, |s, child| {
+            let ([_, a, b], voters) = (s.members(child), s.members::<3>(METADATA));
+            s.assume(voters.iter().filter(|it| [a, b].contains(it) || !s.is_running(**it)).count() <= 1);
+            [a, b].into_iter().for_each(|node| s.cut_power(node));
+            force(s, P1);
+            force(s, child);
+        })
     });
 }
 

@@ -100,10 +100,24 @@ impl Row {
                 sums: push(check.contents.all, sums),
                 times: push(check.contents.times, times),
                 first_record: check.contents.first_record,
+                since_gap: 0,
                 reuse: known.and_then(|it| it.reuse_after(batch, check)),
             };
         }
+        if let Some(known) = known.filter(|it| it.epoch == epoch && it.checks.since_gap > 0) {
+            row.checks.since_gap = known.checks.since_gap.saturating_add(Sequence::between(first, next));
+        }
         row
+    }
+
+    /// Any batch that it has had so far may have been in a partition that is given up.
+    pub fn note_gap(&mut self) {
+        self.checks.since_gap = 1;
+    }
+
+    /// Whether that is so of an earlier number of its epoch.
+    pub fn may_have_lost(&self, number: u32) -> bool {
+        (1..=Sequence::between(number, self.next)).contains(&self.checks.since_gap)
     }
 
     fn reuse_after(&self, batch: Placed, check: Check) -> Option<Box<Reuse>> {

@@ -259,3 +259,23 @@ fn known_issue_a_displaced_batch_that_is_retried_much_later_is_stored_again() {
     slot.second = 600;
     assert_ne!(slot.send(1, "a"), APPEND, "it is stored twice");
 }
+
+#[test]
+fn a_row_knows_which_numbers_came_before_a_gap_however_many_follow() {
+    let with = |known: Option<&Row>, epoch, first: u32| {
+        Row::with(
+            known,
+            Placed { key: (0, 1), epoch, first, next: first + 2, slot_offset: first.into() },
+            None,
+        )
+    };
+    let mut row = with(Some(&with(None, 0, 0)), 0, 2);
+    assert!(!row.may_have_lost(0));
+    row.note_gap();
+    for first in (4..40).step_by(2) {
+        assert!(row.may_have_lost(0) && row.may_have_lost(3) && !row.may_have_lost(4));
+        row = tidelog_protocol::codec::decode(&tidelog_protocol::codec::encode(&with(Some(&row), 0, first)))
+            .unwrap();
+    }
+    assert!(!with(Some(&with(Some(&row), 1, 0)), 1, 2).may_have_lost(0));
+}

@@ -97,6 +97,12 @@ impl KafkaJs {
                     return Ok(());
                 }
             }
+            // It was stored, perhaps in what has been given up. The next batch takes its numbers.
+            Err(AppendError::MayBeStored)
+                if checker.lineage.has_a_gap(self.topic.id, checker.topic.slots().range(slot).first()) =>
+            {
+                return checker.on_batch_saved(id, None);
+            }
             Err(AppendError::TimedOut) => {}
             Err(AppendError::Contested) if could_be_contested => {}
             Err(error) => broken!(Saved, "batch {id} of slot {slot} failed without cause: {error}"),

@@ -169,12 +169,19 @@ impl SlotProducer {
         queue.has_had_refusal |=
             self.sending.habits == Habits::LibrdkafkaWithRefusals && answer == Err(AppendError::TimedOut);
         let is_saved = matches!(answer, Ok(_) | Err(AppendError::AlreadyStored));
+        let follows_a_gap =
+            checker.lineage.has_a_gap(self.topic.id, checker.topic.slots().range(slot).first());
         open.is_settled = match (answer, open.sequence) {
             (Ok(base), sequence) => {
                 checker.on_batch_saved(id, Some(base)).map(|()| sequence.is_none() || !is_lost)?
             }
             (Err(AppendError::AlreadyStored), Some(_)) => {
                 checker.on_batch_saved(id, None).map(|()| !is_lost)?
+            }
+            // It was stored, perhaps in what has been given up.
+            (Err(AppendError::MayBeStored), sequence) if follows_a_gap => {
+                queue.has_had_refusal |= sequence.is_some();
+                checker.on_batch_saved(id, None).map(|()| true)?
             }
             // No two of its batches are alike, so it is. The producer fails it, and raises its epoch.
             (Err(AppendError::MayBeStored), Some(_)) if checker.topic.has_cautious_gateways => {
