@@ -48,6 +48,17 @@ where any other answer would have done. Its mutant is caught. Two things are kno
 - A retry whose times are set afresh counts as a different batch, now over leaders too. So KafkaJS, with a clock that is still behind the loss, gets a lost batch through once five refusals in a row have gone astray. With a true clock it does at once.
 - A caller that cycles through more producers than a leader remembers gets a small entry for each batch. The slot's notes stay bounded.
 
-**What is left.** A batch whose times are later than the loss is taken: KafkaJS's, which sets them at each try, or one from a clock that is ahead by more than the outage lasted. To fail those too would fail new batches of every producer.
-`known_issue_a_batch_that_was_read_and_then_lost_is_not_stored_again_whatever_its_times` is expected to fail.
-So is `known_issue_a_producer_of_old_records_that_are_all_alike_gets_past_a_loss_while_its_partition_rolls`: its batches cannot be told from one that is sent again, and are taken only once one leader has refused 16.
+**Third fix.** Two kinds of retry had times later than the loss, and were taken. And batches that are all alike were counted by each leader afresh.
+
+- A time that is over a second in the future is not from a true clock, so it no longer shows that a batch is new.
+- Nor does any time from a client that may be KafkaJS. Its tries of one batch count once, whatever their times.
+- The slot notes in how many epochs it has refused a producer. After 16 it takes a batch that is like the others, under any leader, but only on the gateway's word that the producer has heard its refusals. So no lost refusal counts.
+
+The tests are `a_batch_that_was_read_and_then_lost_is_not_stored_again_though_its_clock_is_ahead`, `…_though_its_times_are_set_afresh` and `a_producer_of_old_records_that_are_all_alike_gets_past_a_loss_while_its_partition_rolls`.
+The first and the last were expected to fail before. `a_batch_or_a_producer_from_after_a_loss_is_not_doubted` had used a time far in the future to mean "after the loss", which is the fault. It now uses the present.
+
+It costs each KafkaJS producer from before a loss five failed sends in each slot that it writes to, however much later, and the same for a producer whose times are in the future. Version 3's notes gain an epoch and a count.
+
+**What is left.** A retry whose times lie between the loss and the present is the same bytes as a new batch. A clock that is ahead by about the outage makes those, and so does Sarama, which nothing tells from other clients.
+To fail them would fail five batches of every producer, and often its whole backlog. `known_issue_a_batch_that_was_read_and_then_lost_is_not_stored_again_whatever_its_times` is expected to fail.
+KafkaJS retries concurrent sends in any order, so no count short of all of them is sure to include the lost one. And a batch that is like the lost one must fail while it may be that one, so some such failures have no fix.

@@ -227,6 +227,7 @@ impl Appender {
             has_safeguards: around.store.version() >= Version::SAFEGUARDS,
             forgotten_writers: draft.forgotten_writers,
             second: (around.now.instant - Instant(0)).as_secs() as u32,
+            wall: around.now.wall,
         }
     }
 

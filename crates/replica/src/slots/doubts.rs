@@ -20,18 +20,20 @@ use super::row::RowKey;
 const MAX_PRODUCERS: usize = 1 << 14;
 /// A topic's slots share that number for their notes, but each has room for this many.
 const LEAST_ROOM: u32 = 4;
-/// A producer whose batches are all alike, times too, gets through once one leader has refused this many. They are not
-/// added up over leaders, since a change of leader is just when a refusal is lost and its batch comes again.
+/// A producer whose batches are all alike, times too, gets through once one leader has refused this many, or once it has heard so in
+/// this many epochs. Repeats within one are not added up over leaders, since a change of leader is just when a refusal is lost.
 const MAX_REFUSALS: usize = 16;
 
 /// The checksums of a batch's records, and of their times.
 type Sums = (u32, u32);
 
-/// What an entry says of a batch that has been refused for the first time.
+/// What an entry says of a batch that has been refused for the first time, or in a later epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Refusal {
     pub key: RowKey,
     sums: Sums,
+    /// Unless its producer is known to have missed the last answer.
+    epoch: Option<u16>,
     /// For how many producers its slot has room.
     room: u32,
 }
@@ -39,20 +41,32 @@ pub(super) struct Refusal {
 /// The different batches that a slot has refused since its latest loss, by producer and owner.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Refused {
-    batches: BTreeMap<(u64, u32), BTreeSet<Sums>>,
+    batches: BTreeMap<(u64, u32), Notes>,
     /// Of two copies, the one that has had more is kept.
     changes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Notes {
+    sums: BTreeSet<Sums>,
+    /// The last epoch in which a batch was refused, and how many there have been.
+    last_epoch: Option<u16>,
+    epochs: u16,
 }
 
 impl Refused {
     /// What a producer takes in memory.
     const PRODUCER_BYTES: usize = 160;
 
-    pub(super) fn note(&mut self, Refusal { key: (_, producer, owner), sums, room }: Refusal) {
+    pub(super) fn note(&mut self, Refusal { key: (_, producer, owner), sums, epoch, room }: Refusal) {
         if self.batches.len() >= room as usize && !self.batches.contains_key(&(producer, owner)) {
             self.batches.pop_first();
         }
-        self.batches.entry((producer, owner)).or_default().insert(sums);
+        let notes = self.batches.entry((producer, owner)).or_default();
+        notes.sums.insert(sums);
+        if epoch > notes.last_epoch {
+            (notes.last_epoch, notes.epochs) = (epoch, notes.epochs.saturating_add(1));
+        }
         self.changes += 1;
     }
 
@@ -74,6 +88,16 @@ impl Refused {
     }
 }
 
+/// One try of a batch.
+#[derive(Clone, Copy)]
+pub(super) struct Attempt {
+    pub contents: Contents,
+    /// Unless its producer is known to have missed the last answer.
+    pub epoch: Option<u16>,
+    /// Its gateway has no doubt that its producer heard the refusals in its earlier epochs.
+    pub has_heard: bool,
+}
+
 /// The batches that one leader has refused, with repeats.
 #[derive(Default)]
 pub(super) struct Doubts {
@@ -84,20 +108,33 @@ pub(super) struct Doubts {
 
 impl Doubts {
     /// Judges a batch that was made before the loss, from a producer that has had none stored here since.
-    pub fn refuses(&mut self, key: RowKey, contents: Contents, (slots, noted): (Slots, &Refused)) -> bool {
+    pub fn refuses(
+        &mut self,
+        key: RowKey,
+        Attempt { contents, epoch, has_heard }: Attempt,
+        (slots, noted): (Slots, &Refused),
+    ) -> bool {
         if self.own.len() >= MAX_PRODUCERS && !self.own.contains_key(&key) {
             self.own.pop_last();
         }
         let (own, sums) = (self.own.entry(key).or_default(), (contents.all, contents.times));
         // A refusal may be lost too, so only different batches count.
-        let mut different = noted.batches.get(&(key.1, key.2)).cloned().unwrap_or_default();
+        let Notes { sums: mut different, last_epoch, epochs } =
+            noted.batches.get(&(key.1, key.2)).cloned().unwrap_or_default();
         different.extend(own.iter());
         let is_new = !different.contains(&sums);
         let is_in_doubt = (!is_new || different.len() < REMEMBERED_BATCHES) && own.len() < MAX_REFUSALS;
+        let is_later = epoch > last_epoch;
+        let is_in_doubt = is_in_doubt && !(has_heard && is_later && usize::from(epochs) >= MAX_REFUSALS);
         if is_in_doubt {
             own.push(sums);
             let room = (MAX_PRODUCERS as u32 / slots.count()).max(LEAST_ROOM);
-            self.new.extend(is_new.then_some(Change::Refuse(Refusal { key, sums, room })));
+            self.new.extend((is_new || is_later).then_some(Change::Refuse(Refusal {
+                key,
+                sums,
+                epoch,
+                room,
+            })));
         }
         is_in_doubt
     }
@@ -117,9 +154,24 @@ mod tests {
 
     /// Which of these batches a new leader refuses. The table goes through a snapshot afterwards.
     fn term(table: &mut SlotTable, key: RowKey, batches: impl IntoIterator<Item = u32>) -> Vec<bool> {
+        term_in((Some(0), true), table, key, batches)
+    }
+
+    fn term_in(
+        (epoch, has_heard): (Option<u16>, bool),
+        table: &mut SlotTable,
+        key: RowKey,
+        batches: impl IntoIterator<Item = u32>,
+    ) -> Vec<bool> {
         let (mut doubts, slots) = (Doubts::default(), Slots::new(Slots::MAX, Partitioner::Murmur2).unwrap());
         let noted = (slots, &table.slot(key.0.into()).refused);
-        let judge = |all| doubts.refuses(key, Contents { all, ..Default::default() }, noted);
+        let judge = |all| {
+            doubts.refuses(
+                key,
+                Attempt { contents: Contents { all, ..Default::default() }, epoch, has_heard },
+                noted,
+            )
+        };
         let refusals = batches.into_iter().map(judge).collect();
         table.apply(SlotAdvances::default(), SlotChecks { placers: doubts.new, ..Default::default() });
         *table = codec::decode(&codec::encode(table)).unwrap();
@@ -153,6 +205,17 @@ mod tests {
         }
         assert_eq!(term(&mut table, KEY, [6, 1]), [false, true]);
         assert_eq!(term(&mut table, (0, 1, 9), [6]), [true], "another credential has a count of its own");
+    }
+
+    #[test]
+    fn epochs_are_added_up_over_leaders_unless_the_producer_is_known_to_have_missed_its_answer() {
+        let mut table = SlotTable::new(0..1, 0);
+        for epoch in (0..MAX_REFUSALS as u16).flat_map(|epoch| [Some(epoch), None, Some(epoch)]).chain([None])
+        {
+            assert_eq!(term_in((epoch, true), &mut table, KEY, [1]), [true]);
+        }
+        assert_eq!(term_in((Some(99), false), &mut table, KEY, [1]), [true]);
+        assert_eq!(term_in((Some(100), true), &mut table, KEY, [1]), [false]);
     }
 
     #[test]

@@ -1,14 +1,17 @@
 //! A leader's view of its slots: the committed table, and its own entries that are in flight.
 
-use tidelog_protocol::wire::{AckStatus, Batch, Jump, Sequence, Writers};
-use tidelog_protocol::{FastMap, Record, Records, Slots, marks};
+use tidelog_protocol::wire::{AckStatus, Batch, Jump, Sequence, Times, Writers};
+use tidelog_protocol::{FastMap, Record, Records, Slots, Timestamp, marks};
 
 use super::checks::{Check, Contents};
 use super::claims::Claims;
-use super::doubts::Doubts;
+use super::doubts::{Attempt, Doubts};
 use super::row::{Claim, Decision, Placed, Row, RowKey};
 use super::table::{SlotAdvances, SlotChecks, SlotTable};
 use crate::Spec;
+
+/// A record whose time is further ahead than this is not from a true clock, and so may be of any age.
+const MAX_AHEAD_MS: u64 = 1000;
 
 /// Lives for one term of leadership.
 #[derive(Default)]
@@ -41,6 +44,7 @@ pub(crate) struct Drafting {
     pub forgotten_writers: Writers,
     /// By the monotonic clock.
     pub second: u32,
+    pub wall: Timestamp,
 }
 
 /// Where a batch for a slot goes.
@@ -154,12 +158,19 @@ impl Stamper {
             decision => decision?,
         };
         let lost_before = *spec.lost_before.get(slots.range(slot).first());
-        let is_older = |(record, _): (Record<'_>, _)| record.created_at.is_some_and(|at| at.0 < lost_before);
+        let is_later = |at: Timestamp| (lost_before..=drafting.wall.0 + MAX_AHEAD_MS).contains(&at.0);
+        let may_be_older = |(record, _): (Record<'_>, _)| record.created_at.is_some_and(|at| !is_later(at));
+        // KafkaJS sets them at each try. So they say neither when a batch was made, nor that it differs from another.
+        let has_own_times = caution.times != Times::Unknown;
+        let doubted = Contents { times: if has_own_times { contents.times } else { 0 }, ..contents };
+        let epoch = sent_before_as.is_none().then_some(sequence.epoch);
+        let attempt = Attempt { contents: doubted, epoch, has_heard: !caution.doubts_new_epochs };
         if decision == Decision::Append
             && known.as_ref().is_none_or(is_before_a_jump)
             && sequence.producer <= spec.forgotten_producers.lowest(slots.range(slot))
-            && Records(batch.records).flatten().all(is_older)
-            && self.doubts.refuses(row_key, contents, (slots, &table.slot(slot).refused))
+            && lost_before > 0
+            && (!has_own_times || Records(batch.records).flatten().all(may_be_older))
+            && self.doubts.refuses(row_key, attempt, (slots, &table.slot(slot).refused))
         {
             self.checks.placers.extend(self.doubts.new.drain(..).filter(|_| drafting.has_safeguards));
             marks::reached("a batch may have been read before a loss");

@@ -1,5 +1,7 @@
 //! What a slot says of a batch that may or may not be new, when it is told not to guess.
 
+use std::time::{SystemTime, UNIX_EPOCH};
+
 use tidelog_client::{AppendError, Client, Sequence, SlotBatch};
 use tidelog_protocol::wire::{Caution, Times};
 use tidelog_protocol::{KeyHash, Record, Timestamp};
@@ -51,7 +53,20 @@ struct Survivor {
 const LONG_AGO: Timestamp = Timestamp(1);
 const FAR_AHEAD: Timestamp = Timestamp(1 << 60);
 
+fn now() -> Timestamp {
+    Timestamp(SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64)
+}
+
 async fn send(
+    cluster: &TestCluster,
+    sequence: (u64, u16, u32),
+    record: (u32, Timestamp),
+) -> Result<u64, AppendError> {
+    send_with(Times::default(), cluster, sequence, record).await
+}
+
+async fn send_with(
+    times: Times,
     cluster: &TestCluster,
     (producer, epoch, first): (u64, u16, u32),
     (reading, made_at): (u32, Timestamp),
@@ -62,6 +77,7 @@ async fn send(
     batch
         .push(Record { created_at: Some(made_at), ..Record::new(KeyHash(0), b"van", value.as_bytes()) })
         .unwrap();
+    batch.caution.times = times;
     client.slot_writer().append(&topic, batch, Some(Sequence { producer, epoch, first }), PATIENCE).await
 }
 
@@ -107,7 +123,7 @@ async fn a_batch_that_may_have_been_read_and_then_lost_is_not_stored_again() {
 #[tokio::test]
 async fn a_batch_or_a_producer_from_after_a_loss_is_not_doubted() {
     let Survivor { id, new, old: _store } = Survivor::whose_clock_says(LONG_AGO).await;
-    send(&new, (id, 0, 2), (2, FAR_AHEAD)).await.unwrap();
+    send(&new, (id, 0, 2), (2, now())).await.unwrap();
     send(&new, (id, 0, 3), (3, LONG_AGO)).await.unwrap();
     let newcomer = Client::new(&new.addresses()).unwrap().slot_writer().producer_id().await.unwrap();
     send(&new, (newcomer, 0, 0), (0, LONG_AGO)).await.unwrap();
@@ -147,27 +163,40 @@ async fn a_producer_of_old_records_gets_past_a_loss_through_a_split_a_merge_and_
     send(&new, (id, 6, 0), (6, LONG_AGO)).await.unwrap();
 }
 
-/// They look like one batch whose refusals are lost, so each leader counts them afresh.
+/// They look like one batch whose refusals are lost, but for their epochs.
 #[tokio::test]
-#[should_panic(expected = "far more than sixteen have failed")]
-async fn known_issue_a_producer_of_old_records_that_are_all_alike_gets_past_a_loss_while_its_partition_rolls()
-{
+async fn a_producer_of_old_records_that_are_all_alike_gets_past_a_loss_while_its_partition_rolls() {
     let Survivor { id, new, old: _store } = Survivor::whose_clock_says(LONG_AGO).await;
-    for n in 1..=36 {
-        if send(&new, (id, n, 0), (2, LONG_AGO)).await != Err(AppendError::MayBeStored) {
-            return;
-        }
-        if n % 12 == 0 {
+    for n in 1..=16 {
+        assert_eq!(send(&new, (id, n, 0), (2, LONG_AGO)).await, Err(AppendError::MayBeStored));
+        if n % 4 == 0 {
             new.reshard(&format!("roll s {}", new.open()[0]["id"]));
         }
     }
-    panic!("far more than sixteen have failed");
+    send(&new, (id, 17, 0), (2, LONG_AGO)).await.unwrap();
 }
 
-/// KafkaJS's retries look the same, since it sets their times afresh.
+#[tokio::test]
+async fn a_batch_that_was_read_and_then_lost_is_not_stored_again_though_its_clock_is_ahead() {
+    let Survivor { id, new, old: _store } = Survivor::whose_clock_says(FAR_AHEAD).await;
+    assert_eq!(send(&new, (id, 0, 1), (1, FAR_AHEAD)).await, Err(AppendError::MayBeStored));
+}
+
+/// As KafkaJS's are. It keeps its epoch, and gives a failed batch's numbers to the next.
+#[tokio::test]
+async fn a_batch_that_was_read_and_then_lost_is_not_stored_again_though_its_times_are_set_afresh() {
+    let Survivor { id, new, old: _store } = Survivor::whose_clock_says(now()).await;
+    for reading in [1; 6].into_iter().chain(2..=5) {
+        let answer = send_with(Times::Unknown, &new, (id, 0, 1), (reading, now())).await;
+        assert_eq!(answer, Err(AppendError::MayBeStored));
+    }
+    send_with(Times::Unknown, &new, (id, 0, 1), (6, now())).await.unwrap();
+}
+
+/// So it looks if its clock is ahead by as long as the outage has lasted, or if Sarama has set its times afresh.
 #[tokio::test]
 #[should_panic(expected = "a reader gets it twice")]
 async fn known_issue_a_batch_that_was_read_and_then_lost_is_not_stored_again_whatever_its_times() {
-    let Survivor { id, new, old: _store } = Survivor::whose_clock_says(FAR_AHEAD).await;
-    assert!(send(&new, (id, 0, 1), (1, FAR_AHEAD)).await.is_err(), "a reader gets it twice");
+    let Survivor { id, new, old: _store } = Survivor::whose_clock_says(now()).await;
+    assert!(send(&new, (id, 0, 1), (1, now())).await.is_err(), "a reader gets it twice");
 }

@@ -72,6 +72,7 @@ impl Partition {
             has_safeguards,
             forgotten_writers: Default::default(),
             second: 0,
+            wall: Default::default(),
         };
         let outcome = act(&mut stamper, &self.table, drafting);
         let (advances, checks) = stamper.finish_draft(&self.table);
