@@ -208,6 +208,7 @@ impl Gathering {
             ancestors.on_tables(it, map);
         } else if self.reading.records.is_some() && map.waivers(self.heir).any(|it| it.0 == Lack::Table) {
             self.note_going_on();
+            self.rebuilding_since = None;
             ancestors.stop_at(it);
         } else if has_no_source || self.reading.is_bad && may_pass {
             self.note_going_on();
