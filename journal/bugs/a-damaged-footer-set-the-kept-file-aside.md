@@ -13,3 +13,5 @@ could have had the kept digest: `a_file_is_not_taken_for_the_kept_one_because_al
 
 **Still open.** If records are damaged too there is no digest, and all that is intact is set aside: `known_issue_the_kept_file_is_set_aside_if_its_footer_and_some_records_are_damaged`.
 Leaving out the offsets below the kept ending would delete the last copies of records that have lost their place to a fork, which is worse.
+
+**A second reader** broke the rule against keeping lines twice, [with a crash, with later damage and with a full disk](a-crash-doubled-what-was-set-aside.md). It has been replaced.

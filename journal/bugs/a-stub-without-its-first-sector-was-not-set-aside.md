@@ -11,3 +11,6 @@
 **Cost.** Up to 4,096 short checksums for a sector that is of no chunk, and begins as a stub might. No format has changed.
 
 **What is left.** A stub that has lost its whole page gives nothing, like a chunk whose index is damaged. Nor does a damaged one that begins less than a page after another stub, since a stub does not say where its chunk ends.
+
+**A second reader** found no fault. `any_sectors_lost_with_the_footer_cost_no_chunk_that_has_a_copy_of_its_stub` takes 40 files with chunks of uneven sizes, and puts zeros or noise over the first one to six sectors of every stub.
+All records are set aside and no others, and none is if the file is the kept one.

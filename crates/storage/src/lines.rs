@@ -2,7 +2,7 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use tidelog_protocol::{Block, Header, PartitionId};
+use tidelog_protocol::{Block, Header, Offset, PartitionId};
 
 /// Adds a line for each of the block's records, and says how many.
 pub fn append_lines(partition: PartitionId, block: &[u8], out: &mut Vec<u8>) -> u64 {
@@ -17,6 +17,12 @@ pub fn append_lines(partition: PartitionId, block: &[u8], out: &mut Vec<u8>) -> 
         out.extend_from_slice(format!("{{{}}}\n", fields.join(",")).as_bytes());
     }
     block.count.into()
+}
+
+/// The offset of the record that such a line is of, unless its start is damaged.
+pub(crate) fn offset_of(line: &[u8]) -> Option<Offset> {
+    let field = line.split(|byte| *byte == b',').nth(1)?.strip_prefix(br#""offset":"#)?;
+    str::from_utf8(field).ok()?.parse().ok()
 }
 
 fn header(Header { name, value }: Header<'_>) -> String {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use common::{ended, entries, entry_after, events, open, seeded, settle};
+use rand::Rng;
 use tidelog_protocol::{Ending, LogId, PartitionId};
 use tidelog_storage::{Compared, Disk, Entry, Event, FileName, MemoryDisk, Options, Orphaned, Part, Store};
 
@@ -163,6 +164,104 @@ fn a_sealed_file_is_set_aside_once_however_often_that_is_asked() {
         let (disk, mut store) = sealed_store(&log_entries(), SHARING);
         disk.tamper(FileName::Sealed(ID), |file| file.truncate(file.len() - cut));
         (0..3).for_each(|_| assert_eq!(set_aside(&disk, &mut store), 2000));
+    }
+}
+
+fn lines_set_aside(disk: &MemoryDisk) -> Vec<u8> {
+    disk.read(FileName::SetAside(ID), 0, usize::MAX).unwrap()
+}
+
+/// A replay would store the first try's records twice, and stop at its torn line.
+#[test]
+fn a_crash_while_a_file_is_set_aside_leaves_each_record_there_once() {
+    for make in [store_with, sealed_store] {
+        let (disk, mut store) = make(&log_entries(), SHARING);
+        set_aside(&disk, &mut store);
+        let whole = lines_set_aside(&disk);
+        for (changes, loses_power) in (0..16).flat_map(|it| [(it, false), (it, true)]) {
+            let (mut disk, store) = make(&log_entries(), SHARING);
+            disk.fail_after(changes);
+            _ = store.plan_setting_aside(ID, Ending::empty_at(0)).unwrap()();
+            if !loses_power {
+                disk = Arc::new(disk.copy());
+            }
+            disk.crash(&mut seeded(changes));
+            let records = set_aside(&disk, &mut open(&disk, SHARING, &mut seeded(3)));
+            assert!(lines_set_aside(&disk) == whole, "{records} lines after {changes} changes");
+        }
+    }
+}
+
+/// A node that has been given up is asked at each start, for as long as it is started.
+#[test]
+fn later_damage_neither_drops_nor_doubles_what_has_been_set_aside() {
+    for (make, file) in
+        [store_with, sealed_store].into_iter().zip([FileName::Segment(ID), FileName::Sealed(ID)])
+    {
+        let (disk, mut store) = make(&log_entries(), SHARING.without_shared_files());
+        assert_eq!(set_aside(&disk, &mut store), 2000);
+        disk.tamper(file, |file| file[100_000..200_000].fill(1));
+        assert_eq!(set_aside(&disk, &mut store), 2000, "{file}");
+    }
+}
+
+#[test]
+fn what_has_been_set_aside_needs_no_room_again() {
+    for make in [store_with, sealed_store] {
+        let (disk, mut store) = make(&log_entries(), SHARING);
+        set_aside(&disk, &mut store);
+        disk.set_capacity(Some(disk.used_bytes()));
+        assert_eq!(set_aside(&disk, &mut store), 2000);
+        assert!(!store.lacks_room_to_set_aside());
+    }
+}
+
+/// The log had forked from the sealed file, which is then given up too.
+#[test]
+fn two_records_of_one_offset_are_both_set_aside_and_a_full_disk_costs_neither() {
+    let (mut forked, mut random) = (log_entries()[..95].to_vec(), seeded(2));
+    (0..10).for_each(|_| forked.push(entry_after(&forked, 2, 20, 200, &mut random)));
+    let (other, mut store) = store_with(&forked, SHARING);
+    set_aside_beyond(ended(ID, &forked[..92]).ending.unwrap(), &other, &mut store);
+    let earlier = lines_set_aside(&other);
+
+    let (disk, mut store) = sealed_store(&log_entries(), SHARING);
+    disk.write(FileName::SetAside(ID), 0, &earlier).unwrap();
+    let used = disk.used_bytes();
+    disk.set_capacity(Some(used + 200_000));
+    assert!(store.plan_setting_aside(ID, Ending::empty_at(0)).unwrap()().is_err());
+    assert!(lines_set_aside(&disk) == earlier && disk.used_bytes() == used);
+    disk.set_capacity(None);
+    (0..2).for_each(|_| assert_eq!(set_aside(&disk, &mut store), 2200));
+}
+
+/// Chunks of many sizes, so that stubs lie at any place in their sectors.
+#[test]
+fn any_sectors_lost_with_the_footer_cost_no_chunk_that_has_a_copy_of_its_stub() {
+    for seed in 0..40 {
+        let (mut all, random) = (Vec::new(), &mut seeded(seed));
+        for _ in 0..60 {
+            all.push(entry_after(&all, 1, random.random_range(8..30), 200, random));
+        }
+        let (disk, mut store) = sealed_store(&all, Options { chunk_entries: 3, ..SHARING });
+        let (own, _) = dump(&disk, FileName::Sealed(ID));
+        disk.tamper(FileName::Sealed(ID), |file| {
+            file.pop();
+            let sectors = Vec::from_iter(file.chunks(512).map(<[u8]>::to_vec));
+            let is_copy = |at: usize| sectors[at].iter().any(|it| *it != 0) && sectors[at] == sectors[at + 1];
+            let firsts = (0..sectors.len() - 1).filter(|at| is_copy(*at) && (*at == 0 || !is_copy(at - 1)));
+            for first in firsts {
+                // A stub that begins in mid-sector shares that with the chunk before.
+                let stub = &sectors[first][..usize::from(sectors[first][0])];
+                let start =
+                    ((first * 512).saturating_sub(511)..).find(|it| file[*it..].starts_with(stub)).unwrap();
+                let lost = &mut file[start..(start / 512 + random.random_range(1..7)) * 512];
+                if random.random() { lost.fill(0) } else { random.fill(lost) }
+            }
+        });
+        assert_eq!(set_aside_beyond(ended(ID, &all).ending.unwrap(), &disk, &mut store), 0, "seed {seed}");
+        assert_eq!(set_aside(&disk, &mut store), own.len(), "seed {seed}");
+        assert!(str::from_utf8(&lines_set_aside(&disk)).unwrap().lines().all(|line| own.contains(line)));
     }
 }
 

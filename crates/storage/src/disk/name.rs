@@ -27,6 +27,8 @@ pub enum FileName {
     Orphan(Orphaned, u64, u32),
     /// Records that a forced seal or a restore may not keep, as lines that `tidelog produce` reads.
     SetAside(PartitionId),
+    /// What is to take the place of that file, while it is being written.
+    SettingAside(PartitionId),
     /// Such lines of the records that logs have lately dropped, and did not know to be committed. The first is the newer.
     Dropped(u8),
     /// Holds room for a start on a full disk, and nothing else.
@@ -72,6 +74,7 @@ impl FileName {
             "incoming" => Self::Incoming(PartitionId(number)),
             "orphan" => Self::Orphan(Orphaned::Sealed, number, earlier),
             "set-aside" => Self::SetAside(PartitionId(number)),
+            "setting-aside" => Self::SettingAside(PartitionId(number)),
             "dropped" => Self::Dropped(number.try_into().ok()?),
             _ => return None,
         };
@@ -97,6 +100,7 @@ impl fmt::Display for FileName {
             },
             Self::Orphan(kind, number, earlier) => write!(f, "{}.{earlier}", Self::Orphan(*kind, *number, 0)),
             Self::SetAside(partition) => write!(f, "set-aside-{partition}"),
+            Self::SettingAside(partition) => write!(f, "setting-aside-{partition}"),
             Self::Dropped(age) => write!(f, "dropped-{age}"),
             Self::Spare => write!(f, "spare"),
             Self::Salvaged => write!(f, "salvaged"),

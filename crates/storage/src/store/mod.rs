@@ -8,6 +8,7 @@ mod exports;
 mod fetches;
 mod flush;
 mod job;
+mod merging;
 mod missing;
 mod open;
 mod orphans;

@@ -114,7 +114,7 @@ impl Store {
                 FileName::Wal(_) => self.writer.as_ref().is_some_and(|writer| writer.files.has(file)),
                 FileName::Snapshot(_) => snapshots.contains(&file),
                 FileName::Segment(partition) => self.has_log(LogId::Partition(partition)),
-                FileName::Incoming(_) => false,
+                FileName::Incoming(_) | FileName::SettingAside(_) => false,
             };
             if !is_used {
                 disk.remove(file)?;

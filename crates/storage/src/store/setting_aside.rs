@@ -1,10 +1,10 @@
 //! Keeping the records that a partition's chosen ending leaves out. They may have been saved, so they are never deleted.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use tidelog_protocol::{Ending, LogId, LogPosition, PartitionId, marks};
 
+use super::merging::Merging;
 use super::{Event, Store};
 use crate::content::{Content, Outline};
 use crate::error::if_intact;
@@ -141,16 +141,10 @@ impl Remainder {
 
     fn write(self, file: &SegmentFile) -> Result<u64, WriteError> {
         let (disk, name) = (&file.disk, FileName::SetAside(file.partition));
-        // A log gives the same lines again after a crash. A sealed file's follow those that its log once gave.
-        let start = if let Self::SealedFile(_) = self { disk.size(name)? } else { 0 };
-        let (mut at, mut records, mut is_damaged) = (start, 0, false);
-        let mut add = |lines: &[u8]| {
-            if !lines.is_empty() {
-                disk.write(name, at, lines).or_else(|error| disk.resize(name, start).and(Err(error)))?;
-                at += lines.len() as u64;
-            }
-            Ok::<_, WriteError>(())
-        };
+        // Each start asks again, for as long as the log or the sealed file is here.
+        let mut merging = Merging::begin(disk.clone(), file.partition)?;
+        let (mut records, mut is_damaged) = (0, false);
+        let mut add = |lines: &[u8]| merging.add(lines);
         // The file is about to be deleted, so damage must take with it no more than it has touched.
         let (chunks, tail, after_index) = match self {
             Self::Log { chunks, tail, after_index } => (chunks, tail, after_index),
@@ -187,11 +181,8 @@ impl Remainder {
         if is_damaged {
             tracing::warn!(file = %file.name, "it is damaged, so only the records that are intact can be set aside");
         }
+        merging.finish()?;
         if records > 0 {
-            // Each start asks again, for as long as the sealed file is here.
-            disk.resize(name, if repeats(&**disk, name, start..at)? { start } else { at })?;
-            disk.sync(name)?;
-            disk.sync_folder()?;
             marks::reached("storage: records set aside");
             tracing::warn!(
                 file = %name, records,
@@ -201,16 +192,4 @@ impl Remainder {
         }
         Ok(records)
     }
-}
-
-/// Whether those bytes of a file are the same as the ones just before them.
-fn repeats(disk: &dyn Disk, name: FileName, Range { start, end }: Range<u64>) -> Result<bool, Fatal> {
-    for at in (start..end).step_by(READ_BYTES) {
-        let Some(earlier) = at.checked_sub(end - start) else { return Ok(false) };
-        let bytes = READ_BYTES.min((end - at) as usize);
-        if disk.read(name, at, bytes)? != disk.read(name, earlier, bytes)? {
-            return Ok(false);
-        }
-    }
-    Ok(true)
 }

@@ -1,0 +1,111 @@
+//! Adding lines to a `set-aside` file, which may have some or all of them from an earlier try.
+//!
+//! The lines are kept in the order of their offsets, each once, and none is ever taken out. The file is replaced whole,
+//! so a crash leaves the old one or the new. Nothing is written unless a line is new.
+
+use std::sync::Arc;
+
+use tidelog_protocol::{Offset, PartitionId};
+
+use crate::lines::offset_of;
+use crate::{Disk, Fatal, FileName, WriteError};
+
+const READ_BYTES: usize = 1 << 20;
+
+pub(super) struct Merging {
+    disk: Arc<dyn Disk>,
+    file: FileName,
+    draft: FileName,
+    file_bytes: u64,
+    /// Some of the file, and where that begins.
+    window: (u64, Vec<u8>),
+    /// How much of the file comes before the next line that may be added.
+    passed: u64,
+    /// How much of that is in the draft.
+    copied: u64,
+    /// What follows it there, and is not written yet.
+    pending: Vec<u8>,
+    written: u64,
+}
+
+impl Merging {
+    pub fn begin(disk: Arc<dyn Disk>, partition: PartitionId) -> Result<Self, Fatal> {
+        let (file, draft) = (FileName::SetAside(partition), FileName::SettingAside(partition));
+        let (file_bytes, window, pending) = (disk.size(file)?, Default::default(), Vec::new());
+        Ok(Self { disk, file, draft, file_bytes, window, passed: 0, copied: 0, pending, written: 0 })
+    }
+
+    /// Their offsets must rise, from one call to the next too.
+    pub fn add(&mut self, lines: &[u8]) -> Result<(), WriteError> {
+        for line in lines.split_inclusive(|byte| *byte == b'\n') {
+            if !self.pass(offset_of(line), line)? {
+                self.copy_up_to(self.passed)?;
+                self.pending.extend(line);
+            }
+        }
+        self.flush()
+    }
+
+    pub fn finish(mut self) -> Result<(), WriteError> {
+        if self.written > 0 {
+            self.copy_up_to(self.file_bytes)?;
+            self.disk.sync(self.draft)?;
+            self.disk.rename(self.draft, self.file).or_else(|error| self.give_up(error))?;
+        }
+        // An earlier try may have been killed just before this.
+        if self.written + self.file_bytes > 0 {
+            self.disk.sync_folder()?;
+        }
+        Ok(())
+    }
+
+    /// Passes the file's lines up to and at `offset`, and says whether `line` is one of them.
+    fn pass(&mut self, offset: Option<Offset>, line: &[u8]) -> Result<bool, Fatal> {
+        let mut is_there = false;
+        while let Some(next) = self.next_line()?.filter(|next| offset_of(next) <= offset) {
+            is_there |= next == line;
+            self.passed += next.len() as u64;
+        }
+        Ok(is_there)
+    }
+
+    fn next_line(&mut self) -> Result<Option<&[u8]>, Fatal> {
+        let (at, window) = &mut self.window;
+        loop {
+            let (start, end) = ((self.passed - *at) as usize, *at + window.len() as u64);
+            if let Some(last) = window[start..].iter().position(|byte| *byte == b'\n') {
+                return Ok(Some(&window[start..=start + last]));
+            }
+            let more =
+                if end < self.file_bytes { self.disk.read(self.file, end, READ_BYTES)? } else { Vec::new() };
+            if more.is_empty() {
+                return Ok(None);
+            }
+            window.drain(..start);
+            window.extend(more);
+            *at = self.passed;
+        }
+    }
+
+    fn copy_up_to(&mut self, end: u64) -> Result<(), WriteError> {
+        for at in (self.copied..end).step_by(READ_BYTES) {
+            self.pending.extend(self.disk.read(self.file, at, READ_BYTES.min((end - at) as usize))?);
+            self.flush()?;
+        }
+        self.copied = self.copied.max(end);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> Result<(), WriteError> {
+        if !self.pending.is_empty() {
+            self.disk.write(self.draft, self.written, &self.pending).or_else(|error| self.give_up(error))?;
+            self.written += std::mem::take(&mut self.pending).len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Gives the draft's room back.
+    fn give_up(&self, error: WriteError) -> Result<(), WriteError> {
+        self.disk.remove(self.draft).and(Err(error))
+    }
+}
