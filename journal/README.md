@@ -54,6 +54,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [Questions went to the wrong side of a cut for as long as it lasted](bugs/questions-never-left-the-wrong-side.md)
   - [A slow reader of the object store kept others waiting for all of its run](bugs/a-slow-reader-kept-its-run.md)
   - [Readers stayed with a holder whose pages trickled](bugs/readers-stayed-with-a-thin-holder.md)
+  - [A reader stayed with a quarantined holder](bugs/a-reader-stayed-with-a-quarantined-holder.md)
   - [One cut link could leave a range dead](bugs/one-cut-link-stopped-a-reshard.md)
   - [A freeze was taken for the void one before it](bugs/new-freeze-taken-for-a-void-one.md)
   - [On slow disks no election ever finished](bugs/elections-outran-slow-disks.md)
@@ -266,6 +267,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A part of a file passed for all of it](bugs/a-part-of-a-file-passed-for-all-of-it.md)
   - [A stub took another partition's entries](bugs/a-stub-took-another-partitions-entries.md)
   - [A damaged footer set the kept file aside](bugs/a-damaged-footer-set-the-kept-file-aside.md)
+  - [A crash doubled what was set aside](bugs/a-crash-doubled-what-was-set-aside.md)
   - [A salvage named a file that it had not written](bugs/a-salvage-named-a-file-that-it-had-not-written.md)
   - [Rot waited for a start](bugs/rot-waited-for-a-start.md)
   - [A release did not wait for its reread](bugs/a-release-did-not-wait-for-its-reread.md)

@@ -30,6 +30,10 @@ pub enum Ailment {
     DiskStuck,
     /// It answers pings and calls, and sends no pages at all.
     Stranded,
+    /// It serves as usual, and says that it is slow whenever it is spoken to.
+    Quarantined,
+    /// It is listed as a holder, and sends readers elsewhere.
+    Empty,
 }
 
 struct Served {
@@ -118,6 +122,9 @@ impl Cluster {
     }
 
     pub fn on_frame(&mut self, now: Instant, node: NodeId, conn: ConnId, frame: ClientFrame) {
+        if self.ailing.get(&node) == Some(&Ailment::Quarantined) {
+            self.outgoing.push((conn, NodeFrame::Slow));
+        }
         match frame {
             ClientFrame::Ping => self.outgoing.push((conn, NodeFrame::Pong)),
             ClientFrame::Call(id, Request::Group(request)) => {
@@ -233,6 +240,7 @@ impl Cluster {
         match self.ailing.get(node) {
             Some(Ailment::Dead | Ailment::Paused | Ailment::Stranded) => return None,
             Some(Ailment::DiskStuck) if part.partition.ending.is_some() => return None,
+            Some(Ailment::Empty) => return Some(Push::Elsewhere),
             _ if self.stream_deleted || part.deleted || !part.partition.replicas.contains(node) => {
                 return Some(Push::Elsewhere);
             }

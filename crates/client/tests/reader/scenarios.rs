@@ -120,6 +120,21 @@ fn a_paused_node_that_is_a_new_readers_entry_node_as_well_as_a_holder_costs_it_u
 }
 
 #[test]
+fn a_reader_stays_with_a_holder_that_says_that_it_is_slow_if_no_other_serves_it() {
+    let read_with = |ailment: Option<Ailment>| {
+        let mut lineage = Lineage::new(1, 1, 16);
+        lineage.write(20_000);
+        let mut world = World::new(1, lineage);
+        let replicas = world.cluster.lineage.parts[&PartitionId(1)].partition.replicas.clone();
+        world.cluster.ailing.extend(replicas[1..].iter().map(|node| (*node, Ailment::Empty)));
+        world.cluster.ailing.extend(ailment.map(|ailment| (replicas[0], ailment)));
+        let reader = world.read(ReaderOptions { buffer_bytes: 4096, ..until_end() });
+        world.run_until(20_000, |world| world.has_read_all(reader, ALL))
+    };
+    assert!(read_with(Some(Ailment::Quarantined)) < read_with(None) + 1000);
+}
+
+#[test]
 fn a_tail_leaves_a_paused_leader_and_finds_the_next() {
     let mut world = World::new(1, Lineage::new(1, 1, 16));
     let reader = world.read(ReaderOptions::default());

@@ -74,6 +74,25 @@ fn a_reader_of_a_tail_leaves_a_leader_whose_pages_trickle() {
     });
 }
 
+/// Its buffer is small, so each page takes a round trip. The holder knows of no leader that it could name.
+#[test]
+fn a_reader_that_is_behind_leaves_a_holder_which_says_that_it_is_slow() {
+    Scenario::of(3, 1).play(|s| {
+        (0..400).for_each(|van| _ = s.save(Reading { padding_bytes: 1000, ..Van(van).into() }));
+        let slow = s.leader(P1);
+        s.assume_apart(P1, METADATA);
+        s.wait(secs(1));
+        let reader = s.read(ReaderOptions { buffer_bytes: 4096, ..ReaderOptions::default() });
+        s.until("it has begun", |world| world.connected_to(Host::Consumer(reader)).any(|it| it == slow));
+        s.slow_sending(slow, ms(580));
+        let trap = s.hold(raft(P1).to(slow));
+        let has_read = s.comes_true(secs(10), |world| world.consumer_lag().is_none());
+        s.expect(Promise::Recovery, has_read, "a reader stays with a slow holder");
+        s.release(trap);
+        s.slow_sending(slow, ms(0));
+    });
+}
+
 /// It cannot tell that from a thin holder but by trying the others. A page takes longer than it holds anything against one.
 #[test]
 fn a_reader_whose_own_link_is_thin_soon_stops_trying_other_holders() {

@@ -101,7 +101,7 @@ impl Endpoints {
         &mut self.random
     }
 
-    /// Whether a connection has become usable, or one that was in use has been lost, since this was last asked.
+    /// Whether a connection has become usable, or one that was in use has been lost or called slow, since this was last asked.
     pub fn take_changed(&mut self) -> bool {
         std::mem::take(&mut self.has_changed)
     }
@@ -143,6 +143,7 @@ impl Endpoints {
         }
         if let NodeFrame::Slow = frame {
             self.directory.demote(now, &link.address, Score::Quarantined);
+            self.has_changed |= link.purpose == Purpose::Reads;
         }
         self.has_changed |= is_first;
         if is_first && is_entry {

@@ -78,6 +78,8 @@ struct Subscribed {
     quiet_since: Instant,
     /// It reads a partition that was open when it began.
     is_tail: bool,
+    /// Its holder had already said that it is slow, so the others had failed or had something against them too.
+    is_last_resort: bool,
     asked_about_at: Instant,
     /// When the partition's leader showed that there is more, if nothing has come since.
     behind_since: Option<Instant>,
@@ -263,6 +265,11 @@ impl Feed {
             Source::Wanted { .. } if !supplies.has_room => Instant::NEVER,
             Source::Wanted { from } if from > supplies.now => from,
             Source::Wanted { .. } => self.try_next_holder(known, supplies),
+            Source::Subscribed(ref subscribed) if self.leaves_quarantined(subscribed, known, supplies) => {
+                marks::reached("reader left a holder that said that it was slow");
+                self.pause(supplies.subscriptions);
+                self.tend(known, supplies)
+            }
             Source::Subscribed(_) => {
                 self.top_up(supplies);
                 if known.is_sealed() {
@@ -272,6 +279,14 @@ impl Feed {
                 }
             }
         }
+    }
+
+    /// A slow holder's pages may come just often enough to pass for a sound one's, so its own word is taken.
+    fn leaves_quarantined(&self, subscribed: &Subscribed, known: &Known, supplies: &Supplies) -> bool {
+        let score = |holder: &Member| supplies.endpoints.score(supplies.now, &holder.address);
+        let has_failed = |holder: &Member| subscribed.is_last_resort && self.tried.contains(&holder.id);
+        score(&subscribed.holder) == Score::Quarantined
+            && known.holders.iter().any(|holder| score(holder) == Score::Good && !has_failed(holder))
     }
 
     fn try_next_holder(&mut self, known: &Known, supplies: &mut Supplies) -> Instant {
@@ -315,6 +330,7 @@ impl Feed {
             credit: credit.into(),
             quiet_since: *now,
             is_tail: !known.is_sealed(),
+            is_last_resort: endpoints.score(*now, &holder.address) == Score::Quarantined,
             asked_about_at: *now,
             behind_since: None,
         };
