@@ -10,3 +10,6 @@
 **Test.** `a_restore_that_is_tried_again_keeps_nothing_for_a_child_that_only_its_first_try_dropped`.
 
 **Cost.** One more field in version 3's record of a restore. A map that has never been restored is as it was. Below version 3 every note still counts.
+
+**A second reader** found no fault. `the_objects_of_dropped_children_outlast_later_restores` restores three times. The first two each roll back a reshard, beside a failed try's note. Just those two children's objects are left
+once the stream is deleted. It fails both if every note of a child counts and if none does, and each of those is now a mutant.

@@ -76,6 +76,43 @@ fn a_restored_cluster_keeps_the_object_of_a_child_that_was_only_planned_in_its_m
     });
 }
 
+/// Each restore rolls back a reshard that its old cluster went on to finish, and has the notes of a failed try beside its own.
+#[test]
+fn the_objects_of_dropped_children_outlast_later_restores() {
+    let scenario = without_pages().with_nodes(|config| config.control.catalogue_every = secs(5));
+    scenario.losing_records().play(|s| {
+        let mut kept = Vec::new();
+        for restore in 0..3 {
+            s.wait(secs(6));
+            s.save_everywhere();
+            if restore < 2 {
+                let stream = s.map().stream_named(STREAM).unwrap().id;
+                let open = s.map().open_partitions(stream).next().unwrap().id;
+                let (roll, trap, last) = (s.roll(open), s.hold(raft(open)), s.objects_in("catalogue/").pop());
+                s.until("there is another catalogue", |world| world.objects_in("catalogue/").pop() != last);
+                s.release(trap);
+                s.assume(s.map().intent_of(open).is_some());
+                let attempt = s.map().last_attempt().0;
+                let (has_rolled, last) = (s.ends(&roll), s.objects_in("catalogue/").pop());
+                s.assume(has_rolled);
+                s.save_everywhere();
+                s.rolled(roll.child());
+                s.until("it is uploaded", |world| world.object_of(roll.child()).is_some());
+                s.assume(s.objects_in("catalogue/").pop() == last);
+                kept.extend(s.object_of(roll.child()));
+                s.replace_object(&format!("restored-from/only-{open}-{attempt}"), Some(Vec::new()));
+            }
+            s.nodes().for_each(|node| s.cut_power(node));
+            s.restore_beside(3);
+            s.add_gateway(&[STREAM], Default::default(), None);
+        }
+        s.administer(tidelog_protocol::wire::AdminChange::DeleteStream(STREAM.into()));
+        s.wait(secs(15));
+        let left = s.objects_in("data/");
+        s.expect(Promise::Saved, left == kept, format_args!("{left:?} are left, and not {kept:?}"));
+    });
+}
+
 #[test]
 fn releases_wait_for_a_leader_that_cannot_keep_up_with_rereading() {
     without_pages().with_stream(|it| it.local_retention = secs(40)).play(|s| {
