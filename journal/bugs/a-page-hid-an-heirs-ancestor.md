@@ -10,3 +10,5 @@ Only the line about archiving named that partition.
 **Test:** `status_names_an_ancestor_that_an_heir_needs_although_another_is_in_a_page`, which failed before.
 
 **Cost.** None.
+
+**A second reader** found no fault, by reading and by running that test. A paged ancestor has no object if a restore lost its records. But then it has no log either, and would not be named.

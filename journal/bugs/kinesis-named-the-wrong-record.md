@@ -64,3 +64,6 @@ Two things broke, and are fixed.
 Test: `known_issue_a_record_that_cannot_be_found_is_answered_outside_the_apis_pattern`.
 
 A third reader found no fault in the 5 s limit, by reading only: a question that runs out of time, or has none, changes no record's outcome.
+
+**A third reader** found no fault in those two fixes. On real nodes, a request that named the KPL had its shard's followers paused for nine lengths from 1 to 5.5 s. Each was answered within 0.1 s of the pause's end, and stored once.
+Up to 5 s its records had their own numbers, and at 5.5 s the word. That was boto3 under the KPL's name, and no shard fell silent after it had saved them.

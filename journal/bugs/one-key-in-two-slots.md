@@ -117,6 +117,7 @@ The changed test is as strict: the same steps, an exact error, and a new claim t
 **A key could still get two slots,** by an older hole. A forced seal loses a claim, its heir takes no record, and the cluster is then salvaged and restored with no loss. An heir with no records may lack some tables, so the restore's heir reads
 those from before the seal too. It was taken to follow no loss, so it believed them, gathered nothing, and gave the key to a native producer. Now such an heir [inherits the loss](../../crates/control/src/map/heirs.rs):
 `a_claim_that_a_forced_seal_has_lost_is_gathered_after_a_restore_that_loses_nothing`, which failed before. It costs that partition one gathering, and no format changed.
+A second reader could not break that on real nodes, with two restores in a row, before which the seal's heir was left alone, took a Kafka record, rolled or merged. The key was refused each time. Those runs took two minutes, and are not kept as a test.
 
 **The two tests with librdkafka could fail with right code.** With six at once on a crowded core, three did. The home's node was found slow and its partition was moved, so no claim was lost, and native producers were rightly refused.
 They now skip in that case, which they tell from the lineage. They also send a native record again if its outcome is unknown, and wait until the killed node has let go of its port: one more starved run had found it in use. What they demand of the gateway is the same.
