@@ -58,7 +58,7 @@ def every_api_stores_what_it_says(h):
     for event in h.of("mixed"):
         copies = Counter((each["key"], each["mark"]) for each in event["log"])
         for write in (write for write in event["writes"] if write["key"]):
-            count, most = copies.pop((write["key"], write["mark"]), 0), math.inf if write.get("may_repeat") else 1
+            count, most = (copies.pop((write["key"], write["mark"]), 0), math.inf if write.get("may_repeat") else 1)
             if not (write.get("outcome") == "saved") <= count <= (0 if write.get("outcome") == "refused" else most):
                 yield f"stored {count} times: {write}"
         yield from (f"{each} was never sent" for each in copies)
@@ -83,10 +83,32 @@ def every_api_reads_the_same(h):
                 yield f"{reader} has {len(got.get(key, []))} of {key}, unlike the log's {len(log.get(key, []))}"
 
 
+def two_at_one_offset(event):
+    """A key's offsets are its own, whoever names them: a producer's ack, a reader or the log."""
+    said = [("an ack", event["writes"]), ("the log", event["log"]), *event["reads"].items()]
+    first = {}
+    for who, records in said:
+        for each, kind in ((each, kind) for each in records for kind in ("offset", "slot_offset")):
+            if each.get(kind) is not None:
+                other_who, other = first.setdefault((each["key"], kind, each[kind]), (who, each))
+                if other["mark"] != each["mark"]:
+                    yield f"{who} has {each}, and {other_who} has {other}"
+
+
+@check("E2")
+def every_api_finds_a_record_at_one_offset(h):
+    for event in h.of("mixed"):
+        yield from two_at_one_offset(event)
+        places = {(each["mark"], each.get("offset")) for each in event["log"]}
+        for who, records in [("an ack", event["writes"]), *event["reads"].items()]:
+            named = (each for each in records if each.get("offset") is not None)
+            yield from (f"only {who} has {each}" for each in named if (each["mark"], each["offset"]) not in places)
+
+
 @check("K2")
 def nothing_is_behind_a_reader_that_has_caught_up(h):
     """Only a record's first copy counts. A producer that is not idempotent may store another after the ack."""
-    acked_at, seen = {write["mark"]: write["answered_at"] for write in _writes(h, "saved")}, set()
+    acked_at, seen = ({write["mark"]: write["answered_at"] for write in _writes(h, "saved")}, set())
     for reader, read in _reads(h):
         if (reader, read["mark"]) not in seen and acked_at.get(read["mark"], math.inf) < read["caught_up_at"]:
             yield f"{reader} got {read}, which was acknowledged at {acked_at[read['mark']]:.3f} s"
@@ -101,7 +123,7 @@ def _waits(h):
             next_saved_at[write["writer"]] = write["answered_at"]
         elif write["api"] != "kinesis":
             next_saved_at[write["writer"]] = math.inf
-        start, end = write["sent_at"], next_saved_at.get(write["writer"], write.get("answered_at"))
+        start, end = (write["sent_at"], next_saved_at.get(write["writer"], write.get("answered_at")))
         excuses = (stretch.start for stretch in h.during(start, end) if _is_excused(write, stretch.fault))
         yield start, max(start, min(excuses, default=end)), write["writer"]
 

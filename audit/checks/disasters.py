@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from .apis import two_at_one_offset
 from .registry import check
 from .topic import grouped
 
@@ -49,6 +50,13 @@ def a_disaster_doubles_and_moves_nothing(h):
         in_order = {write["mark"] for write in event["writes"] if _is_saved(write) and not write.get("may_repeat")}
         for key, records in grouped((each for each in event["log"] if each["mark"] in in_order), "key").items():
             yield from (f"{key} has {b} after {a}" for a, b in zip(records, records[1:]) if b["mark"] < a["mark"])
+
+
+@check("R6")
+def a_disaster_uses_no_offset_twice(h):
+    """Not even that of a record which it lost, once a producer or a reader has been told of it."""
+    for event, _, _ in _disasters(h):
+        yield from two_at_one_offset(event)
 
 
 @check("R7")

@@ -65,6 +65,20 @@ def the_group_keeps_each_key_in_order(h, group, printings):
                 )
 
 
+@check("G3")
+def a_member_prints_the_log_as_it_is(h):
+    """Each record is at its place. Even a member that dies prints nothing new of a key after something later."""
+    for group, printings in printings_by_group(h).items():
+        for member in (member for member in h.in_role("member") if member.facts["group"] == group):
+            last = {}
+            for each in member.deliveries:
+                if each.value in h.stored and each[:4] != h.stored[each.value][:4]:
+                    yield f"{member.name} got {each}, and the log has {h.stored[each.value]}"
+                if len(printings[each.value]) == 1 and each.offset < last.get(each.key, 0):
+                    yield f"{member.name} got {each} after offset {last[each.key]}"
+                last[each.key] = each.offset
+
+
 @check("G4")
 @_of_each_group
 def keys_are_taken_over_within_15_s(h, group, printings):

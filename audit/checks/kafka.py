@@ -16,7 +16,7 @@ LONGEST_REQUEST_S = 8
 @check("harness")
 def the_topic_was_checked(h):
     if h.in_role("topic-producer"):
-        t, sealed = topic(h), [each for event in h.of("topic") for each in event["lineage"] if each["children"]]
+        t, sealed = (topic(h), [each for event in h.of("topic") for each in event["lineage"] if each["children"]])
         if not (t.saved and t.log and sealed and any(answers(h, "group is at")) and any(answers(h, "slot ends at"))):
             yield "the topic lacks saved writes, a final read, a reshard or the watcher's answers"
 
@@ -54,12 +54,21 @@ def a_planned_stop_doubles_nothing(h):
                 yield f"{topic(h).by_value.get(value)} is at {[place(each) for each in copies]}"
 
 
+@check("KA11")
+def a_planned_stop_reorders_nothing(h):
+    return _out_of_order(topic(h), is_once=False) if h.of("only planned stops") else ()
+
+
 @check("KA2")
 def an_idempotent_producer_keeps_its_order(h):
-    """One that is killed leaves a prefix of what it sent to each key."""
-    t, last = topic(h), {}
-    for sent in (each for each in t.sent if each.client.facts["is_once"]):
-        copies, key = t.copies.get(sent.line["value"]), (sent.client.name, sent.line["key"])
+    return _out_of_order(topic(h), is_once=True)
+
+
+def _out_of_order(t, is_once):
+    """A producer that is killed leaves a prefix of what it sent to each key."""
+    last = {}
+    for sent in (each for each in t.sent if each.client.facts["is_once"] == is_once):
+        copies, key = (t.copies.get(sent.line["value"]), (sent.client.name, sent.line["key"]))
         offset = copies[0]["slot_offset"] if copies else math.inf
         if offset < last.get(key, -1):
             yield f"{sent} is at {offset}, and the one before it at {last[key]}"

@@ -97,6 +97,41 @@ def open_partitions_tile_the_hashes(h):
                 yield f"at {call['t']:.2f} s: {each}"
 
 
+@check("I11")
+def parents_and_children_agree(h):
+    """Children cover just their parents' hashes, and start after them. Retention may have taken a parent."""
+    for parent in (each for each in h.partitions.values() if each["children"]):
+        children = [h.partitions.get(child) for child in parent["children"]]
+        if not all(child and parent["id"] in child["parents"] for child in children):
+            yield f"{parent} has the children {children}"
+        elif any(child["start_offset"] < parent["end_offset"] for child in children):
+            yield f"{parent} ends after the start of one of {children}"
+        elif all(parents := [h.partitions.get(each) for each in children[0]["parents"]]):
+            if not _span(parents) or _span(parents) != _span(children):
+                yield f"{children} do not cover just {parents}"
+    for child in h.partitions.values():
+        parents = (h.partitions[each] for each in child["parents"] if each in h.partitions)
+        yield from (f"{each} lacks its child {child}" for each in parents if child["id"] not in each["children"])
+
+
+def _span(partitions):
+    """Their first hash and their last, unless they leave a gap or overlap."""
+    ranges = sorted(map(_hashes, partitions))
+    return all(a[1] + 1 == b[0] for a, b in zip(ranges, ranges[1:])) and (ranges[0][0], ranges[-1][1])
+
+
+@check("P1")
+def a_partition_has_a_record_at_every_offset(h):
+    """So no record is out of reach, even one whose producer got no answer."""
+    offsets = {}
+    for each in h.log:
+        offsets.setdefault(each.partition, []).append(each.offset)
+    for each in h.partitions.values():
+        found, start, end = (sorted(offsets.get(each["id"], [])), each["start_offset"], each["end_offset"])
+        if found != list(range(start, start + len(found))) or end not in (None, start + len(found)):
+            yield f"{each} has {len(found)} records, from {found[:1]} to {found[-1:]}"
+
+
 @check("I12")
 def reshards_did_what_they_said(h):
     for call, answer in reshards(h) if h.partitions else []:
@@ -105,8 +140,10 @@ def reshards_did_what_they_said(h):
         children = [h.partitions.get(child) for child in answer.get("children", [])]
         if not all(child and sorted(child["parents"]) == _parents(call) for child in children):
             yield f"{call['args']} said {answer}, and the lineage has {children}"
+        if answer["outcome"] == "done" and len(children) != (2 if call["args"][1] == "split" else 1):
+            yield f"{call['args']} said {answer}"
         if "--at" in call["args"] and answer["outcome"] != "unknown":
-            at, parent = call["args"][call["args"].index("--at") + 1], h.partitions.get(_parents(call)[0], {})
+            at, parent = (call["args"][call["args"].index("--at") + 1], h.partitions.get(_parents(call)[0], {}))
             happened = at in [h.partitions[child]["first_hash"] for child in parent.get("children", [])[1:]]
             if happened != (answer["outcome"] == "done"):
                 yield f"{call['args']} said {answer}, and the lineage has {parent}"
@@ -123,6 +160,18 @@ def a_merge_that_said_no_did_not_happen(h):
             parents = sorted(each["parents"])
             if len(parents) == 2 and parents not in possible and parents in map(_parents, asked):
                 yield f"partition {each['id']} is a merge of {parents}"
+
+
+@check("A3")
+def nothing_splits_or_merges_unasked(h):
+    if not any({"vans", "--autoscale"} <= set(call["args"]) for call in h.of("call")):
+        orders = (["partition", "split", "vans"], ["partition", "merge", "vans"])
+        asked = {(call["args"][1], *_parents(call)) for call in h.of("call") if call["args"][:3] in orders}
+        for each in h.partitions.values():
+            if len(each["children"]) > 1 and ("split", each["id"]) not in asked:
+                yield f"partition {each['id']} was split"
+            if len(each["parents"]) > 1 and ("merge", *sorted(each["parents"])) not in asked:
+                yield f"partition {each['id']} is a merge of {each['parents']}"
 
 
 @check("I13")

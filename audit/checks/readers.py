@@ -13,6 +13,7 @@ PIPE_S = 0.5
 CARRY_ON_S = 15
 # Records have their times in milliseconds, and ours come from another clock of the same machine.
 ROUNDING_S = 0.01
+WHOLE = [0, 2**64 - 1]
 
 
 def _places(deliveries):
@@ -52,6 +53,24 @@ def both_parents_come_before_their_child(h):
                     yield f"{reader.name} got {each} after a record of that partition's child"
                     break
                 finished.update(h.partitions.get(each.partition, {}).get("parents", ()))
+
+
+@check("P2")
+def no_ancestor_comes_after_a_descendant(h):
+    """That holds past a partition with no records, and from one run of a reader to the next. A narrow one is spared."""
+    for name, readers in h.chains().items():
+        facts = readers[0].facts
+        if "--eager" not in facts["args"] and facts.get("range", WHOLE) == WHOLE:
+            finished = set()
+            for each in (each for reader in readers for each in _covered(reader)):
+                if each.partition in finished:
+                    yield f"'{name}' got {each} after a record of that partition's descendant"
+                    break
+                descendants = [each.partition]
+                while descendants:
+                    parents = set(h.partitions.get(descendants.pop(), {}).get("parents", ())) - finished
+                    finished |= parents
+                    descendants += parents
 
 
 @check("C1")

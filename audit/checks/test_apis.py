@@ -50,6 +50,11 @@ FLAWS = {
     ],
     "every_api_keeps_each_key_in_order": [lambda e: swap(e["mixed"]["log"], 0, 1)],
     "every_api_reads_the_same": [lambda e: read(e).pop(), lambda e: swap(read(e), 0, 1)],
+    "every_api_finds_a_record_at_one_offset": [
+        lambda e: write(e, 0).update(offset=7),
+        lambda e: read(e)[0].update(offset=7),
+        lambda e: (read(e)[0].update(slot_offset=7), e["mixed"]["log"][1].update(slot_offset=7)),
+    ],
     "nothing_is_behind_a_reader_that_has_caught_up": [lambda e: read(e)[0].update(caught_up_at=4.6)],
     "every_apis_writes_resume_within_5_s": [
         lambda e: write(e, 1).update(answered_at=10.1),

@@ -145,6 +145,10 @@ def merge_unasked(e):
     e["lineage"]["partitions"][1].update(parents=[0, 1])
 
 
+def child_before_a_resume(e):
+    e["first run reads"]["lines"].insert(1, e["second run reads"]["lines"].pop(2))
+
+
 def late_record(e):
     e["more"] = {**e["first run reads"], "t": 4, "lines": [log()[2]]}
 
@@ -204,6 +208,11 @@ FLAWS = {
     "a_salvage_loses_nothing_saved": lambda e: e["salvaged"]["log"].pop(1),
     "a_replaced_cluster_deletes_nothing": lambda e: e["sweep"].update(by="A"),
     "both_parents_come_before_their_child": lambda e: swap(e["log"]["lines"], 1, 3),
+    "no_ancestor_comes_after_a_descendant": child_before_a_resume,
+    "parents_and_children_agree": lambda e: e["lineage"]["partitions"][0].update(last_hash="e" * 16),
+    "a_partition_has_a_record_at_every_offset": lambda e: e["log"]["lines"].pop(3),
+    "nothing_splits_or_merges_unasked": lambda e: e["lineage"]["partitions"][0].update(children=[2, 3]),
+    "a_member_prints_the_log_as_it_is": lambda e: (e["m exits"].update(code=1), swap(e["member reads"]["lines"], 0, 1)),
     "a_checkpoint_comes_first": lambda e: e["first run"].update(api="cli"),
     "a_merge_that_said_no_did_not_happen": merge_unasked,
     "a_drained_node_holds_nothing": lambda e: e["drain"].update(args=["node", "drain", "C"]),
@@ -250,6 +259,11 @@ class Checks(unittest.TestCase):
         for promise, flaw in (
             ("L2", lambda e: e["first flush"]["lines"][0].update(failed=True)),
             ("L6", commit_twice),
+            ("I11", lambda e: e["lineage"]["partitions"][1].update(start_offset=1)),
+            ("I11", lambda e: e["lineage"]["partitions"][1].update(parents=[])),
+            ("I11", lambda e: e["lineage"]["partitions"][0].update(children=[])),
+            ("I12", lambda e: e["roll"]["out"].update(children=[])),
+            ("G3", lambda e: e["member reads"]["lines"][0].update(partition=2)),
             ("I14", lambda e: e["files"]["copies"]["1"].update(dict.fromkeys("ABC", "damaged: alike"))),
             ("L7", lambda e: e["counted"]["records"].pop()),
             ("H1", lambda e: e["after"]["out"]["partitions"][0].update(archived=False, replicas=[])),

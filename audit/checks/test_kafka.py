@@ -89,6 +89,13 @@ FLAWS = {
     "a_planned_stop_doubles_nothing": [
         lambda e: (store_as(0, 1, 2, 1)(e), e.update(planned={"t": 0, "kind": "only planned stops"}))
     ],
+    "a_planned_stop_reorders_nothing": [
+        lambda e: (
+            e["once"].update(is_once=False),
+            store_as(1, 0, 2)(e),
+            e.update(planned={"t": 0, "kind": "only planned stops"}),
+        )
+    ],
     "an_idempotent_producer_keeps_its_order": [store_as(1, 0, 2), store_as(1, 2)],
     "every_record_is_saved_in_the_end": [drop("acks", 1), change("acks", 1, outcome="unknown")],
     "offsets_are_dense": [

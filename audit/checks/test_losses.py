@@ -68,6 +68,10 @@ FLAWS = {
         lambda e: write(e, 0).update(offset=1),
         lambda e: write(e, 0).update(outcome="refused"),
     ],
+    "a_disaster_uses_no_offset_twice": [
+        lambda e: write(e, 1).update(offset=2),
+        lambda e: e["disaster"]["reads"]["kafka"][1].update(offset=2),
+    ],
     "every_writer_carries_on_after_a_disaster": [lambda e: write(e, 2).update(outcome="refused")],
     "every_reader_carries_on_after_a_disaster": [
         lambda e: e["disaster"]["reads"]["kafka"].pop(),

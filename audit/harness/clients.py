@@ -115,6 +115,10 @@ class Client:
     def code(self):
         return self._process.returncode
 
+    @property
+    def pid(self):
+        return self._process.pid
+
     def with_small_pipes(self):
         """For one of a crowd. Past a few thousand whole pipes Linux gives only tiny ones, which hold readers up."""
         for pipe in (self._process.stdin, self._process.stdout):

@@ -4,6 +4,7 @@ from harness.stage import SCENARIOS
 
 from . import (
     aftermath,
+    answers,
     apis,
     archiving,
     assurances,
@@ -51,6 +52,7 @@ from . import (
 __all__ = [
     "SCENARIOS",
     "aftermath",
+    "answers",
     "apis",
     "archiving",
     "assurances",

@@ -143,6 +143,17 @@ def kafka_planned_stops(s):
             s.cluster.await_healthy()
 
 
+@scenario(**WITH_KAFKA)
+def kafka_reshards_alone(s):
+    """No node is stopped at all, so a producer without an id has no excuse to double or reorder."""
+    for node in s.cluster.nodes:
+        (node.dir / "sync-delay-ms").write_text("30")
+    with Topic(s) as topic:
+        topic.add_default_producers(4)
+        s.record.add("only planned stops")
+        time.sleep(30)
+
+
 @scenario(**WITH_KAFKA | WITH_A_STORE)
 def kafka_with_a_store(s):
     """Readers seek into history that only the store has, while it and the nodes fail."""

@@ -55,14 +55,18 @@ def _roll(s, stop):
 
 
 def _get_all(s):
+    return [(each["PartitionKey"], int(base64.b64decode(each["Data"]))) for _, each in shards_and_records(s, STREAM)]
+
+
+def shards_and_records(s, stream):
     """A parent has a lower id than its children."""
     node, stored = s.cluster.nodes[0], []
-    for shard in sorted(ask(node, "ListShards", StreamName=STREAM)["Shards"], key=lambda each: each["ShardId"]):
-        start = {"StreamName": STREAM, "ShardId": shard["ShardId"], "ShardIteratorType": "TRIM_HORIZON"}
+    for shard in sorted(ask(node, "ListShards", StreamName=stream)["Shards"], key=lambda each: each["ShardId"]):
+        start = {"StreamName": stream, "ShardId": shard["ShardId"], "ShardIteratorType": "TRIM_HORIZON"}
         iterator = ask(node, "GetShardIterator", **start)["ShardIterator"]
         while iterator:
             page = ask(node, "GetRecords", ShardIterator=iterator)
-            stored += [(each["PartitionKey"], int(base64.b64decode(each["Data"]))) for each in page["Records"]]
+            stored += [(shard["ShardId"], each) for each in page["Records"]]
             iterator = page["MillisBehindLatest"] and page.get("NextShardIterator")
     return stored
 
@@ -116,7 +120,7 @@ def _reshard(rng, shards, ask_any):
     return {one["ShardId"]}, ask_any("SplitShard", ShardToSplit=one["ShardId"], NewStartingHashKey=str(middle))
 
 
-def _put_as_an_sdk(s, key, count, stop, sent, stream="retried"):
+def put_as_an_sdk(s, key, count, stop, sent, stream="retried", acks=None):
     """It retries a call under one id, at any node, and often gives up on an answer too soon. Its values count up."""
     rng = random.Random(f"{key} {s.random.random()}")
     while not stop.wait(0.02):
@@ -126,23 +130,23 @@ def _put_as_an_sdk(s, key, count, stop, sent, stream="retried"):
         call = str(uuid.uuid4())
         for attempt in itertools.count(1):
             headers = {"amz-sdk-invocation-id": call, "amz-sdk-request": f"attempt={attempt}"}
-            node, patience_s = rng.choice(s.cluster.nodes), rng.choice([0.002, 0.02, 2, 2])
+            node, patience_s = (rng.choice(s.cluster.nodes), rng.choice([0.002, 0.02, 2, 2]))
             answer = ask(node, operation, patience_s, headers, StreamName=stream, **request)
             if "__type" not in answer and not answer.get("FailedRecordCount"):
                 break
             time.sleep(0.02)
         sent += values
+        if acks is not None:
+            acks |= {(key, value): ack for value, ack in zip(values, answer.get("Records", [answer]))}
 
 
 @scenario(is_long=True)
 def kinesis_sdk_retries(s):
     """While the stream reshards, and nodes are killed and paused."""
     assert s.cli.call("stream", "create", "retried", "--partitions", 2).code == 0
-    resharder, stop = Resharder(s.cli, s.random.random(), range(2, 6), "retried"), threading.Event()
+    resharder, stop = (Resharder(s.cli, s.random.random(), range(2, 6), "retried"), threading.Event())
     sent = {f"van-{n}": [] for n in range(8)}
-    threads = [
-        s.record.background(_put_as_an_sdk, s, key, 1 + n % 2 * 3, stop, sent[key]) for n, key in enumerate(sent)
-    ]
+    threads = [s.record.background(put_as_an_sdk, s, key, 1 + n % 2 * 3, stop, sent[key]) for n, key in enumerate(sent)]
     kills_and_pauses(s)
     s.cluster.kill(*s.cluster.nodes)
     s.cluster.start(*s.cluster.nodes)
@@ -170,7 +174,7 @@ def kinesis_shard_counts(s):
     assert "__type" not in ask(node, "CreateStream", ShardCount=2, **name)
     stop, sent, got = threading.Event(), {f"van-{n}": [] for n in range(4)}, []
     reader = ShardReader(s, "counted", lambda key, value, _: got.append((key, value)), subscribes=False)
-    threads = [s.record.background(_put_as_an_sdk, s, key, 4, stop, sent[key], "counted") for key in sent]
+    threads = [s.record.background(put_as_an_sdk, s, key, 4, stop, sent[key], "counted") for key in sent]
 
     def listed(kind):
         shards = ask(node, "ListShards", ShardFilter={"Type": kind}, **name)["Shards"]
