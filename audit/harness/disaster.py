@@ -45,6 +45,12 @@ class Disaster(EveryApi):
             time.sleep(TICK_S / 5)
         drain(self._record, producer)
 
+    def lost_values(self):
+        """Those that were saved, and that the log lacks in the end."""
+        kept = {each["mark"] for each in self._log}
+        saved = (write for write in self.writes.values() if write.get("outcome") == "saved")
+        return [value_of(write["mark"], write["size"]) for write in saved if write["mark"] not in kept]
+
     def lineage(self):
         return self._cli.call("stream", "describe", STREAM, "--lineage").json["partitions"]
 

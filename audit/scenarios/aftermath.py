@@ -1,5 +1,6 @@
 """Life after a restore, a forced seal or a `give-up`: groups run through it, faults follow, and new readers start."""
 
+import json
 import time
 from functools import partial
 
@@ -78,6 +79,18 @@ def _force_and_return(s):
         time.sleep(LONG_S)
         s.cluster.start(*gone)
         _live_on(s, apis)
+    _expect_set_aside(s, apis.lost_values())
+
+
+def _expect_set_aside(s, values):
+    files = [file for node in s.cluster.nodes for file in node.dir.glob("set-aside-*")]
+    kept = {json.loads(line).get("value") for file in files for line in file.read_text().splitlines()}
+    missing = [value[-12:] for value in values if value not in kept]
+    saw = (len(values), len(missing), missing[:5])
+    s.expect("R9", not missing, "once its nodes are back, all that a forced seal lost is set aside", saw)
+    if files:
+        is_told = within(10, lambda: "set-aside" in str(s.cluster.status()), every_s=1)
+        s.expect("R9", is_told, "status warns of what is set aside", s.cluster.status())
 
 
 def _give_up(s):
