@@ -4,6 +4,73 @@
 The numbers are the checklist's. **Held** means only as far as that line is checked: the checklist says what is left out.
 Each run before f03cd7d had nine or ten scenarios at once on eight cores, which that fills, of a machine that was busy building. The programs after 0aab3ce were release builds without LTO.
 
+## c5236875, seed 108938172
+
+All 228 scenarios were run once, 12 at a time on 32 cores, and 218 passed. **The machine was starved throughout:** seven builds and a soak ran beside it, mostly at load averages of 150 to 305.
+The builds were meant to run at idle priority, but the kernel's autogroups gave each the same share as the whole audit. So a missed time limit says little of a sound cluster.
+No saved record was seen lost, doubled or reordered, but for the losses that scenarios bring about, and what a Kafka producer without an id may do at a fault.
+
+| verdict | promises |
+|---|---|
+| broken, perhaps not by starvation alone | 12, in `paged-history` and `cut-at-peak.toml`. 83, which is a known issue |
+| a time limit was missed, on an overloaded machine | 12, 16, 18, 24, 29, 36, 98, 119 |
+| held, where it had not been checked | 15 at its count. 16's depth, readers and load on the metadata group. 7, 14, 19, 22, 32, 35, 63, 71 and 82 by [stricter checks](#what-the-checks-had-taken-on-trust). The new 124, 125 and 126 |
+| not checked | 127. 1,000 nodes. The speeds of 16 and 119 on a quiet machine |
+| held | all others. That includes 84, whose one failure seems to be the client's |
+
+| failed | promise | what was seen |
+|---|---|---|
+| `paged-history` | 12 | While 200 partitions rolled about every 2 s, the metadata leader was paused for 7 s. 397 records of one producer waited 4 to 9.6 s, through several generations of partitions, and most were then stored within a second. Other producers waited up to 5.1 s, and gateways that had just started 1.5 s. The harness was at most 0.2 s late. **So a producer was left behind while the groups took writes. Why is not known.** The last reader was also killed after 60 s, with 53,941 of 62,327 records, so the checks reported losses. With the tail reader's output as the log there are none. |
+| `overload-under-fire` | 24 | With syncs of 300 ms, 6,297 of 7,680 records were saved in 120 s, with no gap or repeat. That is as few as at c6a3b730, which was called a regression. On a quieter machine the scenario takes 80 to 89 s. |
+| `deep-lineage` | 16 | None of the eight crowds of readers was done after 90 s, beside a thin link. The set-up alone took 55 s, where the whole scenario takes 30. The record cannot tell starvation from the known issue of a thin holder. |
+| `delayed-syncs-busy` | 12 | A backlog of 47,173 records took 9.9 s to be saved once syncs were quick, at a steady pace. The usual load waited 2.4 s. It is a known issue, which had been seen once. |
+| `delayed-syncs-large` | 12, 29 | The same, with about 200 records of 100 kB for each of five writers: 12.3 s. Readers had no checkpoint for up to 2.1 s, while the harness was up to 0.6 s late. |
+| `safe-to-stop` | 83 | librdkafka without idempotence waited 5.5 s after a restart, and the others 1.7 s at most. 14 of the topic's records were stored twice, none of an idempotent producer. |
+| `rolling-upgrade` | 84 | After a rebalance, a member got offsets 0 to 56 of a slot whose commit was 207, and then went on from 207. Those 57 are just what it could have fetched when it held the slot 19 s earlier, and it had shown none then. The watcher never saw the commit go back. So librdkafka seems to have handed out an old fetch. That is inferred, since it kept no log of its fetches. The check is unchanged. |
+| `secured-crowd` | 12, 18, 98 | Writes waited up to 27 s and a group 36 s, at a load average of 300, while running nodes took each other for slow or dead. The script then ended early, since `describe` showed no leader within 3 s, so its wipe was not played. The crowd wrote on past the last read, so the checks reported losses. The tail reader has every record that was saved before it was stopped, once and in order. |
+| `crowd-in-a-storm` | 12, 18, 29, 36, 98 | After the storm, writes waited 12 s, a group 22 s and the tail reader 28 s, at 258 to 299. One slow follower had not caught up in its 30 s. The harness was up to 1.5 s late. |
+| `blocking-under-fire` | 18 | 51 records with a deadline of 0.7 s were answered after up to 2.1 s. Their Python process neither sent nor printed anything for 1.4 s. Whether it lacked a core or its interpreter's lock is not known. |
+
+### The workloads
+
+Each was run once, unchanged and one at a time, on the same busy machine. The folders were in memory, so syncs cost nothing. **No run lost, doubled or reordered a record.**
+
+| workload | load average | verdict |
+|---|---|---|
+| `chaos.toml` | 100 to 139 | Passed. Writes resumed within 3.9 s. |
+| `stale-maps.toml` | 106 to 167 | Passed, with 50,000 producers. The metadata group had at most 28 requests a second, and the slowest write took 4.1 s. |
+| `slow-parent.toml` | 96 to 105 | Passed. History was read in 1.0 s. |
+| `deep-history.toml` | 66 to 103 | **Failed** one bound: live delivery had a p99 of 444 ms, for 50. It was 91 ms before the readers set off. They read lineage 505 deep in 78 s, and the metadata group had 25 requests a second. |
+| `overload.toml` | 167 to 195 | **Failed** one bound: a p99 of 67 ms after the flood, for 50. It was 88 ms before the flood. The largest node took 306 MB. |
+| `cut-at-peak.toml` | 99 to 138 | **Failed:** the longest stall was 34 s, for 2. It kept up its rate, the generator was at most 4.7 s late, and no reshard paused for over 1.1 s. One record in 1,000 waited over 14 s. **That looks like `paged-history`'s producer that was left behind,** which is a guess. |
+| `crash-at-peak.toml` | 127 to 203 | **Failed:** it got about three cores, and the generator was 78 s late. 2.4 million records were still unanswered at the end. |
+| `pause-at-peak.toml` | 184 to 212 | **Failed:** it got about five cores, the generator was 22 s late, and the longest stall was 78 s. |
+| `day.toml` | 97 to 152 | **Failed** all four bounds: it saved half of the peak's rate, the generator was 20 s late, and the reshard wait was 47 s. |
+| `thousand-nodes.toml` | | Not run. At 35 threads a node it needs more than the machine's 32,768 process ids. |
+
+For comparison, `cut-at-peak.toml` was then played at half its rate by this program and by 0aab3ce, both at once. Both were starved and failed, with no wrong record: their longest stalls were 85 and 70 s.
+They saved 40,500 and 53,700 records for each CPU-second. **The six that failed still need a run on a quiet machine.**
+
+### What the checks had taken on trust
+
+Each of these could have been wrong in a scenario that passed. [They are now checked](../audit/PROMISES.md#what-answers-say). No older check, limit or load was changed.
+
+| promise | what would have passed |
+|---|---|
+| 19, 87 | Any shard and sequence number in a Kinesis ack. Any offset that a group's member printed, or that the acks and readers of the `every-api-…` scenarios gave. |
+| 35 | The offset of a record that a restore or a forced seal had lost, given to another. |
+| 7 | A record before its grandparent's, past an empty parent, or before its parent's, across a reader's restart. |
+| 14, 62, 63, 71 | Sealed parents and children that did not match. A merge that was `done` with no child. A split that nobody asked for. |
+| 2, 39 | A hole where a record without an answer had been stored. Disorder within one burst of a member that later died. |
+| 82, 124 | Any disorder from a Kafka producer without an id, and any double outside `kafka-planned-stops`, even with no fault. |
+| 22, 32 | A stale `last-key-seq` during a fault. A reader from the end that gave nothing at all. |
+| 3 | A reading that was stored again because its key had expired while its answer was lost. |
+| 125 | A forced seal that set nothing aside. |
+
+Each new check has a flawed record to catch. The run above was judged again by them, but for `restore`, `restore-with-salvage` and `ways-to-read`, whose records had not been kept. They found nothing, except in two scenarios that are meant to lose records, and in the short last read of `paged-history`.
+The five new scenarios passed once with seed 8101, and `life-after-a-forced-seal` with seed 8102, where all 22 lost records were set aside. None of Kinesis's 23,835 acks had the word `unknown`.
+At 0aab3ce, `kinesis-sequence-numbers` fails. `last-numbers-under-fire` and `lost-answers-outlast-their-keys` pass there, and the other two were not played, so those four have never been seen to fail.
+
 ## 1da85728, seed 7020952
 
 The same harness and scenarios, unchanged, but run and read by a maintainer. All 228 were run once, 12 at a time on 32 cores beside builds and simulations, and 226 passed.
