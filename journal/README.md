@@ -371,6 +371,8 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [`init` after a cut restore wiped the store](bugs/init-after-a-cut-restore-wiped-the-store.md)
   - [A mended node stayed in quarantine while the cluster was idle](bugs/a-mended-node-stayed-in-quarantine.md)
   - [A batch was doubled after 271 timeouts](bugs/a-batch-was-doubled-after-271-timeouts.md)
+  - [Our own timeouts and refusals doubled and reordered records without a producer id](bugs/our-own-timeouts-doubled-kafka-records.md)
+  - [librdkafka paused for up to 10 s before it dialled](bugs/librdkafka-paused-before-it-dialled.md)
   - [A search for an offset crept below a jump](bugs/a-search-crept-below-a-jump.md)
   - [A stub without its first sector was not set aside](bugs/a-stub-without-its-first-sector-was-not-set-aside.md)
   - [An heir went on without keys that it could have had](bugs/an-heir-went-on-without-keys-that-it-could-have-had.md)

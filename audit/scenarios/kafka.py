@@ -58,7 +58,7 @@ def _reset_connections(s, **how):
 def kafka_reset_connections(s):
     """Answers are lost all the time, so producers keep sending again what is stored, across reshards.
 
-    librdkafka is on its defaults. The producer without an id may then wait up to 10 s, which is a known issue.
+    librdkafka is on its defaults.
     """
     _reset_connections(s)
 

@@ -12,6 +12,19 @@ The node stops saying so 255 epochs after the last timeout, rather than the firs
 
 **Cost.** None in the protocol. Two bytes for each failed batch that a node remembers.
 
-**What is left.** A producer that misses 271 refusals in a row, each of which its node had in time, still has the batch stored again.
+**What was left.** A producer that missed 271 refusals in a row, each of which its node had in time, still had the batch stored again.
 
 **A second reader** found no fault, by reading only. An epoch that is later than the true one only shrinks the set of batches that the slot takes for unheard. One that falls out of it is refused as one that may be stored.
+
+## Only a refusal that was heard counts
+
+That limit, and the one of 16 changes of node, had one cause. The leader counted the refusals that it gave, and cannot know which arrived. A connection can: a client raises its epoch only when it has all its answers,
+and hangs up if it gives one up. So the leader's count is removed, and a slot doubts such a batch for ever. [The connection counts](../../crates/kafka/src/doubts.rs), and after 16 tells the slot not to doubt.
+
+**Tests.** `test_a_batch_whose_refusals_are_lost_is_never_stored_again_and_one_of_many_alike_is` loses 299, and failed before. `a_batch_whose_refusals_were_all_lost_is_not_stored_again` was the one expected to fail.
+In `slot_retries.rs`, the batch that got through after 16 refusals is now refused 66 times, and gets through only when its caller ends the doubt.
+
+**Cost.** A producer whose batches are all alike, times too, begins its 16 again on each new connection. No format changes.
+
+**KafkaJS's two cases stay.** Each has [a twin](kafkajs-reused-its-numbers.md#a-refusal-tells-the-twins-apart) with the same bytes and the opposite right answer, and no connection can part them. KafkaJS hangs up when it gives a request up,
+so the retry is the first thing on a new one, as a repeat on purpose can be. A longer memory would only turn the double into a dropped record.

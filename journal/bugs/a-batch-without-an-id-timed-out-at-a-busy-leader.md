@@ -29,12 +29,12 @@ The second reader ran the script as it stands. The short flood gave 113 and 7, t
 **Cost.** At a busy leader such a request can hold its connection's later answers, and its memory, for 28 s and not 8. The memory stays within its partition's share.
 A client with a short timeout that shares a slot and a node with a patient one may hang up before it is answered.
 
-**What is open.**
-- A wait that outlasts the overtime still doubles and reorders. The script shows that with `long`, and is expected to fail.
+**What was left,** and has [since been fixed](our-own-timeouts-doubled-kafka-records.md) for librdkafka and Java, but for the last:
+- A wait that outlasts the overtime still doubles and reorders. The script showed that with `long`.
   To fail all of the slot's batches at once would not be enough: the client may send the first again, with newer records, before it has heard of the second.
   It would take a hang-up too, which doubles what the connection has under way for other slots. That was not tried.
 - A partition that has no leader for 6 s gets no overtime. An earlier form of the scenario narrowed the disks to 0.5 MB/s at once, and failed that way.
-  So did the first try at losing the leader, at 1 MB/s, where the election took over 6 s. It is kept as `known_issue_a_batch_without_an_id_times_out_in_a_slow_failover`.
+  So did the first try at losing the leader, at 1 MB/s, where the election took over 6 s. It is now `a_batch_without_an_id_that_is_kept_outwaits_a_slow_failover`.
 - The 28 s begin when a batch is queued. After a wait for room, or in its socket, its client may hang up first.
 - A light Kafka producer still waits with the heavy ones, 22 s in the short flood. A leader tells callers apart by their connections, and a node's Kafka producers share one.
   Those without an id also share each slot's numbers, so none can go ahead of another.

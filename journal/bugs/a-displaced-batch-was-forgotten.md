@@ -22,8 +22,8 @@
 
 **Cost.** A row with displaced batches has one more number, at version 3. Each new leader counts refusals afresh.
 
-**What is left.** Sixteen lost refusals, each through a node that had not sent the batch before, still look like a producer whose batches are all alike. A node says that it has for 255 epochs after [the last timeout](a-batch-was-doubled-after-271-timeouts.md):
-`known_issue_a_batch_whose_refusals_were_all_lost_is_not_stored_again`.
+**What was left,** until [only heard refusals counted](a-batch-was-doubled-after-271-timeouts.md#only-a-refusal-that-was-heard-counts). Sixteen lost refusals, each through a node that had not sent the batch before, looked like a producer whose batches are all alike. A node says that it has for 255 epochs after [the last timeout](a-batch-was-doubled-after-271-timeouts.md):
+`a_batch_whose_refusals_were_all_lost_is_not_stored_again`.
 
 To remember an acknowledged batch among several rivals can drop a record: `known_issue_a_batch_just_like_an_acknowledged_one_is_stored_after_a_late_request`. That was kept. It takes all that the double took, which
 was then certain, and a new batch with the very same records too. And a late request displaces nothing unless it is the one that follows a contest.

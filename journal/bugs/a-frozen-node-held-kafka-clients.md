@@ -14,7 +14,7 @@ It also refused a single batch, and two runs of the audit had acks without an of
 
 **What is left.** Java waits out the request that it has in flight. A client that is using no other node cannot be reached, nor one that sends nothing because it is about to raise its epoch.
 And librdkafka's own pause before it redials a node
-that keeps resetting its connections still grows to 10 s.
+that keeps resetting its connections grew to 10 s, until [a later fix](librdkafka-paused-before-it-dialled.md).
 
 ## librdkafka's pause after resets
 
@@ -41,7 +41,18 @@ A node could lead nothing for ten seconds after its return. That was not tried: 
 
 **On a thin link,** four runs of 27 waited 5.0 to 10.5 s, and a later one 16.4. That script's two producers share their keys, so most of librdkafka's batches are [refused](one-key-in-two-slots.md). After each refusal it raises its epoch,
 and first sends nothing until every node has answered. So nobody could prompt it, while the thin node claimed keys for one batch after another. With keys of its own, the longest of 15 runs was 3.6 s.
-With a frozen node, one such refusal holds it until its requests time out: `a_refusal_holds_librdkafka` is expected to fail.
+With a frozen node, one such refusal holds it until its requests time out, until the change below.
 
 **What failed.** A sound node hung up on an idempotent producer that had fallen silent at a loss, since that makes it ask who leads too. It was still held in four runs of ten, probably because it put its one question to the frozen node.
 To prompt it again, a node would have to hang up on new connections, which may be those of a producer without an id. So that was not kept.
+
+## The refusal waits, and not the client
+
+Once the client knows of a refusal, nothing reaches it. But we choose when it knows. So before a node refuses idempotent librdkafka for good, it [dials the client's other nodes](../../crates/kafka/src/probes.rs), and waits until each has hung up, or for a second.
+If one has been lost by then, the batch gets `NOT_LEADER_OR_FOLLOWER` instead, until the client has asked who leads, or for two seconds. It has left that node when the real refusal comes.
+
+**Test.** `test_idempotent_librdkafka_leaves_a_frozen_node_though_it_has_just_had_records_refused` replaces the script that was expected to fail. Before, 728 records still waited after 45 s. The script passes too. A thin link was not tried again.
+
+**Cost.** Each such refusal takes a round trip more, or up to 50 ms when they come often, and up to 3 s at a loss. Nodes get an empty connection for it, 20 a second from each other node at most.
+
+**What is left.** A node that freezes in the moment between that dial and the client's last answer from it.

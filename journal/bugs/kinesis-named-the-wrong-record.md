@@ -67,3 +67,15 @@ A third reader found no fault in the 5 s limit, by reading only: a question that
 
 **A third reader** found no fault in those two fixes. On real nodes, a request that named the KPL had its shard's followers paused for nine lengths from 1 to 5.5 s. Each was answered within 0.1 s of the pause's end, and stored once.
 Up to 5 s its records had their own numbers, and at 5.5 s the word. That was boto3 under the KPL's name, and no shard fell silent after it had saved them.
+### Why the word has no fix
+
+A later look changed no code. Take a record whose shard says that it is saved, and then answers no more, or has forgotten the receipt. The node has four kinds of answer.
+
+| answer | why it is worse |
+|---|---|
+| the record's number | Only the shard has it. To put it in every repeated ack needs the place of every record that any producer may not have heard of, for as long as that one is away. A bounded table forgets |
+| other digits | They differ from what readers are given for the record, and sort wrongly among its key's numbers. That includes digits which carry the receipt, for `GetShardIterator` to look up later. Nothing would warn |
+| an error | It is what a node that never learnt of the save would say. The retry is stored again if the receipt has gone, or if the application or the KPL makes it |
+| none | The client's timeout is that same error |
+
+So the choice is between a wrong number, a double, and a word that an application can see to be no number.

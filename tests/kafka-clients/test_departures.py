@@ -108,6 +108,29 @@ def test_idempotent_librdkafka_leaves_a_frozen_node_long_before_its_requests_tim
     assert sum("key" in it for it in site.nodes.json("consume", topic, "--until-end")) == len(errors)
 
 
+def test_idempotent_librdkafka_leaves_a_frozen_node_though_it_has_just_had_records_refused(site):
+    """Once it knows of that, it sends nothing until all its nodes have answered."""
+    topic, errors = site.create("refused", 12, partitions=3), []
+    settings = {"enable.idempotence": True, "socket.timeout.ms": 300_000, "message.timeout.ms": 900_000}
+    producer = Producer(site.settings() | settings)
+
+    def write(key):
+        for slot in range(12):
+            producer.produce(topic, "x", key, slot, on_delivery=lambda error, _: errors.append(error))
+        time.sleep(0.05)
+
+    write(None)
+    assert producer.flush(45) == 0
+    with paused(site.nodes.nodes[0]):
+        write("k" * 1025)
+        for _ in range(60):
+            write(None)
+        assert producer.flush(45) == 0
+    assert sum(map(bool, errors)) >= 12
+    stored = sum("key" in it for it in site.nodes.json("consume", topic, "--until-end"))
+    assert stored == sum(it is None for it in errors)
+
+
 def test_a_partition_that_is_down_fails_only_its_own_slots_in_a_search(site):
     topic = site.create("partly", 6, "--replicas", 1, partitions=6)
     leaders = [it["leader"] for it in site.nodes.json("stream", "describe", topic)[0]["partitions"]]

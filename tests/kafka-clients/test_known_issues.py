@@ -43,3 +43,17 @@ def test_a_producer_without_an_id_keeps_its_order_when_its_slot_moves_to_another
         wait_for(lambda: new.produce(topic, batch("second"))[0] == 0, lambda: "no write is taken")
     wait_for(lambda: site.nodes.json("status")[0]["healthy"], lambda: site.nodes.json("status"))
     expect(site, topic, ["first", "second"])
+
+
+@known_issue("a client that does not name itself may set new times, so its retry could not be known")
+def test_any_producer_without_an_id_keeps_its_order_through_a_timeout(site):
+    topic = site.create("timed-out", 1, "--replicas", 1)
+    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
+    connection, first = Connection(site.nodes, (holder + 1) % 3), batch("first")
+    with paused(site.nodes.nodes[holder]):
+        assert connection.produce(topic, first)[0] != 0
+    for each in (batch("second"), first):
+        wait_for(lambda each=each: connection.produce(topic, each)[0] == 0, lambda: "no write is taken")
+    wait_for(lambda: site.nodes.json("status")[0]["healthy"], lambda: site.nodes.json("status"))
+    expect(site, topic, ["first", "second"])

@@ -107,3 +107,16 @@ def test_a_node_leads_every_slot_for_an_idempotent_producer_that_keeps_asking(si
         return [len(it.leaders(topic, 12)) for it in (numbered, plain)]
 
     wait_for(lambda: counts() == [1, 3], counts, 30)
+
+
+def test_a_batch_whose_refusals_are_lost_is_never_stored_again_and_one_of_many_alike_is(site):
+    """A client that gets no answer hangs up. One that goes on with a later epoch has heard."""
+    topic, connection = site.create("unheard", 1), Connection(site.nodes)
+    producer = connection.producer_id()
+
+    def is_stored(connection, epoch):
+        return connection.produce(topic, batch("parked", producer, 0, epoch, timestamp=1000))[0] == 0
+
+    assert is_stored(connection, 0)
+    assert not any(is_stored(Connection(site.nodes, epoch % 3), epoch) for epoch in range(1, 300))
+    assert [is_stored(connection, epoch) for epoch in range(300, 318)] == [False] * 16 + [True, False]

@@ -131,6 +131,22 @@ impl SlotWriter {
         Appending(receiver)
     }
 
+    /// Keeps this [keeper](SlotBatch::keeper)'s batches for the slot in their queue for `time` from now, whatever their
+    /// timeouts. So a caller can give its own client a timeout, and know the retry for what is still on its way.
+    pub fn keep(&self, keeper: u64, topic: StreamId, slot: u32, time: Duration) {
+        self.driver.with(|Dispatcher(it), now| it.keep(keeper, (topic, slot), now.instant + time));
+    }
+
+    /// Forgets a keeper, whose batches then have their own timeouts again.
+    pub fn keep_no_more(&self, keeper: u64) {
+        self.driver.with(|Dispatcher(it), now| it.keep_no_more(keeper, now.instant));
+    }
+
+    /// Whether the slot's leader has lately answered, if only that it is busy.
+    pub fn hears_from_leader(&self, topic: StreamId, slot: u32) -> bool {
+        self.driver.with(|Dispatcher(it), now| it.hears_from_leader(now.instant, (topic, slot)))
+    }
+
     /// Notes that the caller has refused a batch itself, so that its producer's next cannot take its place in the slot.
     pub fn on_refused(&self, topic: &str, slot: u32, sequence: Sequence) {
         self.driver.with(|Dispatcher(it), now| it.on_refused(now.instant, (topic, slot), sequence));

@@ -40,6 +40,10 @@ pub(crate) struct Cluster {
     entry_nodes: Vec<usize>,
     /// Those that would be its entry nodes if they could be used.
     pub passed_over: Vec<Address>,
+    /// Those of them that are down, by where nodes dial them.
+    pub down: Vec<(BrokerId, Address)>,
+    /// Its entry nodes but this one, by the same.
+    pub others: Vec<Address>,
     /// All that cannot be used, and whether each is up.
     pub unusable: Vec<(Broker, bool)>,
 }
@@ -60,6 +64,9 @@ impl Cluster {
         let (mut kept, mut stand_ins) = (0.., first.iter().filter(|it| it.is_usable).count()..);
         let entry_nodes =
             first.iter().flat_map(|it| if it.is_usable { kept.next() } else { stand_ins.next() });
+        let others = all.iter().filter(|it| it.is_usable).take(ENTRY_NODES);
+        let others =
+            others.filter(|it| Some(&it.address) != own.as_ref()).map(|it| it.node.clone()).collect();
         let own = all.iter().filter(|it| it.is_usable).position(|it| Some(&it.address) == own.as_ref());
         let mut entry_nodes: Vec<_> = entry_nodes.map(|place| place % brokers.len()).collect();
         if client_id.ends_with(WIDE_SUFFIX) {
@@ -71,8 +78,15 @@ impl Cluster {
             usable += usize::from(it.is_usable);
             usable < ENTRY_NODES
         });
-        let passed_over = ranked.filter(|it| !it.is_usable).map(|it| it.address).collect();
-        Self { id: cluster, own, entry_nodes, brokers, passed_over, unusable }
+        let passed_over: Vec<_> = ranked.filter(|it| !it.is_usable).collect();
+        let down = passed_over.iter().filter(|it| !it.is_up).map(|it| (Broker::from(it).id, it.node.clone()));
+        let (down, passed_over) = (down.collect(), passed_over.iter().map(|it| it.address.clone()).collect());
+        Self { id: cluster, own, entry_nodes, brokers, passed_over, down, others, unusable }
+    }
+
+    /// This node, if it can be used.
+    pub fn own(&self) -> Option<BrokerId> {
+        self.own.map(|own| self.brokers[own].id)
     }
 
     /// The broker for whatever concerns no slot.
@@ -143,6 +157,7 @@ mod tests {
     fn leaders(nodes: i32, down: &[i32], client_id: &str) -> Vec<i32> {
         let broker = |port| tidelog_protocol::Broker {
             address: format!("host:{port}").as_str().into(),
+            node: "host:1".into(),
             zone: String::new(),
             is_usable: !down.contains(&port),
             is_up: !down.contains(&port),
@@ -174,6 +189,7 @@ mod tests {
     fn a_node_that_is_down_leads_nothing_even_if_all_the_others_are_slow() {
         let broker = |port| tidelog_protocol::Broker {
             address: format!("host:{port}").as_str().into(),
+            node: "host:1".into(),
             zone: String::new(),
             is_usable: false,
             is_up: port > 0,

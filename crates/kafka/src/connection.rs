@@ -12,11 +12,11 @@ use tokio::sync::mpsc;
 
 use crate::arrival::{Answer, Arrival, Pending};
 use crate::context::Connection;
-use crate::requests;
 use crate::room::Rooms;
 use crate::session::Session;
 use crate::transfer::{receive, send};
 use crate::wire::{self, Label, MAX_REQUEST_BYTES};
+use crate::{redials, requests};
 
 const MAX_REQUESTS_AT_ONCE: usize = 1024;
 /// Answers that are ready together are sent together, up to about this much.
@@ -30,12 +30,13 @@ pub(crate) async fn serve(
     output: impl AsyncWrite + Unpin,
 ) -> Result<()> {
     let (connection, (begun, pending)) = (Arc::new(connection), mpsc::channel(MAX_REQUESTS_AT_ONCE));
-    tokio::select! {
+    let ending = tokio::select! {
         biased;
         ending = answer(pending, output, &session.rooms) => ending,
         ending = read(&connection, session.clone(), input, begun) => ending,
         never = connection.readers.close_unused() => match never {},
-    }
+    };
+    ending.inspect_err(|_| redials::on_reset(&connection, &session.resets))
 }
 
 async fn read(

@@ -11,10 +11,14 @@ use tidelog_protocol::timing::RETRY;
 use crate::brokers::Cluster;
 use crate::contests::Contests;
 use crate::departures::Prompts;
+use crate::doubts::Doubts;
 use crate::group_state::GroupState;
+use crate::keeping::Keeper;
 use crate::readers::Readers;
+use crate::redials::Redial;
 use crate::room::{Room, Space};
 use crate::session::Session;
+use crate::software::Software;
 use crate::topic::Topic;
 use crate::{BeginWrite, FindBrokers, lock};
 
@@ -25,6 +29,10 @@ pub(crate) struct Connection {
     pub begin_write: BeginWrite,
     pub prompts: Mutex<Prompts>,
     pub contests: Mutex<Contests>,
+    pub software: Mutex<Software>,
+    pub doubts: Mutex<Doubts>,
+    pub redial: Redial,
+    pub keeper: Mutex<Keeper>,
     /// It was made soon after a restart, and has not written yet.
     pub may_be_moving_back: AtomicBool,
     pub groups: Mutex<GroupState>,

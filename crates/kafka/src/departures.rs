@@ -9,13 +9,15 @@
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use tidelog_client::Sequence;
 use tidelog_protocol::timing::{ACK_TIMEOUT, BACKOFF};
 use tidelog_protocol::{Address, Brokers, StreamId};
 
 use crate::brokers::{Broker, Cluster};
 use crate::context::Context;
-use crate::lock;
+use crate::software::Software;
+use crate::{lock, redials};
 
 /// A client may well put its question to the frozen node, so it is prompted more than once.
 const NEWS_FOR: Duration = Duration::from_secs(4);
@@ -24,6 +26,9 @@ const ASKS_AGAIN_WITHIN: Duration = Duration::from_millis(2500);
 const STUCK_AFTER: Duration = Duration::from_millis(900);
 /// A client that uses a single node cannot be prompted if that one freezes. So it is soon made to ask again.
 const LED_FOR: Duration = Duration::from_secs(3);
+
+/// Several prompts fit in it, and with the wait for the news it is well within five seconds.
+const REFUSALS_WAIT_FOR: Duration = Duration::from_secs(2);
 
 /// KafkaJS would join its group afresh, and repeat what it had not committed. It has a single entry node anyway.
 const FIRST_FETCH_TO_PROMPT: i16 = 12;
@@ -112,11 +117,29 @@ pub(crate) fn should_refuse_batch(cx: &Context, slot: (StreamId, u32), sequence:
         _ => {}
     }
     drop(prompts);
-    let is_prompt = should_prompt(cx, FIRST_PRODUCE_TO_PROMPT);
+    let is_prompt = should_prompt(cx, FIRST_PRODUCE_TO_PROMPT) || redials::should_prompt(cx);
     if is_prompt {
         lock(&cx.connection.prompts).batch = Some((slot, sequence, Instant::now()));
     }
     is_prompt
+}
+
+/// Whether a request that came at `since`, and is refused for good, should be refused as a prompt for now.
+///
+/// Idempotent librdkafka would send nothing more until every node had answered it, so it could not be told to leave a frozen one.
+pub(crate) async fn should_put_off_refusal(cx: &Context, since: Instant) -> bool {
+    let may_repeat = lock(&cx.connection.prompts).may_repeat == Some(true);
+    if !may_repeat || *lock(&cx.connection.software) != Software::Librdkafka {
+        return false;
+    }
+    join_all(cx.cluster().await.others.iter().map(|node| cx.session.probes.of(node, since))).await;
+    let Some(brokers) = (cx.connection.find_brokers)().await else { return false };
+    let Cluster { passed_over, .. } = Cluster::new(brokers.clone(), cx.connection.peer, &cx.client_id);
+    let informed_at = lock(&cx.connection.prompts).informed_at;
+    let mut seen = lock(&cx.session.departures.0);
+    seen.update(brokers);
+    let is_news = |at: Instant| at.elapsed() < REFUSALS_WAIT_FOR && informed_at < Some(at);
+    seen.lost.iter().any(|(address, at)| is_news(*at) && passed_over.contains(address))
 }
 
 /// Whether this request should be refused, so that its client asks again who leads.

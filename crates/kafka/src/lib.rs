@@ -11,6 +11,10 @@
 //! | `requests` | what each request means |
 //! | `gaps` | how a producer is told that its batches are out of order |
 //! | `moves` | how a producer without an id keeps its order when its slots move |
+//! | `retries`, `keeping` | how it keeps that order, and is stored once, through our own timeouts and refusals |
+//! | `redials`, `probes` | how librdkafka is kept from pausing before it dials, and whether another node's process is there |
+//! | `doubts` | when a batch that is just like a stored one is new |
+//! | `software` | which library a client is |
 //! | `contests` | how KafkaJS is made to show whether a batch is new |
 //! | `claims` | when a key may go to another slot than the topic's choice |
 //! | `settings` | what Kafka calls a stream's settings |
@@ -27,18 +31,24 @@ mod connection;
 mod contests;
 mod context;
 mod departures;
+mod doubts;
 mod error;
 mod gaps;
 mod group_state;
 mod groups;
+mod keeping;
 mod moves;
+mod probes;
 mod readers;
 mod records;
+mod redials;
 mod requests;
+mod retries;
 mod room;
 mod sasl;
 mod session;
 mod settings;
+mod software;
 mod topic;
 mod transfer;
 mod wire;
@@ -58,9 +68,12 @@ use tokio::time::timeout;
 
 use contests::Contests;
 use context::Connection;
+use keeping::Keeper;
+use probes::Probes;
 use readers::ReaderRooms;
 use room::Rooms;
 use session::Session;
+use software::Software;
 
 /// How long a request waits for the cluster. It outlasts a failover, and is within the clients' own timeouts.
 const PATIENCE: Duration = Duration::from_secs(8);
@@ -103,7 +116,9 @@ impl Service {
         let pool = PoolOptions { buffer_bytes: memory_bytes / 16, ..PoolOptions::default() };
         let options = ClientOptions { call_timeout: PATIENCE, pool, ..ClientOptions::default() };
         let (rooms, readers) = (Rooms::of_node(memory_bytes), Arc::new(ReaderRooms::of_node(memory_bytes)));
-        let session = move |client| Session::new(client, rooms.for_credential(), readers.clone());
+        let probes = Arc::new(Probes::default());
+        let session =
+            move |client| Session::new(client, rooms.for_credential(), readers.clone(), probes.clone());
         Self {
             // Clients are spread over the nodes already, so another entry node would only add a hop.
             deputy: Deputy::with(client.with(options).pinned(), identity.cloned(), session),
@@ -127,17 +142,17 @@ impl Service {
         }
         let serving = async {
             let mut input = BufReader::with_capacity(READ_BUFFER_BYTES, input);
-            let mut contests = Contests::default();
+            let mut greeting = (Contests::default(), Software::default());
             let (caller, session) = match &self.key {
                 Some(key) => {
                     let authenticating =
-                        sasl::authenticate(&mut input, &mut output, key, &self.deputy, &mut contests);
+                        sasl::authenticate(&mut input, &mut output, key, &self.deputy, &mut greeting);
                     let (caller, session) = timeout(GREETING_TIME, Box::pin(authenticating)).await??;
                     (Some(caller), session)
                 }
                 None => (None, self.deputy.session(None)),
             };
-            let (groups, readers, prompts) = Default::default();
+            let (groups, readers, prompts, redial, doubts) = Default::default();
             let connection = Connection {
                 peer,
                 find_brokers,
@@ -145,7 +160,11 @@ impl Service {
                 groups,
                 readers,
                 prompts,
-                contests: contests.into(),
+                redial,
+                doubts,
+                contests: greeting.0.into(),
+                software: greeting.1.into(),
+                keeper: Keeper::new(session.writer.clone()).into(),
                 may_be_moving_back: self.restarted_at.is_some_and(moves::may_be_moving_back).into(),
                 room: session.rooms.for_connection(),
             };

@@ -19,6 +19,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use crate::contests::Contests;
 use crate::requests;
 use crate::session::Session;
+use crate::software::Software;
 use crate::wire::{self, Label, send};
 
 const MECHANISM: &str = "PLAIN";
@@ -31,11 +32,12 @@ pub(crate) async fn authenticate(
     output: &mut (impl AsyncWrite + Unpin),
     key: &ClusterKey,
     deputy: &Deputy<Session>,
-    contests: &mut Contests,
+    (contests, software): &mut (Contests, Software),
 ) -> Result<(CredentialId, Arc<Session>)> {
     let (mut label, mut frame) = read(input).await?;
     while label.key == ApiVersionsRequest::KEY {
         contests.on_api_versions(label.version);
+        software.on_api_versions(label.version, &frame);
         send(output, requests::versions(label)?).await?;
         (label, frame) = read(input).await?;
     }

@@ -15,7 +15,9 @@ use crate::departures::Departures;
 use crate::error::{Error, Result};
 use crate::gaps::Gaps;
 use crate::lock;
+use crate::probes::Probes;
 use crate::readers::{ReaderRooms, ReaderSupply};
+use crate::redials::Resets;
 use crate::room::Rooms;
 use crate::topic::{Topic, check_name};
 
@@ -28,6 +30,8 @@ pub(crate) struct Session {
     pub gaps: Gaps,
     pub claims: Claims,
     pub departures: Departures,
+    pub probes: Arc<Probes>,
+    pub resets: Resets,
     pub readers: ReaderSupply,
     pub rooms: Rooms,
     /// The topics for which the log has a warning about partitioners.
@@ -37,7 +41,7 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(client: Client, rooms: Rooms, readers: Arc<ReaderRooms>) -> Self {
+    pub fn new(client: Client, rooms: Rooms, readers: Arc<ReaderRooms>, probes: Arc<Probes>) -> Self {
         let (warned, topics) = Default::default();
         Self {
             admin: client.admin(),
@@ -45,6 +49,8 @@ impl Session {
             gaps: Gaps::default(),
             claims: Claims::default(),
             departures: Departures::default(),
+            probes,
+            resets: Resets::default(),
             readers: ReaderSupply::new(client, readers),
             rooms,
             warned,

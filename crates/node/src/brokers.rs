@@ -12,7 +12,13 @@ pub(crate) fn list(map: &Map, cx: &Context) -> Option<Brokers> {
         let is_up = health.is_reachable(member.id);
         let is_usable =
             is_up && !draining && !health.is_slow(member.id) && !health.is_in_a_lost_zone(member.id);
-        Some(Broker { address: kafka.clone()?, zone: zone.clone(), is_usable, is_up })
+        Some(Broker {
+            address: kafka.clone()?,
+            node: member.address.clone(),
+            zone: zone.clone(),
+            is_usable,
+            is_up,
+        })
     };
     let all: Vec<_> = map.nodes().filter(|node| !node.superseded).filter_map(broker).collect();
     let own = map.node(cx.me).and_then(|node| node.kafka.clone());

@@ -18,6 +18,8 @@ pub struct Brokers {
 pub struct Broker {
     /// Where they can dial it.
     pub address: Address,
+    /// Where other nodes can.
+    pub node: Address,
     /// Its zone, which is empty if it was given none.
     pub zone: String,
     /// Whether they should be sent there.

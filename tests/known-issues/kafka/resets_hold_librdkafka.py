@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""One node's Kafka connections are reset every half second for 20 s. librdkafka's pause before it dials grows to 10 s.
+"""One node's Kafka connections are reset every half second for 20 s. librdkafka's pause before it dials would grow to 10 s.
 
-An idempotent producer is led elsewhere meanwhile. This one has no id. With `restarts`, the nodes are killed in turn instead, and
-each is back a second later. The client pauses just the same, after it has been told that the node leads again.
+This producer has no id. With `restarts`, the nodes are killed in turn instead, and each is back a second later.
+With `alone` it writes only to slots of that node, so it has no other to ask. With `idempotent` it has an id. All are fixed.
 
 Right (P4): no write waits over 5 s, on the client's defaults. The seconds before the fault are the control.
 Needs confluent-kafka, and the right to run `ss --kill`.
@@ -35,11 +35,11 @@ def restarts(cluster):
         cluster.wait_healthy()
 
 
-def worst_wait(producer, trouble):
+def worst_wait(producer, slots, trouble):
     waits, thread = [], threading.Thread(target=trouble)
     thread.start()
     while thread.is_alive():
-        for slot in range(12):
+        for slot in slots:
             note = lambda error, _, at=time.time(): waits.append(1e9 if error else time.time() - at)
             producer.produce("readings", "x", partition=slot, on_delivery=note)
         time.sleep(0.05)
@@ -51,9 +51,12 @@ def worst_wait(producer, trouble):
 def main():
     with Cluster() as cluster:
         cluster.create("readings", 12, "--partitions", 3)
-        producer = Producer({"bootstrap.servers": cluster.bootstrap, "log_level": 0})
-        need(worst_wait(producer, lambda: time.sleep(3)) < 5, "the control was slow")
-        worst = worst_wait(producer, lambda: (restarts if "restarts" in sys.argv else resets)(cluster))
+        producer = Producer({"bootstrap.servers": cluster.bootstrap, "log_level": 0, "enable.idempotence": "idempotent" in sys.argv})
+        found = producer.list_topics("readings", 30)
+        is_first = lambda it: f"{found.brokers[it.leader].host}:{found.brokers[it.leader].port}" == cluster.nodes[0]["kafka"]
+        slots = [slot for slot, it in found.topics["readings"].partitions.items() if "alone" not in sys.argv or is_first(it)]
+        need(worst_wait(producer, slots, lambda: time.sleep(3)) < 5, "the control was slow")
+        worst = worst_wait(producer, slots, lambda: (restarts if "restarts" in sys.argv else resets)(cluster))
     return worst > 5, f"a write waited {worst:.1f} s; {load()}"
 
 

@@ -2,8 +2,8 @@
 
 Three nodes whose disks write 1 MB/s are flooded by native producers and by a Kafka producer. Another, on librdkafka's
 defaults and so without an id, sends a few bytes 20 times a second. A leader takes all of a node's Kafka producers for one caller.
-The flood lasts 20 s, which a request now outwaits. With `long` it lasts 60 s, which is longer than its client lets it.
-Right: no node fails, so the light producer's records are in the log once and in order.
+The flood lasts 20 s, which a request now outwaits. With `long` it lasts 60 s, so requests time out and are sent again.
+Right: no node fails, so the light producer's records are in the log once and in order. That is fixed. With `waits`, none may wait over 5 s.
 """
 from confluent_kafka import Producer
 from stalls_lib import *
@@ -46,7 +46,8 @@ def body():
         firsts = list(dict.fromkeys(stored))
         doubled += len(stored) - len(firsts)
         disordered += sum(one > other for one, other in zip(firsts, firsts[1:]))
-    return doubled + disordered > 0, f"{doubled} doubled and {disordered} out of order, after waits of up to {max(waits):.0f} s ({load()})"
+    is_late = "waits" in sys.argv and max(waits) > 5
+    return doubled + disordered > 0 or is_late, f"{doubled} doubled and {disordered} out of order, after waits of up to {max(waits):.0f} s ({load()})"
 
 
 main(body)

@@ -19,8 +19,8 @@ use uuid::Uuid;
 use crate::brokers::{Broker, Cluster};
 use crate::context::Context;
 use crate::departures::still_listed;
-use crate::lock;
 use crate::topic::Topic;
+use crate::{lock, redials};
 
 /// What a slot takes in the answer, before and after that is encoded.
 const SLOT_BYTES: usize = 200;
@@ -54,6 +54,7 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
     };
     let slots: usize = found.iter().flatten().map(|topic| topic.slots.count() as usize).sum();
     cx.reserve(&cx.session.rooms.answers, slots * SLOT_BYTES).await;
+    let left_out = redials::left_out(cx, &cluster).await;
     let topics =
         found.into_iter().map(|it| it.map_or_else(|refusal| refusal, |topic| describe(&cluster, &topic)));
     let broker = |Broker { id, host, port, rack }| {
@@ -63,7 +64,15 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
         .with_topics(topics.collect())
         .with_cluster_id(Some(cluster.id.to_string().into()))
         .with_controller_id(cluster.entry_node().id)
-        .with_brokers(cluster.brokers.into_iter().chain(idle).map(broker).collect())
+        .with_brokers(
+            cluster
+                .brokers
+                .into_iter()
+                .chain(idle)
+                .filter(|it| !left_out.contains(&it.id))
+                .map(broker)
+                .collect(),
+        )
 }
 
 pub(super) async fn describe_cluster(cx: &Context, _: DescribeClusterRequest) -> DescribeClusterResponse {

@@ -22,6 +22,7 @@ use crate::wire::Label;
 use crate::{groups, lock};
 
 const PRODUCE: i16 = ApiKey::Produce as i16;
+const METADATA: i16 = ApiKey::Metadata as i16;
 const OFFSET_COMMIT: i16 = ApiKey::OffsetCommit as i16;
 const LEAVE_GROUP: i16 = ApiKey::LeaveGroup as i16;
 const API_VERSIONS: i16 = ApiKey::ApiVersions as i16;
@@ -88,7 +89,20 @@ pub(crate) async fn begin(arrival: Arrival) -> Result<Pending> {
         PRODUCE if is_listed => produce::begin(arrival).await,
         API_VERSIONS => {
             lock(&arrival.connection.contests).on_api_versions(label.version);
+            lock(&arrival.connection.software).on_api_versions(label.version, &arrival.frame);
             Ok(Box::pin(async move { Ok(Answer { frame: versions(label)?, context: None }) }))
+        }
+        METADATA => {
+            let connection = arrival.connection.clone();
+            let pending = Box::pin(in_turn(arrival)).await?;
+            let Some(turn) = connection.redial.on_question(label.version) else { return Ok(pending) };
+            Ok(Box::pin(async move {
+                connection.redial.set_deciding(true);
+                let answer = pending.await;
+                connection.redial.set_deciding(false);
+                drop(turn);
+                answer
+            }))
         }
         OFFSET_COMMIT if is_listed => Box::pin(groups::commits::begin(arrival)).await,
         // Connect hangs up without waiting for the answer, and its tasks would stand still for a session timeout.

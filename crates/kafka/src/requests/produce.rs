@@ -3,27 +3,31 @@
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
+use futures_util::FutureExt;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{
     InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse, ProducerId, TopicName,
 };
-use tidelog_client::{AppendError, Appending, SlotBatch};
+use tidelog_client::{AppendError, Appending, Sequence, SlotBatch};
 use tidelog_protocol::timing::{REQUEST_TIMEOUT, RETRY};
 use tidelog_protocol::wire::Refusal;
-use tidelog_protocol::{MAX_KEY_BYTES, Stream};
+use tidelog_protocol::{MAX_KEY_BYTES, Record, Stream};
+use tokio::time::timeout_at;
 
 use crate::arrival::{Answer, Arrival, Pending};
 use crate::contests::Print;
 use crate::context::Context;
-use crate::departures::should_refuse_batch;
+use crate::departures::{should_put_off_refusal, should_refuse_batch};
 use crate::error::{Error, Result};
+use crate::keeping::{Kept, Slot};
 use crate::records::Batch;
+use crate::retries;
 use crate::session::Session;
 use crate::topic::Topic;
-use crate::{PATIENCE, TooLate, lock, moves};
+use crate::{PATIENCE, TooLate, lock, moves, redials};
 
 /// After one that takes this long to copy, other connections have their turn.
 const LONG_BATCH: Duration = Duration::from_micros(200);
@@ -31,13 +35,21 @@ const LONG_BATCH: Duration = Duration::from_micros(200);
 const PATIENCE_FOR_ORDER: Duration = Duration::from_secs(4);
 /// Whatever timeout a request names, some clients hang up after this long.
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// A request that waits keeps this much of its `client.id`, which is more than any real one has.
+const LONGEST_KEPT_ID: usize = 256;
 /// An answer must be there before its client stops waiting.
 const TIME_TO_ANSWER: Duration = Duration::from_secs(2);
 
 /// Queues the request's batches, so that they are stored before those of the connection's next request.
 pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
-    let label = arrival.label;
+    let (label, arrived_at) = (arrival.label, Instant::now());
     let (mut cx, request) = arrival.decode::<ProduceRequest>().await?;
+    if !cx.connection.redial.admits_write(request.acks).await {
+        return Ok(Box::pin(async {
+            tokio::time::sleep(REQUEST_TIMEOUT).await;
+            bail!("it has gone on writing to a broker that is not listed")
+        }));
+    }
     moves::let_earlier_batches_land(&cx, &request).await;
     cx.write = match (cx.connection.begin_write)() {
         Err(TooLate::Stopping) if moves::needs_hang_up(&request) => {
@@ -46,7 +58,8 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         write => write.ok(),
     };
     let is_listening = lock(&cx.connection.contests).on_request();
-    let sender = Sender { is_listening, overtime: overtime(request.timeout_ms) };
+    let will_retry_unchanged = request.acks != 0 && lock(&cx.connection.software).retries_unchanged();
+    let sender = Sender { is_listening, will_retry_unchanged, overtime: overtime(request.timeout_ms) };
     let mut topics = Vec::with_capacity(request.topic_data.len());
     for data in request.topic_data {
         let topic = match (&request.transactional_id, request.acks) {
@@ -61,12 +74,8 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
                 Ok(topic) => wait_for_room(&cx.session, topic, &slot).await,
                 Err(_) => true,
             };
-            let stuck = Err(ResponseError::NotEnoughReplicas.into());
             let began = Instant::now();
-            slots.push((
-                slot.index,
-                queue(&cx, (&data.name, if has_room { &topic } else { &stuck }), &slot, sender).await,
-            ));
+            slots.push((slot.index, queue(&cx, (&data.name, &topic), (&slot, has_room), sender).await));
             // A request may hold thousands of batches that each take milliseconds to decompress.
             if began.elapsed() > LONG_BATCH {
                 tokio::task::yield_now().await;
@@ -74,10 +83,12 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         }
         topics.push((TopicName(data.name.to_string().into()), slots));
     }
+    lock(&cx.connection.keeper).on_begun(arrived_at.elapsed());
     // The writer has the records now, and nothing else may point into the frame. So a wait for a partition that is
     // down keeps no other request out.
     if topics.iter().all(|(name, _)| Stream::check_name(name).is_ok()) {
-        (cx.client_id, cx.frame) = Default::default();
+        let client_id = cx.client_id.get(..cx.client_id.len().min(LONGEST_KEPT_ID)).unwrap_or_default();
+        (cx.client_id, cx.frame) = (client_id.to_string().into(), Default::default());
     }
 
     Ok(Box::pin(async move {
@@ -85,9 +96,17 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         for (name, slots) in topics {
             let mut topic = TopicProduceResponse::default().with_name(name);
             for (index, queued) in slots {
-                topic.partition_responses.push(describe(index, verdicts.wait_for(queued, &cx.session).await));
+                topic.partition_responses.push(describe(index, verdicts.wait_for(queued, &cx).await));
             }
             response.responses.push(topic);
+        }
+        let slots = response.responses.iter_mut().flat_map(|topic| &mut topic.partition_responses);
+        let refused: Vec<_> = slots.filter(|it| is_refusal_for_good(it.error_code)).collect();
+        if !refused.is_empty() && Box::pin(should_put_off_refusal(&cx, arrived_at)).await {
+            refused
+                .into_iter()
+                .for_each(|it| *it = describe(it.index, Err(ResponseError::NotLeaderOrFollower.into())));
+            verdicts.doubted.clear();
         }
         verdicts.report(&cx);
         if request.acks != 0 {
@@ -100,10 +119,16 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     }))
 }
 
+fn is_refusal_for_good(code: i16) -> bool {
+    ResponseError::try_from_code(code)
+        .is_some_and(|it| !it.is_retriable() && it != ResponseError::DuplicateSequenceNumber)
+}
+
 /// What a request shows of its producer.
 #[derive(Clone, Copy)]
 struct Sender {
     is_listening: bool,
+    will_retry_unchanged: bool,
     overtime: Duration,
 }
 
@@ -133,15 +158,19 @@ async fn wait_for_room(session: &Session, topic: &Topic, data: &PartitionProduce
 async fn queue(
     cx: &Context,
     (name, topic): (&str, &Result<Topic>),
-    data: &PartitionProduceData,
+    (data, has_room): (&PartitionProduceData, bool),
     sender: Sender,
 ) -> Result<Queued> {
     let (slot, theirs) = (data.index as u32, Batch::decode(data.records.as_deref().unwrap_or_default()));
     let (session, sequence) = (&cx.session, theirs.as_ref().ok().and_then(|it| it.sequence));
+    let is_kept = sender.will_retry_unchanged && theirs.is_ok() && sequence.is_none();
+    redials::on_write(cx);
     let queued = match topic {
+        Ok(_) if !has_room && !is_kept => Err(ResponseError::NotEnoughReplicas.into()),
         Ok(topic) if should_refuse_batch(cx, (topic.stream.id, slot), sequence) => {
             Err(ResponseError::NotLeaderOrFollower.into())
         }
+        Ok(topic) if is_kept => append_and_keep(cx, (topic, slot), (&theirs, has_room), sender).await,
         Ok(topic) => append(cx, (topic, slot), &theirs, sender).await,
         Err(error) => Err(error.clone()),
     };
@@ -155,7 +184,7 @@ async fn append(
     Context { session, connection, version, .. }: &Context,
     (topic, slot): (&Topic, u32),
     theirs: &std::result::Result<Batch<'_>, ResponseError>,
-    Sender { is_listening, overtime }: Sender,
+    Sender { is_listening, overtime, .. }: Sender,
 ) -> Result<Queued> {
     let mut ours = SlotBatch::new(topic.slots, slot).ok_or(ResponseError::UnknownTopicOrPartition)?;
     let theirs = theirs.as_ref().map_err(|error| *error)?;
@@ -164,10 +193,7 @@ async fn append(
     let mut print = producer.filter(|_| may_be_kafkajs).map(|it| Print::new(topic.stream.id, slot, it));
     let copied = theirs.for_each(|record| {
         print.iter_mut().for_each(|it| it.add(&record));
-        // Told that a small batch is too large, Java's producer would split it and send it again for ever.
-        let is_key = record.key.len() > MAX_KEY_BYTES;
-        let kind = if is_key { ResponseError::InvalidRecord } else { ResponseError::MessageTooLarge };
-        ours.push(record).map_err(|limits| Error::new(kind, limits))
+        copy(record, &mut ours)
     });
     let on_refused = || producer.into_iter().for_each(|it| session.gaps.on_refused(it));
     copied.inspect_err(|_| on_refused())?;
@@ -182,10 +208,66 @@ async fn append(
     if let Some(print) = print {
         ours.caution = lock(&connection.contests).caution(&print, is_listening);
     }
-    ours.caution.doubts_new_epochs = producer.is_some();
+    let slot_id = (topic.stream.id, slot);
+    ours.caution.doubts_new_epochs =
+        theirs.sequence.is_some_and(|it| lock(&connection.doubts).may_be_retry(slot_id, it));
     ours.overtime = if producer.is_none() { overtime } else { Duration::ZERO };
     let appending = session.writer.append(&topic.stream, ours, theirs.sequence, PATIENCE);
-    Ok(Queued { appending, topic: topic.clone(), producer, print })
+    let wait = match theirs.sequence {
+        Some(sequence) => Wait::Numbered(appending, slot_id, sequence),
+        None => Wait::Unnumbered(appending, Instant::now()),
+    };
+    Ok(Queued { wait, topic: topic.clone(), producer, print })
+}
+
+/// For a batch without a producer id, whose retry can be known.
+async fn append_and_keep(
+    cx @ Context { session, connection, .. }: &Context,
+    (topic, slot): (&Topic, u32),
+    (theirs, has_room): (&std::result::Result<Batch<'_>, ResponseError>, bool),
+    Sender { overtime, .. }: Sender,
+) -> Result<Queued> {
+    let mut ours = SlotBatch::new(topic.slots, slot).ok_or(ResponseError::UnknownTopicOrPartition)?;
+    let (theirs, slot_id) = (theirs.as_ref().map_err(|error| *error)?, (topic.stream.id, slot));
+    let (mut kept, is_its_turn) = {
+        let mut keeper = lock(&connection.keeper);
+        let mut kept = keeper.begin(slot_id);
+        theirs.for_each(|it| if keeper.is_new(&mut kept, &it) { copy(it, &mut ours) } else { Ok(()) })?;
+        let is_its_turn = keeper.is_turn_of(&kept);
+        (kept, is_its_turn)
+    };
+    let admitted = if !(kept.new.is_empty() || has_room && is_its_turn) {
+        Err(ResponseError::NotEnoughReplicas.into())
+    } else if !kept.new.is_empty() && redials::should_prompt(cx) {
+        Err(ResponseError::NotLeaderOrFollower.into())
+    } else if ours.strays().is_empty() {
+        Ok(())
+    } else {
+        session.on_misplaced_keys(topic);
+        Box::pin(session.claims.make(&session.writer, topic, slot, &mut ours)).await
+    };
+    let mut keeper = lock(&connection.keeper);
+    if admitted.is_ok() && !kept.new.is_empty() {
+        (ours.keeper, ours.overtime) = (Some(keeper.id), overtime);
+        kept.fate = Some(session.writer.append(&topic.stream, ours, None, PATIENCE).shared());
+        keeper.on_queued(&kept);
+    }
+    keeper.keep(slot_id, overtime);
+    let wait = match admitted {
+        Ok(()) => Wait::Kept(kept, Instant::now(), overtime),
+        Err(error) if error.kind.is_retriable() => {
+            Wait::Refused(error, slot_id, keeper.on_refused(kept, &session.rooms.retries))
+        }
+        Err(error) => return Err(error),
+    };
+    Ok(Queued { wait, topic: topic.clone(), producer: None, print: None })
+}
+
+fn copy(record: Record<'_>, ours: &mut SlotBatch) -> Result<()> {
+    // Told that a small batch is too large, Java's producer would split it and send it again for ever.
+    let is_key = record.key.len() > MAX_KEY_BYTES;
+    let kind = if is_key { ResponseError::InvalidRecord } else { ResponseError::MessageTooLarge };
+    ours.push(record).map_err(|limits| Error::new(kind, limits))
 }
 
 fn describe(index: i32, outcome: Result<u64>) -> PartitionProduceResponse {
@@ -198,8 +280,17 @@ fn describe(index: i32, outcome: Result<u64>) -> PartitionProduceResponse {
     }
 }
 
+enum Wait {
+    Numbered(Appending, Slot, Sequence),
+    /// Since when. It may have been joined to a batch that is kept, and its client would not wait for that.
+    Unnumbered(Appending, Instant),
+    /// Since when, and its overtime.
+    Kept(Kept, Instant, Duration),
+    Refused(Error, Slot, Option<retries::Refusal>),
+}
+
 struct Queued {
-    appending: Appending,
+    wait: Wait,
     topic: Topic,
     producer: Option<u64>,
     /// If it may be from KafkaJS.
@@ -210,15 +301,44 @@ struct Queued {
 #[derive(Default)]
 struct Verdicts {
     prints: Vec<Print>,
+    /// Those that may be stored under an earlier epoch.
+    doubted: Vec<(Slot, Sequence)>,
     contested: usize,
     failed: usize,
 }
 
 impl Verdicts {
-    async fn wait_for(&mut self, queued: Result<Queued>, session: &Session) -> Result<u64> {
-        let Queued { appending, topic, producer, print } = queued.inspect_err(|_| self.failed += 1)?;
+    async fn wait_for(&mut self, queued: Result<Queued>, cx: &Context) -> Result<u64> {
+        let (session, keeper) = (&cx.session, &cx.connection.keeper);
+        let Queued { wait, topic, producer, print } = queued.inspect_err(|_| self.failed += 1)?;
         self.prints.extend(print);
-        appending.await.map_err(|error| {
+        let outcome = match wait {
+            Wait::Numbered(appending, slot, sequence) => {
+                let outcome = appending.await;
+                match outcome {
+                    Err(AppendError::MayBeStored) => self.doubted.push((slot, sequence)),
+                    Ok(_) | Err(AppendError::AlreadyStored | AppendError::TimedOut) => {
+                        lock(&cx.connection.doubts).on_stored(slot, sequence.producer);
+                    }
+                    Err(_) => {}
+                }
+                outcome
+            }
+            Wait::Unnumbered(appending, since) => {
+                let until = since + LONGEST_TIMEOUT - TIME_TO_ANSWER / 2;
+                timeout_at(until.into(), appending).await.unwrap_or(Err(AppendError::TimedOut))
+            }
+            Wait::Kept(kept, since, overtime) => {
+                let outcome = kept.outcome(&session.writer, since, overtime).await;
+                outcome.inspect_err(|_| lock(keeper).on_failed(kept, &session.rooms.retries))
+            }
+            Wait::Refused(error, slot, refusal) => {
+                refusal.into_iter().for_each(|it| lock(keeper).on_told(slot, it));
+                self.failed += 1;
+                return Err(error);
+            }
+        };
+        outcome.map_err(|error| {
             self.failed += 1;
             match (&error, producer) {
                 (AppendError::Gap, Some(producer)) => {
@@ -237,6 +357,7 @@ impl Verdicts {
     }
 
     fn report(self, cx: &Context) {
+        self.doubted.into_iter().for_each(|(slot, it)| lock(&cx.connection.doubts).on_refused(slot, it));
         if self.failed > 0 && self.failed == self.contested {
             lock(&cx.connection.contests).on_contested(self.prints);
         }

@@ -29,8 +29,6 @@ pub(crate) struct Stamper {
     first_second: Option<u32>,
     /// For each row whose displaced batches it has dated, the date that it takes that second to be.
     origins: FastMap<RowKey, u32>,
-    /// For each row that a batch may be a repeat in, the last epoch in which it has said so, and how many came before.
-    refusals: FastMap<RowKey, (u16, u16)>,
 }
 
 /// How things stand for one entry.
@@ -116,10 +114,7 @@ impl Stamper {
         let elapsed = drafting.second - *self.first_second.get_or_insert(drafting.second);
         let (draft, second) = (drafting.number, origin.saturating_add(elapsed));
         let (sent_before_as, caution) = (batch.sent_before_as(), batch.caution());
-        let refusals = self.refusals.get(&row_key);
-        let doubted_epochs = refusals.map_or(0, |(last, before)| before + u16::from(*last < sequence.epoch));
         let claim = Claim {
-            doubted_epochs,
             sequence,
             count,
             follows: batch.unsettled > 0,
@@ -149,11 +144,6 @@ impl Stamper {
             Err(AckStatus::Gap { .. }) if !claim.follows && known.as_ref().is_some_and(is_before_a_loss) => {
                 marks::reached("a producer jumped over its lost batches");
                 Decision::Append
-            }
-            Err(AckStatus::MayBeStored) if sent_before_as.is_none() => {
-                let last = refusals.map_or(sequence.epoch, |(last, _)| sequence.epoch.max(*last));
-                self.refusals.insert(row_key, (last, doubted_epochs));
-                return Err(AckStatus::MayBeStored);
             }
             decision => decision?,
         };
@@ -203,7 +193,6 @@ impl Stamper {
             Some(_) => self.origins.insert(row.key(), origin),
             None => self.origins.remove(&row.key()),
         };
-        self.refusals.remove(&row_key);
         self.ahead.insert(row.key(), (row, draft));
         self.draft.batches.push(placed);
         self.checks.batches.push(check);

@@ -98,17 +98,17 @@ fn a_batch_without_an_id_outwaits_a_busy_leader() {
 }
 
 /// Its batches are in overtime, and those of a producer with an id are timing out beside them.
-fn add_patient_producer(s: &mut Stage) {
+fn add_patient_producer(s: &mut Stage, habits: Habits) {
     s.wait(secs(3));
-    let (pause, timeout, habits) = (ms(2), secs(1), Habits::Patient);
+    let (pause, timeout) = (ms(2), secs(1));
     let patient = Sending { id: None, pause, timeout, loss: 0.0, padding_bytes: 4000, habits };
     let id = s.issue_producer_id();
     s.add_slot_producer(patient);
     s.add_slot_producer(Sending { id, pause: ms(100), habits: Habits::Librdkafka, ..patient });
 }
 
-fn lose_leader_of_narrow_disks(s: &mut Stage, steps: &[u64], fault: &str) {
-    add_patient_producer(s);
+fn lose_leader_of_narrow_disks(s: &mut Stage, habits: Habits, steps: &[u64], fault: &str) {
+    add_patient_producer(s, habits);
     for bytes_per_ms in steps {
         s.nodes().for_each(|node| s.throttle_disk(node, *bytes_per_ms));
         s.wait(secs(3));
@@ -127,14 +127,15 @@ fn lose_leader_of_narrow_disks(s: &mut Stage, steps: &[u64], fault: &str) {
 fn a_batch_without_an_id_outwaits_the_loss_of_a_busy_leader() {
     for fault in ["killed", "frozen", "cut off"] {
         let scenario = at_full_size(3, 2).with_slots(4).variant(fault.into());
-        scenario.play(|s| lose_leader_of_narrow_disks(s, &[16_000, 8000, 4000, 4000], fault));
+        scenario
+            .play(|s| lose_leader_of_narrow_disks(s, Habits::Patient, &[16_000, 8000, 4000, 4000], fault));
     }
 }
 
-/// On disks that are this narrow the election takes over 6 s.
+/// On disks that are this narrow the election can take over 6 s, which would end any overtime.
 #[test]
-#[should_panic(expected = "no answer came in time")]
-fn known_issue_a_batch_without_an_id_times_out_in_a_slow_failover() {
+fn a_batch_without_an_id_that_is_kept_outwaits_a_slow_failover() {
     let scenario = at_full_size(3, 2).with_slots(4).variant("killed".into());
-    scenario.play(|s| lose_leader_of_narrow_disks(s, &[16_000, 8000, 4000, 2000, 1000], "killed"));
+    scenario
+        .play(|s| lose_leader_of_narrow_disks(s, Habits::Kept, &[16_000, 8000, 4000, 2000, 1000], "killed"));
 }

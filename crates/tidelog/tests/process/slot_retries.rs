@@ -35,11 +35,11 @@ async fn a_cautious_batch_is_neither_dropped_nor_doubled_by_a_guess() {
     assert_eq!(send(("parked", 2), 0, second_try(Times::Own)).await, Ok(1));
     assert_eq!(send(("parked", 2), 1, first_try).await, Err(AppendError::MayBeStored));
     assert_eq!(send(("parked", 4), 1, first_try).await, Ok(2));
-    // Epochs that the slot has not seen do not wear its doubt out, and a producer whose batches are all alike still gets through.
-    for epoch in (100..116).flat_map(|epoch| [epoch; 2]) {
+    // Refusals do not wear its doubt out, since they may be lost. Only a caller that knows them to be heard ends it.
+    for epoch in (50..116).flat_map(|epoch| [epoch; 2]) {
         assert_eq!(send(("parked", 4), epoch, first_try).await, Err(AppendError::MayBeStored));
     }
-    assert_eq!(send(("parked", 4), 116, first_try).await, Ok(3));
+    assert_eq!(send(("parked", 4), 116, Caution { doubts_new_epochs: false, ..first_try }).await, Ok(3));
     assert_eq!(send(("parked", 4), 117, first_try).await, Err(AppendError::MayBeStored));
 }
 

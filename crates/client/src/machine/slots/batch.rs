@@ -25,6 +25,8 @@ pub struct SlotBatch {
     /// How long it may outstay its timeout while its leader keeps answering, and so is only busy. Only a batch without a
     /// sequence has any, and it shares the longest with the others that wait for its slot.
     pub overtime: Duration,
+    /// Who may [keep](crate::SlotWriter::keep) it in its queue beyond all that. Only a batch without a sequence can be kept.
+    pub keeper: Option<u64>,
     pub(crate) encoded: Vec<u8>,
 }
 
@@ -83,6 +85,7 @@ impl SlotBatch {
     pub fn new(slots: Slots, slot: u32) -> Option<Self> {
         (slot < slots.count()).then(|| Self {
             overtime: Duration::ZERO,
+            keeper: None,
             slots,
             slot,
             count: 0,

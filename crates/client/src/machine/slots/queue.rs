@@ -47,6 +47,8 @@ pub(super) struct Pending<T> {
     /// The serial of its producer's previous batch, if that was unsettled when this came.
     previous: Option<u32>,
     deadline: Instant,
+    /// Its own [keeper](SlotBatch::keeper), and those of the batches that were joined to it.
+    keepers: Vec<u64>,
     sent_at: Instant,
 }
 
@@ -75,6 +77,8 @@ pub(super) struct Queue<T> {
     trouble: Option<(Instant, Instant)>,
     backoff: Backoff,
     overtime: Overtime,
+    /// Until when each keeper wants its batches.
+    kept: FastMap<u64, Instant>,
     /// It is on the writer's list of those with something to send.
     pub is_listed: bool,
 }
@@ -94,6 +98,10 @@ impl<T> Pending<T> {
     fn due_at(&self, Overtime { longest, since, until }: Overtime) -> Instant {
         let has_overtime = !self.sequence.is_issued() && since < self.deadline;
         if has_overtime { until.clamp(self.deadline, self.deadline + longest) } else { self.deadline }
+    }
+
+    fn kept_until(&self, kept: &FastMap<u64, Instant>) -> Instant {
+        self.keepers.iter().filter_map(|it| kept.get(it).copied()).max().unwrap_or_default()
     }
 
     fn bytes(&self) -> usize {
@@ -139,6 +147,7 @@ impl<T> Queue<T> {
             trouble,
             backoff,
             overtime: Overtime::default(),
+            kept: FastMap::default(),
             is_listed,
         }
     }
@@ -170,6 +179,7 @@ impl<T> Queue<T> {
             caution,
             previous,
             deadline,
+            keepers: batch.keeper.into_iter().filter(|_| given.is_none()).collect(),
             sent_at,
         };
         outcomes.held_bytes += batch.bytes();
@@ -191,6 +201,8 @@ impl<T> Queue<T> {
         {
             batch.joined.push((next.token, batch.count));
             batch.records.extend(next.records);
+            batch.keepers.extend(next.keepers);
+            batch.keepers.dedup();
             batch.has_unclaimed_keys |= next.has_unclaimed_keys;
             batch.claimed_in = batch.claimed_in.into_iter().chain(next.claimed_in).min();
             (batch.count, batch.deadline) = (batch.count + next.count, batch.deadline.min(next.deadline));
@@ -313,6 +325,18 @@ impl<T> Queue<T> {
         self.overtime.until = now + SILENCE;
     }
 
+    pub fn hears_from_leader(&self, now: Instant) -> bool {
+        now < self.overtime.until
+    }
+
+    /// None of this keeper's batches is given up before `until`. Returns whether that is sooner than it was.
+    pub fn keep(&mut self, keeper: u64, until: Option<Instant>) -> bool {
+        match until {
+            Some(until) => self.kept.insert(keeper, until).is_some_and(|before| until < before),
+            None => self.kept.remove(&keeper).is_some(),
+        }
+    }
+
     /// The probe has reached the leader, so the wait so far is no fault of the entry node's.
     pub fn on_pending(&mut self, now: Instant) {
         self.trouble = self.trouble.map(|(_, probe_at)| (now, probe_at));
@@ -355,18 +379,30 @@ impl<T> Queue<T> {
     /// producer's earlier ones, however late their deadlines are.
     pub fn expire(&mut self, now: Instant, outcomes: &mut Outcomes<T>) -> Instant {
         let overtime = self.overtime;
-        while let Some(batch) = self.unnumbered.pop_front_if(|batch| batch.due_at(overtime) <= now) {
-            outcomes.give(self.place, batch, Err(AppendError::TimedOut));
+        self.kept.retain(|_, until| *until > now);
+        let mut next = Instant::NEVER;
+        for batch in std::mem::take(&mut self.unnumbered) {
+            let due_at = batch.due_at(overtime).max(batch.kept_until(&self.kept));
+            if due_at <= now {
+                outcomes.give(self.place, batch, Err(AppendError::TimedOut));
+            } else {
+                next = next.min(due_at);
+                self.unnumbered.push_back(batch);
+            }
         }
+        // Those that it has numbered are settled in order, so if one is kept they all are.
+        let kept_until = self.pending.iter().flatten().map(|it| it.kept_until(&self.kept)).max();
+        let due_at = |batch: &Pending<T>| {
+            batch.due_at(overtime).max(kept_until.filter(|_| !batch.sequence.is_issued()).unwrap_or_default())
+        };
         let serials = (0..self.pending.len()).map(|place| self.serial_of(place));
         let overdue: Vec<_> =
-            serials.filter(|it| self.get(*it).is_some_and(|it| it.due_at(overtime) <= now)).collect();
+            serials.filter(|it| self.get(*it).is_some_and(|it| due_at(it) <= now)).collect();
         if !overdue.is_empty() && self.sent > 0 {
             self.doubt(now);
         }
         overdue.into_iter().for_each(|serial| _ = self.settle(serial, Err(AppendError::TimedOut), outcomes));
-        let left = self.pending.iter().flatten().chain(self.unnumbered.front());
-        left.map(|batch| batch.due_at(overtime)).min().unwrap_or(Instant::NEVER)
+        self.pending.iter().flatten().map(due_at).fold(next, Instant::min)
     }
 
     pub fn abandon(self, why: &AppendError, outcomes: &mut Outcomes<T>) {
@@ -468,6 +504,30 @@ mod tests {
         queue.on_leader_heard(at(7));
         queue.expire(at(8), &mut outcomes);
         assert_eq!(outcomes.answers, [("with", Err(AppendError::TimedOut))]);
+    }
+
+    #[test]
+    fn a_batch_is_not_given_up_while_its_keeper_wants_it() {
+        let at = |second| Instant(0) + Duration::from_secs(second);
+        for is_sent in [false, true] {
+            let mut queue = Queue::new(StreamId(1), Place::new("readings", 0), KeyHash(0), 7);
+            let mut outcomes = Outcomes { answers: VecDeque::new(), held_bytes: 0, holes: Holes::default() };
+            let mut kept = with_overtime(0);
+            kept.keeper = Some(1);
+            queue.push("kept", (kept, None), at(8), &mut outcomes);
+            if is_sent {
+                queue.next_to_send(at(0));
+            }
+            queue.push("another's", (with_overtime(0), None), at(8), &mut outcomes);
+            for second in 0..100 {
+                queue.keep(1, Some(at(second + 16)));
+                assert!(queue.expire(at(second), &mut outcomes) > at(second));
+            }
+            assert_eq!(outcomes.answers, [("another's", Err(AppendError::TimedOut))]);
+            assert!(queue.keep(1, None));
+            queue.expire(at(100), &mut outcomes);
+            assert_eq!(outcomes.answers.len(), 2);
+        }
     }
 
     #[test]

@@ -174,6 +174,28 @@ impl<T> SlotWriter<T> {
         self.enqueue(token, (stream, slots), (empty.naming_ends(ends), Some(nobodys)), deadline);
     }
 
+    /// None of this [keeper](SlotBatch::keeper)'s batches for the slot is given up before `until`, whatever its deadline.
+    pub fn keep(&mut self, keeper: u64, (topic, slot): (StreamId, u32), until: Instant) {
+        let id = self.topics.get(&topic).and_then(|topic| topic.queues.get(&slot));
+        if id.and_then(|id| self.queues.get_mut(id)).is_some_and(|it| it.keep(keeper, Some(until))) {
+            self.expire_at = self.expire_at.min(until);
+        }
+    }
+
+    /// This keeper's batches have their own deadlines again. It must be called for each that has kept any.
+    pub fn keep_no_more(&mut self, keeper: u64, now: Instant) {
+        self.queues.values_mut().for_each(|queue| _ = queue.keep(keeper, None));
+        if self.outcomes.held_bytes > 0 {
+            self.expire_at = self.expire_at.min(now);
+        }
+    }
+
+    /// Whether the slot's leader has lately answered, if only that it is busy.
+    pub fn hears_from_leader(&self, now: Instant, (topic, slot): (StreamId, u32)) -> bool {
+        let id = self.topics.get(&topic).and_then(|topic| topic.queues.get(&slot));
+        id.and_then(|id| self.queues.get(id)).is_some_and(|it| it.hears_from_leader(now))
+    }
+
     /// The caller has refused a batch itself, and must say so before it submits that producer's next.
     pub fn on_refused(&mut self, now: Instant, (topic, slot): (&str, u32), sequence: Sequence) {
         self.outcomes.holes.set_time(now);

@@ -11,9 +11,6 @@ use tidelog_protocol::wire::{AckStatus, Caution, REMEMBERED_BATCHES, Sequence, T
 pub(super) use self::stored::take;
 use super::checks::{Check, Checks, Contents, Displaced, Reuse};
 
-/// A producer whose batches are all alike gets through once they have been doubted in this many epochs.
-const EPOCHS_IN_DOUBT: u16 = 16;
-
 /// A slot, a producer id, and the owner of the row.
 pub(super) type RowKey = (u16, u64, u32);
 
@@ -73,8 +70,6 @@ pub(super) struct Claim {
     pub second: u32,
     pub sent_before_as: Option<(u16, u32)>,
     pub caution: Caution,
-    /// In how many epochs this leader has told its producer that a batch may be stored, since the row last changed.
-    pub doubted_epochs: u16,
 }
 
 impl Row {
@@ -235,9 +230,7 @@ impl Claim {
     /// Whether it is one of the row's batches under a later epoch, unless its producer has made the same again.
     fn may_be_from_before(self, row: &Row) -> bool {
         let mut stored = row.batches(self.second).chain(row.checks.displaced(self.second).copied());
-        // One that was sent before is no new batch of a producer that has been told.
         self.sequence.epoch > row.epoch
-            && (self.doubted_epochs < EPOCHS_IN_DOUBT || self.sent_before_as.is_some())
             && stored.any(|it| self.is_same_as(&it) && it.times == self.contents.times)
     }
 

@@ -14,7 +14,6 @@ fn claim(epoch: u16, first: u32, count: u32) -> Claim {
         second,
         sent_before_as,
         caution,
-        doubted_epochs: 0,
     }
 }
 
@@ -78,7 +77,6 @@ struct Slot {
     sent_before_as: Option<(u16, u32)>,
     time: u64,
     caution: Caution,
-    doubted_epochs: u16,
 }
 
 impl Slot {
@@ -89,9 +87,7 @@ impl Slot {
         letters.bytes().for_each(|it| {
             claim.contents.add(&Record { created_at, ..Record::new(KeyHash(0), b"van", &[it]) })
         });
-        let decision =
-            Claim { second, sent_before_as, caution, doubted_epochs: self.doubted_epochs, ..claim }
-                .judge(self.row.as_ref(), 7)?;
+        let decision = Claim { second, sent_before_as, caution, ..claim }.judge(self.row.as_ref(), 7)?;
         let (slot_offset, is_renumbered) = match decision {
             Decision::Append => (self.log.len() as u64, false),
             Decision::Renumber(slot_offset) => (slot_offset, true),
@@ -165,13 +161,14 @@ fn a_displaced_batch_is_forgotten_though_no_leader_lasts_for_two_minutes() {
 
 /// Its producer has changed nodes before each refusal reached it.
 #[test]
-#[should_panic(expected = "it is stored twice")]
-fn known_issue_a_batch_whose_refusals_were_all_lost_is_not_stored_again() {
+fn a_batch_whose_refusals_were_all_lost_is_not_stored_again() {
     let mut slot =
         Slot { caution: Caution { doubts_new_epochs: true, ..Caution::default() }, ..Slot::default() };
     assert_eq!(slot.send(0, "a"), APPEND);
-    (slot.epoch, slot.doubted_epochs) = (EPOCHS_IN_DOUBT + 1, EPOCHS_IN_DOUBT);
-    assert_ne!(slot.send(0, "a"), APPEND, "it is stored twice");
+    for epoch in 1..1000 {
+        slot.epoch = epoch;
+        assert_ne!(slot.send(0, "a"), APPEND, "it is stored twice");
+    }
 }
 
 #[test]
@@ -246,8 +243,9 @@ fn a_batch_that_may_be_stored_under_an_earlier_epoch_is_neither_stored_nor_calle
     assert_eq!(slot.send(0, "bc"), APPEND);
     slot.epoch += 1000;
     assert_eq!(slot.send(0, "bc"), Err(AckStatus::MayBeStored));
-    (slot.doubted_epochs, slot.sent_before_as) = (EPOCHS_IN_DOUBT, Some((999, 0)));
+    slot.sent_before_as = Some((999, 0));
     assert_eq!(slot.send(0, "bc"), Err(AckStatus::MayBeStored));
+    slot.caution.doubts_new_epochs = false;
     assert_eq!(slot.send(0, "bc"), APPEND);
 }
 

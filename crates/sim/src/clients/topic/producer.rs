@@ -25,6 +25,7 @@ const DELIVERY_TIMEOUT: Duration = secs(3);
 /// One without an id waits while it has this many batches in flight for a slot.
 const MAX_UNNUMBERED: usize = 20;
 const OVERTIME: Duration = secs(20);
+const KEEPER: u64 = 1;
 
 /// How a producer of the topic behaves.
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +57,8 @@ pub enum Habits {
     LibrdkafkaWithRefusals,
     /// It has no id, and gives a busy leader overtime. A timeout would have it double and reorder records, so none may come.
     Patient,
+    /// It has no id, and its gateway keeps its batches for as long as it tries. Here too no timeout may come.
+    Kept,
 }
 
 impl Habits {
@@ -143,6 +146,7 @@ impl SlotProducer {
                 if self.sending.habits == Habits::Patient {
                     batch.overtime = OVERTIME;
                 }
+                batch.keeper = (self.sending.habits == Habits::Kept).then_some(KEEPER);
                 open.send_at = Instant::NEVER;
                 self.writer.submit(
                     (slot, open.id),
@@ -192,7 +196,9 @@ impl SlotProducer {
             (Err(AppendError::AlreadyStored), None) if checker.lineage.is_force_allowed => {
                 checker.on_batch_saved(id, None).map(|()| true)?
             }
-            (Err(AppendError::TimedOut), sequence) if self.sending.habits != Habits::Patient => {
+            (Err(AppendError::TimedOut), sequence)
+                if !matches!(self.sending.habits, Habits::Patient | Habits::Kept) =>
+            {
                 sequence.is_none()
             }
             (Err(AppendError::NoRoom), sequence) if checker.topic.may_be_short_of_memory => {
@@ -300,6 +306,10 @@ impl Client for SlotProducer {
             self.make_batch(moment, checker);
         }
         self.send_due(now, checker);
+        if self.sending.habits == Habits::Kept {
+            let slots = 0..self.queues.len() as u32;
+            slots.for_each(|slot| self.writer.keep(KEEPER, (self.topic.id, slot), now + OVERTIME));
+        }
         let wake_at = self.writer.turn(moment.local, net);
         while let Some((batch, answer)) = self.writer.next_answer() {
             self.on_answer(now, batch, answer, checker)?;

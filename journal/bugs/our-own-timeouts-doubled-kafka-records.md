@@ -1,0 +1,27 @@
+# Our own timeouts and refusals doubled and reordered records without a producer id
+
+**How it showed.** With no node failing, or none that the producer used. [Overtime](a-batch-without-an-id-timed-out-at-a-busy-leader.md) had only put it off, to 28 s at a busy leader and 8 s with none.
+With a partition frozen for 20 s, librdkafka's 56th record came behind nearly two hundred later ones, and five were doubled.
+
+**Cause.** To answer with a timeout, we gave the batch up. If it was stored, the retry doubled it, and if not, later batches went ahead. A refusal for want of room let them ahead too.
+
+**Fix.** The answer and the batch now part ways. The batch [stays in its queue](../../crates/kafka/src/keeping.rs) while its connection goes on writing to that slot. One connection's records first arrive in the right order,
+so that order is kept. The node [remembers a checksum of each record](../../crates/kafka/src/retries.rs) that it has failed, time included. When one comes again it is not queued, and gets the first one's answer.
+That goes by records, since librdkafka cuts its retries into other batches. Behind a refused batch all are refused, until the refused records are back in their order.
+
+No record can be dropped by mistake. Each remembered one stands for one that comes, and it is queued or stored. If a new record is just like it, down to the millisecond, the retry is stored in the new one's place.
+
+**Rejected.** No timeout at all: answers go in order, so one stuck partition would hold all of the connection's other slots, until the client hung up and sent everything again.
+Hanging up ourselves doubles what is under way for those slots.
+
+**Tests.** `test_a_partition_that_is_stuck_doubles_and_reorders_nothing`, with the real client, in both forms failed before. `timeouts_and_refusals_double_and_reorder_nothing` plays random steps against a model of librdkafka.
+`a_batch_without_an_id_that_is_kept_outwaits_a_slow_failover` is the scenario that was expected to fail, and has a mutant. The flood of 60 s now had none doubled and none out of order.
+Java without idempotence was run by hand through the same freeze, with small records and large. It had five doubled each time before, and none after.
+
+**Cost.** A checksum of each such record. About 80 bytes for each that has failed, out of half the room for arriving requests. A retry whose records are stored apart is acknowledged without an offset.
+A batch that has timed out can be stored much later, if its producer goes on writing. A producer that makes no retries has its slot's batches refused for 4 s after one is.
+
+**What is left.**
+- Clients that do not name themselves as one of those two. KafkaJS and Sarama set new times, so to keep their batches would store every try: `test_any_producer_without_an_id_keeps_its_order_through_a_timeout` is expected to fail.
+- A retry on another connection, more records than fit in that room, or a pause of over 4 s before the retry of a refused batch.
+- A light producer still waits with the heavy ones, 21 s in the short flood. That is now only a wait. A second writer would part those with an id from those without, and not the light from the heavy, so it was not added.

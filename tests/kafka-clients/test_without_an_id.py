@@ -1,0 +1,125 @@
+"""librdkafka on its defaults, when it is the node that makes it retry or dial again."""
+
+import contextlib
+import logging
+import os
+import re
+import socket
+import struct
+import time
+
+import pytest
+from confluent_kafka import KafkaException, Producer
+from nodes import Nodes
+from programs import Site, wait_for
+from test_failover import is_open, paused
+
+
+@pytest.fixture
+def site(tmp_path_factory, tmp_path):
+    nodes = Nodes(tmp_path_factory.mktemp("nodes"))
+    nodes.node_flags = ["--memory", "256MiB"]
+    with nodes, Site(nodes, tmp_path) as site:
+        yield site
+
+
+class Writer(logging.Handler):
+    """It numbers each slot's records, and keeps its log."""
+
+    def __init__(self, settings, topic, slots):
+        super().__init__()
+        logger = logging.Logger("librdkafka")
+        logger.addHandler(self)
+        self.producer = Producer(settings | {"debug": "broker", "logger": logger})
+        self.topic, self.slots, self.count, self.lines, self.acks = topic, slots, 0, [], []
+
+    def emit(self, record):
+        self.lines.append(record.getMessage())
+
+    def write(self, seconds, padding=0):
+        until = time.monotonic() + seconds
+        while time.monotonic() < until:
+            for slot in self.slots:
+                value = f"{slot} {self.count}"
+                note = lambda error, it, value=value: self.acks.append((error, value, it.offset()))  # noqa: E731
+                self.producer.produce(self.topic, value + " " * padding, partition=slot, on_delivery=note)
+            self.count += 1
+            time.sleep(0.02)
+            self.producer.poll(0)
+
+    def leaders(self):
+        found = self.producer.list_topics(self.topic, 60)
+        leaders = [it.leader for _, it in sorted(found.topics[self.topic].partitions.items())]
+        return [f"{found.brokers[it].host}:{found.brokers[it].port}" for it in leaders]
+
+    def check(self, site):
+        assert self.producer.flush(120) == 0
+        lines = site.nodes.json("consume", self.topic, "--until-end")
+        stored = [it["value"].strip() for it in lines if "value" in it]
+        for slot in self.slots:
+            right = [f"{slot} {n}" for n in range(self.count)]
+            assert [it for it in stored if it.startswith(f"{slot} ")] == right
+        assert not any(error for error, _, _ in self.acks)
+        assert all(offset in (None, int(value.split()[1])) for _, value, offset in self.acks)
+
+    def handles(self, address):
+        """How many it has made for that broker. Each begins with the shortest pause before a dial."""
+        return sum(bool(re.search(f"{address}/\\d+: Added new broker", it)) for it in self.lines)
+
+
+@pytest.mark.parametrize("padding", [0, 100_000], ids=["timeouts", "refusals"])
+def test_a_partition_that_is_stuck_doubles_and_reorders_nothing(site, padding):
+    """With large records the node has no room for all that waits."""
+    topic = site.create("stuck", 3, "--replicas", 1)
+    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    holder = next(it for it in site.nodes.nodes if it["listen"] == partition["leader"])
+    others = ",".join(it["kafka"] for it in site.nodes.nodes if it is not holder)
+    writer = Writer({"bootstrap.servers": others}, topic, [])
+    writer.slots = [next(slot for slot, it in enumerate(writer.leaders()) if it != holder["kafka"])]
+    writer.write(1)
+    with paused(holder):
+        writer.write(8, padding)
+        writer.write(12)
+    writer.write(2)
+    writer.check(site)
+
+
+def test_its_pause_before_a_dial_does_not_outlast_a_node_that_has_ended(site):
+    writer = Writer(site.settings(), site.create("restarted", 3), range(3))
+    address = site.nodes.nodes[0]["kafka"]
+    writer.write(1)
+    assert writer.producer.flush(60) == 0 and writer.handles(address) == 1
+    site.nodes.kill(0)
+    wait_for(lambda: not is_open(address), lambda: "it is still running")
+    writer.write(3)
+    assert writer.producer.flush(60) == 0
+    site.nodes.up()
+    wait_for(lambda: address in writer.leaders(), lambda: "it leads nothing")
+    writer.write(1)
+    assert writer.handles(address) == 2
+
+
+def test_its_pause_before_a_dial_is_ended_after_a_reset_at_no_cost_to_its_records(site):
+    writer = Writer(site.settings(), site.create("reset", 3), range(3))
+    address = site.nodes.nodes[0]["kafka"]
+    writer.write(1)
+    assert writer.producer.flush(60) == 0
+    reset(address)
+    for _ in range(60):
+        writer.write(0.1)
+        with contextlib.suppress(KafkaException):
+            writer.producer.list_topics(writer.topic, 1)
+    writer.check(site)
+    assert writer.handles(address) == 2
+
+
+def reset(address):
+    """This process's connections to it."""
+    for descriptor in map(int, os.listdir("/dev/fd")):
+        with (
+            contextlib.suppress(OSError),
+            socket.fromfd(descriptor, socket.AF_INET, socket.SOCK_STREAM) as it,
+        ):
+            if it.getpeername() == ("127.0.0.1", int(address.split(":")[1])):
+                it.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                it.shutdown(socket.SHUT_RD)
