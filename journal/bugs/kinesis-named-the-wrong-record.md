@@ -67,6 +67,7 @@ A third reader found no fault in the 5 s limit, by reading only: a question that
 
 **A third reader** found no fault in those two fixes. On real nodes, a request that named the KPL had its shard's followers paused for nine lengths from 1 to 5.5 s. Each was answered within 0.1 s of the pause's end, and stored once.
 Up to 5 s its records had their own numbers, and at 5.5 s the word. That was boto3 under the KPL's name, and no shard fell silent after it had saved them.
+
 ### Why the word has no fix
 
 A later look changed no code. Take a record whose shard says that it is saved, and then answers no more, or has forgotten the receipt. The node has four kinds of answer.
