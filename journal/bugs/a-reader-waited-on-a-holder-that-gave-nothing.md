@@ -10,7 +10,9 @@ sends nothing for another second, the reader goes to another. That needs nothing
 
 **Test.** `a_reader_leaves_a_holder_that_answers_pings_and_has_nothing_of_the_tail`.
 
-**Cost.** An idle reader makes a call every 2 s for each partition, and at most two a second in all. Each has a leader confirmed.
+**Many tails.** At first a reader asked about two a second, so one of 100 idle partitions could take 50 s to find the one that was stuck. To ask about one tail for each holder would not do,
+since only a tail that has more shows the holder up. It now asks about a quarter of them every half second. After a round with answers missing it asks only twice as many as were answered, and works up again.
+Test: `a_reader_of_many_idle_tails_soon_leaves_such_a_holder`, which was expected to fail at 6 s and now allows 5.
 
-**What is left.** The tails are asked about in turn, so a reader of 100 idle partitions may take 50 s to find the one that is stuck.
-Test: `known_issue_a_reader_of_many_idle_tails_is_slow_to_leave_such_a_holder`.
+**Cost.** An idle reader makes a call every 2 s for each partition, and each has a leader confirmed. With 256 idle partitions that is 128 calls a second, where it was two. A partition with steady writes costs none.
+This was not measured with thousands of idle readers, and the slowing down has no test.

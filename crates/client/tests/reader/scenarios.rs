@@ -324,8 +324,7 @@ fn a_reader_leaves_a_holder_that_answers_pings_and_has_nothing_of_the_tail() {
 }
 
 #[test]
-#[should_panic(expected = "it has yet to ask about that tail")]
-fn known_issue_a_reader_of_many_idle_tails_is_slow_to_leave_such_a_holder() {
+fn a_reader_of_many_idle_tails_soon_leaves_such_a_holder() {
     let mut world = World::new(1, Lineage::new(1, 100, 100));
     let reader = world.read(ReaderOptions::default());
     world.run_ms(10_000);
@@ -333,7 +332,7 @@ fn known_issue_a_reader_of_many_idle_tails_is_slow_to_leave_such_a_holder() {
     world.cluster.ailing.insert(holder, Ailment::Stranded);
     for _ in 0..20 {
         world.cluster.lineage.write(1);
-        world.run_ms(6000);
+        world.run_ms(5000);
         assert!(world.has_read_all(reader, ALL), "it has yet to ask about that tail");
     }
 }
