@@ -15,6 +15,8 @@ The second never forgave a mended disk in an idle cluster, where a node may writ
 
 **Left.** It is noticed only while the disk is written to, and by `status` after up to 4 s. Disks that are all slow still count, or such a cluster could never be upgraded, so there the known issue on failovers stands.
 
-**A second reading found a flaw, which is open.** A write's time is judged without its size, and against another node's last write, however small or old. So in a flood of equal disks one is called slow, off and on:
+**A second reading found a flaw.** A write's time was judged without its size, and against another node's last write, however small or old. So in a flood of equal disks one was called slow, off and on:
 in 5 of 40 looks with three nodes at 6 MB/s, and in 20 of 40 with five at 3 MB/s. It errs towards no, and each of six such clusters was healthy again after its flood.
-`known_issue_one_of_several_equal_disks_is_called_slow_in_a_flood` shows it. No fix was tried. One would compare the time of a sync, and only with fresh timings.
+A node is now excused if, within 6 s, every replica of one of its partitions has reported a write of 100 ms, and one of them an overload.
+Tests: `none_of_several_equal_disks_is_called_slow_in_a_flood`, which was expected to fail and now has three clusters, and `one_slow_disk_among_quick_ones_is_still_named_in_a_flood`.
+The cost is that a slow disk counts while a flood overloads its fellows too, and for 6 s more, as disks that are all slow do.

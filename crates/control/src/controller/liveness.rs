@@ -10,7 +10,7 @@ use tidelog_protocol::{FastMap, Instant, LogId, NodeId};
 
 use super::clock::Clock;
 use super::quarantine::Quarantine;
-use super::soundness::SLOW_WRITE;
+use super::soundness::{LONG_WRITE, SLOW_WRITE};
 use crate::map::Entry;
 use crate::{Change, Edit, Map, Policy, Registration, Report};
 
@@ -58,6 +58,9 @@ pub(super) struct Heard {
     pub slow_since: Option<Instant>,
     /// When [`Report::sync_time`] last changed.
     pub timed_at: Instant,
+    /// When it last told of a long write, and of an overload.
+    pub long_write_at: Option<Instant>,
+    pub overloaded_at: Option<Instant>,
     up_since: Instant,
 }
 
@@ -102,9 +105,22 @@ impl Liveness {
             .then(|| same_boot.and_then(|last| last.slow_since).unwrap_or(now));
         let timed_at =
             same_boot.filter(|last| last.report.sync_time == report.sync_time).map_or(now, |it| it.timed_at);
+        let long_write_at =
+            (report.sync_time >= LONG_WRITE).then_some(now).or(same_boot.and_then(|last| last.long_write_at));
+        let overloaded_at =
+            report.overloaded.then_some(now).or(same_boot.and_then(|last| last.overloaded_at));
         self.heard.insert(
             report.member.id,
-            Heard { report, at: now, still_lagging, slow_since, timed_at, up_since },
+            Heard {
+                report,
+                at: now,
+                still_lagging,
+                slow_since,
+                timed_at,
+                long_write_at,
+                overloaded_at,
+                up_since,
+            },
         );
     }
 

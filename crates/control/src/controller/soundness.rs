@@ -15,6 +15,8 @@ const HAS_SLOW_DISK: &str = "has a disk that is too slow for a failover";
 
 /// A failover that needs a disk takes up to twenty of its writes, if its node's work is being moved away meanwhile.
 pub(super) const SLOW_WRITE: Duration = Duration::from_millis(200);
+/// In a flood, a node's pace keeps its writes a little longer than this.
+pub(super) const LONG_WRITE: Duration = Duration::from_millis(100);
 /// One long write is reason enough to put off a stop, but not to call the cluster unhealthy.
 const SLOW_FOR: Duration = Duration::from_secs(2);
 /// An idle node goes on reporting its last write, which says nothing of a disk that has been mended since.
@@ -62,6 +64,21 @@ impl<'a> Evidence<'_, 'a> {
         slow_since.is_some_and(|since| self.stop.is_some() || *timed_at - since >= SLOW_FOR)
             && now - *timed_at < TIMING_LIFE
             && others.any(|other| other.report.sync_time < report.sync_time / SLOW_FACTOR)
+            && !self.shares_a_flood(report.member.id)
+    }
+
+    /// Whether its writes are long because they are large: every replica of one of its partitions has lately made long ones,
+    /// and producers are being held back. Another node's last write may have been small, so that says nothing then.
+    fn shares_a_flood(&self, id: NodeId) -> bool {
+        let Survey { now, map, liveness, .. } = *self.survey;
+        let is_recent = |at: Option<Instant>| at.is_some_and(|at| now - at < TIMING_LIFE);
+        map.placed_on(id).any(|partition| {
+            let members = self.members(partition.into());
+            let heard = || members.iter().filter_map(|member| liveness.latest(now, map, *member));
+            heard().count() > 1
+                && heard().all(|it| is_recent(it.long_write_at))
+                && heard().any(|it| is_recent(it.overloaded_at))
+        })
     }
 
     /// What the other members say of `id`. A cut between two followers counts, since either may have to lead.
