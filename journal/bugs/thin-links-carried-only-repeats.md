@@ -45,19 +45,25 @@ We first allowed a full link 2.1 s. That was worse than 0.7 s, since a leader wi
 **Left.** With 5 MB/s offered to links of 4 Mbit/s, a light writer still waits over 5 s in some runs (two of sixty, with the change that was undone). Each frame of 256 kB takes half a second, and an election needs many in a row.
 Only frames that can be interleaved would cure that. `known_issue_a_flood_of_thin_links_can_hold_a_light_writer_for_over_five_seconds` shows it.
 
-If a second node's links begin to trickle later than a first's, the first still excuses it, and its large record takes as long as it needs to cross. A follower cannot tell that from links that are all thin,
-where deposing each leader in turn would save nothing at all. `known_issue_a_second_leader_whose_links_trickle_is_excused_by_the_first` shows it.
+If a second node's links began to trickle later than a first's, the first excused it, and its large record took as long as it needed to cross. Frames alone do not tell that from links that are all thin,
+where deposing each leader in turn would save nothing at all.
 
-## A second leader that trickles: three attempts
+## A second leader that trickles: three attempts, and a fourth
 
 | a peer that has not been slow before is excused | a second leader | a megabyte over links that are all 1 Mbit/s |
 |---|---|---|
-| by any other slow peer, as it is now | stays | 26 s at worst, in 180 runs |
+| by any other slow peer | stays | 26 s at worst, in 180 runs |
 | only by two others | is replaced on 60 seeds | over 40 s on some seeds, as each replica is deposed in turn |
 | by none | is replaced | the same, on more |
 | unless a large frame has since come quickly from another | stays, if a follower has seen no such frame, as at seed 12 | passes on 60 seeds |
 
-None was kept. A follower has to know how wide its other links are, and nothing tells it while they are idle. It could ask a third peer for a frame of padding, which is a new message.
+None was kept. A follower has to know how wide its other links are, and nothing tells it while they are idle.
+
+So it now [measures that](../../crates/node/src/health/gauge.rs). When a peer is excused, it times 64 kB of padding to a third, and the excuse lasts no more than 32 times that.
+Test: `a_second_leader_whose_links_trickle_is_not_excused_by_the_first`, which was expected to fail. It and the tests of links that are all thin passed on 20 seeds each. It was not tried on real processes.
+
+**Cost.** Two new messages, from cluster version 3 on. A node sends the padding at most once in 30 s, and on a link of 1 Mbit/s it takes half a second.
+A shaper that lets 64 kB through in a burst makes a thin link look wide. So a timing counts against one peer only, and a third leader that trickles can be excused until the next: `known_issue_a_third_leader_whose_links_trickle_is_excused_for_a_while`.
 
 ## Handing over on congested links
 

@@ -141,6 +141,10 @@ pub(crate) enum PeerMessage {
     GivenUp(Vec<NodeId>),
     /// About whether the store has some objects. Since [`Version::SAFEGUARDS`].
     Look(tidelog_tiering::Look),
+    /// The sender is timing its link, and wants an answer. Since [`Version::SAFEGUARDS`].
+    Padding(Bytes),
+    /// That answer.
+    PaddingArrived,
 }
 
 impl PeerMessage {

@@ -12,7 +12,7 @@ use tidelog_replica::Answer;
 use tidelog_storage::{Step, Store};
 
 use crate::admission::Budget;
-use crate::health::{Action, Detector, DiskTimer, Interest, Status};
+use crate::health::{Action, Detector, DiskTimer, Interest, PADDING_BYTES, Status};
 use crate::message::{Envelope, Fragment, Hello, PeerMessage};
 use crate::transport::{Event, Transfers, Transport};
 
@@ -79,6 +79,10 @@ impl Peers {
 
     pub fn on_frame_ended(&mut self, from: NodeId, bytes: usize) {
         self.detector.on_frame_ended(from, bytes);
+    }
+
+    pub fn on_padding_answered(&mut self, from: NodeId) {
+        self.detector.on_padding_answered(from);
     }
 
     /// Has all that waits for `node` sent at the end of this turn.
@@ -373,6 +377,10 @@ impl Peers {
                 Action::Discard => self.transport.discard(node),
                 Action::Disconnect => self.transport.disconnect(node, net),
                 Action::Forget => self.transport.forget(node, net),
+                Action::Pad if self.transport.version >= Version::SAFEGUARDS => {
+                    self.post(node, PeerMessage::Padding(vec![0; PADDING_BYTES].into()))
+                }
+                Action::Pad => {}
             }
         }
         self.follow_transport();

@@ -5,6 +5,7 @@
 //! other peer's has lately. Without that last condition, on links that are all thin each leader in turn would be deposed
 //! before its first large entry had crossed. Only a peer that may have led before it counts: one that was slow already when
 //! this frame began, and is not behind the same link to another zone. Or else two that trickle would excuse each other.
+//! Nor does an excuse stand if this node finds [its own links](super::gauge) wide.
 //!
 //! A link that is merely *full* brings one large frame after another, and its round trips are as long as two of them. Writes still
 //! get through in good time, and an election across it would not. So such a peer is given more time before it is late.
@@ -74,11 +75,18 @@ impl Arrival {
         self.longest.filter(|(_, at)| now - *at < IDLE_TIMEOUT).map(|(took, _)| took)
     }
 
-    /// `others` are the slownesses of the peers that could excuse it.
-    pub fn is_late(&self, now: Instant, others: impl Iterator<Item = (Instant, Duration)>) -> bool {
+    /// How long the slownesses of `others`, the peers that could excuse it, allow its frame to take.
+    pub fn excuse(&self, others: impl Iterator<Item = (Instant, Duration)>) -> Duration {
+        let Some((began, _)) = self.frame else { return Duration::ZERO };
+        others.filter(|(since, _)| *since <= began).map(|(_, took)| took * 2).max().unwrap_or_default()
+    }
+
+    pub fn is_late(&self, now: Instant, excuse: Duration) -> bool {
         let Some((began, latest)) = self.frame else { return false };
-        let earlier = others.filter(|(since, _)| *since <= began);
-        let limit = earlier.map(|(_, took)| took * 2).fold(self.patience(now), Duration::max);
-        latest - began >= limit && now - latest < DOWN_AFTER
+        latest - began >= excuse.max(self.patience(now)) && now - latest < DOWN_AFTER
+    }
+
+    pub fn is_in_mid_frame(&self) -> bool {
+        self.frame.is_some()
     }
 }

@@ -10,6 +10,7 @@ use tidelog_protocol::timing::{CONNECT_TIMEOUT, DOWN_AFTER, SUSPECT_AFTER};
 use tidelog_protocol::{FastMap, Instant, NodeId};
 
 use super::arrival::Arrival;
+use super::gauge::Gauge;
 use super::lag::{self, Lag};
 use super::latency::{self, Latency};
 use super::liveness::{Interest, Liveness};
@@ -43,6 +44,8 @@ pub(crate) enum Action {
     Disconnect,
     /// Nobody needs it.
     Forget,
+    /// Send it padding, to be timed.
+    Pad,
 }
 
 struct Peer {
@@ -65,6 +68,7 @@ pub(crate) struct Detector {
     /// The metadata group's, by the map.
     voters: Vec<NodeId>,
     zones: Zones,
+    gauge: Gauge,
     /// Those that this node found slow at its last report.
     accused: Vec<NodeId>,
     is_watching: bool,
@@ -201,6 +205,7 @@ impl Detector {
             voters,
             accused,
             zones: Zones::default(),
+            gauge: Gauge::default(),
             is_watching,
             is_lagging: false,
             woke_at: now,
@@ -337,7 +342,7 @@ impl Detector {
 
     /// Judges silences, round trips and disks.
     pub fn tick(&mut self, own_write_time: Duration) -> Vec<(NodeId, Action)> {
-        let (now, mut actions, mut lost) = (self.now, Vec::new(), Vec::new());
+        let (now, mut actions, mut lost, mut excused) = (self.now, Vec::new(), Vec::new(), None);
         let usual = latency::longest_usual(self.connected().map(|node| self.delays(node).0));
         let at_work = self.peers.values().filter(|peer| peer.liveness.is_watched(now));
         self.is_lagging = lag::is_accused_by_most(at_work.map(|peer| &peer.lag));
@@ -353,8 +358,12 @@ impl Detector {
                 .iter()
                 .filter(|(other, _)| !self.zones.share_a_way(*other, node))
                 .map(|(_, it)| *it);
+            let excuse = arrival.excuse(others).min(self.gauge.longest_excuse(now, node));
             let is_late = round_trip >= usual.max(arrival.patience(now) + latency.allowance())
-                || arrival.is_late(now, others);
+                || arrival.is_late(now, excuse);
+            if !is_late && arrival.is_late(now, Duration::ZERO) {
+                excused = Some(node);
+            }
             if lag.judge(now, is_lost || is_late) && !is_lost && !liveness.is_down {
                 self.changed.push(node);
             }
@@ -375,6 +384,7 @@ impl Detector {
             }
         }
         self.peers.retain(|_, peer| !peer.liveness.is_idle(now));
+        actions.extend(excused.and_then(|node| self.begin_gauge(node)).map(|node| (node, Action::Pad)));
         if !lost.is_empty() {
             actions.extend(self.check_for_isolation().into_iter().map(|node| (node, Action::Contact)));
         }
@@ -383,6 +393,21 @@ impl Detector {
             actions.push((node, Action::Discard));
         }
         actions
+    }
+
+    /// Chooses a peer to send padding to. It is in another zone if the `excused` one is, and its answer would wait for no frame.
+    fn begin_gauge(&mut self, excused: NodeId) -> Option<NodeId> {
+        let is_alike = |node: &NodeId| self.zones.is_near(*node) == self.zones.is_near(excused);
+        let free = self.connected().filter(|node| !self.peers[node].arrival.is_in_mid_frame());
+        let through = free.filter(is_alike).min_by_key(|node| (self.status(*node), *node));
+        let through = through.filter(|_| self.gauge.is_due(self.now))?;
+        self.gauge.on_sent(self.now, excused, through);
+        Some(through)
+    }
+
+    pub fn on_padding_answered(&mut self, node: NodeId) {
+        let distance = self.peers.get(&node).map_or(Duration::ZERO, |peer| peer.latency.allowance());
+        self.gauge.on_answer(self.now, node, distance);
     }
 
     /// A peer has fallen silent, and it may be this node that is cut off. Quiet links would hide that for long, and

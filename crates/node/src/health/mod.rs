@@ -6,6 +6,7 @@
 mod arrival;
 mod detector;
 mod disk;
+mod gauge;
 mod lag;
 mod latency;
 mod liveness;
@@ -17,3 +18,4 @@ pub(crate) use self::disk::DiskTimer;
 pub(crate) use self::liveness::Interest;
 pub(crate) use self::load::Load;
 pub use self::load::{LONG_TURN, ReadBudget};
+pub(crate) use gauge::PADDING_BYTES;

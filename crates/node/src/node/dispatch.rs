@@ -237,6 +237,8 @@ impl Node {
             PeerMessage::Witness(message) => self.on_witness_message(from, message),
             PeerMessage::GivenUp(nodes) => self.cx.suspicion.said_to_be_given_up.extend(nodes),
             PeerMessage::Look(look) => self.cx.tiering.on_look(from, look, self.map.map()),
+            PeerMessage::Padding(_) => self.cx.peers.post(from, PeerMessage::PaddingArrived),
+            PeerMessage::PaddingArrived => self.cx.peers.on_padding_answered(from),
             // The transport has expanded those that came in an envelope, and they mean nothing elsewhere.
             PeerMessage::DirectWrites(_) | PeerMessage::DirectAcks(_) => {}
         }

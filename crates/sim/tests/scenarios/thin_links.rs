@@ -151,11 +151,11 @@ fn known_issue_a_flood_of_thin_links_can_hold_a_light_writer_for_over_five_secon
 }
 
 /// Has the links from `thin` trickle, and gives a van for each partition that one of them leads and no other is in.
-fn vans_led_by(s: &mut Stage, thin: [usize; 2]) -> [Vec<Van>; 2] {
+fn vans_led_by<const N: usize>(s: &mut Stage, thin: [usize; N]) -> [Vec<Van>; N] {
     let rest: Vec<_> = s.nodes().filter(|node| !thin.contains(node)).collect();
     s.write_through(rest[0]);
     s.save_everywhere();
-    let mut vans = [Vec::new(), Vec::new()];
+    let mut vans = thin.map(|_| Vec::new());
     let open: Vec<_> =
         s.map().streams().flat_map(|it| s.map().open_partitions(it.id)).map(|it| it.id).collect();
     for partition in open {
@@ -176,7 +176,7 @@ fn save_large(s: &mut Stage, vans: &[Van]) {
     s.expect(Promise::Majority, are_saved, "a write waits for a leader whose links trickle");
 }
 
-fn widen(s: &mut Stage, thin: [usize; 2]) {
+fn widen<const N: usize>(s: &mut Stage, thin: [usize; N]) {
     s.calm();
     thin.into_iter().for_each(|node| s.break_connections(Host::Node(node), Closing::Reset));
 }
@@ -204,10 +204,23 @@ fn each_leader_in_a_zone_whose_link_trickles_is_replaced() {
 
 /// The first one's frame is still on its way, as it would be if every link were that thin.
 #[test]
-#[should_panic(expected = "a write waits for a leader whose links trickle")]
-fn known_issue_a_second_leader_whose_links_trickle_is_excused_by_the_first() {
+fn a_second_leader_whose_links_trickle_is_not_excused_by_the_first() {
     Scenario::of(5, 32).play(|s| {
         let thin = [s.members::<3>(METADATA)[0], s.outsider(METADATA)];
+        vans_led_by(s, thin).iter().for_each(|vans| {
+            save_large(s, vans);
+            s.wait(secs(1));
+        });
+        widen(s, thin);
+    });
+}
+
+/// Its followers have just timed their links against the second. It ends at the first seed that shows it.
+#[test]
+#[should_panic(expected = "a write waits for a leader whose links trickle")]
+fn known_issue_a_third_leader_whose_links_trickle_is_excused_for_a_while() {
+    Scenario::of(7, 64).on_seeds(50).play(|s| {
+        let thin = [4, 5, 6];
         vans_led_by(s, thin).iter().for_each(|vans| {
             save_large(s, vans);
             s.wait(secs(1));
