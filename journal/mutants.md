@@ -81,7 +81,7 @@ Two scenarios could not play 30 seeds in ten minutes, and now get four. **Seven 
 | `a_quiet_stream_does_not_wait_…` | 10 | Open, not traced. A write has no answer when the flood ends, over 5 s later |
 | `every_node_of_a_large_zone_knows_…` | 2126130946 | Open, not traced. One node of 40 does not send clients away 5 s after the cut |
 
-Each of the five that are open has a `known_issue_*` test that begins at its seed, and prints whether it showed. It may pass, since any change of timing moves them to other seeds. `TAKES=30` shows them, and `scripts/mutants` goes on reporting them, so their mutants were not tried.
+The five that were open [have since been traced](bugs/five-seeds-that-waited.md). Their mutants were not tried in this run.
 
 ## Assertions
 

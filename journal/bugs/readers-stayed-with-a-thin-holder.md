@@ -23,7 +23,7 @@ It failed once with the fix, on four cores that it shared with another scenario 
 
 **Still open.** The two programs were then run at once, on the same four cores. In both the 2,000 readers ran out of time, and in both a group was held: for 16 s without the fix, and 17 s with it.
 With it, one member after another waited at the end of a partition that had been sealed just after the link became thin, and one said that none of the three holders was serving it. So the sound holders may have failed them too, both here and at first.
-Why was not found, and the simulator does not show it.
+The simulator has since shown [one way in which that happens](five-waits-that-had-no-test.md).
 
 **A second reader** tried to keep a reader hopping for ever, with small pages that clear its count of vain tries while a large one never arrives. It could not be done:
 `a_large_record_crosses_a_readers_own_thin_link_beside_small_ones`.

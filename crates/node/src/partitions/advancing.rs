@@ -81,7 +81,8 @@ impl Partitions {
             let last = replica.group.applied().index + replica.group.entries_in_flight();
             let bytes = cx.store.unsynced_bytes().saturating_sub(unsynced_bytes);
             cx.pace.on_proposed(now, (id, last), bytes);
-            hosted.next_turn = hosted.next_turn.max(replicas.awaiting_room.turn_after(bytes));
+            hosted.next_turn =
+                hosted.next_turn.max(replicas.awaiting_room.turn_after(replica.spec().stream, bytes));
         }
         self.tables.have_changed |= replica.table_bytes() != table_bytes;
         replicas.waiting_bytes += replica.waiting_bytes();

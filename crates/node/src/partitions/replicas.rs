@@ -115,6 +115,9 @@ impl Replicas {
     pub fn remove(&mut self, id: PartitionId) -> Option<Replica> {
         let replica = self.hosted.remove(&id)?.replica;
         self.waiting_bytes -= replica.waiting_bytes();
+        if self.hosted.values().all(|it| it.replica.spec().stream != replica.spec().stream) {
+            self.awaiting_room.forget(replica.spec().stream);
+        }
         Some(replica)
     }
 
@@ -180,7 +183,11 @@ impl Replicas {
         }
         let is_held_back = hosted.replica.is_held_back() && !hosted.is_finalizing;
         if is_held_back && !std::mem::replace(&mut hosted.awaits_room, true) {
-            self.awaiting_room.push(id, hosted.next_turn, hosted.wanted_bytes());
+            self.awaiting_room.push(
+                (hosted.replica.spec().stream, id),
+                hosted.next_turn,
+                hosted.wanted_bytes(),
+            );
         }
         let wake_at = hosted.replica.wake_at().min(hosted.finalize_at);
         if wake_at < hosted.wake_at {

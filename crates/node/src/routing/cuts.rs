@@ -5,6 +5,8 @@
 //! both, but a client may well reach both. So a node that reaches no majority of a group *refers* the client to a
 //! member that it cannot reach. That is only advice, and the request goes on as it would have.
 
+use std::ops::RangeInclusive;
+
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::{Instant, LogId, NodeId};
@@ -17,8 +19,10 @@ const CHECKED_AT_ONCE: usize = 5;
 /// In a small cluster, every node may be checked at once.
 const FEWEST_STRANGERS: usize = 16;
 const WITNESSES: usize = 12;
-/// A cut that follows no zone can leave half of so few on the smaller side, by chance.
+/// A cut that follows no zone can leave nearly all of so few on the smaller side, by chance.
 const WITNESSES_IN_DOUBT: usize = 4 * WITNESSES;
+/// With so many of those lost, a node may still be on the smaller side.
+const CLOSE_CALL: RangeInclusive<usize> = 20..=WITNESSES_IN_DOUBT / 2;
 
 impl Router {
     /// A node to take a message to one that is down. One drawn at random is often on this side of the cut.
@@ -42,9 +46,14 @@ impl Router {
     /// A few other nodes, drawn evenly from the zones. A node's own peers are mostly in its cell, and so on its side.
     /// If some of those are lost but not most, there are more.
     pub fn witnesses(&self, health: &Detector) -> impl Iterator<Item = NodeId> {
-        let lost = self.drawn_evenly(WITNESSES).filter(|node| !health.is_reachable(*node)).count();
-        let is_in_doubt = (WITNESSES / 4..=WITNESSES / 2).contains(&lost);
-        self.drawn_evenly(if is_in_doubt { WITNESSES_IN_DOUBT } else { WITNESSES })
+        let lost = |count| self.drawn_evenly(count).filter(|node| !health.is_reachable(*node)).count();
+        self.drawn_evenly(if !(1..=WITNESSES / 2).contains(&lost(WITNESSES)) {
+            WITNESSES
+        } else if !CLOSE_CALL.contains(&lost(WITNESSES_IN_DOUBT)) {
+            WITNESSES_IN_DOUBT
+        } else {
+            WITNESSES_IN_DOUBT * 4
+        })
     }
 
     fn drawn_evenly(&self, count: usize) -> impl Iterator<Item = NodeId> + use<> {

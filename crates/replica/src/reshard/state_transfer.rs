@@ -162,7 +162,13 @@ impl StateTransfer {
         let is_outrun = left_bytes + half_a_piece / 2 > recipient.left_before_bytes
             && left_bytes > turn.tuning.piece_bytes;
         let most_left_bytes = match recipient.brake {
-            Some(brake) if left_bytes > brake.most_left_bytes => brake.most_left_bytes,
+            Some(brake) if left_bytes > brake.most_left_bytes => {
+                // One large batch can put it far beyond its last low. Writes wait while that is worked off.
+                if left_bytes < recipient.left_before_bytes && brake.most_left_bytes > half_a_piece {
+                    self.least_left_bytes = usize::MAX;
+                }
+                brake.most_left_bytes
+            }
             Some(brake) => {
                 let carried_bytes = lacked_bytes.min(brake.most_left_bytes).saturating_sub(left_bytes);
                 brake.most_left_bytes.saturating_sub(carried_bytes / 2).max(half_a_piece)

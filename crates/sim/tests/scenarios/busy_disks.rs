@@ -122,9 +122,10 @@ fn flood_slow_syncs(s: &mut Stage) {
     a_node_dies_in_a_flood(s, flood, 30);
 }
 
+/// The light gateway tries both other nodes during the election.
 #[test]
-fn known_issue_a_death_in_a_flood_of_slow_syncs_can_hold_a_small_write() {
-    at_full_size(3, 4).play_known_issue(9, "a small write waits", flood_slow_syncs);
+fn a_gateway_does_not_go_back_to_the_dead_node_in_a_flood_of_slow_syncs() {
+    at_full_size(3, 4).skipping(9).play(flood_slow_syncs);
 }
 
 /// No gateway has much for any one partition, so each is a light caller.
@@ -149,9 +150,10 @@ fn flood_from_a_fleet(s: &mut Stage) {
     a_node_dies_in_a_flood(s, flood, 8);
 }
 
+/// A probe and a resend take longer than the light gateway would stay with a node that answered nothing.
 #[test]
-fn known_issue_a_death_in_a_fleets_flood_can_hold_a_small_write() {
-    at_full_size(3, 4).play_known_issue(7, "a small write waits", flood_from_a_fleet);
+fn a_gateway_stays_with_a_node_whose_leaders_answer_in_a_fleets_flood() {
+    at_full_size(3, 4).skipping(7).play(flood_from_a_fleet);
 }
 
 /// A majority could do without the narrowest, which would then have all that time to make up.
@@ -301,23 +303,84 @@ fn flood_beside_a_quiet_stream(s: &mut Stage) {
     s.nodes().for_each(|node| s.repair_disk(node));
 }
 
+/// It writes more than one partition's share of the disk, and far less than one stream's.
 #[test]
-fn known_issue_a_flood_of_narrow_disks_can_hold_a_quiet_stream() {
-    at_full_size(3, 128).play_known_issue(10, "a write waits for", flood_beside_a_quiet_stream);
+fn a_quiet_stream_has_as_many_turns_as_a_flooded_one() {
+    at_full_size(3, 128).skipping(10).play(flood_beside_a_quiet_stream);
 }
 
-/// A write's time is judged without its size, and against whatever write another node happened to make last.
+/// Another node's last write may have been small, and one that has none of the flood makes only small ones.
 #[test]
-#[should_panic(expected = "too slow for a failover")]
-fn known_issue_one_of_several_equal_disks_is_called_slow_in_a_flood() {
-    at_full_size(5, 16).play(|s| {
+fn none_of_several_equal_disks_is_called_slow_in_a_flood() {
+    for (nodes, partitions, bytes_per_ms) in [(5, 16, 3000), (3, 4, 6000), (5, 1, 3000)] {
+        at_full_size(nodes, partitions).play(|s| {
+            let mut flood = Flood::start(s, 4, 24);
+            s.nodes().for_each(|node| s.throttle_disk(node, bytes_per_ms));
+            for _ in 0..40 {
+                flood.go_on(s, ms(500));
+                let problem = format!("{:?}", s.problems());
+                s.expect(Promise::Recovery, !problem.contains("too slow for a failover"), &problem);
+            }
+            s.nodes().for_each(|node| s.repair_disk(node));
+        });
+    }
+}
+
+#[test]
+fn one_slow_disk_among_quick_ones_is_still_named_in_a_flood() {
+    at_full_size(3, 4).play(|s| {
         let mut flood = Flood::start(s, 4, 24);
-        s.nodes().for_each(|node| s.throttle_disk(node, 3000));
-        for _ in 0..40 {
+        s.slow_disk(2, ms(412));
+        flood.go_on(s, secs(5));
+        for _ in 0..10 {
             flood.go_on(s, ms(500));
-            let problem = format!("{:?}", s.problem());
-            s.expect(Promise::Recovery, !problem.contains("too slow for a failover"), &problem);
+            let is_healthy = s.problem() == Ok(None);
+            s.expect(Promise::Majority, !is_healthy, "the cluster calls itself healthy");
         }
-        s.nodes().for_each(|node| s.repair_disk(node));
+        s.repair_disk(2);
+    });
+}
+
+/// Syncs take 400 ms for 35 s, and each byte that a node receives takes so much of its time throughout.
+fn a_backlog_is_saved_once_syncs_are_quick(per_byte: Duration) {
+    at_full_size(3, 4).play(|s| {
+        let mut flood = Flood::start(s, 4, 4);
+        s.nodes().for_each(|node| s.starve(node, per_byte));
+        let mut is_cleared_in = |s: &mut Stage, (syncs, spell), limit| {
+            s.slow_all_disks(syncs);
+            flood.go_on(s, spell);
+            s.slow_all_disks(ms(1));
+            let backlog: Vec<_> = s.unanswered().collect();
+            flood.go_on(s, limit);
+            backlog.iter().all(|write| s.answer(*write).is_some())
+        };
+        let keeps_up = is_cleared_in(s, (ms(1), secs(10)), ms(500));
+        s.expect(Promise::Overload, keeps_up, "it does not keep up even on quick syncs");
+        let has_caught_up = is_cleared_in(s, (ms(400), secs(35)), secs(5));
+        s.expect(Promise::Majority, has_caught_up, "the backlog takes over 5 s");
+        s.nodes().for_each(|node| s.starve(node, Duration::ZERO));
+    });
+}
+
+#[test]
+fn a_backlog_from_slow_syncs_is_soon_saved_by_nodes_with_time_to_spare() {
+    a_backlog_is_saved_once_syncs_are_quick(Duration::ZERO);
+}
+
+/// The load takes over half of their time, and the backlog is more than they can take in within 5 s.
+#[test]
+#[should_panic(expected = "the backlog takes over 5 s")]
+fn known_issue_a_backlog_from_slow_syncs_waits_for_busy_processors() {
+    a_backlog_is_saved_once_syncs_are_quick(Duration::from_nanos(100));
+}
+
+/// With 32 gateways it takes very many seeds to show. This ends at the first that does.
+#[test]
+#[should_panic(expected = "a small write waits")]
+fn known_issue_a_death_in_a_large_fleets_flood_can_hold_a_small_write() {
+    at_full_size(3, 4).on_seeds(30).play(|s| {
+        let flood = Flood::start(s, 256, 8).divided_by(16);
+        s.nodes().for_each(|node| s.throttle_disk(node, 3000));
+        a_node_dies_in_a_flood(s, flood, 8);
     });
 }

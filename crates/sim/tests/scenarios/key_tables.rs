@@ -66,12 +66,28 @@ fn reshard_under_changing_keys(s: &mut Stage, is_merge: bool) {
     save_keys(s, 1000, 1);
 }
 
-/// Only a new low of the rows that are left counts as progress, though pieces still flow.
+/// One large batch puts the rows that are left far beyond their last low.
 #[test]
-fn known_issue_a_merge_under_heavy_writes_can_be_rolled_back() {
+fn a_merge_is_not_rolled_back_while_its_pieces_work_off_a_large_batch() {
     let scenario =
         Scenario::of(3, 2).with_nodes(|node| node.tuning.piece_bytes = 4096).variant("merge true".into());
-    scenario.play_known_issue(1, "it has not resharded", |s| reshard_under_changing_keys(s, true));
+    scenario.skipping(1).play(|s| {
+        save_keys(s, 1000, 0);
+        s.slow_all_disks(ms(50));
+        let merge = s.merge(P1, P2);
+        outrun_the_pieces(s, |world| merge.has_reached(Step::Published, world));
+        s.slow_all_disks(ms(1));
+        s.succeeds(&merge);
+    });
+}
+
+/// It takes about 12 s on most seeds. This ends at the first on which it outlasts the 15 s of writes.
+#[test]
+#[should_panic(expected = "it has not resharded")]
+fn known_issue_a_merge_under_heavy_writes_can_take_over_fifteen_seconds() {
+    let scenario =
+        Scenario::of(3, 2).with_nodes(|node| node.tuning.piece_bytes = 4096).variant("merge true".into());
+    scenario.skipping(13).on_seeds(200).play(|s| reshard_under_changing_keys(s, true));
 }
 
 /// The heavy producer's own queue is many seconds' worth of what the pieces carry. As on a real node, a full batch has about a piece's rows.

@@ -136,3 +136,23 @@ fn a_large_record_crosses_a_readers_own_thin_link_beside_small_ones() {
         });
     }
 }
+
+/// A sound holder needs 2 s for the page, as its share among thousands of readers, so a member that stayed with one would get on.
+/// But it gives two holders a second each, and has been replaced before the third is done.
+#[test]
+#[should_panic(expected = "gets nothing for 15 s")]
+fn known_issue_members_that_come_and_go_spend_their_time_changing_slow_holders() {
+    with_full_pages(1).play(|s| {
+        save_kilobytes(s, 100);
+        s.rolled(P1);
+        s.nodes().for_each(|node| s.narrow_to_client(node, Host::Worker(0), if node == 0 { 2 } else { 50 }));
+        s.add_worker(STREAM, Default::default());
+        let has_read = (0..4).any(|_| {
+            let has_read = s.comes_true(secs(4), |world| world.consumer_lag().is_none());
+            s.restart_worker(0);
+            has_read
+        });
+        s.expect(Promise::Recovery, has_read, "the group gets nothing for 15 s");
+        widen(s, [Host::Worker(0)].into_iter());
+    });
+}

@@ -155,13 +155,30 @@ impl Directory {
                     if self.lap.len() >= CONTACTS_A_LAP {
                         self.begin_lap();
                     }
-                    self.untried(now, random)
-                        .unwrap_or_else(|| Try { is_cut_off: false, ..self.lap.remove(0) })
+                    self.untried(now, random).unwrap_or_else(|| self.take_longest_ago(now))
                 },
             );
         let address = next.address.clone();
         self.lap.push(next);
         address
+    }
+
+    /// The node that was tried longest ago. One is passed over if it has just failed this client, and an entry node that is in touch
+    /// with the cluster does not vouch for it either.
+    fn take_longest_ago(&mut self, now: Instant) -> Try {
+        let named = &self.contacts[..self.last_named.min(self.contacts.len())];
+        let seems_dead = |tried: &Try| {
+            self.score(now, &tried.address) == Score::Suspect
+                && !named.iter().any(|it| it.address == tried.address && it.is_in_reach)
+        };
+        let earlier = &self.lap[..self.lap.len() - 1];
+        let has_word = !named.is_empty()
+            && self
+                .lap
+                .last()
+                .is_some_and(|it| !it.is_cut_off && self.score(now, &it.address) == Score::Good);
+        let at = earlier.iter().position(|tried| !has_word || !seems_dead(tried)).unwrap_or(0);
+        Try { is_cut_off: false, ..self.lap.remove(at) }
     }
 
     /// A node in reach, and if possible not the entry node.
@@ -214,5 +231,22 @@ mod tests {
         let (mut directory, mut random) = (Directory::new(seeds.into()), Random::seed_from_u64(1));
         let mut lap = || (0..8).map(|_| directory.next(Instant(0), &mut random)).collect::<Vec<_>>();
         assert_eq!(lap(), lap());
+    }
+
+    #[test]
+    fn a_node_that_neither_the_client_nor_its_entry_node_can_reach_is_passed_over_for_a_while() {
+        let seeds: Vec<_> = (0..3).map(|node| Address::from(&*format!("n{node}:1"))).collect();
+        let (mut directory, mut random) = (Directory::new(seeds.clone().into()), Random::seed_from_u64(1));
+        let dead = directory.next(Instant(0), &mut random);
+        directory.demote(Instant(0), &dead, Score::Suspect);
+        let mut goes_back_at = |now| {
+            let contact =
+                |it: &Address| Contact { address: it.clone(), zone: String::new(), is_in_reach: *it != dead };
+            let contacts = seeds.iter().map(contact).collect();
+            directory.learn(Members { zone: String::new(), is_cut_off: false, contacts, move_to: None });
+            directory.next(now, &mut random) == dead
+        };
+        assert!((0..6).all(|_| !goes_back_at(Instant(0))));
+        assert!(goes_back_at(Instant(0) + FAILURE_MEMORY));
     }
 }

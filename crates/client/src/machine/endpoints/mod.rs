@@ -392,6 +392,13 @@ impl Endpoints {
         }
     }
 
+    /// A leader has answered on `conn`, though it has saved nothing yet. After a move, that is all that a busy one can do for a while.
+    pub fn on_leader_answered(&mut self, now: Instant, conn: ConnId) {
+        if !self.directory.is_entry_node_cut_off() {
+            self.on_saved(now, conn, false);
+        }
+    }
+
     /// The node at the end of `conn` cannot reach the partition, and names one that may. This says whether the
     /// partition has another detour now. Back at the entry node it should wait as usual, or it would go round for ever.
     pub fn on_referral(

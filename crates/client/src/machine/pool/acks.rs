@@ -60,6 +60,9 @@ impl<T> Pool<T> {
         ) {
             self.queues.close_breaker(partition);
         }
+        if matches!(status, AckStatus::Gap { .. } | AckStatus::Pending) {
+            self.endpoints.on_leader_answered(now, conn);
+        }
         let in_flight = self.queues.flowing_bytes();
         let queue = &mut self.queues[slot];
         match status {

@@ -34,6 +34,7 @@ pub struct Scenario {
     pub(super) loses_records: bool,
     name: String,
     takes: usize,
+    skipped_seeds: u64,
     expected_marks: Vec<&'static str>,
 }
 
@@ -51,6 +52,7 @@ impl Scenario {
             loses_records,
             name,
             takes: TAKES,
+            skipped_seeds: 0,
             expected_marks,
         }
     }
@@ -122,6 +124,11 @@ impl Scenario {
         Self { takes, ..self }
     }
 
+    /// It begins so many seeds later, at one that has shown a bug.
+    pub fn skipping(self, skipped_seeds: u64) -> Self {
+        Self { skipped_seeds, ..self }
+    }
+
     /// This `marks::reached` must be, or the script has missed what it was written for.
     pub fn reaches(mut self, mark: &'static str) -> Self {
         self.expected_marks.push(mark);
@@ -158,20 +165,6 @@ impl Scenario {
         assert_eq!(self.first_violation(&script).map(|violation| violation.promise), Ok(promise));
     }
 
-    /// Plays a script whose open bug shows on few seeds, and stops at the first that shows it, by these `words`.
-    /// Any change of timing moves such a bug to other seeds, so none need. `TAKES` tries more of them.
-    #[track_caller]
-    pub fn play_known_issue(self, skipped_seeds: u64, words: &str, script: impl Fn(&mut Stage)) {
-        let takes = std::env::var("TAKES").ok().and_then(|takes| takes.parse().ok()).unwrap_or(self.takes);
-        for (seed, run) in self.runs_after(skipped_seeds, &script).take(takes) {
-            if let Err(violation) = run.verdict {
-                assert!(violation.detail.contains(words), "seed {seed} fails in another way: {violation}");
-                return println!("seed {seed} shows the known issue: {violation}");
-            }
-        }
-        println!("none of these seeds shows the known issue");
-    }
-
     /// A script that merely cannot go on as written has shown nothing.
     fn first_violation(&self, script: &impl Fn(&mut Stage)) -> Result<Violation, String> {
         let mut instead = "every promise was kept".to_string();
@@ -187,14 +180,6 @@ impl Scenario {
 
     /// A run for each seed that suits the script.
     fn runs(&self, script: &impl Fn(&mut Stage)) -> impl Iterator<Item = (u64, Run<bool>)> {
-        self.runs_after(0, script)
-    }
-
-    fn runs_after(
-        &self,
-        skipped_seeds: u64,
-        script: &impl Fn(&mut Stage),
-    ) -> impl Iterator<Item = (u64, Run<bool>)> {
         std::env::var("TRACE").iter().for_each(|filter| trace::print(filter));
         let first_seed = u64::from(tidelog_protocol::codec::checksum(self.name.as_bytes()));
         let run = move |seed| {
@@ -209,7 +194,7 @@ impl Scenario {
                 Err(Err(panic)) => panic::resume_unwind(panic),
             }
         };
-        (first_seed + skipped_seeds..first_seed + SEEDS)
+        (first_seed + self.skipped_seeds..first_seed + SEEDS)
             .map(move |seed| (seed, watched(|| run(seed))))
             .filter(|(_, run)| run.verdict != Ok(false))
     }

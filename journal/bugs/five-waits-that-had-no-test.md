@@ -1,0 +1,19 @@
+# Five known issues that had no test
+
+Each had been seen only on real processes, on a machine that was overloaded or a cluster that was very large. Two now show in the simulator. None is fixed.
+
+**A backlog from slow syncs.** With time to spare, nodes saved every backlog that we made within 2.4 s, up to 116,000 records: `a_backlog_from_slow_syncs_is_soon_saved_by_nodes_with_time_to_spare`.
+Nodes that take in 10 MB a second keep up with a load of 4, but 35 s of slow syncs leave 48 MB in the producers, which takes 10.4 s: `known_issue_a_backlog_from_slow_syncs_waits_for_busy_processors`.
+The audit's backlogs too drained steadily, while light writers waited under 3 s. No order of work saves it sooner. Only smaller buffers in the producers would, which moves the wait in front of `send`.
+
+**A changing group beside a thin holder.** If sound holders need 2 s for a page, a member gives two holders a second each, and needs 2 s more at the third. One that lives 4 s gets nothing, and nor does the next:
+`known_issue_members_that_come_and_go_spend_their_time_changing_slow_holders`. That fits [what the audit saw](readers-stayed-with-a-thin-holder.md), but its record cannot show that this was the cause.
+The cure would be to keep the first subscription while a second is tried, which doubles what starved holders are asked for. It was not tried.
+
+**A Kafka write among 120 nodes.** We cut off a zone of 40 simulated nodes that took 0, 2 and 10 µs over each byte. No write of clients that keep their node waited over 1.8 s, and every node of the zone sent its clients away.
+The simulator has no librdkafka, whose own pauses may be the rest. There is still no test.
+
+**1,000 nodes.** Among 999 simulated nodes with 1,024 partitions, and 60 gateways that keep their nodes, the longest wait after the loss of a zone was 2.5 s, on one seed. Turns take no time there, so that does not
+stand for nearly full machines, and we have no such cluster. `an_entry_node_does_not_dial_the_whole_cluster_when_a_zone_is_lost` holds the likely cause.
+
+**The soak's rise** is [mostly the allocator's](memory-rose-in-the-soaks.md#both-soaks-profiled), which the simulator does not have, and it takes an hour to show. No test was written.
