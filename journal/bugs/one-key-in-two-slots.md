@@ -162,6 +162,21 @@ To skip the record at the leader would have saved a round, but after a lost ack 
 The two tests with librdkafka no longer skip. Whether the seal lost the claims shows in the lineage before anything is tested. If it did not, they begin again with another topic, and fail after ten.
 A slow run can still miss the second in which a node's routes are old. So the node's half now has tests with no timing, as the slot's had: `a_node_that_has_not_heard_of_a_seal_dates_its_batch_by_its_old_routes` and `a_node_that_has_heard_of_a_seal_claims_its_keys_again`.
 
+## A large fleet shut librdkafka out
+
+Four million vans filled every list, and librdkafka was then refused all its new keys. But vans that number their readings are in the key table already, which is replicated, inherited and bounded by `--memory`.
+
+**Fix.** A slot whose list is full [notes that it has spilled](../../crates/replica/src/slots/claims.rs), if the key comes with a `key_seq` that cannot expire. A claim now carries its keys, and such a slot looks them up in that table too.
+It refuses a claim that gives only a hash, every new one if the table may forget, and any that would give Kafka's producers the rest. The upgrade's read sends keys too, so such a fleet no longer takes old strays by filling a list first.
+
+**Tests.** `kafkas_producers_may_place_new_keys_beside_any_number_of_vans_that_number_their_readings`, `kafkas_producers_cannot_shut_out_the_new_vans_of_a_large_fleet`, `a_van_keeps_its_slot_when_its_number_has_expired`,
+and with librdkafka `test_librdkafka_places_new_keys_beside_a_fleet_that_is_too_large_to_list`.
+
+**Cost.** One more look in the key table for each record of such a slot, and new formats in version 3. The read keeps keys and not only hashes, up to 65,536 of each kind.
+
+**What is left.** Keys without a `key_seq` and Kafka's own are in no table, so their bound stays, with its expected failure. To tell any number of them apart takes memory without a bound, or a read of the topic for each new key.
+A fleet from before version 3 still fills the lists, since release 0.2 lost its key tables at a forced seal or a restore, and the read cannot tell.
+
 ## What has no fix
 
 Only a topic's records say whose an old key is, and to read them takes as long as its history is. A write of an unknown key that comes meanwhile must wait for the read, or go unjudged. To wait would stop a fleet for hours.

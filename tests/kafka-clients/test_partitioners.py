@@ -53,6 +53,15 @@ def test_librdkafka_on_its_defaults_shares_a_topic_with_native_producers_of_othe
     assert write_by_crc32(site, topic, lorries) == ["INVALID_RECORD"] * len(lorries)
 
 
+def test_librdkafka_places_new_keys_beside_a_fleet_that_is_too_large_to_list(site):
+    topic, lorries = site.create("fleet", 1024, partitions=4), [f"lorry-{n}" for n in range(150_000)]
+    lines = "".join(json.dumps({"key": it, "value": "native", "key_seq": 1}) + "\n" for it in lorries)
+    assert {it["outcome"] for it in site.nodes.json("produce", topic, input=lines)} == {"saved"}
+    assert write_by_crc32(site, topic) == [None] * len(VANS)
+    assert write_by_crc32(site, topic, lorries[-20:]) == ["INVALID_RECORD"] * 20
+    assert not any(it["outcome"] == "saved" for it in site.nodes.json("produce", topic, input=lines_of(VANS)))
+
+
 def test_no_key_gets_two_slots_when_native_producers_race_librdkafka_for_it(site):
     """librdkafka has the whole topic when the race begins, and a partition splits during it."""
     topic, vans = site.create("raced", 64, partitions=4), [f"raced-{n}" for n in range(300)]

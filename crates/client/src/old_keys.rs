@@ -2,7 +2,7 @@
 //!
 //! Only its records say so. Those of Kafka's producers have a time of their own, and native ones have none.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use tidelog_protocol::wire::{AdminChange, ClaimStep, Jump, Refusal, Writers};
 use tidelog_protocol::{KeyHash, RangeMap, Slots};
@@ -11,7 +11,7 @@ use crate::{AppendError, Client, Error, ReaderOptions, SlotClaim, SlotWriter};
 
 /// Keys of one side, by their homes.
 #[derive(Default)]
-struct Keys(BTreeMap<u32, BTreeSet<KeyHash>>);
+struct Keys(BTreeMap<u32, BTreeMap<KeyHash, Box<[u8]>>>);
 
 impl Keys {
     /// One more than a slot lists tells it that there are too many.
@@ -19,7 +19,7 @@ impl Keys {
         let home = slots.of_key(key);
         let keys = self.0.entry(home).or_default();
         if keys.len() <= slots.listed_keys() {
-            keys.insert(slots.place(home, key));
+            keys.entry(slots.place(home, key)).or_insert_with(|| key.into());
         }
     }
 }
@@ -67,10 +67,12 @@ impl Client {
         }
         let (writer, timeout) = (self.slot_writer(), self.options().call_timeout);
         let writers = Writers { has_native: !native.0.is_empty(), has_strays: !strays.0.is_empty() };
-        let mut claims: Vec<_> = [(ClaimStep::Leave, native), (ClaimStep::Recall, strays)]
+        let mut claims: Vec<_> = [(ClaimStep::Leave, &native), (ClaimStep::Recall, &strays)]
             .into_iter()
             .flat_map(|(step, keys)| {
-                keys.0.into_iter().map(move |(home, keys)| (step, home, Vec::from_iter(keys)))
+                keys.0.iter().map(move |(home, keys)| {
+                    (step, *home, Vec::from_iter(keys.iter().map(|(hash, key)| (*hash, &key[..]))))
+                })
             })
             .collect();
         // A side that has too many to list goes last, since it gets all the rest.

@@ -94,7 +94,7 @@ impl Client {
 
 impl SlotWriter {
     /// The most keys that one [claim](Self::claim) should name.
-    pub const MAX_CLAIMED_KEYS: usize = 4096;
+    pub const MAX_CLAIMED_KEYS: usize = 2048;
 
     /// An id that no other producer has, or has had. It needs the metadata group.
     pub async fn producer_id(&self) -> Result<u64, Error> {
@@ -158,19 +158,21 @@ impl SlotWriter {
     pub fn claim(
         &self,
         topic: &Stream,
-        keys: (u32, &[KeyHash]),
+        (slot, hashes): (u32, &[KeyHash]),
         step: ClaimStep,
         timeout: Duration,
     ) -> impl Future<Output = Result<SlotClaim, AppendError>> + use<> {
-        self.claim_from(PartitionId(0), topic, keys, step, timeout)
+        let keys = Vec::from_iter(hashes.iter().map(|hash| (*hash, &[][..])));
+        self.claim_from(PartitionId(0), topic, (slot, &keys), step, timeout)
     }
 
     /// The same, but only `home` or a later partition may answer. A batch that [dates its claims](SlotBatch::date_claims) needs that.
+    /// Each hash comes with its key. A slot that has more native keys than it lists refuses any that does not.
     pub fn claim_from(
         &self,
         home: PartitionId,
         topic: &Stream,
-        (slot, keys): (u32, &[KeyHash]),
+        (slot, keys): (u32, &[(KeyHash, &[u8])]),
         step: ClaimStep,
         timeout: Duration,
     ) -> impl Future<Output = Result<SlotClaim, AppendError>> + use<> {

@@ -72,6 +72,26 @@ pub(crate) struct Draft {
     acks: Vec<(Caller, WriteAcks)>,
 }
 
+impl Draft {
+    fn drafting<'a>(
+        &self,
+        number: u64,
+        has_key: &'a dyn Fn(&[u8]) -> bool,
+        around: &Surroundings<'_>,
+    ) -> Drafting<'a> {
+        Drafting {
+            number,
+            has_key,
+            may_forget_keys: self.may_forget_keys,
+            refuses_new_rows: self.refuses_new_keys,
+            has_safeguards: around.store.version() >= Version::SAFEGUARDS,
+            forgotten_writers: self.forgotten_writers,
+            second: (around.now.instant - Instant(0)).as_secs() as u32,
+            wall: around.now.wall,
+        }
+    }
+}
+
 impl Appender {
     /// Begins an entry with room for `bytes` of records.
     pub fn draft(&mut self, state: &State, bytes: usize, outlook: &Outlook<'_>) -> Draft {
@@ -146,7 +166,8 @@ impl Appender {
         }
         check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
         if let Some(slots) = spec.hash.slots() {
-            let drafting = self.drafting(draft, around);
+            let has_key = |key: &[u8]| self.keys_ahead.contains_key(key) || state.keys.get(key).is_some();
+            let drafting = draft.drafting(self.drafts, &has_key, around);
             self.stamper.claims.admit_native(batch, (slots, &state.slots), drafting)?;
         }
 
@@ -211,24 +232,15 @@ impl Appender {
         around: &mut Surroundings<'_>,
     ) -> Result<AckStatus, AckStatus> {
         check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
-        let placement = self.stamper.place(batch, (spec, &state.slots), self.drafting(draft, around))?;
+        let has_key = |key: &[u8]| self.keys_ahead.contains_key(key) || state.keys.get(key).is_some();
+        let drafting = draft.drafting(self.drafts, &has_key, around);
+        let placement = self.stamper.place(batch, (spec, &state.slots), drafting)?;
         if placement.is_new {
             for (record, encoded) in Records(batch.records).flatten() {
                 self.push(draft, (&record, encoded), (spec, state), around);
             }
         }
         Ok(placement.status)
-    }
-
-    fn drafting(&self, draft: &Draft, around: &Surroundings<'_>) -> Drafting {
-        Drafting {
-            number: self.drafts,
-            refuses_new_rows: draft.refuses_new_keys,
-            has_safeguards: around.store.version() >= Version::SAFEGUARDS,
-            forgotten_writers: draft.forgotten_writers,
-            second: (around.now.instant - Instant(0)).as_secs() as u32,
-            wall: around.now.wall,
-        }
     }
 
     /// Appends a record. In a topic, whoever wrote it, it gets its slot's next offset.

@@ -100,7 +100,7 @@ impl Claims {
                     }
                     Some(Need::EachKey) => {
                         batch.date_claims(topic.epoch);
-                        return self.claim_keys(writer, topic, batch.strays(), timeout).await;
+                        return self.claim_keys(writer, topic, batch.stray_keys().collect(), timeout).await;
                     }
                 }
             }
@@ -122,21 +122,20 @@ impl Claims {
         &self,
         writer: &SlotWriter,
         Topic { stream, slots, routes, .. }: &Topic,
-        keys: &[KeyHash],
+        mut new: Vec<(KeyHash, &[u8])>,
         timeout: Duration,
     ) -> std::result::Result<bool, AppendError> {
-        let mut new = keys.to_vec();
         new.sort_unstable();
         new.dedup();
-        new.retain(|key| {
+        new.retain(|(key, _)| {
             lock(&self.granted).get(&(stream.id, *key)).is_none_or(|by| Some(*by) != *routes.get(*key))
         });
-        let homes = new.chunk_by(|a, b| slots.of_hash(*a) == slots.of_hash(*b));
+        let homes = new.chunk_by(|a, b| slots.of_hash(a.0) == slots.of_hash(b.0));
         let mut left: Vec<_> = homes.flat_map(|keys| keys.chunks(SlotWriter::MAX_CLAIMED_KEYS)).collect();
         for step in [ClaimStep::Ask, ClaimStep::Take] {
-            let call = |keys: &&[KeyHash]| {
-                let home = routes.get(keys[0]).unwrap_or_default();
-                writer.claim_from(home, stream, (slots.of_hash(keys[0]), keys), step, timeout)
+            let call = |keys: &&[(KeyHash, &[u8])]| {
+                let home = routes.get(keys[0].0).unwrap_or_default();
+                writer.claim_from(home, stream, (slots.of_hash(keys[0].0), keys), step, timeout)
             };
             let answers = join_all(left.iter().map(call).collect::<Vec<_>>()).await;
             for (keys, answer) in std::mem::take(&mut left).into_iter().zip(answers) {
@@ -154,7 +153,9 @@ impl Claims {
             granted.clear();
         }
         granted.extend(
-            new.into_iter().take(MAX_KEYS).filter_map(|key| Some(((stream.id, key), (*routes.get(key))?))),
+            new.into_iter()
+                .take(MAX_KEYS)
+                .filter_map(|(key, _)| Some(((stream.id, key), (*routes.get(key))?))),
         );
         Ok(true)
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::{AckStatus, Batch, ClaimStep};
-use tidelog_protocol::{KeyHash, Records, Slots, codec, marks};
+use tidelog_protocol::{KeyHash, Record, Records, Slots, codec, marks};
 
 use super::placer::{Change, MAY_BE_FORGOTTEN, NOT_FOR_NATIVE_PRODUCERS, Placer, Side, Stage};
 use super::slot::MAX_JUMPS;
@@ -40,7 +40,7 @@ impl Claims {
         &mut self,
         (slot, batch): (u32, &Batch<'_>),
         (slots, table): (Slots, &SlotTable),
-        drafting: Drafting,
+        drafting: Drafting<'_>,
     ) -> Result<Option<u64>, AckStatus> {
         let keys = Records(batch.records).flatten().map(|(record, _)| (slot, record.hash));
         if !table.numbers().contains(&slot) || keys.clone().any(|(_, key)| slots.of_hash(key) != slot) {
@@ -58,10 +58,25 @@ impl Claims {
             return Ok(Some(ClaimStep::TAKEN));
         }
         if step == ClaimStep::Leave {
-            return self.take_native(keys, slots, drafting).map(|()| Some(ClaimStep::TAKEN));
+            return self
+                .take_native(keys.map(|(_, key)| (key, false)), slots, drafting)
+                .map(|()| Some(ClaimStep::TAKEN));
         }
         if !batch.is_probe() {
-            if keys.clone().any(|(_, key)| self.placer(slot).refuses(Side::Kafka, key)) {
+            let placer = self.placer(slot);
+            // A claim that gives only a hash cannot be looked up.
+            let has_spilled = |(Record { hash, key, .. }, _): (Record<'_>, _)| {
+                placer.may_have_spilled(hash)
+                    && (drafting.may_forget_keys || slots.place(slot, key) != hash || (drafting.has_key)(key))
+            };
+            // Kafka's producers must not shut out the new keys of so large a fleet.
+            let hashes = keys.clone().map(|(_, key)| key);
+            let is_full =
+                placer.has_spilled && !placer.has_room_for(hashes, slots, drafting.refuses_new_rows);
+            if keys.clone().any(|(_, key)| placer.refuses(Side::Kafka, key))
+                || is_full
+                || Records(batch.records).flatten().any(has_spilled)
+            {
                 marks::reached("a native producer's key was kept out of a second slot");
                 return Err(AckStatus::Behind);
             }
@@ -91,7 +106,7 @@ impl Claims {
         &mut self,
         (slot, batch): (u32, &Batch<'_>),
         (slots, table): (Slots, &SlotTable),
-        drafting: Drafting,
+        drafting: Drafting<'_>,
     ) -> Result<(), AckStatus> {
         let is_unclaimed = batch.has_unclaimed_keys();
         if !self.begin(table, drafting.has_safeguards) {
@@ -128,18 +143,25 @@ impl Claims {
         &mut self,
         batch: &Batch<'_>,
         (slots, table): (Slots, &SlotTable),
-        drafting: Drafting,
+        drafting: Drafting<'_>,
     ) -> Result<(), AckStatus> {
         if batch.is_probe() || !self.begin(table, drafting.has_safeguards) || slots.count() == 1 {
             return Ok(());
         }
-        let keys = Records(batch.records)
-            .flatten()
-            .filter(|(record, _)| !record.filler && !record.explicit_hash)
-            .map(|(record, _)| (slots.of_hash(record.hash), record.hash));
+        let has_spilled = |record: &Record<'_>| {
+            self.placer(slots.of_hash(record.hash)).may_have_spilled(record.hash)
+                && (drafting.has_key)(record.key)
+        };
+        let is_known = |it: &Record<'_>| {
+            self.placer(slots.of_hash(it.hash)).has(Side::Native, it.hash) || has_spilled(it)
+        };
+        let records = Records(batch.records).flatten().map(|(record, _)| record);
+        let records = records.filter(|record| !record.filler && !record.explicit_hash);
+        let new = Vec::from_iter(records.clone().filter(|it| !is_known(it)));
         let refuse = |is_refused: &dyn Fn(&Placer, KeyHash) -> bool, why: &str| {
-            let refused = keys.clone().filter(|(slot, key)| is_refused(self.placer(*slot), *key));
-            match Vec::from_iter(refused.map(|(_, key)| key).take(MAX_REFUSED_KEYS)) {
+            let refused =
+                new.iter().map(|it| it.hash).filter(|key| is_refused(self.placer(slots.of_hash(*key)), *key));
+            match Vec::from_iter(refused.take(MAX_REFUSED_KEYS)) {
                 keys if keys.is_empty() => Ok(()),
                 keys if batch.wants_refused_keys => Err(AckStatus::KeysRefused(keys, why.into())),
                 _ => Err(AckStatus::Invalid(why.into())),
@@ -147,29 +169,42 @@ impl Claims {
         };
         refuse(&|placer, key| placer.refuses(Side::Native, key), NOT_FOR_NATIVE_PRODUCERS)?;
         if drafting.forgotten_writers.has_strays {
-            refuse(&|placer, key| !placer.has(Side::Native, key), MAY_BE_FORGOTTEN)?;
+            refuse(&|_, _| true, MAY_BE_FORGOTTEN)?;
         }
-        self.take_native(keys, slots, drafting)
+        records.clone().try_for_each(|it| self.open_to_native(slots.of_hash(it.hash)))?;
+        let will_be_in_table = |it: &Record<'_>| it.key_seq.is_some() && !drafting.may_forget_keys;
+        self.take_native(new.iter().map(|it| (it.hash, will_be_in_table(it))), slots, drafting)
     }
 
-    /// Gives native producers those of these keys that are not Kafka's.
+    fn open_to_native(&mut self, slot: u32) -> Result<(), AckStatus> {
+        match self.placer(slot).stage {
+            Stage::Native => {}
+            Stage::Unguarded | Stage::Undecided => self.change(Change::Reach(Stage::Native)),
+            Stage::Taken | Stage::TakenEverywhere | Stage::Fenced => {
+                self.wants_strays = true;
+                return Err(AckStatus::Busy);
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives native producers those of these keys that are not Kafka's. Each says whether it may spill.
     fn take_native(
         &mut self,
-        keys: impl Iterator<Item = (u32, KeyHash)>,
+        keys: impl Iterator<Item = (KeyHash, bool)>,
         slots: Slots,
-        drafting: Drafting,
+        drafting: Drafting<'_>,
     ) -> Result<(), AckStatus> {
-        for (slot, key) in keys {
-            match self.placer(slot).stage {
-                Stage::Native => {}
-                Stage::Unguarded | Stage::Undecided => self.change(Change::Reach(Stage::Native)),
-                Stage::Taken | Stage::TakenEverywhere | Stage::Fenced => {
-                    self.wants_strays = true;
-                    return Err(AckStatus::Busy);
-                }
-            }
-            if !self.placer(slot).refuses(Side::Native, key) {
-                self.give((slots, slot), Side::Native, key, drafting.refuses_new_rows);
+        for (key, may_spill) in keys {
+            let slot = slots.of_hash(key);
+            self.open_to_native(slot)?;
+            let placer = self.placer(slot);
+            match placer.giving((slots, slot), Side::Native, key, drafting.refuses_new_rows) {
+                _ if placer.refuses(Side::Native, key) => {}
+                Some(Change::GiveRest(..)) if may_spill && placer.has_spilled => {}
+                Some(Change::GiveRest(..)) if may_spill => self.change(Change::Spill(slot)),
+                Some(change) => self.change(change),
+                None => {}
             }
         }
         Ok(())

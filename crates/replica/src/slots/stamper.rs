@@ -33,13 +33,17 @@ pub(crate) struct Stamper {
 
 /// How things stand for one entry.
 #[derive(Clone, Copy)]
-pub(crate) struct Drafting {
+pub(crate) struct Drafting<'a> {
     pub number: u64,
     pub refuses_new_rows: bool,
     /// The cluster's version allows checks and placers.
     pub has_safeguards: bool,
     /// Any key that a slot does not know of may be theirs, until the topic has been read again.
     pub forgotten_writers: Writers,
+    /// Whether the key table has a key, or will once the entries in flight are applied.
+    pub has_key: &'a dyn Fn(&[u8]) -> bool,
+    /// That table has lost keys, or may yet.
+    pub may_forget_keys: bool,
     /// By the monotonic clock.
     pub second: u32,
     pub wall: Timestamp,
@@ -77,7 +81,7 @@ impl Stamper {
         &mut self,
         batch: &Batch<'_>,
         (spec, table): (&Spec, &SlotTable),
-        drafting: Drafting,
+        drafting: Drafting<'_>,
     ) -> Result<Placement, AckStatus> {
         let sequence = Sequence::of(batch);
         let committed = |first_offset, next: u32| AckStatus::Committed {

@@ -37,8 +37,11 @@ impl Topic {
     }
 
     async fn claim(&self, slot: u32, key: Option<&str>, step: ClaimStep) -> SlotClaim {
-        let key = key.map(|it| self.stream.hash.hash(it.as_bytes()));
-        self.writer.claim(&self.stream, (slot, key.as_slice()), step, PATIENCE).await.unwrap()
+        let key = key.map(|it| (self.stream.hash.hash(it.as_bytes()), it.as_bytes()));
+        self.writer
+            .claim_from(PartitionId(0), &self.stream, (slot, key.as_slice()), step, PATIENCE)
+            .await
+            .unwrap()
     }
 
     fn batch_for_slot_1(&self, key: &str) -> SlotBatch {
@@ -68,6 +71,11 @@ impl Topic {
 
     async fn takes_native(&self, key: &str) -> bool {
         self.client.producer("s").await.unwrap().send(Write::new(key, "native")).await.await.is_saved()
+    }
+
+    async fn takes_reading(&self, van: &str, key_seq: u64) -> bool {
+        let write = Write { key_seq: Some(key_seq), ..Write::new(van, "native") };
+        self.client.producer("s").await.unwrap().send(write).await.await.is_saved()
     }
 
     async fn merge(&self) {
@@ -142,6 +150,69 @@ async fn a_key_that_is_refused_takes_no_other_record_along() {
     let log = Vec::from_iter(log.iter().filter_map(|it| it["value"].as_str()));
     let wrong = log.iter().zip(&saved).position(|(stored, sent)| stored != sent);
     assert_eq!((log.len(), wrong), (saved.len(), None), "the log is not what was saved");
+}
+
+/// A slot of this topic lists eight keys of each kind. The fleet has five times as many in slot 0.
+async fn with_a_large_fleet(cluster: &TestCluster) -> (Topic, [String; 40], [String; 12]) {
+    cluster.tidelog("stream create s --slots 8192 --partitions 1 --replicas 1").succeeds();
+    let topic = Topic::of(cluster).await;
+    let vans: [String; 52] = topic.vans();
+    let (fleet, others) = vans.split_at(40);
+    for van in fleet {
+        assert!(topic.takes_reading(van, 1).await);
+    }
+    (topic, fleet.to_vec().try_into().unwrap(), others.to_vec().try_into().unwrap())
+}
+
+#[tokio::test]
+async fn kafkas_producers_may_place_new_keys_beside_any_number_of_vans_that_number_their_readings() {
+    let (mut old, mut new) = (TestCluster::planned(1), TestCluster::planned(1));
+    let url = format!("file://{}", old.folder().join("store").display());
+    old.up_with(&["--object-store".into(), url.clone()]).unwrap();
+    let (topic, fleet, others) = with_a_large_fleet(&old).await;
+    let check = async |topic: &Topic, theirs: &str, key_seq| {
+        assert_eq!(topic.claim(0, Some(theirs), ClaimStep::Take).await, SlotClaim::Granted, "nobody has it");
+        assert!(!topic.takes_reading(theirs, 1).await, "a key is in two slots");
+        for van in &fleet {
+            let claim = topic.claim(0, Some(van), ClaimStep::Take).await;
+            let hash = [topic.stream.hash.hash(van.as_bytes())];
+            let by_hash = topic.writer.claim(&topic.stream, (0, &hash), ClaimStep::Take, PATIENCE).await;
+            assert_eq!([claim, by_hash.unwrap()], [SlotClaim::Refused; 2], "a key is in two slots");
+            assert!(topic.takes_reading(van, key_seq).await && topic.takes_native(van).await);
+        }
+    };
+    check(&topic, &others[0], 2).await;
+    old.reshard(&format!("split s {}", old.open()[0]["id"]));
+    check(&topic, &others[1], 3).await;
+    old.until_archived();
+    old.kill_all().unwrap();
+    new.up_with(&["--restore".into(), url]).unwrap();
+    check(&Topic::of(&new).await, &others[2], 3).await;
+}
+
+#[tokio::test]
+async fn kafkas_producers_cannot_shut_out_the_new_vans_of_a_large_fleet() {
+    let cluster = TestCluster::running(1);
+    let (topic, _, others) = with_a_large_fleet(&cluster).await;
+    for (number, key) in others.iter().enumerate() {
+        let is_granted = topic.claim(0, Some(key), ClaimStep::Take).await == SlotClaim::Granted;
+        assert_eq!(is_granted, number < 8);
+    }
+    assert!(topic.takes_reading(&others[11], 1).await && !topic.takes_reading(&others[0], 1).await);
+}
+
+#[tokio::test]
+async fn a_van_keeps_its_slot_when_its_number_has_expired() {
+    let cluster = TestCluster::running(1);
+    let (topic, fleet, _) = with_a_large_fleet(&cluster).await;
+    cluster.tidelog("stream configure s --key-expiry 1s").succeeds();
+    let deadline = tokio::time::Instant::now() + PATIENCE;
+    while topic.client.admin().last_key_seq("s", &fleet[39]).await.unwrap().is_some() {
+        assert!(tokio::time::Instant::now() < deadline, "it does not expire");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let claim = topic.claim(0, Some(&fleet[39]), ClaimStep::Take).await;
+    assert_eq!(claim, SlotClaim::Refused, "a key is in two slots");
 }
 
 /// The store has the partition that the record is in, and not the one with the claim. It may have that one's parent.
@@ -408,7 +479,7 @@ async fn a_partition_that_is_known_to_be_sealed_grants_no_claim() {
     let cluster = TestCluster::running(1);
     let topic = Topic::on(&cluster).await;
     let [van] = topic.vans();
-    let key = topic.stream.hash.hash(van.as_bytes());
+    let key = (topic.stream.hash.hash(van.as_bytes()), van.as_bytes());
     let home = topic.client.admin().describe("s", false).await.unwrap().partitions[0].partition.id;
     let claim = |home| topic.writer.claim_from(home, &topic.stream, (0, &[key]), ClaimStep::Take, PATIENCE);
     assert_eq!(claim(PartitionId(home.0 + 2)).await, Err(AppendError::Unclaimed));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidelog_protocol::frame::MAX_REQUEST_BYTES;
 use tidelog_protocol::wire::Caution;
-use tidelog_protocol::{KeyHash, PartitionId, Record, Slots, codec};
+use tidelog_protocol::{KeyHash, PartitionId, Record, Records, Slots, codec};
 
 /// With whatever else is in its frame, a batch must stay under a node's limit.
 const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES - (512 << 10);
@@ -123,6 +123,12 @@ impl SlotBatch {
         &self.strays
     }
 
+    /// The same, each with its key.
+    pub fn stray_keys(&self) -> impl Iterator<Item = (KeyHash, &[u8])> {
+        let records = Records(&self.encoded).flatten().filter(|(it, _)| it.explicit_hash && !it.null_key);
+        self.strays.iter().copied().zip(records.map(|(record, _)| record.key))
+    }
+
     /// Says that every slot of the topic has been claimed, and not these keys. Its own slot then lists them.
     pub fn leave_unclaimed(&mut self) {
         self.has_unclaimed_keys = true;
@@ -140,10 +146,10 @@ impl SlotBatch {
     }
 
     /// What a claim of these keys sends. It counts as having no records.
-    pub(super) fn naming(mut self, keys: &[KeyHash], home: PartitionId) -> Self {
+    pub(super) fn naming(mut self, keys: &[(KeyHash, &[u8])], home: PartitionId) -> Self {
         self.home = home;
-        for key in keys {
-            Record { explicit_hash: true, ..Record::new(*key, &[], &[]) }.encode_into(&mut self.encoded);
+        for (hash, key) in keys {
+            Record { explicit_hash: true, ..Record::new(*hash, key, &[]) }.encode_into(&mut self.encoded);
         }
         self
     }

@@ -146,11 +146,12 @@ impl<T> SlotWriter<T> {
         &mut self,
         token: T,
         stream: &Stream,
-        (slot, keys, step): (u32, &[KeyHash], ClaimStep),
+        (slot, keys, step): (u32, &[(KeyHash, &[u8])], ClaimStep),
         home: PartitionId,
         deadline: Instant,
     ) {
-        let slots = stream.hash.slots().filter(|slots| keys.iter().all(|key| slots.of_hash(*key) == slot));
+        let slots =
+            stream.hash.slots().filter(|slots| keys.iter().all(|(hash, _)| slots.of_hash(*hash) == slot));
         let Some((slots, empty)) = slots.and_then(|it| Some((it, SlotBatch::new(it, slot)?))) else {
             return self.outcomes.answers.push_back((
                 token,

@@ -16,7 +16,8 @@
 //! Keys from before there were claims are claimed by a read of the topic, and listed nowhere else. So after a loss, a side
 //! gets no new key there if the other had any that old, until the topic has been read again.
 //!
-//! Lists are bounded. The side that fills one gets all the slot's keys that the other has not listed.
+//! Lists are bounded. The side that fills one gets all the slot's keys that the other has not listed. But the
+//! key table has each native key that came with a `key_seq`, so a slot lets its list *spill* over into that.
 
 use std::collections::BTreeSet;
 
@@ -70,6 +71,8 @@ pub(super) enum Change {
     Refuse(Refusal),
     /// A slot hears that it ended at this offset before a jump. Nor is that.
     Ended(u32, u64),
+    /// A slot has native keys that only the key table has.
+    Spill(u32),
 }
 
 /// One slot's part.
@@ -79,6 +82,8 @@ pub(crate) struct Placer {
     rest: Option<Side>,
     /// For each side, its keys whose home this is.
     lists: Option<Box<[BTreeSet<KeyHash>; 2]>>,
+    /// Any key in the key table that is not listed as Kafka's is a native one too.
+    pub(super) has_spilled: bool,
     /// The strays that have been stored here, until there are too many.
     landed: BTreeSet<KeyHash>,
     has_overflowed: bool,
@@ -102,7 +107,8 @@ impl Change {
             | Self::GiveRest(slot, _)
             | Self::Land(slot, _)
             | Self::Overflow(slot)
-            | Self::Ended(slot, _) => Some(slot),
+            | Self::Ended(slot, _)
+            | Self::Spill(slot) => Some(slot),
         }
     }
 }
@@ -122,6 +128,7 @@ impl Placer {
             }
             Change::Land(_, key) => self.landed.extend((!self.has_overflowed).then_some(key)),
             Change::Overflow(_) => (self.landed, self.has_overflowed) = (BTreeSet::new(), true),
+            Change::Spill(_) => self.has_spilled = true,
             Change::Loss(epoch) => self.last_loss = self.last_loss.max(epoch),
             Change::Refuse(_) | Change::Ended(..) => {}
         }
@@ -130,6 +137,7 @@ impl Placer {
     /// Takes in a parent's copy, which may be the older.
     pub fn inherit(&mut self, theirs: &Self) {
         self.stage = self.stage.max(theirs.stage);
+        self.has_spilled |= theirs.has_spilled;
         self.apply(Change::Loss(theirs.last_loss));
         theirs.rest.into_iter().for_each(|side| self.apply(Change::GiveRest(0, side)));
         for side in [Side::Native, Side::Kafka] {
@@ -148,6 +156,22 @@ impl Placer {
 
     pub(super) fn refuses(&self, side: Side, key: KeyHash) -> bool {
         self.has(side.other(), key)
+    }
+
+    /// Whether a key is a native one if the key table has it, whoever has the rest.
+    pub(super) fn may_have_spilled(&self, key: KeyHash) -> bool {
+        self.has_spilled && !self.list(Side::Kafka).contains(&key)
+    }
+
+    /// Whether Kafka's producers can have these keys without being given the rest.
+    pub(super) fn has_room_for(
+        &self,
+        keys: impl Iterator<Item = KeyHash>,
+        slots: Slots,
+        is_short: bool,
+    ) -> bool {
+        let new = keys.filter(|key| !self.has(Side::Kafka, *key)).count();
+        new == 0 || !is_short && self.list(Side::Kafka).len() + new <= slots.listed_keys()
     }
 
     /// What gives `key` to `side` in this slot, if anything is needed.

@@ -64,12 +64,14 @@ fn record_in(slot: u32, key: &str) -> Vec<u8> {
 }
 
 impl Partition {
-    fn entry<T>(&mut self, act: impl FnOnce(&mut Stamper, &SlotTable, Drafting) -> T) -> T {
+    fn entry<T>(&mut self, act: impl FnOnce(&mut Stamper, &SlotTable, Drafting<'_>) -> T) -> T {
         let (mut stamper, has_safeguards) = (Stamper::default(), self.has_safeguards);
         let drafting = Drafting {
             number: 0,
             refuses_new_rows: false,
             has_safeguards,
+            has_key: &|_| false,
+            may_forget_keys: false,
             forgotten_writers: Default::default(),
             second: 0,
             wall: Default::default(),
