@@ -11,7 +11,6 @@ could have had the kept digest: `a_file_is_not_taken_for_the_kept_one_because_al
 
 **Cost.** One more reading of such a file.
 
-**Still open.** If records are damaged too there is no digest, and all that is intact is set aside: `known_issue_the_kept_file_is_set_aside_if_its_footer_and_some_records_are_damaged`.
-Leaving out the offsets below the kept ending would delete the last copies of records that have lost their place to a fork, which is worse.
+If records are damaged too there is no digest. That was [fixed later](damage-set-kept-records-aside.md).
 
 **A second reader** broke the rule against keeping lines twice, [with a crash, with later damage and with a full disk](a-crash-doubled-what-was-set-aside.md). It has been replaced.

@@ -71,9 +71,20 @@ The files are not emptied by retention or by a stream's deletion, which the limi
 **Left.** Nothing warns: `known_issue_a_fork_after_the_last_known_commit_is_not_reported`. Later tails push the records out in the end. None are kept on a full disk, or if the node dies between dropping
 and copying them. To wait for the copy would add two syncs to a failover.
 
-A node that was given up hears only how each partition ended, and no peer serves it, so it cannot compare its log. To set aside every log whose last term differs would list whole partitions that lack nothing.
-The records stay in its folder: `known_issue_a_node_that_was_given_up_does_not_set_an_earlier_fork_aside`.
+No rule can warn of just these. Take a leader A that sends an entry to B and is killed. Either B never got it, or B saved it, A answered the producer, and B went back with its memory. Every disk and every memory is then the same in both,
+and only the producer knows. The one way out is to answer only once a majority has the commit index on disk. That doubles every write's wait, and would save no record: it buys a warning. It was not built.
+Nor was a warning for when A's watermark shows that B went back. That takes a write of B's that A has noted, while no committed entry has forked, and while all others that noted one are away too.
 
-A second reader built that, for each log that the forced ending's term does not vouch for. The test's node then set aside three records where two were lost: all that it had. Any node that was away through a change of leader
-would do the same, and the file is there to be produced again, so it was undone. The ending's digest is of the whole partition, and proves nothing of a part.
-What is left to try is for the peer to keep its connection open and lend its sealed file for a comparison. That is a new exchange, which helps only if that peer holds the file. It was not built.
+## The same, at a node that was given up
+
+It heard only how each forced partition ended, and no peer serves it, so it could not compare its log. The ending's digest is of the whole partition, and proves nothing of a part.
+The first try set aside each log that the ending's term does not vouch for. The test's node then set aside three records where two were lost: all that it had. Any node that was away through a change of leader
+would do the same, and the file is there to be produced again, so it was undone. To lend it the sealed file would help only if the peer that it meets holds that.
+
+**Fix.** Each survivor reports the first entry of each of its terms, and the map keeps those of the log that was chosen. Two logs that have an entry of one leader's are the same up to it, so these show just where any other log parts from it.
+A node that was given up is sent them with the endings. Any other node uses them too, so it no longer sets aside a tail that was kept. Test: `a_node_that_was_given_up_sets_an_earlier_fork_aside`, which was expected to fail.
+
+**Cost.** A new entry of the metadata log, and new fields in the map and two messages, all from version 3 on. The map has a few bytes for each term of a forced partition, for as long as it has its ending.
+
+**Left.** The map has no terms of a partition that rolled, or is still open, and the node is not told of those. Their records stay in its folder:
+`known_issue_a_node_that_was_given_up_does_not_set_aside_a_fork_of_a_partition_that_rolled`. That would take terms in every ending, or a client in the departing node that reads from any holder. Neither was tried.

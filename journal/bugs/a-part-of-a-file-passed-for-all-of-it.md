@@ -23,7 +23,9 @@ not help much, since even an undamaged segment lacks the records that were still
 
 **Tests** of `dump`: `a_segment_that_has_lost_its_first_records_does_not_pass_for_whole`, which was the one expected to fail, its twin for the last records, and `dump_reads_an_object_that_no_cluster_serves`.
 
-**Cost.** `dump` exits with 1 for an undamaged segment too. What is set aside of a damaged chunk, or of a file without its footer, may include records that the partition has kept.
+**Cost.** `dump` does not succeed for an undamaged segment either. At first it exited with 1, so a script could not tell that from damage, and its user was sent to look for other copies of a file that had lost nothing.
+Success would bring the bug back, so it now exits with 3: `dump_tells_an_undamaged_segment_from_a_damaged_one`. An empty segment counts as damaged, since a node writes none.
+What was set aside of a damaged file [could include kept records](damage-set-kept-records-aside.md).
 A chunk whose index is damaged still gives nothing, since only the index has its records' offsets.
 
 **A second reader** found that the fix had two faults of its own: it [set the kept file aside](a-damaged-footer-set-the-kept-file-aside.md) for a damaged footer, and took

@@ -13,8 +13,13 @@ In the same way, a chunk left over from earlier was taken for what remained of a
 
 **Cost.** These readers read each entry's whole write. No format has changed.
 
-**Still open.** Without the chunk's checksum, and with the right shared file gone, another cluster's partition of the same number passes: `known_issue_a_segment_without_its_shared_files_takes_another_clusters`.
-So does an entry whose write is damaged elsewhere beyond repair. A segment names neither its node nor its cluster, so it would take a checksum in the stub, which is a new format and no help for files that exist.
+**Another cluster's partition of the same number** still passed, if there was no checksum of the chunk and the right shared file was gone. From version 3 on a stub has a checksum of each entry's block.
+One for the whole chunk would say nothing once an entry is lost. They have two bytes each, so that 64 entries still fit in a sector. So a file that fails one gives that stub nothing at all.
+Tests, which fail without it: `a_segment_tells_its_own_shared_files_from_another_clusters` and `another_clusters_shared_files_are_no_fork`.
+It costs a change of format, and one more hash of each block. A chunk of over about 70 entries is now written out, where it took about 100.
+
+**Still open.** A stub from before version 3 has none, and release 0.2 must be able to read what is written until then: `known_issue_a_segment_from_before_version_3_takes_another_clusters_shared_files`.
+Such a segment names neither its node nor its cluster, so it is the same in every byte as one of the other cluster's with those sizes would be. No reader can tell.
 
 **A second reader** damaged 222 logs and sealed files at random, with and without stubs and footers. Each time, as many records beyond the kept ending were set aside as before this fix and
 [the footer's](a-damaged-footer-set-the-kept-file-aside.md), and they included all that `dump` could find there. By reading only, neither fix hides a true fork.

@@ -24,8 +24,13 @@ and [gives up](../../crates/storage/src/segment/gapped.rs) after a fixed amount 
 A value can also be made to read as a record with very many headers, every few bytes. Those now count as work, in the search for records too: `values_that_read_as_endless_headers_are_given_up_in_good_time`.
 The first records of so long an entry may still be missed, as the end of a later one's offset reads as theirs.
 
-**Left.** It is a search, and can miss. The first form failed 294 of 20,000 random cases with one run of damage in each copy, mostly because zeros parse as records. The last fails 10 of 100,000.
-With more damage a record can lose all that it is found by: `known_issue_a_record_that_has_lost_both_its_ends_and_what_follows_is_not_found`. Trying every place for every such record would find it, but the tries multiply.
+**The search could miss.** Its first form failed 294 of 20,000 random cases with one run of damage in each copy, mostly because zeros parse as records. The second failed 23 of 200,000, and any record that had lost all that it is found by.
+It now takes records from the [buckets that pass their checksums](../../crates/storage/src/segment/buckets.rs) as they are. If the chunk still does not match, it tries each record in turn at every place in the other buckets,
+as far as its hash belongs there. One record at a time keeps the tries from multiplying. It mends all of those 200,000.
+Tests, which fail without it: those seeds, and `a_record_that_has_lost_both_its_ends_and_what_follows_is_found`. An answer that does not help now costs up to three searches instead of two, each bounded as before.
+
+**Left.** It failed 2 of the next 200,000, so places that follow the record's offset and time now come first. Of 121,000 fresh cases it then failed one: `known_issue_even_a_wide_search_can_miss`.
+All three had lost the index, without which no bucket can be told to be intact. The search probably spends its work on wrong places. The stub's checksum of an entry can judge a guess, but finds none.
 
 ## Two races with a seal
 

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, Nonce, Refusal, Reshard};
 use tidelog_protocol::{
     Address, BootId, ClusterId, Credential, CredentialId, Decision, HashFunction, Intent, IntentId,
-    KinesisChange, LogId, Member, NodeId, PartitionId, StreamId, StreamSettings, Timestamp, Version,
-    Versions,
+    KinesisChange, LogId, LogPosition, Member, NodeId, PartitionId, StreamId, StreamSettings, Timestamp,
+    Version, Versions,
 };
 
 use crate::{Attempt, Map, Object, Remains};
@@ -83,6 +83,9 @@ pub enum Change {
     DeletionHeard(StreamId),
     /// Every shard has taken in the groups of a restore, so the map need not keep them. Since [`Version::SAFEGUARDS`].
     Inherited,
+    /// As [`ForcedSeal`](Self::ForcedSeal), with the first entry of each term in the logs that it keeps. From
+    /// [`Version::SAFEGUARDS`] on.
+    ForcedSealWithTerms(ForcedSeal, Vec<(PartitionId, Vec<LogPosition>)>),
 }
 
 /// A step of archiving.

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{
-    Address, BootId, Ending, KeyHash, LogId, Member, NodeId, Offset, PartitionId, Timestamp, Versions,
+    Address, BootId, Ending, KeyHash, LogId, LogPosition, Member, NodeId, Offset, PartitionId, Timestamp,
+    Versions,
 };
 
 use crate::{Attempt, Object};
@@ -152,6 +153,8 @@ pub struct Survivor {
     pub parents_endings: Vec<Ending>,
     /// Whether there is no sign that it has lost anything.
     pub is_sound: bool,
+    /// The first entry of each term in its log.
+    pub terms: Vec<LogPosition>,
 }
 
 impl Remains {

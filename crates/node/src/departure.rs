@@ -1,17 +1,17 @@
 //! The last steps of a node that finds that it has been given up.
 //!
-//! The peer that says so follows its hello with how the partitions ended that were sealed by force. The node sets aside
-//! whatever it has beyond that, and stops. It hears nothing else meanwhile, and says nothing.
+//! The peer that says so follows its hello with how the partitions ended that were sealed by force, and their terms. The node
+//! sets aside whatever else it has of them, and stops. It hears nothing else meanwhile, and says nothing.
 
 use std::collections::BTreeSet;
 
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::timing::RECENT;
-use tidelog_protocol::{Ending, Instant, PartitionId, codec};
-use tidelog_storage::{Event, Store};
+use tidelog_protocol::{Ending, Instant, LogPosition, PartitionId, codec};
+use tidelog_storage::{Event, Kept, Store};
 
 /// The frame after the hello. Since [`Version::SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS).
-pub(crate) type KeptEndings = Vec<(PartitionId, Ending)>;
+pub(crate) type KeptEndings = Vec<(PartitionId, Ending, Vec<LogPosition>)>;
 
 /// Why a node must stop: the others have gone on without it.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -41,8 +41,8 @@ impl Departure {
         if self.awaits(conn) {
             self.awaited = None;
             let endings: KeptEndings = codec::decode(body).unwrap_or_default();
-            let begun = endings.into_iter().filter(|(id, kept)| store.set_aside(*id, *kept));
-            self.setting_aside = begun.map(|(id, _)| id).collect();
+            let begin = |(id, ending, terms)| store.set_aside(id, Kept { ending, terms }).then_some(id);
+            self.setting_aside = endings.into_iter().filter_map(begin).collect();
         }
     }
 

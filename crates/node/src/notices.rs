@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::wire::{AdminResponse, Refusal, Response, WaitingGroup};
 use tidelog_protocol::{Address, Instant, NodeId};
-use tidelog_storage::Store;
+use tidelog_storage::{FileName, Store};
 
 /// The most of each kind that a status lists.
 const MAX_NOTICES: usize = 8;
@@ -50,18 +50,28 @@ impl Notices {
     }
 }
 
-fn set_aside(me: &Address, store: &Store) -> Option<String> {
-    let (files, records): (Vec<_>, Vec<u64>) =
-        store.set_aside_files().map(|(file, records)| (file.to_string(), records)).unzip();
-    let named = files[..files.len().min(MAX_NOTICES)].join(", ");
-    let more = if files.len() > MAX_NOTICES { " and others" } else { "" };
-    (!files.is_empty()).then(|| {
+fn set_aside(me: &Address, store: &Store) -> impl Iterator<Item = String> {
+    let (unchecked, set_aside) =
+        store.set_aside_files().partition(|it| matches!(it.0, FileName::Unchecked(_)));
+    let missing = listed(set_aside).map(|(records, files)| {
         format!(
-            "{me} has {} record(s) that may have been saved and are not in the log, in {named}{more} in its folder. \
-             `tidelog produce --json` reads such a file, but that can double and reorder them. Move it away afterwards",
-            records.iter().sum::<u64>()
+            "{me} has {records} record(s) that may have been saved and are not in the log, in {files} in its folder. \
+             `tidelog produce --json` reads such a file, but that can double and reorder them. Move it away afterwards"
         )
-    })
+    });
+    missing.into_iter().chain(listed(unchecked).map(|(records, files)| {
+        format!(
+            "{me} has {records} record(s) of damaged files, which are probably in the log, in {files} in its folder. If \
+             such a file stays, compare its lines with what the stream has at their offsets, and then move it away"
+        )
+    }))
+}
+
+/// How many records the files have, and their names.
+fn listed(files: Vec<(FileName, u64)>) -> Option<(u64, String)> {
+    let named = Vec::from_iter(files.iter().take(MAX_NOTICES).map(|(file, _)| file.to_string())).join(", ");
+    let more = if files.len() > MAX_NOTICES { " and others" } else { "" };
+    (!files.is_empty()).then(|| (files.iter().map(|(_, records)| records).sum(), named + more))
 }
 
 /// What this node and others have lately said.

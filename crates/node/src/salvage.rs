@@ -128,7 +128,8 @@ impl Salvage {
             if log.tail_records() > 0
                 && let Some((cut, export)) = self.read(id, log.committed.position.index)
             {
-                match self.store.plan_setting_aside(id, log.committed).map_or(Ok(0), |write| write()) {
+                match self.store.plan_setting_aside(id, &log.committed.into()).map_or(Ok(0), |write| write())
+                {
                     Ok(0) => {}
                     Err(WriteError::Full) => _ = without_room.insert(id, log.tail_records()),
                     records => _ = set_aside.insert(id, records.map_err(OpenError::from)?),

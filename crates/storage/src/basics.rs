@@ -93,6 +93,11 @@ impl Basics {
         }
     }
 
+    /// Whether two writes are of the same boot, or else of one that is not yet among these.
+    pub fn is_one_run(&self, first: u64, last: u64) -> bool {
+        self.boots.iter().rfind(|boot| boot.first_write <= last).is_some_and(|boot| boot.first_write <= first)
+    }
+
     /// Whether a boot after `boot` has written anything but its own record.
     pub fn has_run_since(&self, boot: BootId, durable: u64) -> bool {
         let Some(at) = self.boots.iter().position(|it| it.id == boot) else { return false };

@@ -6,7 +6,6 @@ use tidelog_protocol::{Block, Offset, PartitionId};
 
 use crate::lines::append_lines;
 use crate::segment::{Footer, Found, Region, Stub, scan};
-use crate::wal::OwnEntries;
 use crate::{Entry, FileName, Orphaned};
 
 /// Far more than any footer.
@@ -41,7 +40,7 @@ pub fn dump<E>(
 ) -> Result<Dumped, E> {
     let footer =
         Footer::parse(&partition, &read(None, size.saturating_sub(END_BYTES as u64), END_BYTES)?).ok();
-    let (mut dumped, mut end, mut own) = (Dumped::default(), 0, OwnEntries::of(partition));
+    let (mut dumped, mut end) = (Dumped::default(), 0);
     let take = |place: Range<u64>, found: Found<'_>| {
         dumped.lacks_start |= dumped.records + dumped.missing_entries == 0 && place.start > end;
         end = place.end;
@@ -53,7 +52,11 @@ pub fn dump<E>(
             Found::Stub(stub) => {
                 let chunks = footer.iter().flat_map(|footer| &footer.chunks);
                 let region = chunks.map(|chunk| chunk.region).find(|region| region.at == place.start);
-                let choices = choices(&stub, &mut own, &read)?;
+                let choices = stub.choices(
+                    partition,
+                    |it| names(it, &read),
+                    |it, at, bytes| read(Some(it), at, bytes),
+                )?;
                 for entry in choose(partition, stub, region, &choices) {
                     match entry {
                         Some(entry) => dumped.add(partition, &entry.block, &mut lines),
@@ -70,28 +73,20 @@ pub fn dump<E>(
     Ok(dumped)
 }
 
-/// What each of a stub's entries may be. A folder that has lost its id numbers its shared files afresh.
-fn choices<E>(
-    stub: &Stub,
-    own: &mut OwnEntries,
+/// The files that may be a shared one. A folder that has lost its id numbers them afresh.
+fn names<E>(
+    number: u64,
     read: impl Fn(Option<FileName>, u64, usize) -> Result<Vec<u8>, E>,
-) -> Result<Vec<Vec<Entry>>, E> {
-    let mut choices = Vec::new();
-    for location in stub.locations() {
-        let (mut names, mut entries) = (vec![FileName::Shared(location.file())], Vec::new());
-        for orphan in (0..).map(|it| FileName::Orphan(Orphaned::Shared, location.file(), it)) {
-            if read(Some(orphan), 0, 1)?.is_empty() {
-                break;
-            }
-            names.insert(names.len() - 1, orphan);
+) -> Result<Vec<FileName>, E> {
+    let mut names = Vec::new();
+    for orphan in (0..).map(|it| FileName::Orphan(Orphaned::Shared, number, it)) {
+        if read(Some(orphan), 0, 1)?.is_empty() {
+            break;
         }
-        for name in names {
-            let found = own.find(name, *location, |at, bytes| read(Some(name), at, bytes))?;
-            entries.extend(found.filter(|it| !entries.contains(it)));
-        }
-        choices.push(entries);
+        names.push(orphan);
     }
-    Ok(choices)
+    names.push(FileName::Shared(number));
+    Ok(names)
 }
 
 /// A footer gives the chunk's `region`, whose checksum tells if no entry is lost. Otherwise each needs to be the only choice.
@@ -114,6 +109,14 @@ fn choose(
 }
 
 impl Dumped {
+    /// Whether anything shows that records are missing. A segment that has been cut between two chunks does not.
+    pub fn is_damaged(&self) -> bool {
+        self.missing_records + self.missing_entries > 0
+            || self.lacks_start
+            || self.lacks_end
+            || self.expected_records.is_some_and(|it| it > self.records)
+    }
+
     /// Whether all that the file ever had is known to have been given. Only a footer can show that, since a segment that
     /// is cut between two chunks is the same in every byte as one that ended there.
     pub fn is_whole(&self) -> bool {

@@ -42,6 +42,7 @@ fn seal(disk: &Arc<dyn Disk>) -> Footer {
         locations: vec![None, None],
         synced_bytes: 0,
         options: Options::default(),
+        version: Version::FIRST,
     };
     let closing =
         Closing { partition, ending, producers: vec![(ProducerId(8), 9)], keys: Bytes::from_static(b"keys") };
@@ -56,7 +57,7 @@ fn golden_formats() {
     let object: Vec<_> =
         Export::of_file(file.clone(), 1 << 20, false).unwrap().flat_map(Result::unwrap).collect();
     let location = Location { address: 5 << 32 | 600, bytes: 70 };
-    let stub = Stub::new(&footer.chunks[1], footer.chunks.first(), vec![location]).encode(&file).unwrap();
+    let stub = || Stub::new(&footer.chunks[1], footer.chunks.first(), vec![location]);
 
     let files = Vec::from_iter(WalFile::new(FileName::Wal(2), 4096, 3));
     Manifest { version: Version::FIRST, revision: 4, node: NodeId(5), files, next_shared: 6 }
@@ -87,7 +88,8 @@ fn golden_formats() {
         .bytes("a manifest's file", &read(FileName::Manifest(0)))
         .bytes("a write's sectors", &write)
         .bytes("a sealed file", &read(file.name))
-        .bytes("a stub", &stub)
+        .bytes("a stub", &stub().encode(&file).unwrap())
+        .bytes("a stub with contents", &stub().with_contents(&[entry(4)]).encode(&file).unwrap())
         .bytes("an object", &object)
         .text("the limits of a chunk", format_args!("{:?}", [chunk_bytes, chunk_entries, large_entry_bytes]))
         .text("the names of files", names.map(|name| name.to_string()).join(" "))

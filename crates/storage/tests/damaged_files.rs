@@ -384,6 +384,27 @@ fn a_write_ahead_file_that_names_nobody_is_disowned_if_it_is_out_of_place() {
     plant_each_write_ahead_file(NOT_UPGRADED, OLD_BUILD, [1, 60, 120]);
 }
 
+/// The file has a place among ours, but its numbers are from a run that named this node in every write.
+#[test]
+fn an_old_builds_write_ahead_file_does_not_pass_for_part_of_a_run_of_this_build() {
+    plant_each_write_ahead_file(NOT_UPGRADED, OLD_BUILD, [493]);
+    plant_each_write_ahead_file(NOT_UPGRADED, OLD_BUILD, (1..490).step_by(12));
+}
+
+/// Nameless writes then follow named ones, and named ones follow those.
+#[test]
+fn no_write_ahead_file_is_disowned_for_going_back_to_an_old_build() {
+    let (disk, entries) = (Arc::new(MemoryDisk::new()), log_entries());
+    for (run, length) in (0..40).zip([1, 200, 30, 493, 90].into_iter().cycle()) {
+        let (newest, version) = [NOT_UPGRADED, OLD_BUILD][run as usize % 2];
+        let options = Options { versions: Versions { newest, ..OPTIONS.versions }, ..SMALL_LOG };
+        let mut store = open(&disk, options, &mut seeded(run));
+        assert!(!store.was_damaged(), "at start {run}");
+        store.raise_version(version);
+        fill(&mut store, PartitionId(run + 1), &entries[..length]);
+    }
+}
+
 /// The two nodes have made the same number of writes of the same sizes, so the file has a place among ours.
 #[test]
 #[should_panic(expected = "passes for ours")]

@@ -8,8 +8,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use common::{ended, entries, entry_after, events, open, seeded, settle};
 use rand::Rng;
-use tidelog_protocol::{Ending, LogId, PartitionId};
-use tidelog_storage::{Compared, Disk, Entry, Event, FileName, MemoryDisk, Options, Orphaned, Part, Store};
+use tidelog_protocol::{Ending, LogId, LogPosition, PartitionId, Version, Versions};
+use tidelog_storage::{
+    Compared, Disk, Entry, Event, FileName, Kept, MemoryDisk, Options, Orphaned, Part, Store,
+};
 
 const ID: PartitionId = PartitionId(1);
 const SHARING: Options = Options {
@@ -21,6 +23,8 @@ const SHARING: Options = Options {
     wal_bytes: 4 << 20,
     ..Options::TINY
 };
+const BEFORE_THE_UPGRADE: Options =
+    Options { versions: Versions { newest: Version::DIRECT_WRITES, ..SHARING.versions }, ..SHARING };
 
 /// Ten chunks of 200 records.
 fn log_entries() -> Vec<Entry> {
@@ -34,6 +38,7 @@ fn store_with(entries: &[Entry], options: Options) -> (Arc<MemoryDisk>, Store) {
 fn store_of(id: PartitionId, entries: &[Entry], options: Options) -> (Arc<MemoryDisk>, Store) {
     let disk = Arc::new(MemoryDisk::new());
     let mut store = open(&disk, options, &mut seeded(1));
+    store.raise_version(options.versions.newest);
     let log = store.log(LogId::Partition(id));
     for entry in entries {
         log.append(vec![entry.clone()]);
@@ -58,7 +63,35 @@ fn set_aside(disk: &MemoryDisk, store: &mut Store) -> usize {
 fn set_aside_beyond(kept: Ending, disk: &MemoryDisk, store: &mut Store) -> usize {
     assert!(store.set_aside(ID, kept));
     settle(store);
-    disk.read(FileName::SetAside(ID), 0, usize::MAX).unwrap().iter().filter(|it| **it == b'\n').count()
+    offsets(disk, FileName::SetAside(ID)).len()
+}
+
+fn offsets(disk: &MemoryDisk, file: FileName) -> Vec<u64> {
+    let lines = String::from_utf8(disk.read(file, 0, usize::MAX).unwrap()).unwrap();
+    lines.lines().map(|line| line.split([':', ',']).nth(3).unwrap().parse().unwrap()).collect()
+}
+
+/// Puts the sealed file of `kept` in place, as a repair would, and says which offsets are then set aside.
+fn mend_with(kept: &[Entry], disk: &Arc<MemoryDisk>) -> Vec<u64> {
+    let (theirs, _) = sealed_store(kept, SHARING.without_shared_files());
+    disk.tamper(FileName::Sealed(ID), |file| {
+        *file = theirs.read(FileName::Sealed(ID), 0, usize::MAX).unwrap()
+    });
+    let mut store = open(disk, SHARING, &mut seeded(3));
+    store.expect_ending(ID, ended(ID, kept).ending.unwrap());
+    for _ in 0..12 {
+        store.tick();
+        events(&mut store);
+    }
+    assert!(!disk.list().unwrap().contains(&FileName::Unchecked(ID)));
+    offsets(disk, FileName::SetAside(ID))
+}
+
+/// Its first entries are the log's, and ten more are a later leader's.
+fn forked_after(shared: usize) -> Vec<Entry> {
+    let (mut theirs, mut random) = (log_entries()[..shared].to_vec(), seeded(2));
+    (0..10).for_each(|_| theirs.push(entry_after(&theirs, 2, 20, 200, &mut random)));
+    theirs
 }
 
 fn damage_last_chunk(disk: &MemoryDisk) {
@@ -97,8 +130,7 @@ fn what_is_intact_of_a_damaged_chunk_is_set_aside() {
 #[test]
 fn a_fork_in_a_damaged_chunk_is_found_and_damage_alone_is_no_fork() {
     for shared in [95, 100] {
-        let (mut theirs, mut random) = (log_entries()[..shared].to_vec(), seeded(2));
-        (0..10).for_each(|_| theirs.push(entry_after(&theirs, 2, 20, 200, &mut random)));
+        let theirs = forked_after(shared);
         let (disk, mut store) = store_with(&log_entries(), SHARING.without_shared_files());
         damage_last_chunk(&disk);
         let fork = fork_from(&theirs, &mut store);
@@ -108,6 +140,10 @@ fn a_fork_in_a_damaged_chunk_is_found_and_damage_alone_is_no_fork() {
 
 /// The index after which the log is found to part from a sealed file of `theirs`.
 fn fork_from(theirs: &[Entry], store: &mut Store) -> Option<u64> {
+    shared_with(theirs, store).map(|it| it.position.index)
+}
+
+fn shared_with(theirs: &[Entry], store: &mut Store) -> Option<Ending> {
     let (disk, _) = sealed_store(theirs, SHARING.without_shared_files());
     let sealed = disk.read(FileName::Sealed(ID), 0, usize::MAX).unwrap();
     let mut comparison = store.plan_comparison(ID, ended(ID, theirs).ending.unwrap(), false).unwrap();
@@ -119,7 +155,9 @@ fn fork_from(theirs: &[Entry], store: &mut Store) -> Option<u64> {
         answer = match compared {
             Compared::Needs(Part::Bytes { at, bytes }) => &sealed[at as usize..][..bytes as usize],
             Compared::Needs(_) => &sealed,
-            Compared::Forked(after) => return Some(after.index),
+            Compared::Forked(position, offset) => {
+                return Some(Ending { position, ..Ending::empty_at(offset) });
+            }
             Compared::Shared => return None,
         };
     }
@@ -146,16 +184,63 @@ fn the_kept_file_is_not_set_aside_for_a_damaged_footer() {
 fn a_file_is_not_taken_for_the_kept_one_because_all_that_follows_that_is_damaged() {
     let (disk, mut store) = sealed_store(&log_entries(), SHARING.without_shared_files());
     disk.tamper(FileName::Sealed(ID), |file| file.truncate(file.len() - 20_000));
-    assert!(set_aside_beyond(ended(ID, &log_entries()[..90]).ending.unwrap(), &disk, &mut store) > 1800);
+    assert!(set_aside_beyond(ended(ID, &log_entries()[..90]).ending.unwrap(), &disk, &mut store) > 0);
+    assert_eq!(offsets(&disk, FileName::Unchecked(ID)), Vec::from_iter(0..1800));
 }
 
 #[test]
-#[should_panic(expected = "kept records are set aside")]
-fn known_issue_the_kept_file_is_set_aside_if_its_footer_and_some_records_are_damaged() {
+fn the_kept_file_is_not_set_aside_if_its_footer_and_some_records_are_damaged() {
     let (disk, mut store) = sealed_store(&log_entries(), SHARING.without_shared_files());
     disk.tamper(FileName::Sealed(ID), |file| file.truncate(file.len() - 20_000));
     let records = set_aside_beyond(ended(ID, &log_entries()).ending.unwrap(), &disk, &mut store);
     assert!(records == 0, "kept records are set aside");
+    assert_eq!(mend_with(&log_entries(), &disk), []);
+}
+
+#[test]
+fn what_a_damaged_file_has_lost_to_a_fork_is_set_aside_once_the_kept_file_is_here() {
+    let (disk, mut store) = sealed_store(&log_entries(), SHARING.without_shared_files());
+    disk.tamper(FileName::Sealed(ID), |file| _ = file.pop());
+    let kept = forked_after(75);
+    (0..2)
+        .for_each(|_| assert_eq!(set_aside_beyond(ended(ID, &kept).ending.unwrap(), &disk, &mut store), 300));
+    drop(store);
+    assert_eq!(mend_with(&kept, &disk), Vec::from_iter(1500..2000));
+}
+
+#[test]
+fn what_is_kept_of_a_damaged_chunk_is_not_set_aside() {
+    for has_forked in [false, true] {
+        let (disk, mut store) = store_with(&log_entries(), SHARING.without_shared_files());
+        damage_last_chunk(&disk);
+        let kept = match has_forked {
+            true => shared_with(&forked_after(95), &mut store),
+            false => ended(ID, &log_entries()[..95]).ending,
+        };
+        assert!(set_aside_beyond(kept.unwrap(), &disk, &mut store) > 90);
+        assert!(offsets(&disk, FileName::SetAside(ID))[0] >= 1900, "kept records are set aside");
+        assert_eq!(offsets(&disk, FileName::Unchecked(ID)), []);
+    }
+}
+
+/// The terms say after which entry, but nothing says at which offset.
+#[test]
+fn the_records_of_a_damaged_chunk_in_which_a_log_parts_from_the_kept_one_wait_to_be_checked() {
+    let (disk, mut store) = store_with(&log_entries(), SHARING.without_shared_files());
+    damage_last_chunk(&disk);
+    let kept = forked_after(95);
+    let terms =
+        Vec::from_iter([&kept[0], &kept[95]].map(|it| LogPosition { term: it.term, index: it.index }));
+    assert!(store.set_aside(ID, Kept { ending: ended(ID, &kept).ending.unwrap(), terms }));
+    settle(&mut store);
+    assert_eq!(offsets(&disk, FileName::SetAside(ID)), []);
+    let mut lost = offsets(&disk, FileName::Unchecked(ID));
+    lost.retain(|offset| *offset >= 1900);
+    store.remove(LogId::Partition(ID));
+    settle(&mut store);
+    drop(store);
+    disk.write(FileName::Sealed(ID), 0, &[0]).unwrap();
+    assert!(lost.len() > 90 && mend_with(&kept, &disk) == lost);
 }
 
 #[test]
@@ -181,7 +266,7 @@ fn a_crash_while_a_file_is_set_aside_leaves_each_record_there_once() {
         for (changes, loses_power) in (0..16).flat_map(|it| [(it, false), (it, true)]) {
             let (mut disk, store) = make(&log_entries(), SHARING);
             disk.fail_after(changes);
-            _ = store.plan_setting_aside(ID, Ending::empty_at(0)).unwrap()();
+            _ = store.plan_setting_aside(ID, &Ending::empty_at(0).into()).unwrap()();
             if !loses_power {
                 disk = Arc::new(disk.copy());
             }
@@ -229,7 +314,7 @@ fn two_records_of_one_offset_are_both_set_aside_and_a_full_disk_costs_neither() 
     disk.write(FileName::SetAside(ID), 0, &earlier).unwrap();
     let used = disk.used_bytes();
     disk.set_capacity(Some(used + 200_000));
-    assert!(store.plan_setting_aside(ID, Ending::empty_at(0)).unwrap()().is_err());
+    assert!(store.plan_setting_aside(ID, &Ending::empty_at(0).into()).unwrap()().is_err());
     assert!(lines_set_aside(&disk) == earlier && disk.used_bytes() == used);
     disk.set_capacity(None);
     (0..2).for_each(|_| assert_eq!(set_aside(&disk, &mut store), 2200));
@@ -282,12 +367,12 @@ fn an_earlier_chunk_in_the_place_of_a_damaged_one_is_no_fork() {
 
 /// Gives `disk` the shared files of a folder whose partition `id` had other entries of the same sizes. They lie beside its
 /// own as orphans, or else take their place.
-fn add_other_shared_files(disk: &MemoryDisk, id: PartitionId, keeps_its_own: bool) {
+fn add_other_shared_files(disk: &MemoryDisk, id: PartitionId, keeps_its_own: bool, options: Options) {
     let mut entries = log_entries();
     for (ours, other) in entries.iter_mut().zip(common::entries(100, 20, 200, &mut seeded(7))) {
         ours.block = other.block;
     }
-    let (other, _) = store_of(id, &entries, SHARING);
+    let (other, _) = store_of(id, &entries, options);
     for file in other.list().unwrap() {
         let FileName::Shared(number) = file else { continue };
         let name = if keeps_its_own { FileName::Orphan(Orphaned::Shared, number, 0) } else { file };
@@ -299,7 +384,7 @@ fn add_other_shared_files(disk: &MemoryDisk, id: PartitionId, keeps_its_own: boo
 fn another_partitions_shared_files_are_no_fork_and_are_not_set_aside() {
     let (disk, mut store) = store_with(&log_entries(), SHARING);
     let own = dump(&disk, FileName::Segment(ID)).0;
-    add_other_shared_files(&disk, PartitionId(2), false);
+    add_other_shared_files(&disk, PartitionId(2), false, SHARING);
     assert_eq!(fork_from(&continued(), &mut store), None);
     set_aside(&disk, &mut store);
     let lines = String::from_utf8(disk.read(FileName::SetAside(ID), 0, usize::MAX).unwrap()).unwrap();
@@ -319,11 +404,11 @@ fn dump(disk: &MemoryDisk, file: FileName) -> (BTreeSet<String>, bool) {
 }
 
 /// Says whether it gives all of the file's own.
-fn dump_beside_other_files(file: FileName, id: PartitionId, keeps_its_own: bool) -> bool {
+fn dump_beside_other_files(file: FileName, id: PartitionId, keeps_its_own: bool, options: Options) -> bool {
     let make = if file == FileName::Sealed(ID) { sealed_store } else { store_with };
-    let (disk, _) = make(&log_entries(), SHARING);
+    let (disk, _) = make(&log_entries(), options);
     let (own, _) = dump(&disk, file);
-    add_other_shared_files(&disk, id, keeps_its_own);
+    add_other_shared_files(&disk, id, keeps_its_own, options);
     let (lines, is_whole) = dump(&disk, file);
     assert!(
         lines.is_subset(&own),
@@ -336,23 +421,40 @@ fn dump_beside_other_files(file: FileName, id: PartitionId, keeps_its_own: bool)
 
 #[test]
 fn a_dump_has_no_records_of_another_partition() {
-    for file in [FileName::Sealed(ID), FileName::Segment(ID)] {
-        assert!(dump_beside_other_files(file, PartitionId(2), true));
-        assert!(!dump_beside_other_files(file, PartitionId(2), false));
+    for options in [BEFORE_THE_UPGRADE, SHARING] {
+        for file in [FileName::Sealed(ID), FileName::Segment(ID)] {
+            assert!(dump_beside_other_files(file, PartitionId(2), true, options));
+            assert!(!dump_beside_other_files(file, PartitionId(2), false, options));
+        }
     }
 }
 
 #[test]
 fn a_dump_has_no_records_of_another_clusters_partition_of_the_same_number() {
-    assert!(dump_beside_other_files(FileName::Sealed(ID), ID, true));
-    assert!(!dump_beside_other_files(FileName::Sealed(ID), ID, false));
-    assert!(!dump_beside_other_files(FileName::Segment(ID), ID, true));
+    for options in [BEFORE_THE_UPGRADE, SHARING] {
+        assert!(dump_beside_other_files(FileName::Sealed(ID), ID, true, options));
+        assert!(!dump_beside_other_files(FileName::Sealed(ID), ID, false, options));
+    }
+    assert!(!dump_beside_other_files(FileName::Segment(ID), ID, true, BEFORE_THE_UPGRADE));
+}
+
+#[test]
+fn a_segment_tells_its_own_shared_files_from_another_clusters() {
+    assert!(!dump_beside_other_files(FileName::Segment(ID), ID, false, SHARING));
+    assert!(dump_beside_other_files(FileName::Segment(ID), ID, true, SHARING));
+}
+
+#[test]
+fn another_clusters_shared_files_are_no_fork() {
+    let (disk, mut store) = store_with(&log_entries(), SHARING);
+    add_other_shared_files(&disk, ID, false, SHARING);
+    assert_eq!(fork_from(&continued(), &mut store), None);
 }
 
 #[test]
 #[should_panic(expected = "are not its records")]
-fn known_issue_a_segment_without_its_shared_files_takes_another_clusters() {
-    dump_beside_other_files(FileName::Segment(ID), ID, false);
+fn known_issue_a_segment_from_before_version_3_takes_another_clusters_shared_files() {
+    dump_beside_other_files(FileName::Segment(ID), ID, false, BEFORE_THE_UPGRADE);
 }
 
 /// Nothing says where its chunk began, and the copies' checksum holds only for that place.
@@ -378,5 +480,59 @@ fn a_stub_that_has_lost_its_first_sector_is_set_aside_from_a_file_without_its_fo
             disk.tamper(FileName::SetAside(ID), Vec::clear);
             assert_eq!(set_aside_beyond(ended(ID, &log_entries()).ending.unwrap(), &disk, &mut store), 0);
         }
+    }
+}
+
+/// Where its stubs begin.
+fn stubs_in(file: &[u8]) -> Vec<usize> {
+    let is_start = |at: &usize| {
+        let (stub, next) = (&file[*at..][..usize::from(file[*at]) + 6], (at + 1).next_multiple_of(512));
+        stub.len() > 12
+            && stub[1] == 0
+            && file[next..].starts_with(stub)
+            && !file[..*at].windows(stub.len()).any(|it| it == stub)
+    };
+    (0..file.len() - 1024).filter(is_start).collect()
+}
+
+/// Without the footer, each stub in turn loses so many bytes.
+fn expect_all_set_aside(entries: &[Entry], options: Options, lost_bytes: usize, records: usize) {
+    let (whole, _) = sealed_store(entries, options);
+    let stubs = stubs_in(&whole.read(FileName::Sealed(ID), 0, usize::MAX).unwrap());
+    assert!(stubs.len() >= 5, "{stubs:?}");
+    for at in stubs {
+        let (disk, mut store) = sealed_store(entries, options);
+        disk.tamper(FileName::Sealed(ID), |file| {
+            file.pop();
+            file[at..at + lost_bytes].fill(0);
+        });
+        assert_eq!(set_aside(&disk, &mut store), records, "records are missing at {at}");
+    }
+}
+
+/// Its entries are intact in the shared files, but nothing says which they are.
+#[test]
+#[should_panic(expected = "records are missing")]
+fn known_issue_a_stub_that_has_lost_its_whole_page_gives_no_records() {
+    expect_all_set_aside(&log_entries(), SHARING, 4096, 2000);
+}
+
+#[test]
+fn a_damaged_stub_is_found_less_than_a_page_after_another() {
+    let options = Options { shared_entry_bytes: 64, least_shared_percent: 1, ..SHARING };
+    expect_all_set_aside(&entries(200, 2, 100, &mut seeded(0)), options, 8, 400);
+}
+
+#[test]
+fn a_dump_of_an_undamaged_segment_shows_no_damage() {
+    for options in [SHARING.without_shared_files(), SHARING, BEFORE_THE_UPGRADE] {
+        let ((disk, _), file) = (store_with(&log_entries(), options), FileName::Segment(ID));
+        let dump = || {
+            let read = |beside: Option<FileName>, at, bytes| disk.read(beside.unwrap_or(file), at, bytes);
+            tidelog_storage::dump(ID, disk.size(file).unwrap(), read, |_| Ok(())).unwrap()
+        };
+        assert!(dump().records > 0 && !dump().is_damaged() && !dump().is_whole());
+        disk.tamper(file, |bytes| bytes[..8192].fill(1));
+        assert!(dump().is_damaged());
     }
 }

@@ -108,6 +108,9 @@ fn main() -> ExitCode {
         .for_each(logging::last_words);
     log_queue::LogQueue::drain();
     let Err(error) = outcome else { return ExitCode::SUCCESS };
+    if error.is::<commands::dump::OpenEnded>() {
+        return ExitCode::from(3);
+    }
     if error.is::<Usage>() { ExitCode::from(2) } else { ExitCode::FAILURE }
 }
 

@@ -158,7 +158,10 @@ fn has_same_subject(one: &Change, other: &Change) -> bool {
             one == other
         }
         (Change::SetVoters(one, _), Change::SetVoters(other, _)) => one == other,
-        (Change::ForcedSeal(one), Change::ForcedSeal(other)) => one.partition == other.partition,
+        (
+            Change::ForcedSeal(one) | Change::ForcedSealWithTerms(one, _),
+            Change::ForcedSeal(other) | Change::ForcedSealWithTerms(other, _),
+        ) => one.partition == other.partition,
         (Change::Archive(one), Change::Archive(other)) => discriminant(one) == discriminant(other),
         (Change::Elapsed(_), Change::Elapsed(_)) => true,
         _ => one == other,

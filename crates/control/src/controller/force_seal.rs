@@ -132,8 +132,7 @@ pub(super) fn changes(survey: &Survey, survivors: &mut Survivors, placer: &mut P
     if survey.map.forcing().next().is_none() {
         survivors.clear();
     }
-    let seals = survey.map.forcing().filter_map(|id| best_remains(survey, survivors, placer, id));
-    seals.map(Change::ForcedSeal).collect()
+    survey.map.forcing().filter_map(|id| best_remains(survey, survivors, placer, id)).collect()
 }
 
 fn best_remains(
@@ -141,7 +140,7 @@ fn best_remains(
     survivors: &Survivors,
     placer: &mut Placer,
     partition: PartitionId,
-) -> Option<ForcedSeal> {
+) -> Option<Change> {
     let mut groups = Vec::new();
     for id in survey.map.entangled(partition) {
         let replicas = group_of(survey.map, id)?.1;
@@ -161,7 +160,16 @@ fn best_remains(
     tracing::warn!(%partition, ?remains, "sealing by force");
     let count = survey.map.stream(survey.map.entry(partition)?.partition.stream)?.settings.replicas;
     let replicas = [(); 2].map(|()| placer.place(survey, count.into(), IDLE_WEIGHT));
-    Some(ForcedSeal { partition, remains, replicas, at: survey.time.latest })
+    let terms = |(id, _, logs): &(PartitionId, _, Vec<_>)| {
+        Some((*id, survivors::terms(logs, remains.iter().find(|it| it.partition == *id)?)))
+    };
+    let terms = groups.iter().filter_map(terms).collect();
+    let seal = ForcedSeal { partition, remains, replicas, at: survey.time.latest };
+    Some(if survey.map.has_safeguards() {
+        Change::ForcedSealWithTerms(seal, terms)
+    } else {
+        Change::ForcedSeal(seal)
+    })
 }
 
 fn is_lost(survey: &Survey, node: NodeId) -> bool {

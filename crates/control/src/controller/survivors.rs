@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidelog_protocol::{BootId, Ending, NodeId, PartitionId, marks};
+use tidelog_protocol::{BootId, Ending, LogPosition, NodeId, PartitionId, marks};
 
 use super::Controller;
 use super::survey::Survey;
@@ -38,7 +38,13 @@ impl Survivors {
         }
         // An older node says too little to cut by.
         let whole = *report.remains.iter().find(|remains| remains.partition == id)?;
-        Some(Survivor { whole, committed: whole, parents_endings: Vec::new(), is_sound: true })
+        Some(Survivor {
+            whole,
+            committed: whole,
+            parents_endings: Vec::new(),
+            is_sound: true,
+            terms: Vec::new(),
+        })
     }
 }
 
@@ -54,4 +60,11 @@ pub(super) fn best(logs: &[Survivor], replicas: usize, real: Option<Ending>) -> 
         marks::reached("forced seal left a tail out");
     }
     best
+}
+
+/// The first entry of each term in what is kept.
+pub(super) fn terms(logs: &[Survivor], kept: &Remains) -> Vec<LogPosition> {
+    let log = logs.iter().find(|log| log.whole.ending == kept.ending || log.committed.ending == kept.ending);
+    let terms = log.into_iter().flat_map(|log| &log.terms);
+    terms.filter(|first| first.index <= kept.ending.position.index).copied().collect()
 }

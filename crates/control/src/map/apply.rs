@@ -47,7 +47,8 @@ impl Map {
                 }
             }
             Change::SetVoters(group, voters) => self.set_voters(*group, voters),
-            Change::ForcedSeal(seal) => self.seal_by_force(seal, &mut applied),
+            Change::ForcedSeal(seal) => self.seal_by_force(seal, &[], &mut applied),
+            Change::ForcedSealWithTerms(seal, terms) => self.seal_by_force(seal, terms, &mut applied),
             Change::Slow(nodes) => self.slow.clone_from(nodes),
             Change::Silent(nodes) => self.silent.clone_from(nodes),
             Change::Archive(archival) => self.archive(archival, &mut applied),
@@ -56,6 +57,7 @@ impl Map {
             Change::WantedNodes(count) => self.wanted_nodes = Some(*count),
             Change::DeletionHeard(stream) => _ = self.safeguards.deletions.remove(stream),
         }
+        self.forget_kept_terms();
         applied
     }
 

@@ -13,12 +13,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{AdminResponse, Nonce, Refusal, ReshardOutcome};
 use tidelog_protocol::{
-    Decision, Ending, Intent, NodeId, Offset, Partition, PartitionId, StreamId, Timestamp, marks,
+    Decision, Ending, Intent, LogPosition, NodeId, Offset, Partition, PartitionId, StreamId, Timestamp, marks,
 };
 
 use super::apply::just_deleted;
 use super::pages::PageSummary;
 use super::reshard::{already_resharding, participants};
+use super::safeguards::Safeguards;
 use super::{Map, Standing};
 use crate::{Applied, ForcedSeal, Remains};
 
@@ -37,6 +38,9 @@ pub(super) struct Forcing {
 
 /// What was kept of the condemned partitions that the map shows no more: those in pages, and children that were dropped.
 pub(super) type KeptEndings = BTreeMap<PartitionId, (StreamId, Ending)>;
+
+/// The first entry of each term in the logs that forced seals have kept.
+pub(super) type KeptTerms = BTreeMap<PartitionId, Vec<LogPosition>>;
 
 impl Forcing {
     pub fn forget(&mut self, id: PartitionId) {
@@ -76,6 +80,18 @@ impl Map {
         let shown =
             self.forcing.condemned.iter().filter_map(|id| Some((*id, self.entry(*id)?.partition.ending?)));
         shown.chain(self.safeguards.kept_endings.iter().map(|(id, (_, ending))| (*id, *ending)))
+    }
+
+    /// The first entry of each term in what a forced seal kept, or none if that is not known. They show where any other log
+    /// parts from it, which its ending alone does not.
+    pub fn kept_terms(&self, id: PartitionId) -> &[LogPosition] {
+        self.safeguards.kept_terms.get(&id).map_or(&[], Vec::as_slice)
+    }
+
+    /// Terms stay for as long as their ending does.
+    pub(super) fn forget_kept_terms(&mut self) {
+        let Safeguards { kept_terms, kept_endings, .. } = &mut self.safeguards;
+        kept_terms.retain(|id, _| self.forcing.condemned.contains(id) || kept_endings.contains_key(id));
     }
 
     pub(super) fn note_kept_ending(&mut self, id: PartitionId, stream: StreamId, ending: Ending) {
@@ -138,13 +154,19 @@ impl Map {
         Ok(())
     }
 
-    pub(super) fn seal_by_force(&mut self, seal: &ForcedSeal, applied: &mut Applied) {
+    pub(super) fn seal_by_force(
+        &mut self,
+        seal: &ForcedSeal,
+        terms: &[(PartitionId, Vec<LogPosition>)],
+        applied: &mut Applied,
+    ) {
         let ForcedSeal { partition, remains, replicas, at } = seal;
         if !replicas.iter().all(|group| self.roster.is_group(group)) {
             return;
         }
         let Some(nonce) = self.forcing.pending.remove(partition) else { return };
         marks::reached("partition sealed by force");
+        self.safeguards.kept_terms.extend(terms.iter().cloned());
         let last = match self.intent_of(*partition).cloned() {
             Some(intent) => {
                 let left_open = self.settle(&intent, remains, *at, applied);

@@ -24,6 +24,7 @@ pub struct Safeguards {
     pub(super) deletions: std::collections::BTreeMap<tidelog_protocol::StreamId, super::Deletion>,
     pub(super) heirs: Heirs,
     pub(super) kept_endings: super::force_seal::KeptEndings,
+    pub(super) kept_terms: super::force_seal::KeptTerms,
     pub(super) old_topics: std::collections::BTreeMap<tidelog_protocol::StreamId, super::OldKeys>,
 }
 

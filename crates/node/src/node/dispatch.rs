@@ -114,8 +114,10 @@ impl Node {
             if !cx.peers.transport().was_dialled(conn) {
                 net.send(conn, &cx.peers.transport().hello(Some(hello.member.id)));
             }
-            if self.map.map().has_safeguards() {
-                net.send(conn, &self.map.map().forced_endings().collect::<KeptEndings>());
+            let map = self.map.map();
+            if map.has_safeguards() {
+                let kept = map.forced_endings().map(|(id, ending)| (id, ending, map.kept_terms(id).to_vec()));
+                net.send(conn, &kept.collect::<KeptEndings>());
             }
             return cx.peers.close(conn, net);
         }

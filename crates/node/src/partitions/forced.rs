@@ -6,7 +6,7 @@
 use tidelog_control::{Map, Remains, Standing, Survivor};
 use tidelog_protocol::{Ending, LogId, PartitionId, Retention, Version};
 use tidelog_replica::SurvivingLog;
-use tidelog_storage::Store;
+use tidelog_storage::{Kept, Store};
 
 use super::Partitions;
 use crate::context::Context;
@@ -27,6 +27,7 @@ impl Partitions {
                 committed: remains_of(id, &committed),
                 parents_endings: all.parents_endings().to_vec(),
                 is_sound: all.ending().position.index == log.last_index(),
+                terms: log.terms(),
             };
             self.remains.insert(id, (store.written(), survivor));
             return;
@@ -76,7 +77,7 @@ impl Partitions {
         if let Some(kept) = self.forks.kept(id).or(kept)
             && !self.setting_aside.contains(&id)
             && self.have_been_set_aside.get(&id) != Some(&kept)
-            && cx.store.set_aside(id, kept)
+            && cx.store.set_aside(id, Kept { ending: kept, terms: map.kept_terms(id).to_vec() })
         {
             self.unhost(id, cx);
             self.setting_aside.insert(id);

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::timing::{BACKOFF, RETRY};
-use tidelog_protocol::{Ending, Instant, LogId, LogPosition, Partition, PartitionId};
+use tidelog_protocol::{Ending, Instant, LogId, Partition, PartitionId};
 use tidelog_storage::{Compared, Comparison, Part, Store};
 
 use super::{Partitions, released};
@@ -41,8 +41,8 @@ enum Stage {
     /// The store has the comparison.
     Away,
     Asking(Box<Comparison>),
-    /// With the entry after which the log has forked, if it has.
-    Over(Option<LogPosition>),
+    /// With the entry and the offset after which the log has forked, if it has.
+    Over(Option<Ending>),
 }
 
 impl Forks {
@@ -60,8 +60,7 @@ impl Forks {
 
     /// How much of a log that has forked is in its partition.
     pub fn kept(&self, id: PartitionId) -> Option<Ending> {
-        let Stage::Over(Some(position)) = self.checks.get(&id)?.stage else { return None };
-        Some(Ending { position, ..Ending::empty_at(0) })
+        if let Stage::Over(kept) = self.checks.get(&id)?.stage { kept } else { None }
     }
 
     pub fn forget(&mut self, id: PartitionId) {
@@ -107,7 +106,7 @@ impl Check {
             cx.tiering.fetch_part(object, part, url);
         } else {
             // The partition's records are lost, so none of these is in it.
-            return self.stage = Stage::Over(Some(LogPosition::default()));
+            return self.stage = Stage::Over(Some(Ending::empty_at(0)));
         }
         let rounds = self.tries / replicas.len().max(1);
         self.due_at = cx.now.instant + BACKOFF * (1 << rounds.min(MAX_DOUBLINGS));
@@ -167,9 +166,9 @@ impl Partitions {
                 return check.stage = Stage::Asking(comparison);
             }
             Compared::Shared => Stage::Over(None),
-            Compared::Forked(after) => {
+            Compared::Forked(after, offset) => {
                 tracing::error!(partition = %id, after.index, "its log has forked: another node's disk went back in time");
-                Stage::Over(Some(after))
+                Stage::Over(Some(Ending { position: after, ..Ending::empty_at(offset) }))
             }
         };
         self.reconcile(id, map, cx);

@@ -251,10 +251,9 @@ fn known_issue_a_fork_after_the_last_known_commit_is_not_reported() {
     });
 }
 
-/// It hears only how the partition ended, which is at a later term and index, as if it had merely fallen behind.
+/// The partition ended at a later term and index, as if the node had merely fallen behind. Only the terms show the fork.
 #[test]
-#[should_panic(expected = "has set aside 0 records")]
-fn known_issue_a_node_that_was_given_up_does_not_set_an_earlier_fork_aside() {
+fn a_node_that_was_given_up_sets_an_earlier_fork_aside() {
     Scenario::of(3, 1).losing_records().with_nodes(|node| node.storage.chunk_entries = 1).play(|s| {
         let (a, [b, c]) = fork(s, 5);
         s.wait(secs(2));
@@ -266,6 +265,24 @@ fn known_issue_a_node_that_was_given_up_does_not_set_an_earlier_fork_aside() {
         s.wait(secs(6));
         let has_them = s.back_up(a).list().unwrap().contains(&FileName::Segment(P1));
         s.expect(Promise::Saved, has_them, "its log is deleted");
+        expect_set_aside(s, a, P1, 2);
+    });
+}
+
+/// It is told only of the partitions whose seal was forced, and no peer serves it.
+#[test]
+#[should_panic(expected = "has set aside 0 records")]
+fn known_issue_a_node_that_was_given_up_does_not_set_aside_a_fork_of_a_partition_that_rolled() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        let (a, [b, c]) = fork(s, 5);
+        s.rolled(P1);
+        s.wait(secs(3));
+        [b, c].into_iter().for_each(|node| s.cut_power(node));
+        [b, c].into_iter().for_each(|node| s.start(node));
+        waits_for(s, a);
+        s.give_up_and_save(a);
+        s.start(a);
+        s.wait(secs(6));
         expect_set_aside(s, a, P1, 2);
     });
 }

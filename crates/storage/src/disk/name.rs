@@ -29,6 +29,10 @@ pub enum FileName {
     SetAside(PartitionId),
     /// What is to take the place of that file, while it is being written.
     SettingAside(PartitionId),
+    /// Records of a damaged file, of which it is not yet known whether the partition has kept them.
+    Unchecked(PartitionId),
+    /// What is to take the place of that one.
+    UncheckedDraft(PartitionId),
     /// Such lines of the records that logs have lately dropped, and did not know to be committed. The first is the newer.
     Dropped(u8),
     /// Holds room for a start on a full disk, and nothing else.
@@ -75,6 +79,8 @@ impl FileName {
             "orphan" => Self::Orphan(Orphaned::Sealed, number, earlier),
             "set-aside" => Self::SetAside(PartitionId(number)),
             "setting-aside" => Self::SettingAside(PartitionId(number)),
+            "unchecked" => Self::Unchecked(PartitionId(number)),
+            "unchecked-draft" => Self::UncheckedDraft(PartitionId(number)),
             "dropped" => Self::Dropped(number.try_into().ok()?),
             _ => return None,
         };
@@ -101,6 +107,8 @@ impl fmt::Display for FileName {
             Self::Orphan(kind, number, earlier) => write!(f, "{}.{earlier}", Self::Orphan(*kind, *number, 0)),
             Self::SetAside(partition) => write!(f, "set-aside-{partition}"),
             Self::SettingAside(partition) => write!(f, "setting-aside-{partition}"),
+            Self::Unchecked(partition) => write!(f, "unchecked-{partition}"),
+            Self::UncheckedDraft(partition) => write!(f, "unchecked-draft-{partition}"),
             Self::Dropped(age) => write!(f, "dropped-{age}"),
             Self::Spare => write!(f, "spare"),
             Self::Salvaged => write!(f, "salvaged"),

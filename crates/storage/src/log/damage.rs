@@ -22,6 +22,10 @@ impl Damage {
         self.places.is_empty()
     }
 
+    pub fn has(&self, partition: PartitionId) -> bool {
+        self.places.contains_key(&partition)
+    }
+
     pub fn is_reported(&self) -> bool {
         self.unreported.is_empty()
     }

@@ -55,6 +55,11 @@ impl Log {
         self.state().content.term(index)
     }
 
+    /// The first entry of each term.
+    pub fn terms(&self) -> Vec<LogPosition> {
+        self.state().content.outline.terms.clone()
+    }
+
     /// Adds consecutive entries, in place of any from the same index on.
     ///
     /// # Panics

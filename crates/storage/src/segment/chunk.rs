@@ -285,7 +285,7 @@ impl Index {
         buckets
     }
 
-    fn relative(&self, offset: Offset, saved_at: Timestamp) -> (u64, i64) {
+    pub(super) fn relative(&self, offset: Offset, saved_at: Timestamp) -> (u64, i64) {
         (offset.wrapping_sub(self.base.0), saved_at.0.wrapping_sub(self.base.1.0) as i64)
     }
 

@@ -8,6 +8,7 @@
 //! repair another's. A replica may leave a [stub](Stub) in place of a chunk, which no other node can tell.
 //! Everything here blocks, and runs in jobs.
 
+mod buckets;
 mod chunk;
 mod file;
 mod footer;

@@ -8,11 +8,14 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tidelog_protocol::{codec, marks};
 
-use super::remnants::{MAX_GUESSES, Remnants, overlay};
+use super::remnants::{Remnants, Search, overlay};
 use super::{Chunk, Effort, SegmentFile, Stub};
 use crate::error::if_intact;
 use crate::wal::Scraps;
 use crate::{Entry, Fatal};
+
+/// How much is assembled before a search is given up.
+const MAX_TRIED_BYTES: usize = 128 << 20;
 
 /// A chunk's entries in order, with gaps for those that are damaged, and what is left of those by their places.
 pub type Remaining = (Vec<Option<Entry>>, BTreeMap<usize, Scraps>);
@@ -59,8 +62,9 @@ impl Patchwork {
         }
         // For the same reason, the scraps may be worse than none.
         let none = self.scraps.iter().map(|(place, it)| (*place, vec![None; it.len()])).collect();
+        let ways = [(&self.scraps, Search::Narrow), (&none, Search::Narrow), (&self.scraps, Search::Wide)];
         let whole =
-            self.assemble(file, &self.scraps, &damaged).or_else(|| self.assemble(file, &none, &damaged))?;
+            ways.into_iter().find_map(|(scraps, search)| self.assemble(file, scraps, &damaged, search))?;
         marks::reached("storage: stub repaired with another replica's entries");
         Some(whole)
     }
@@ -70,6 +74,7 @@ impl Patchwork {
         file: &SegmentFile,
         scraps: &BTreeMap<usize, Scraps>,
         damaged: &[u8],
+        search: Search,
     ) -> Option<Vec<u8>> {
         let first = scraps.get(&0).cloned().unwrap_or_default();
         let mut remnants = Remnants::of(file, &self.chunk, damaged, &self.entries, &first);
@@ -79,7 +84,7 @@ impl Patchwork {
             let mut ways = Vec::from_iter(entry.clone());
             if let Some(scraps) = scraps.get(&place).filter(|_| ways.is_empty()) {
                 ways = match scraps.contains(&None) {
-                    true => remnants.as_ref()?.guess(first_index + place as u64, scraps),
+                    true => remnants.as_ref()?.guess(first_index + place as u64, scraps, search),
                     false => Vec::from_iter(overlay(scraps, &[])),
                 };
             }
@@ -88,7 +93,11 @@ impl Patchwork {
             guesses.push(ways);
         }
         // One run of damage leaves at most one entry in question.
-        let tries = guesses.iter().map(Vec::len).max()?.min(MAX_GUESSES);
+        let tries = guesses
+            .iter()
+            .map(Vec::len)
+            .max()?
+            .min(MAX_TRIED_BYTES.div_ceil(self.chunk.region.bytes.max(1) as usize));
         let pick = |number: usize| guesses.iter().map(|ways| ways[number % ways.len()].clone()).collect();
         (0..tries).find_map(|number| self.stub.assemble(file, pick(number))).map(|whole| whole.bytes)
     }
@@ -104,6 +113,12 @@ mod tests {
 
     use super::*;
     use crate::{Disk, MemoryDisk};
+
+    /// All of the first 200,000 seeds that are, and two that a wide one finds only if it begins with the likeliest places.
+    const MISSED_BY_A_NARROW_SEARCH: [u64; 25] = [
+        29360, 32424, 36550, 37077, 52982, 60610, 63841, 72312, 76787, 97207, 102421, 107447, 113030, 116805,
+        137060, 142371, 145345, 147544, 147657, 172200, 176841, 183846, 192067, 235320, 397560,
+    ];
 
     fn entries(random: &mut Random) -> Vec<Entry> {
         let mut next_offset = 5000;
@@ -148,9 +163,20 @@ mod tests {
 
     #[test]
     fn an_entry_is_made_whole_where_a_stub_and_a_chunk_have_lost_different_bytes() {
+        mend_at_random((0..4000).chain(MISSED_BY_A_NARROW_SEARCH));
+    }
+
+    /// The chunk has lost its index, and the stub the start of its first entry.
+    #[test]
+    #[should_panic(expected = "seed 420952")]
+    fn known_issue_even_a_wide_search_can_miss() {
+        mend_at_random([420952]);
+    }
+
+    fn mend_at_random(seeds: impl IntoIterator<Item = u64>) {
         let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
         let file = SegmentFile::open(&disk, PartitionId(1));
-        for seed in 0..4000 {
+        for seed in seeds {
             let mut random = Random::seed_from_u64(seed);
             let (entries, mut whole) = (entries(&mut random), Vec::new());
             let chunk = Chunk::encode(&file, None, &entries, 1, &mut whole);
@@ -181,8 +207,7 @@ mod tests {
 
     /// Nothing is left to find the record by, though the middle that the stub lacks is still there.
     #[test]
-    #[should_panic(expected = "it is not mended")]
-    fn known_issue_a_record_that_has_lost_both_its_ends_and_what_follows_is_not_found() {
+    fn a_record_that_has_lost_both_its_ends_and_what_follows_is_found() {
         let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
         let (file, mut damaged) = (SegmentFile::open(&disk, PartitionId(1)), Vec::new());
         let entries = entries(&mut Random::seed_from_u64(0));

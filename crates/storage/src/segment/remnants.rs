@@ -1,15 +1,17 @@
 //! Making what can be made of a chunk that is written out and damaged, for a stub that has lost some of its entries.
 //!
 //! An entry is put together from the bytes that the stub has left of it, and for the others from its line in the table and
-//! its records, wherever those are found. Nothing here is checked, so only a checksum of the whole chunk can say whether
+//! its records, wherever those are found. Little here is checked, so only a checksum of the whole chunk can say whether
 //! it is right.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidelog_protocol::{Block, BlockWriter, Offset, Timestamp, codec};
+use tidelog_protocol::{Block, BlockWriter, Offset, Record, Timestamp, codec};
 
+use super::buckets::Buckets;
 use super::chunk::{Row, Shape};
 use super::gapped::{Budget, Gapped};
 use super::{Chunk, Index, Pieces};
@@ -18,7 +20,18 @@ use crate::piece::{self, CHECKSUM_BYTES};
 use crate::wal::Scraps;
 
 /// The most ways of reading one entry that are tried.
-pub const MAX_GUESSES: usize = 16;
+const MAX_GUESSES: usize = 16;
+/// And in a wide search, where it is their size that counts.
+const MAX_WIDE_BYTES: usize = 16 << 20;
+
+/// Where a record is looked for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Search {
+    /// By what comes before it, or else by what comes after.
+    Narrow,
+    /// Each in turn, at every place in the buckets that are damaged.
+    Wide,
+}
 
 type Place = (Timestamp, Offset);
 
@@ -29,6 +42,7 @@ pub struct Remnants<'a> {
     starts: BTreeMap<Place, BTreeSet<usize>>,
     /// Each ends where some record does that was not found.
     holes: Vec<Range<usize>>,
+    buckets: Buckets<'a>,
     /// Where the next entry's line begins.
     row_at: usize,
     budget: Budget,
@@ -78,7 +92,8 @@ impl<'a> Remnants<'a> {
             }
         }
         let row_at = table_at + codec::encoded_bytes(&known.len());
-        Some(Self { bytes, index, starts: places, holes, row_at, budget: Budget::new() })
+        let buckets = Buckets::of(file, chunk, &index, &bytes[..table_at]);
+        Some(Self { bytes, index, starts: places, holes, buckets, row_at, budget: Budget::new() })
     }
 
     /// Goes on to the next entry, given this one.
@@ -87,7 +102,7 @@ impl<'a> Remnants<'a> {
     }
 
     /// What the next entry may be.
-    pub fn guess(&self, index: u64, scraps: &Scraps) -> Vec<Entry> {
+    pub fn guess(&self, index: u64, scraps: &Scraps, search: Search) -> Vec<Entry> {
         let row = self.bytes.get(self.row_at..).and_then(|mut rest| codec::take::<Row>(&mut rest).ok());
         let is_verbatim = matches!(row, Some(Row { block: Shape::Verbatim(_), .. }));
         let outline = row.and_then(|row| self.outline(row, index, scraps.len())).unwrap_or_default();
@@ -96,8 +111,12 @@ impl<'a> Remnants<'a> {
         let Some(at) = scraps.len().checked_sub(block.records.len()) else { return Vec::new() };
         let header = &entry.block[..entry.block.len() - block.records.len()];
         let whole = |records: Vec<u8>| Entry { block: [header, &records].concat().into(), ..entry.clone() };
-        let sorted = self.guess_records(&block, &scraps[at..]).into_iter().map(whole);
-        sorted.chain(is_verbatim.then(|| entry.clone())).collect()
+        let mut ours = Gapped::new(&scraps[at..], &self.budget);
+        let mut sorted = self.complete(&block, &mut ours, Vec::new(), block.first_offset);
+        if search == Search::Wide {
+            sorted.extend(self.guess_widely(&block, &mut ours, &scraps[at..]));
+        }
+        sorted.into_iter().map(whole).chain(is_verbatim.then(|| entry.clone())).collect()
     }
 
     /// An entry's encoding of so many bytes, with zeros for its records.
@@ -117,31 +136,94 @@ impl<'a> Remnants<'a> {
         Some(codec::encode(&entry(block.into())))
     }
 
-    /// Ways to fill the gaps in a block's records.
-    fn guess_records(&self, block: &Block, scraps: &[Option<u8>]) -> Vec<Vec<u8>> {
-        let (mut guesses, mut ours) = (vec![Vec::new()], Gapped::new(scraps, &self.budget));
-        for offset in block.first_offset..block.end_offset() {
-            let extend = |so_far: Vec<u8>| {
-                let next = self.guess_record((block.saved_at, offset), &mut ours, so_far.len());
-                self.budget.spend(so_far.len() * next.len().saturating_sub(1));
-                std::iter::repeat_n(so_far, next.len()).zip(next).map(|(mut records, record)| {
-                    records.extend(record);
-                    records
-                })
-            };
-            guesses = guesses.into_iter().flat_map(extend).take(MAX_GUESSES).collect();
+    /// Ways to fill the gaps in a block's records, given those before the offset `from`.
+    fn complete(&self, block: &Block, ours: &mut Gapped, so_far: Vec<u8>, from: Offset) -> Vec<Vec<u8>> {
+        let mut guesses = vec![so_far];
+        for offset in from..block.end_offset() {
+            guesses = self.extend(guesses, (block.saved_at, offset), ours);
             if guesses.is_empty() {
                 break;
             }
         }
-        guesses.retain(|records| records.len() == scraps.len());
+        guesses.retain(|records| records.len() == ours.len());
         guesses
+    }
+
+    /// Adds one record to each guess.
+    fn extend(&self, guesses: Vec<Vec<u8>>, place: Place, ours: &mut Gapped) -> Vec<Vec<u8>> {
+        let extend = |so_far: Vec<u8>| {
+            let next = self.guess_record(place, ours, so_far.len());
+            self.budget.spend(so_far.len() * next.len().saturating_sub(1));
+            std::iter::repeat_n(so_far, next.len()).zip(next).map(|(mut records, record)| {
+                records.extend(record);
+                records
+            })
+        };
+        guesses.into_iter().flat_map(extend).take(MAX_GUESSES).collect()
+    }
+
+    /// The ways in which one record is from anywhere in the damaged buckets, and the others are where they seem to be.
+    fn guess_widely(&self, block: &Block, ours: &mut Gapped, scraps: &[Option<u8>]) -> Vec<Vec<u8>> {
+        let (mut before, mut found) = (vec![Vec::new()], BTreeSet::new());
+        for offset in block.first_offset..block.end_offset() {
+            for so_far in &before {
+                for record in self.anywhere((block.saved_at, offset), ours, scraps, so_far.len()) {
+                    if found.len() * scraps.len() >= MAX_WIDE_BYTES || !self.budget.spend(scraps.len()) {
+                        return Vec::from_iter(found);
+                    }
+                    found.extend(self.complete(block, ours, [&so_far[..], &record].concat(), offset + 1));
+                }
+            }
+            before = self.extend(before, (block.saved_at, offset), ours);
+            if before.is_empty() {
+                break;
+            }
+        }
+        Vec::from_iter(found)
+    }
+
+    /// All that the record `at` that place in `ours` may be, if it has gaps. Those that agree most with the `scraps` come first,
+    /// and among them those that follow its offset and time.
+    fn anywhere(
+        &self,
+        (time, offset): Place,
+        ours: &mut Gapped,
+        scraps: &[Option<u8>],
+        at: usize,
+    ) -> Vec<Vec<u8>> {
+        if ours.record(at, &[]).is_some() {
+            return Vec::new();
+        }
+        let steps = codec::encode(&self.index.relative(offset, time));
+        let (mut found, mut found_bytes) = (BTreeSet::new(), 0);
+        for (bucket, hashes) in &self.buckets.damaged {
+            for start in bucket.clone().take_while(|_| self.budget.spend(0)) {
+                let theirs = &self.bytes[start..bucket.end];
+                let Some(record) = ours.record(at, theirs).filter(|it| it.len() <= theirs.len()) else {
+                    continue;
+                };
+                if Record::take(&mut &*record).is_ok_and(|(it, _)| hashes.contains(&it.hash)) {
+                    let pairs = scraps[at..at + record.len()].iter().zip(theirs);
+                    let agreed = pairs.filter(|(ours, theirs)| **ours == Some(**theirs)).count();
+                    self.budget.spend(record.len());
+                    found_bytes += record.len();
+                    found.insert((Reverse((agreed, self.bytes[..start].ends_with(&steps))), record.to_vec()));
+                }
+                while found_bytes > MAX_WIDE_BYTES {
+                    found_bytes -= found.pop_last().map_or(found_bytes, |(_, record)| record.len());
+                }
+            }
+        }
+        found.into_iter().map(|(_, record)| record).collect()
     }
 
     /// What the record may be that begins `at` that place in `ours`.
     fn guess_record(&self, place: Place, ours: &mut Gapped, at: usize) -> Vec<Vec<u8>> {
         if let Some(record) = ours.record(at, &[]) {
             return vec![record.to_vec()];
+        }
+        if let Some(theirs) = self.buckets.intact.get(&place.1) {
+            return Vec::from_iter(ours.record(at, theirs).map(<[u8]>::to_vec));
         }
         let starts = self.starts.get(&place).into_iter().flatten();
         let found = starts.filter_map(|start| ours.record(at, &self.bytes[*start..]).map(<[u8]>::to_vec));

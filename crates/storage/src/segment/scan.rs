@@ -8,11 +8,9 @@ use tidelog_protocol::{Digest, PartitionId, codec};
 
 use super::chunk::Row;
 use super::order::{Stored, by_offset};
-use super::stub::STUB_BYTES;
 use super::{Chunk, Effort, Index, Pieces, Region, SegmentFile, Stub};
-use crate::Fatal;
 use crate::piece::{self, CHECKSUM_BYTES};
-use crate::wal::OwnEntries;
+use crate::{Fatal, FileName};
 
 const READ_BYTES: usize = 1 << 20;
 /// No index and no stub is larger.
@@ -63,7 +61,7 @@ pub fn scan<E>(
             taken = at;
         } else {
             if let Some((start, stub)) = Stub::find(&partition, taken, at, head) {
-                taken = start + u64::from(STUB_BYTES);
+                taken = start + stub.bytes();
                 take(start..taken, Found::Stub(stub))?;
             }
             at += 1;
@@ -118,14 +116,9 @@ pub fn digest_without_footer(file: &SegmentFile) -> Result<Option<Digest>, Fatal
 }
 
 fn blocks_of(stub: &Stub, file: &SegmentFile) -> Result<Vec<Bytes>, Fatal> {
-    let (mut own, mut blocks) = (OwnEntries::of(file.partition), Vec::new());
-    for location in stub.locations() {
-        let (name, _) = location.span();
-        blocks.extend(
-            own.find(name, *location, |at, bytes| file.disk.read(name, at, bytes))?.map(|it| it.block),
-        );
-    }
-    Ok(blocks)
+    let (names, read) =
+        (|it| Ok(vec![FileName::Shared(it)]), |name, at, bytes| file.disk.read(name, at, bytes));
+    Ok(stub.choices(file.partition, names, read)?.into_iter().flatten().map(|it| it.block).collect())
 }
 
 fn index_at(head: &[u8], seed: u64) -> Option<(Index, usize)> {

@@ -4,31 +4,48 @@
 //! its entries, so it is rebuilt for whoever asks, and checked against the checksum that it would have had.
 //!
 //! ```text
-//! length: 2 | the end offset before the chunk | for each entry: the gap since the last, its size | checksum
+//! length: 2 | the end offset before the chunk | for each entry: the gap since the last, its size | contents | checksum
+//! contents: the chunk's size | for each entry: a checksum of its block: 2
 //! ```
+//!
+//! It has no contents if it was written before cluster version 3. They are for readers that lack the chunk's checksum.
 //!
 //! A stub fits in one sector, so that the chunk can take its place all at once. There is a copy in each of the next few.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tidelog_protocol::{Offset, codec, marks};
+use serde::{Deserialize, Serialize};
+use tidelog_protocol::{Offset, PartitionId, codec, marks};
+use twox_hash::XxHash3_64;
 
 use super::patchwork::Remaining;
 use super::{Chunk, Pieces, Region, SegmentFile};
 use crate::disk::SECTOR_BYTES;
 use crate::error::{ReadError, WriteError, if_intact};
-use crate::wal::Location;
-use crate::{Disk, Entry, Fatal, piece};
+use crate::wal::{Location, OwnEntries};
+use crate::{Disk, Entry, Fatal, FileName, piece};
 
 /// A stub and its copies fill a page.
-pub(super) const STUB_BYTES: u32 = 4096;
+const STUB_BYTES: u32 = 4096;
 
 #[derive(Debug)]
 pub struct Stub {
     region: Region,
     end_offset_before: Offset,
     entries: Vec<Location>,
+    contents: Option<Contents>,
+}
+
+/// A stub must fit in a sector, so the checksums are short. One that fails speaks against its whole file.
+#[derive(Debug, Serialize, Deserialize)]
+struct Contents {
+    chunk_bytes: u32,
+    checksums: Vec<[u8; 2]>,
+}
+
+fn checksum(entry: &Entry) -> [u8; 2] {
+    (XxHash3_64::oneshot(&entry.block) as u16).to_le_bytes()
 }
 
 /// A chunk's entries and its bytes, both checked, except for the entries' indexes: those are not in the bytes.
@@ -47,7 +64,14 @@ pub enum Effort {
 
 impl Stub {
     pub fn new(chunk: &Chunk, previous: Option<&Chunk>, entries: Vec<Location>) -> Self {
-        Self { region: chunk.region, end_offset_before: previous.map_or(0, |it| it.end_offset), entries }
+        let end_offset_before = previous.map_or(0, |it| it.end_offset);
+        Self { region: chunk.region, end_offset_before, entries, contents: None }
+    }
+
+    /// The same, with checksums of its `entries`. Since [`Version::SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS).
+    pub fn with_contents(self, entries: &[Entry]) -> Self {
+        let checksums = entries.iter().map(checksum).collect();
+        Self { contents: Some(Contents { chunk_bytes: self.region.bytes, checksums }), ..self }
     }
 
     /// What to write at the start of the chunk's place, unless it does not fit.
@@ -57,7 +81,8 @@ impl Stub {
             let previous = std::mem::replace(&mut end, entry.address + u64::from(entry.bytes));
             (entry.address.wrapping_sub(previous), entry.bytes)
         };
-        let body = codec::encode(&(self.end_offset_before, Vec::from_iter(self.entries.iter().map(gap))));
+        let mut body = codec::encode(&(self.end_offset_before, Vec::from_iter(self.entries.iter().map(gap))));
+        self.contents.iter().for_each(|contents| codec::encode_into(contents, &mut body));
         let mut stub = [&u16::try_from(body.len()).ok()?.to_le_bytes()[..], &body].concat();
         piece::close(&mut stub, 0, !file.seed(self.region.at));
         let mut page = vec![0; self.region.bytes.min(STUB_BYTES) as usize];
@@ -92,15 +117,16 @@ impl Stub {
 
     /// The stub of `region`, if `bytes` begin with that.
     fn parse(file: &impl Pieces, region: Region, bytes: &[u8]) -> Option<Self> {
-        let stub = piece::open(Self::framed(bytes)?, !file.seed(region.at));
-        let (end_offset_before, gaps): (_, Vec<(u64, u32)>) = codec::decode(&stub.ok()?[2..]).ok()?;
+        let mut body = &piece::open(Self::framed(bytes)?, !file.seed(region.at)).ok()?[2..];
+        let (end_offset_before, gaps): (_, Vec<(u64, u32)>) = codec::take(&mut body).ok()?;
+        let contents = if body.is_empty() { None } else { Some(codec::decode(body).ok()?) };
         let mut end = 0u64;
         let locate = |(gap, bytes): (u64, u32)| {
             let address = end.wrapping_add(gap);
             end = address.wrapping_add(u64::from(bytes));
             Location { address, bytes: bytes.min(region.bytes.saturating_add(STUB_BYTES)) }
         };
-        Some(Self { region, end_offset_before, entries: gaps.into_iter().map(locate).collect() })
+        Some(Self { region, end_offset_before, entries: gaps.into_iter().map(locate).collect(), contents })
     }
 
     /// The same, once it is known which chunk it stands for.
@@ -108,8 +134,39 @@ impl Stub {
         Self { region, ..self }
     }
 
-    pub fn locations(&self) -> &[Location] {
-        &self.entries
+    /// The size of its chunk, or of its page if it does not say.
+    pub(super) fn bytes(&self) -> u64 {
+        self.contents.as_ref().map_or(STUB_BYTES, |it| it.chunk_bytes).into()
+    }
+
+    /// What each of its entries may be, as far as can be told without the chunk's checksum. `names` gives the files that may
+    /// be the shared one of a number.
+    pub fn choices<E>(
+        &self,
+        partition: PartitionId,
+        names: impl Fn(u64) -> Result<Vec<FileName>, E>,
+        read: impl Fn(FileName, u64, usize) -> Result<Vec<u8>, E>,
+    ) -> Result<Vec<Vec<Entry>>, E> {
+        let (mut own, mut found, mut foreign) = (OwnEntries::of(partition), Vec::new(), BTreeSet::new());
+        for (place, location) in self.entries.iter().enumerate() {
+            for name in names(location.file())? {
+                let Some(entry) = own.find(name, *location, |at, bytes| read(name, at, bytes))? else {
+                    continue;
+                };
+                if self.contents.as_ref().is_some_and(|it| it.checksums.get(place) != Some(&checksum(&entry)))
+                {
+                    foreign.insert(name);
+                }
+                found.push((place, name, entry));
+            }
+        }
+        let mut choices = vec![Vec::new(); self.entries.len()];
+        for (place, name, entry) in found {
+            if !foreign.contains(&name) && !choices[place].contains(&entry) {
+                choices[place].push(entry);
+            }
+        }
+        Ok(choices)
     }
 
     /// The oldest shared file that it refers to.

@@ -1,7 +1,7 @@
 //! Adding to a partition's file, and sealing it.
 
 use bytes::Bytes;
-use tidelog_protocol::{Ending, Partition, codec, marks};
+use tidelog_protocol::{Ending, Partition, Version, codec, marks};
 
 use super::{Chunk, Footer, Pieces, ProducerCounts, Region, SegmentFile, Stub};
 use crate::error::WriteError;
@@ -27,6 +27,8 @@ pub struct Appending {
     /// How much of the file has been synced.
     pub synced_bytes: u64,
     pub options: Options,
+    /// The cluster's.
+    pub version: Version,
 }
 
 impl Appending {
@@ -83,7 +85,9 @@ fn write_chunks(appending: &Appending, written: &mut Appended) -> Result<(), Wri
         let alignment = appending.options.alignment_for(entry_bytes);
         let chunk = Chunk::encode(file, previous.as_ref(), entries, alignment, &mut bytes);
         let locations = appending.locations.get(at).cloned().flatten();
-        let stub = locations.and_then(|entries| Stub::new(&chunk, previous.as_ref(), entries).encode(file));
+        let stub = locations.map(|locations| Stub::new(&chunk, previous.as_ref(), locations));
+        let has_contents = appending.version >= Version::SAFEGUARDS;
+        let stub = stub.and_then(|it| if has_contents { it.with_contents(entries) } else { it }.encode(file));
         let out = stub.as_ref().unwrap_or(&bytes);
         file.disk.write(file.name, chunk.region.at, out)?;
         written.disk_bytes += out.len() as u64;

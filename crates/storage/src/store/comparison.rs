@@ -21,8 +21,8 @@ pub enum Compared {
     Needs(Part),
     /// The partition has every record that the log knows to be committed.
     Shared,
-    /// The two part after this entry of the log.
-    Forked(LogPosition),
+    /// The two part after this entry of the log. If the next is in a damaged chunk, they part at this offset in it.
+    Forked(LogPosition, Offset),
 }
 
 /// A comparison between two steps.
@@ -35,6 +35,8 @@ pub struct Comparison {
     /// Those entries only stand for what is left of a damaged chunk. They have no terms, and may be parts of blocks.
     is_damaged: bool,
     has_forked: bool,
+    /// The end of the last record that has been found in the partition.
+    shared_offset: Offset,
     footer: Option<Footer>,
 }
 
@@ -63,8 +65,17 @@ impl Store {
         }
         let (file, image) = (SegmentFile::open(&self.shared.disk, partition), content.image());
         let ours = (image.outline.chunks, image.entries);
-        let (is_damaged, has_forked, footer) = Default::default();
-        Some(Box::new(Comparison { file, ending, committed, ours, is_damaged, has_forked, footer }))
+        let (is_damaged, has_forked, shared_offset, footer) = Default::default();
+        Some(Box::new(Comparison {
+            file,
+            ending,
+            committed,
+            ours,
+            is_damaged,
+            has_forked,
+            shared_offset,
+            footer,
+        }))
     }
 
     /// Takes a comparison one step on, with the answer to its last need if it had one. [`Event::Compared`] follows.
@@ -106,10 +117,12 @@ impl Comparison {
                 }
                 let mut blocks = theirs.iter().flat_map(|(_, entries)| entries).map(|it| &it.block);
                 if self.is_damaged && blocks.clone().any(|it| contains(it, &entry.block)) {
+                    self.shared_offset = self.shared_offset.max(offsets.end);
                     self.ours.1.clear();
                     continue;
                 }
                 if blocks.any(|it| *it == entry.block) {
+                    self.shared_offset = self.shared_offset.max(offsets.end);
                     marks::reached("storage: a log was found in its partition's records");
                     return Ok(self.verdict(LogPosition { term: entry.term, index: entry.index }));
                 }
@@ -125,7 +138,7 @@ impl Comparison {
             return Compared::Shared;
         }
         marks::reached("storage: a log has forked from its partition's records");
-        Compared::Forked(shared)
+        Compared::Forked(shared, self.shared_offset)
     }
 
     /// Goes back to the last committed entry that has records.

@@ -21,6 +21,10 @@ pub(super) struct Endings {
 }
 
 impl Endings {
+    pub fn expected(&self, partition: PartitionId) -> Option<Ending> {
+        self.expected.get(&partition).copied()
+    }
+
     pub fn forget(&mut self, partition: PartitionId) {
         self.expected.remove(&partition);
         self.found.remove(&partition);

@@ -1,4 +1,4 @@
-//! Adding lines to a `set-aside` file, which may have some or all of them from an earlier try.
+//! Adding lines to a `set-aside` or `unchecked` file, which may have some or all of them from an earlier try.
 //!
 //! The lines are kept in the order of their offsets, each once, and none is ever taken out. The file is replaced whole,
 //! so a crash leaves the old one or the new. Nothing is written unless a line is new.
@@ -10,7 +10,7 @@ use tidelog_protocol::{Offset, PartitionId};
 use crate::lines::offset_of;
 use crate::{Disk, Fatal, FileName, WriteError};
 
-const READ_BYTES: usize = 1 << 20;
+pub(super) const READ_BYTES: usize = 1 << 20;
 
 pub(super) struct Merging {
     disk: Arc<dyn Disk>,
@@ -26,18 +26,39 @@ pub(super) struct Merging {
     /// What follows it there, and is not written yet.
     pending: Vec<u8>,
     written: u64,
+    /// How many lines it has been given, new or not.
+    records: u64,
 }
 
 impl Merging {
-    pub fn begin(disk: Arc<dyn Disk>, partition: PartitionId) -> Result<Self, Fatal> {
-        let (file, draft) = (FileName::SetAside(partition), FileName::SettingAside(partition));
+    pub fn set_aside(disk: Arc<dyn Disk>, partition: PartitionId) -> Result<Self, Fatal> {
+        Self::begin(disk, FileName::SetAside(partition), FileName::SettingAside(partition))
+    }
+
+    pub fn unchecked(disk: Arc<dyn Disk>, partition: PartitionId) -> Result<Self, Fatal> {
+        Self::begin(disk, FileName::Unchecked(partition), FileName::UncheckedDraft(partition))
+    }
+
+    fn begin(disk: Arc<dyn Disk>, file: FileName, draft: FileName) -> Result<Self, Fatal> {
         let (file_bytes, window, pending) = (disk.size(file)?, Default::default(), Vec::new());
-        Ok(Self { disk, file, draft, file_bytes, window, passed: 0, copied: 0, pending, written: 0 })
+        Ok(Self {
+            disk,
+            file,
+            draft,
+            file_bytes,
+            window,
+            passed: 0,
+            copied: 0,
+            pending,
+            written: 0,
+            records: 0,
+        })
     }
 
     /// Their offsets must rise, from one call to the next too.
     pub fn add(&mut self, lines: &[u8]) -> Result<(), WriteError> {
         for line in lines.split_inclusive(|byte| *byte == b'\n') {
+            self.records += 1;
             if !self.pass(offset_of(line), line)? {
                 self.copy_up_to(self.passed)?;
                 self.pending.extend(line);
@@ -46,7 +67,13 @@ impl Merging {
         self.flush()
     }
 
-    pub fn finish(mut self) -> Result<(), WriteError> {
+    /// Leaves the file as it was.
+    pub fn abandon(self) -> Result<(), WriteError> {
+        if self.written > 0 { self.disk.remove(self.draft) } else { Ok(()) }
+    }
+
+    /// Says how many lines it was given.
+    pub fn finish(mut self) -> Result<u64, WriteError> {
         if self.written > 0 {
             self.copy_up_to(self.file_bytes)?;
             self.disk.sync(self.draft)?;
@@ -56,7 +83,7 @@ impl Merging {
         if self.written + self.file_bytes > 0 {
             self.disk.sync_folder()?;
         }
-        Ok(())
+        Ok(self.records)
     }
 
     /// Passes the file's lines up to and at `offset`, and says whether `line` is one of them.

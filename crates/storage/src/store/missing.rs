@@ -91,6 +91,11 @@ impl Store {
 
     pub(super) fn on_searched(&mut self, Missing { of_wal, others, set_aside }: Missing) {
         if let Some(counts) = set_aside {
+            for file in counts.keys() {
+                if let FileName::Unchecked(partition) = file {
+                    self.check_unchecked(*partition);
+                }
+            }
             self.watch.set_aside = counts;
         }
         let travelled_bytes = self.shared.wal.borrow().travelled_bytes();

@@ -27,12 +27,13 @@ mod sealing;
 mod segments;
 mod setting_aside;
 mod sharing;
+mod unchecked;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use tidelog_protocol::{BootId, Ending, LogId, NodeId, Page, PartitionId, Version};
+use tidelog_protocol::{BootId, LogId, NodeId, Page, PartitionId, Version};
 
 use self::compaction::Compaction;
 pub use self::comparison::{Compared, Comparison};
@@ -49,6 +50,7 @@ use self::recent::Recent;
 pub use self::repairs::Upkeep;
 use self::room::Room;
 pub use self::scrub::{Depth, Glance, Scrubbed};
+pub use self::setting_aside::Kept;
 use self::sharing::Sharing;
 use crate::basics::{Basics, Boot, Watermark};
 use crate::content::Image;
@@ -140,7 +142,7 @@ pub struct Store {
     /// The partitions with a step of a copy under way.
     copying: BTreeSet<PartitionId>,
     /// What was to be set aside, and found no room.
-    without_room: Vec<(PartitionId, Ending)>,
+    without_room: Vec<(PartitionId, Kept)>,
     dropped_tails: DroppedTails,
     endings: Endings,
     /// The partitions whose segments have been found to be ours since the start.

@@ -106,6 +106,7 @@ impl Store {
                 | FileName::Sealed(_)
                 | FileName::Orphan(..)
                 | FileName::SetAside(_)
+                | FileName::Unchecked(_)
                 | FileName::Dropped(_)
                 | FileName::Spare
                 | FileName::Salvaged => true,
@@ -114,7 +115,7 @@ impl Store {
                 FileName::Wal(_) => self.writer.as_ref().is_some_and(|writer| writer.files.has(file)),
                 FileName::Snapshot(_) => snapshots.contains(&file),
                 FileName::Segment(partition) => self.has_log(LogId::Partition(partition)),
-                FileName::Incoming(_) | FileName::SettingAside(_) => false,
+                FileName::Incoming(_) | FileName::SettingAside(_) | FileName::UncheckedDraft(_) => false,
             };
             if !is_used {
                 disk.remove(file)?;

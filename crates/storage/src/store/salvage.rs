@@ -181,7 +181,7 @@ fn replay_own(
             replay.owners.iter().find(|(node, _)| is_other(node)).map(|(_, write)| scan.file_of(*write));
         let Some(stranger) = write.transpose()?.flatten() else {
             let unnamed = loaded.as_ref().filter(|_| !replay.has_named_writes);
-            let odd = unnamed.map(|(manifest, _)| scan.out_of_place(manifest.node)).transpose()?;
+            let odd = unnamed.map(|(manifest, _)| scan.stray(manifest.node)).transpose()?;
             let Some(odd) = odd.flatten() else { return Ok((scan, replay, strangers)) };
             tracing::warn!(file = %odd.name(), "a write-ahead file is out of place, and is taken for lost");
             strangers.push(odd);

@@ -135,6 +135,7 @@ impl Store {
             locations: Vec::new(),
             synced_bytes: end_of(&state.content.outline.chunks[..state.synced_chunks]),
             options: self.shared.options,
+            version: self.version,
         }
     }
 

@@ -1,18 +1,47 @@
 //! Keeping the records that a partition's chosen ending leaves out. They may have been saved, so they are never deleted.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use tidelog_protocol::{Ending, LogId, LogPosition, PartitionId, marks};
+use bytes::Bytes;
+use tidelog_protocol::{Ending, LogId, LogPosition, Offset, PartitionId, marks};
 
-use super::merging::Merging;
+use super::merging::{Merging, READ_BYTES};
 use super::{Event, Store};
-use crate::content::{Content, Outline};
+use crate::content::Content;
 use crate::error::if_intact;
-use crate::lines::append_lines;
+use crate::lines::{append_lines, offset_of};
 use crate::segment::{Chunk, Footer, SegmentFile, digest_without_footer, intact_blocks};
 use crate::{Disk, Entry, Fatal, FileName, Lane, WriteError, dump};
 
-const READ_BYTES: usize = 1 << 20;
+/// What a partition has kept.
+#[derive(Clone, Debug)]
+pub struct Kept {
+    /// Its records end at this offset, and with this entry.
+    pub ending: Ending,
+    /// The first entry of each term in it, or none if that is not known.
+    pub terms: Vec<LogPosition>,
+}
+
+impl From<Ending> for Kept {
+    fn from(ending: Ending) -> Self {
+        Self { ending, terms: Vec::new() }
+    }
+}
+
+impl Kept {
+    /// The index of the last entry that is in the log too.
+    fn last_shared_index(&self, content: &Content) -> u64 {
+        let end = self.ending.position;
+        let terms = &self.terms[..self.terms.partition_point(|first| first.index <= end.index)];
+        if terms.last().is_none_or(|last| last.term != end.term) {
+            return last_shared_index(content, end);
+        }
+        let ends = terms[1..].iter().map(|next| next.index - 1).chain([end.index]);
+        let lasts = terms.iter().zip(ends).map(|(first, index)| LogPosition { index, ..*first });
+        lasts.filter_map(|last| shared_up_to(content, last)).max().unwrap_or(0)
+    }
+}
 
 /// What this node has of a partition, beyond what is kept.
 enum Remainder {
@@ -20,6 +49,8 @@ enum Remainder {
         chunks: Vec<Chunk>,
         tail: Vec<Entry>,
         after_index: u64,
+        /// For a damaged chunk, whose entries have no index: offsets before these are kept, and those after them are not.
+        unsure: Range<Offset>,
     },
     /// All of it, unless it has this ending.
     SealedFile(Ending),
@@ -28,8 +59,9 @@ enum Remainder {
 impl Store {
     /// Copies to the partition's `set-aside` file the records that are here, and not known to come before `kept`. Returns
     /// whether there may be any. If so, the log or file must stay as it is until [`Event::SetAside`].
-    pub fn set_aside(&mut self, partition: PartitionId, kept: Ending) -> bool {
-        let Some(work) = self.plan_setting_aside(partition, kept) else { return false };
+    pub fn set_aside(&mut self, partition: PartitionId, kept: impl Into<Kept>) -> bool {
+        let kept = kept.into();
+        let Some(work) = self.plan_setting_aside(partition, &kept) else { return false };
         self.spawn(Lane::Write, work, move |store, result| {
             store.watch.list_soon();
             match store.unless_full(result)? {
@@ -45,14 +77,15 @@ impl Store {
     pub fn plan_setting_aside(
         &self,
         partition: PartitionId,
-        kept: Ending,
+        kept: &Kept,
     ) -> Option<impl FnOnce() -> Result<u64, WriteError> + use<>> {
         let file = self.file_of(partition)?;
         let remainder = match self.has_sealed(partition) {
-            true => Remainder::SealedFile(kept),
+            true => Remainder::SealedFile(kept.ending),
             false => {
                 let content = &self.logs[&LogId::Partition(partition)].state().content;
-                Remainder::of_log(content, last_shared_index(content, kept.position))?
+                let (index, Ending { offset, position, .. }) = (kept.last_shared_index(content), kept.ending);
+                Remainder::of_log(content, index, if index == position.index { offset } else { 0 }..offset)?
             }
         };
         Some(move || remainder.write(&file))
@@ -66,15 +99,15 @@ impl Store {
     ) -> Option<impl FnOnce() -> Result<(), WriteError> + use<>> {
         marks::reached("storage: a log has forked from its sealed file");
         tracing::error!(%partition, index, "its log has forked from the sealed file: another node's disk went back in time");
-        let remainder =
-            Remainder::of_log(&self.logs.get(&LogId::Partition(partition))?.state().content, index)?;
+        let state = self.logs.get(&LogId::Partition(partition))?.state();
+        let remainder = Remainder::of_log(&state.content, index, 0..Offset::MAX)?;
         let file = self.file_of(partition)?;
         Some(move || remainder.write(&file).map(drop))
     }
 
-    /// The `set-aside` files that were lately in the folder, and how many records each has.
+    /// The `set-aside` and `unchecked` files that were lately in the folder, and how many records each has.
     pub fn set_aside_files(&self) -> impl Iterator<Item = (FileName, u64)> {
-        let files = self.watch.set_aside.iter().map(|(id, (_, records))| (FileName::SetAside(*id), *records));
+        let files = self.watch.set_aside.iter().map(|(file, (_, records))| (*file, *records));
         files.filter(|(_, records)| *records > 0)
     }
 
@@ -94,28 +127,33 @@ impl Store {
 
 /// How much of a log is known to be in the one that ends at `end`.
 pub(super) fn last_shared_index(content: &Content, end: LogPosition) -> u64 {
-    let Outline { terms, committed, .. } = &content.outline;
-    let later_terms = terms.iter().find(|first| first.term > end.term);
-    let last = later_terms.map_or(content.tail.last_index(), |first| first.index - 1).min(end.index);
-    // Two logs that have an entry of one leader's are the same up to it.
-    if content.term(last) == Some(end.term) {
-        return last;
-    }
+    let committed = content.outline.committed;
     // An old folder can make a majority for a deposed leader's tail, which then lacks what was committed in its place.
-    if *committed <= last && *committed < end.index { *committed } else { 0 }
+    let is_behind = committed <= last_up_to(content, end) && committed < end.index;
+    shared_up_to(content, end).unwrap_or(if is_behind { committed } else { 0 })
 }
 
-/// The size of each `set-aside` file, and how many records it has.
-pub(super) type Counts = BTreeMap<PartitionId, (u64, u64)>;
+/// The same, if it has an entry of that term. Two logs that have an entry of one leader's are the same up to it.
+fn shared_up_to(content: &Content, end: LogPosition) -> Option<u64> {
+    Some(last_up_to(content, end)).filter(|last| content.term(*last) == Some(end.term))
+}
+
+/// The index of its last entry that has neither a later term nor a later index.
+fn last_up_to(content: &Content, end: LogPosition) -> u64 {
+    let later_terms = content.outline.terms.iter().find(|first| first.term > end.term);
+    later_terms.map_or(content.tail.last_index(), |first| first.index - 1).min(end.index)
+}
+
+/// The size of each `set-aside` and `unchecked` file, and how many records it has.
+pub(super) type Counts = BTreeMap<FileName, (u64, u64)>;
 
 /// Counts the lines of those among `files` that are not as they were `earlier`.
 pub(super) fn count_records(disk: &dyn Disk, files: &[FileName], earlier: &Counts) -> Result<Counts, Fatal> {
     let mut counts = Counts::new();
-    for file in files {
-        let FileName::SetAside(partition) = file else { continue };
+    for file in files.iter().filter(|it| matches!(it, FileName::SetAside(_) | FileName::Unchecked(_))) {
         let bytes = disk.size(*file)?;
         let mut records = 0;
-        match earlier.get(partition).filter(|(size, _)| *size == bytes) {
+        match earlier.get(file).filter(|(size, _)| *size == bytes) {
             Some((_, known)) => records = *known,
             None => {
                 for at in (0..bytes).step_by(READ_BYTES) {
@@ -124,72 +162,116 @@ pub(super) fn count_records(disk: &dyn Disk, files: &[FileName], earlier: &Count
                 }
             }
         }
-        counts.insert(*partition, (bytes, records));
+        counts.insert(*file, (bytes, records));
     }
     Ok(counts)
 }
 
 impl Remainder {
-    fn of_log(content: &Content, after_index: u64) -> Option<Self> {
+    fn of_log(content: &Content, after_index: u64, unsure: Range<Offset>) -> Option<Self> {
         let image = content.image();
         let mut chunks = image.outline.chunks;
+        // Only a chunk that begins before the place where the two part can have records of both kinds.
+        let is_between_chunks = after_index == 0 || chunks.iter().any(|it| it.last_index == after_index);
+        let unsure = if is_between_chunks { unsure.start..unsure.start } else { unsure };
         chunks.retain(|chunk| chunk.last_index > after_index);
         let has_records = |entry: &Entry| entry.index > after_index && !entry.block.is_empty();
         let may_have_records = !chunks.is_empty() || image.entries.iter().any(has_records);
-        may_have_records.then_some(Self::Log { chunks, tail: image.entries, after_index })
+        may_have_records.then_some(Self::Log { chunks, tail: image.entries, after_index, unsure })
     }
 
     fn write(self, file: &SegmentFile) -> Result<u64, WriteError> {
-        let (disk, name) = (&file.disk, FileName::SetAside(file.partition));
         // Each start asks again, for as long as the log or the sealed file is here.
-        let mut merging = Merging::begin(disk.clone(), file.partition)?;
-        let (mut records, mut is_damaged) = (0, false);
-        let mut add = |lines: &[u8]| merging.add(lines);
-        // The file is about to be deleted, so damage must take with it no more than it has touched.
-        let (chunks, tail, after_index) = match self {
-            Self::Log { chunks, tail, after_index } => (chunks, tail, after_index),
+        let mut set_aside = Merging::set_aside(file.disk.clone(), file.partition)?;
+        let mut unchecked = Merging::unchecked(file.disk.clone(), file.partition)?;
+        let written = self.give_lines(file, |lines, unsure| {
+            let before = |end: Offset| {
+                let lines = lines.split_inclusive(|byte| *byte == b'\n');
+                lines
+                    .take_while(|it| offset_of(it).is_some_and(|it| it < end))
+                    .map(<[u8]>::len)
+                    .sum::<usize>()
+            };
+            let (start, end) = (before(unsure.start), before(unsure.end));
+            unchecked.add(&lines[start..end])?;
+            set_aside.add(&lines[end..])
+        });
+        if let Ok(true) = written {
+            tracing::warn!(file = %file.name, "it is damaged, so only the records that are intact can be set aside");
+        }
+        let unsure = match written {
+            Ok(_) => unchecked.finish(),
+            Err(WriteError::Full) => unchecked.abandon().and(Err(WriteError::Full)),
+            Err(fatal) => Err(fatal),
+        };
+        if let Err(WriteError::Full) = unsure {
+            return set_aside.abandon().and(unsure);
+        }
+        if let records @ 1.. = unsure? {
+            let file = FileName::Unchecked(file.partition);
+            tracing::warn!(%file, records, "damage hides whether the partition has kept the records in this file");
+        }
+        finish_setting_aside(file.partition, set_aside)
+    }
+
+    /// Hands `add` the lines in order, with the offsets before which they are kept and after which they are not. Says whether
+    /// the file is damaged. It is about to be deleted, so damage must take with it no more than it has touched.
+    fn give_lines(
+        self,
+        file: &SegmentFile,
+        mut add: impl FnMut(&[u8], Range<Offset>) -> Result<(), WriteError>,
+    ) -> Result<bool, WriteError> {
+        let (chunks, tail, after_index, mut unsure) = match self {
+            Self::Log { chunks, tail, after_index, unsure } => (chunks, tail, after_index, unsure),
             Self::SealedFile(kept) => match if_intact(Footer::read(file))? {
-                Some(footer) if footer.ending == kept => return Ok(0),
-                Some(footer) => (footer.chunks, Vec::new(), 0),
-                None if digest_without_footer(file)? == Some(kept.digest) => return Ok(0),
+                Some(footer) if footer.ending == kept => return Ok(false),
+                Some(footer) => (footer.chunks, Vec::new(), 0, 0..0),
+                None if digest_without_footer(file)? == Some(kept.digest) => return Ok(false),
                 None => {
                     let read = |beside, at, bytes| match beside {
                         Some(FileName::Orphan(..)) => Ok(Vec::new()),
-                        _ => Ok(disk.read(beside.unwrap_or(file.name), at, bytes)?),
+                        _ => Ok(file.disk.read(beside.unwrap_or(file.name), at, bytes)?),
                     };
-                    records = dump(file.partition, disk.size(file.name)?, read, &mut add)?.records;
-                    is_damaged = true;
-                    Default::default()
+                    dump(file.partition, file.disk.size(file.name)?, read, |lines| {
+                        add(lines, 0..kept.offset)
+                    })?;
+                    return Ok(true);
                 }
             },
         };
-        let later = |entries: Vec<Entry>| {
-            Vec::from_iter(entries.into_iter().filter(|it| it.index > after_index).map(|it| it.block))
-        };
-        let blocks_of = |chunk: &Chunk| match if_intact(chunk.recover_entries(file))? {
-            Some(entries) => Ok(later(entries)),
-            None => {
-                is_damaged = true;
-                intact_blocks(file, chunk)
-            }
-        };
-        for blocks in chunks.iter().map(blocks_of).chain([Ok(later(tail))]) {
+        let later =
+            |entries: Vec<Entry>| entries.into_iter().filter(|it| it.index > after_index).map(|it| it.block);
+        let lines_of = |blocks: Vec<Bytes>| {
             let mut lines = Vec::new();
-            records += blocks?.iter().map(|it| append_lines(file.partition, it, &mut lines)).sum::<u64>();
-            add(&lines)?;
+            blocks.iter().for_each(|it| _ = append_lines(file.partition, it, &mut lines));
+            lines
+        };
+        let mut is_damaged = false;
+        for chunk in &chunks {
+            match if_intact(chunk.recover_entries(file))? {
+                Some(entries) => add(&lines_of(later(entries).collect()), 0..0)?,
+                None => {
+                    is_damaged = true;
+                    add(&lines_of(intact_blocks(file, chunk)?), unsure.clone())?;
+                }
+            }
+            unsure.end = unsure.start;
         }
-        if is_damaged {
-            tracing::warn!(file = %file.name, "it is damaged, so only the records that are intact can be set aside");
-        }
-        merging.finish()?;
-        if records > 0 {
-            marks::reached("storage: records set aside");
-            tracing::warn!(
-                file = %name, records,
-                "records that may have been saved are left out of the log, and are kept in this file of the data \
-                 folder. `tidelog produce --json` reads it, but that can double and reorder them"
-            );
-        }
-        Ok(records)
+        add(&lines_of(later(tail).collect()), 0..0)?;
+        Ok(is_damaged)
     }
+}
+
+/// Makes the lines durable, tells of them, and says how many they are.
+pub(super) fn finish_setting_aside(partition: PartitionId, lines: Merging) -> Result<u64, WriteError> {
+    let records = lines.finish()?;
+    if records > 0 {
+        marks::reached("storage: records set aside");
+        tracing::warn!(
+            file = %FileName::SetAside(partition), records,
+            "records that may have been saved are left out of the log, and are kept in this file of the data \
+             folder. `tidelog produce --json` reads it, but that can double and reorder them"
+        );
+    }
+    Ok(records)
 }

@@ -14,7 +14,8 @@ use crate::output;
 #[command(
     after_help = "It prints lines that `tidelog produce --json` reads. They may be another cluster's, may be in the \
     stream already, or at the end of a segment may never have been saved. So replaying them can double and reorder records. \
-    It succeeds only if a footer shows that it has printed them all, and a segment has none."
+    It exits with 0 if a footer shows that it has printed them all, and with 1 if some are missing. A segment has no \
+    footer, so one that shows no damage gives 3."
 )]
 pub struct Args {
     /// An orphan-* file in a node's folder, or an object from the store's data/ under its own name
@@ -22,8 +23,13 @@ pub struct Args {
     files: Vec<PathBuf>,
 }
 
+/// Nothing shows any damage, and nothing shows that there is none.
+#[derive(Debug, thiserror::Error)]
+#[error("no damage was found, but a segment cannot show that it has all its records: keep the files")]
+pub struct OpenEnded;
+
 pub fn run(Args { files }: Args) -> Result<()> {
-    let mut is_whole = true;
+    let (mut is_whole, mut is_damaged) = (true, false);
     for file in files {
         let name = file.display();
         let size = file.metadata().with_context(|| format!("cannot open {name}"))?.len();
@@ -38,8 +44,10 @@ pub fn run(Args { files }: Args) -> Result<()> {
         let is_segment = file.file_name().is_some_and(|it| it.to_string_lossy().contains("segment"));
         doubts(&dumped, is_segment).iter().for_each(|doubt| output::note(format_args!("{doubt}")));
         is_whole &= dumped.is_whole();
+        is_damaged |= if is_segment { dumped.is_damaged() || size == 0 } else { !dumped.is_whole() };
     }
-    ensure!(is_whole, "these may not be all the records: keep the files, and look at other nodes' copies");
+    ensure!(!is_damaged, "these may not be all the records: keep the files, and look at other nodes' copies");
+    ensure!(is_whole, OpenEnded);
     Ok(())
 }
 
@@ -73,8 +81,9 @@ fn doubts(dumped: &Dumped, is_segment: bool) -> Vec<String> {
 
 /// The first number in the name, as in `orphan-segment-7.1` or `00000000000000000007-12`.
 fn partition_of(file: &Path) -> Option<PartitionId> {
-    let is_other =
-        |name: &str| ["shared", "wal-", "dropped-", "set-aside-"].iter().any(|it| name.contains(it));
+    let is_other = |name: &str| {
+        ["shared", "wal-", "dropped-", "set-aside-", "unchecked-"].iter().any(|it| name.contains(it))
+    };
     let name = file.file_name()?.to_str().filter(|name| !is_other(name))?;
     name.split(['-', '.']).find_map(|part| part.parse().ok()).map(PartitionId)
 }
@@ -91,7 +100,7 @@ fn read(path: &Path, at: u64, bytes: usize) -> io::Result<Vec<u8>> {
 /// They would be said to be damaged, and to have no records.
 #[test]
 fn the_other_files_that_a_node_keeps_are_not_taken_for_a_partitions() {
-    for name in ["dropped-0", "set-aside-7", "orphan-wal-1", "orphan-shared-1"] {
+    for name in ["dropped-0", "set-aside-7", "unchecked-7", "orphan-wal-1", "orphan-shared-1"] {
         assert_eq!(partition_of(Path::new(name)), None, "{name}");
     }
     assert_eq!(partition_of(Path::new("orphan-segment-7.1")), Some(PartitionId(7)));

@@ -310,6 +310,23 @@ fn dump_reads_an_object_that_no_cluster_serves() {
 }
 
 #[test]
+fn dump_tells_an_undamaged_segment_from_a_damaged_one() {
+    let (mut cluster, _store) = archiving(1, "--replicas 1");
+    let segment = eventually("a segment has a chunk", || {
+        cluster.save_numbers(0..5000);
+        let files = fs::read_dir(&cluster.nodes()[0].dir).unwrap().map(|it| it.unwrap().path());
+        files.filter(|it| it.file_name().unwrap().to_string_lossy().starts_with("segment-")).min()
+    });
+    cluster.save_numbers(0..1);
+    let dump = format!("dump {}", segment.display());
+    cluster.kill(0).unwrap();
+    tidelog(&dump).fails(3, "no damage was found");
+    let bytes = fs::read(&segment).unwrap();
+    fs::write(&segment, [&bytes[..], &vec![1; 1 << 20][..]].concat()).unwrap();
+    tidelog(&dump).fails(1, "Its end is damaged");
+}
+
+#[test]
 fn a_partition_whose_holder_has_just_died_is_given_up_or_restored_past() {
     for is_given_up in [true, false] {
         let (mut cluster, store) = archiving(3, "--replicas 1");

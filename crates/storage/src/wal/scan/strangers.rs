@@ -1,9 +1,12 @@
 //! Telling another node's write-ahead file from ours, where its writes do not say whose they are.
 
-use tidelog_protocol::NodeId;
+use std::ops::Range;
+
+use tidelog_protocol::{NodeId, Version};
 
 use super::{Extent, Scan};
 use crate::Fatal;
+use crate::basics::Basics;
 use crate::wal::{Batch, Op, WalFile};
 
 impl Scan {
@@ -17,6 +20,64 @@ impl Scan {
         let is_nameless = |batch: &Batch| batch.ops.iter().all(|op| op.owner().is_none());
         let nameless = newest.iter().filter(|(_, write, batch)| *write >= named_from && is_nameless(batch));
         Ok(nameless.map(|(file, ..)| *file).collect())
+    }
+
+    /// A file that names nobody and is not `node`'s, before version 3.
+    pub fn stray(&self, node: NodeId) -> Result<Option<WalFile>, Fatal> {
+        self.out_of_place(node)?.map_or_else(|| self.nameless_in_a_named_run(node), |file| Ok(Some(file)))
+    }
+
+    /// The node may have gone back to a build that names nobody, but not without a start. So a nameless write is another's if
+    /// its number is from a run that named `node`.
+    fn nameless_in_a_named_run(&self, node: NodeId) -> Result<Option<WalFile>, Fatal> {
+        let mut ends = self.first_in_each_file(self.writes())?;
+        ends.extend(self.first_in_each_file(self.writes().rev())?);
+        let naming = Op::naming(node, Version::NONE);
+        let named = Vec::from_iter(ends.iter().filter(|(.., batch)| batch.ops.last() == Some(&naming)));
+        let nameless =
+            Vec::from_iter(ends.iter().filter(|(.., it)| it.ops.iter().all(|op| op.owner().is_none())));
+        if named.is_empty() || nameless.is_empty() {
+            return Ok(None);
+        }
+        let Some((noted_at, basics)) = self.newest_basics(node)? else { return Ok(None) };
+        for (file, write, _) in nameless {
+            for (_, other, _) in &named {
+                let (first, last) = (*write.min(other), *write.max(other));
+                // A start after the last basics would be in a write that is lost.
+                let is_unharmed = self.blemished.iter().all(|it| it == file);
+                if basics.is_one_run(first, last)
+                    && (is_unharmed || self.has_all(first.max(noted_at)..last)?)
+                    && !self.names(*file, node)?
+                {
+                    return Ok(Some(*file));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether each of these writes is whole.
+    fn has_all(&self, writes: Range<u64>) -> Result<bool, Fatal> {
+        for write in writes {
+            if self.find(write)?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The last basics of `node`, and their write.
+    fn newest_basics(&self, node: NodeId) -> Result<Option<(u64, Basics)>, Fatal> {
+        for (write, extent) in self.writes().rev() {
+            for op in self.recover(write, &extent)?.into_iter().flat_map(|batch| batch.ops).rev() {
+                if let Op::Basics(basics) = op
+                    && basics.node == node
+                {
+                    return Ok(Some((write, basics)));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// For each file, the first of `writes` that is whole in it.
@@ -36,7 +97,7 @@ impl Scan {
     /// A file with writes that are needed, which never names `node` and has no place among the others: each of ours
     /// begins where another ends. No damage explains that, if it has the numbers of another's writes, or needs earlier
     /// ones of which there is no trace.
-    pub fn out_of_place(&self, node: NodeId) -> Result<Option<WalFile>, Fatal> {
+    fn out_of_place(&self, node: NodeId) -> Result<Option<WalFile>, Fatal> {
         let Some(needed) = self.needed() else { return Ok(None) };
         let firsts = self.first_in_each_file(self.writes().rev().filter(|(_, extent)| extent.at == 0))?;
         let lasts = self.first_in_each_file(self.writes().rev())?;

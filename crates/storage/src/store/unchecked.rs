@@ -1,0 +1,77 @@
+//! Holding an `unchecked` file against the partition's sealed file, once that is here and whole.
+//!
+//! Damage can hide which of a file's records a partition has kept. To set them all aside would have a replay double most, and
+//! to drop them could lose some. So they wait, and only those that the sealed file lacks are set aside.
+
+use std::collections::BTreeSet;
+
+use tidelog_protocol::{Ending, PartitionId, marks};
+
+use super::Store;
+use super::merging::{Merging, READ_BYTES};
+use super::setting_aside::finish_setting_aside;
+use crate::error::if_intact;
+use crate::lines::{append_lines, offset_of};
+use crate::segment::{Footer, SegmentFile};
+use crate::{FileName, Lane, WriteError};
+
+impl Store {
+    pub(super) fn check_unchecked(&mut self, partition: PartitionId) {
+        let is_ready =
+            self.has_sealed(partition) && !self.shared.damage.borrow().has(partition) && !self.is_full();
+        let Some(ending) = self.endings.expected(partition).filter(|_| is_ready) else { return };
+        let file = SegmentFile::sealed(&self.shared.disk, partition);
+        self.spawn(
+            Lane::Write,
+            move || check(&file, ending),
+            move |store, result| {
+                match store.unless_full(result)? {
+                    Some(Some(at)) if store.has_sealed(partition) => _ = store.on_damage(partition, at),
+                    Some(_) => store.watch.list_soon(),
+                    None => {}
+                }
+                Ok(())
+            },
+        );
+    }
+}
+
+/// Says where the sealed file is damaged, if that stops it.
+fn check(file: &SegmentFile, ending: Ending) -> Result<Option<u64>, WriteError> {
+    let (disk, partition) = (&*file.disk, file.partition);
+    let Some(footer) = if_intact(Footer::read(file))?.filter(|it| it.ending == ending) else {
+        return Ok(Some(0));
+    };
+    let unchecked = FileName::Unchecked(partition);
+    let mut set_aside = Merging::set_aside(file.disk.clone(), partition)?;
+    // The lines of one chunk, and its number.
+    let (mut kept, mut at_hand, mut unread) = (BTreeSet::new(), None, Vec::new());
+    for at in (0..disk.size(unchecked)?).step_by(READ_BYTES) {
+        unread.extend(disk.read(unchecked, at, READ_BYTES)?);
+        let whole = unread.iter().rposition(|byte| *byte == b'\n').map_or(0, |last| last + 1);
+        let mut missing = Vec::new();
+        for line in unread[..whole].split_inclusive(|byte| *byte == b'\n') {
+            let number =
+                offset_of(line).map(|offset| footer.chunks.partition_point(|it| it.end_offset <= offset));
+            if let Some(chunk) = number.filter(|_| number != at_hand).and_then(|it| footer.chunks.get(it)) {
+                let Some(entries) = if_intact(chunk.recover_entries(file))? else {
+                    return set_aside.abandon().map(|()| Some(chunk.region.at));
+                };
+                let mut lines = Vec::new();
+                entries.iter().for_each(|entry| _ = append_lines(partition, &entry.block, &mut lines));
+                kept = lines.split_inclusive(|byte| *byte == b'\n').map(<[u8]>::to_vec).collect();
+                at_hand = number;
+            }
+            if !kept.contains(line) {
+                missing.extend_from_slice(line);
+            }
+        }
+        set_aside.add(&missing)?;
+        unread.drain(..whole);
+    }
+    finish_setting_aside(partition, set_aside)?;
+    marks::reached("storage: unchecked records were checked");
+    disk.remove(unchecked)?;
+    disk.sync_folder()?;
+    Ok(None)
+}
