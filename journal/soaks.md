@@ -90,3 +90,20 @@ We had guessed at the entries that compacted logs keep, but `6a6eedd` bounds tho
 `pause-at-peak.toml` and `cut-at-peak.toml` at a fifth of their rate, with fewer clients and readers.
 
 [A profile of the heap](bugs/memory-rose-in-the-soaks.md) has since found a cache and a buffer that took hours to fill.
+
+## A whole hour with the safeguards
+
+One run of `soak.toml`, unchanged, on `c5236875`. The data was in memory-backed folders, and the machine's load average was 60 to 300 on 32 cores, so its delays say little. **It passed.**
+
+| | |
+|---|---|
+| records | 23.4 million, none lost, doubled or reordered |
+| faults | 216 |
+| the longest until writes resumed | 1.4 s |
+| the longest wait for an ack | 4.2 s |
+| the largest node's memory in each third, MB | 86, 87, 96 |
+| its peak | 129 |
+| open files | 312, 337, 328 |
+| all disks, MB | 1,821, 2,136, 2,166 |
+
+**Memory still rises in the last third,** by 9.6%, where the bound is 10%. Letting go of entries that were read back has not ended that. The machine grew quieter in that third, and its last five minutes have no restarts. This run was not profiled.
