@@ -100,7 +100,11 @@ fn an_heir_goes_on_from_earlier_tables_once_missing_objects_are_given_up() {
         s.hold_store_requests("data", secs(0));
         s.write_through(0);
         expect_problem(s, &advice(fourth));
+        let has_a_loss = |s: &Stage| s.map().streams().any(|it| s.map().lossy_hashes(it.id).is_some());
+        s.expect(Promise::Saved, !has_a_loss(s), "the salvage has lost something");
         s.administer(AdminChange::ForceSeal(STREAM.into(), fourth));
+        s.wait(secs(1));
+        s.expect(Promise::Resent, has_a_loss(s), "a record in doubt would be stored again");
         for van in 0..VANS {
             expect_outcome(s, numbered(van, 0), "repeat");
             expect_outcome(s, numbered(van, 3), "stored");
