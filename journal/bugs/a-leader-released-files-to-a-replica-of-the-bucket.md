@@ -24,8 +24,21 @@ The leader was still the only witness if no other holder could upload, or if the
 **Cost.** A new message, at version 3. Each other voter makes up to four small reads, or a listing, for each of those steps, and the leader one small read for each round. Nothing is archived or released while
 none of them can use the store. Below version 3, each batch of uploads waits for a listing.
 
-**What is left.** Two nodes may see the same replica. A sole voter with no other node up has nobody to ask, nor has any leader below version 3:
-`known_issue_below_version_3_a_leader_that_is_the_only_holder_releases_to_a_replica_of_the_bucket`. The search takes a replica away from such leaders.
+**What is left.** The leader and another voter may see the same replica: `known_issue_a_leader_and_another_voter_release_to_a_replica_of_the_bucket_that_both_see`. Every node then sees just what it would if the third were the stray,
+so the only cure is to release nothing while any one voter disagrees, and let one bad endpoint fill all the disks. `status` now warns. A sole voter with no other node up has nobody to ask, and release 0.2 asks nobody. The search takes a replica away from such leaders.
 
 **The second look was read again,** for late and repeated answers, changes of leader, and voters that are dead, hung or on another store. That found [one stall](one-stray-holder-was-given-every-upload.md), and no wrong release.
 The other voter checks only that a name is there. It does not read the object, nor tell two catalogues of one number apart.
+
+## Below version 3
+
+No message of version 2 asks a node to look for an object, so a leader that was the only holder still released to its replica.
+
+**Fix.** The question changes nothing that is stored, so it need not wait for the cluster's version. It now goes to any voter whose build speaks version 3. The map says that of each run, and the question is sent only if that run
+is the one that is connected, so a node that has been rolled back does not get it. Such a map cannot forget an object, so there another voter must also find an upload before the map names it.
+
+**Tests.** `nor_does_it_below_version_3` and `a_leader_that_alone_runs_this_build_keeps_files_until_a_second_voter_does`. The first was expected to fail, with nodes that claimed to be release 0.2. They now claim this build, at version 2, since nothing can change that release.
+
+**Cost.** A leader that is the only voter with this build archives and releases nothing, until a second has it. `status` then warns that partitions are late. And one message of version 3 is now sent below it.
+
+**Rejected.** Releasing nothing below version 3: a cluster may stay there for as long as it likes, and its disks would fill. Releasing only what another node uploaded: the map does not say who did, so a new leader could not tell.

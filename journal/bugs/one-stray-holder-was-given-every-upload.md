@@ -12,11 +12,26 @@ Each fails without the fix. The last two also run below version 3.
 **Cost.** Such a partition waits for 24 catalogues first. A late backlog is shared out by lot and not by the holders' queues, within the same limits for each.
 If the leader and one holder see the same replica, the lots come to that holder in the end. The files are then released to the replica, where the other choice would have stalled.
 
-**What is left.** The leader does not upload while another holder can, so a stray that is the only other holder still stops its stream:
-`known_issue_archiving_goes_on_while_the_only_other_holder_sees_a_replica_of_the_bucket`. So does a stray whose fellow holder is slow, for as long as that lasts.
-
-And if the leader is the stray, it goes on leading, and the real store gets no catalogue: `known_issue_archiving_goes_on_while_only_the_leader_sees_a_replica_of_the_bucket`.
-It could hand over when most voters do not find its catalogue. That was not built: a leader that alone sees the real store would do the same, and two nodes on one replica then release files to it. A stop would become a loss.
+**What that left.** The leader does not upload while another holder can, so a stray that was the only other holder still stopped its stream. And if the leader was the stray, it went on leading, and the real store got no catalogue.
 
 **A second reader** found no way for the lots to release a file on one node's word: `late_partitions_are_not_released_to_a_replica_of_the_bucket_that_only_the_leader_sees`.
-But while the leader is the stray, the others upload each waiting partition again and again, and nothing sweeps the real store. Six partitions left 222 objects there in 30 s of that scenario, and 348 below version 3.
+But while the leader was the stray, the others uploaded each waiting partition again and again, and nothing swept the real store. Six partitions left 222 objects there in 30 s of that scenario, and 348 below version 3.
+
+## Finding the stray
+
+**Fix** ([`strays.rs`](../../crates/tiering/src/strays.rs)). The leader asks the other voters whether they find each catalogue that it writes, by its first bytes. It asks the holders of a partition whose object it has missed, too.
+A node that disagrees with the majority counts as one that cannot use the store, and the rules for that do the rest: `status` names it, others upload, and a leader hands over. An outvoted leader begins no upload meanwhile.
+The lots remain for holders that run release 0.2.
+
+A leader that alone sees the *real* store is outvoted just the same, and its successors would release files to their replica. So a voter that has been outvoted as leader goes on reporting that, until it finds a leader's catalogue.
+Meanwhile no file is released, no page is made, and a holder that leaves passes its files on. A new leader first hears from every voter that may be up.
+
+**Tests.** `archiving_goes_on_while_only_the_leader_sees_a_replica_of_the_bucket` and `archiving_goes_on_while_the_only_other_holder_sees_a_replica_of_the_bucket` were expected to fail.
+New are `status_names_the_one_node_that_sees_a_replica_of_the_bucket`, `a_holder_that_is_no_voter_and_sees_a_replica_of_the_bucket_is_passed_over` and `nothing_is_released_to_a_replica_of_the_bucket_by_voters_that_have_outvoted_the_leader`.
+
+`nothing_is_called_archived_by_a_catalogue_in_a_replica_of_the_bucket` demanded that nothing be archived for 4 s, which a successor now rightly does. It keeps that demand with a leader that hands over later.
+A twin has the old timing, and demands at every step that the real store and its catalogue have whatever is called archived.
+
+**Cost.** Two new messages. Each other voter reads a few bytes for each catalogue. After a leader has been outvoted, disks fill until the endpoints are mended, as they did before. After any election, releases wait for the voters' first reports.
+
+**What is left.** The outvoted voter remembers that only while it runs. If it was right, and then stops, files are released to the others' replica, as they would have been before. With one of three voters down, a disagreement has no majority, and archiving waits.

@@ -10,6 +10,10 @@ use tidelog_protocol::{
 
 use crate::{Attempt, Object};
 
+/// The [`Report::store_error`] of a voter that has led, and whose catalogues most of the others did not find.
+pub const OUTVOTED_ON_THE_STORE: &str = "most voters do not find the catalogues that it wrote there, so either it or they see a \
+    replica of the bucket. Nodes keep their files until you give them all the same endpoint";
+
 /// The most partitions that [`Report::lacking`] lists.
 pub const MAX_LACKING: usize = 2048;
 /// A delay below this is not worth moving anything for.

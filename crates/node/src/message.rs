@@ -139,7 +139,7 @@ pub(crate) enum PeerMessage {
     Witness(crate::witness::Message),
     /// From the controller, in answer to a report: the nodes that have been given up. Since [`Version::SAFEGUARDS`].
     GivenUp(Vec<NodeId>),
-    /// About whether the store has some objects. Since [`Version::SAFEGUARDS`].
+    /// About whether the store has some objects. Since [`Version::SAFEGUARDS`], and before it between builds that speak it.
     Look(tidelog_tiering::Look),
     /// The sender is timing its link, and wants an answer. Since [`Version::SAFEGUARDS`].
     Padding(Bytes),

@@ -6,18 +6,20 @@
 //! What the controller wants of the store passes through here. No attempt begins before this leader has added to the
 //! chain, and no file is released before its object has just been [seen](crate::presence), by [another node](crate::second_look) too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_control::{Archival, Attempt, Change, Map, Superseded};
 use tidelog_protocol::wire::{Bootstrap, Restored};
-use tidelog_protocol::{BootId, ClusterId, Digest, Instant, Now, codec, marks};
+use tidelog_protocol::{BootId, ClusterId, Digest, Instant, NodeId, Now, codec, marks};
 
 use crate::catalogue::{self, Shards, merge};
 use crate::job::Jobs;
 use crate::presence::{self, Ended, Presence};
 use crate::releases::Releases;
+use crate::second_look::{self, Look};
+use crate::strays::Strays;
 use crate::{Bucket, Catalogue, Error, Name, Stored, record, sweep, write_page};
 
 /// A map is written one period less often for each this much of it, since encoding it holds the node up.
@@ -50,8 +52,13 @@ pub(crate) struct Cataloguer {
     is_checking: bool,
     /// Objects are being looked for, to be named by the map. A look that fails is tried again after the next round.
     is_checking_uploads: bool,
+    /// Those that it has found, and that no other node has yet.
+    unconfirmed_uploads: BTreeMap<Name, Ended>,
     /// Lists of objects that another node is to look for.
-    pub questions: Vec<Vec<Name>>,
+    questions: Vec<Vec<Name>>,
+    pub strays: Strays,
+    /// A round has found its catalogue to be the newest, so others should find it too.
+    has_catalogue_to_show: bool,
     /// For the metadata group.
     pub proposals: Vec<Change>,
     round_error: Option<Error>,
@@ -109,7 +116,10 @@ impl Cataloguer {
             releases: Releases::default(),
             is_checking: false,
             is_checking_uploads: false,
+            unconfirmed_uploads: BTreeMap::new(),
             questions: Vec::new(),
+            strays: Strays::default(),
+            has_catalogue_to_show: false,
             proposals: Vec::new(),
             round_error: None,
             sweep_error: None,
@@ -130,7 +140,11 @@ impl Cataloguer {
 
     pub fn vet(&mut self, archival: Archival) {
         match archival {
-            Archival::Uploads { .. } => self.uploads = Some(archival),
+            Archival::Uploads { end, mut begin } => {
+                // It would find each of them missing.
+                begin.retain(|_| !self.strays.is_outvoted());
+                self.uploads = Some(Archival::Uploads { end, begin })
+            }
             // It would use an attempt that may be another history's, and that no takeover would then jump over.
             Archival::BeginPage(..) if self.written.is_none() => {}
             Archival::Release(ids) => self.releases.wanted = ids,
@@ -138,8 +152,46 @@ impl Cataloguer {
         }
     }
 
+    /// What it has to ask of other nodes.
+    pub fn take_questions(&mut self, map: &Map, me: NodeId) -> Vec<(NodeId, Look)> {
+        let mut looks = Vec::new();
+        for names in std::mem::take(&mut self.questions).into_iter().filter(|it| !it.is_empty()) {
+            let lookers = second_look::lookers(map, me);
+            if lookers.is_empty() {
+                self.on_looked(map, names.iter().map(|name| (*name, true)).collect());
+            }
+            looks.extend(lookers.into_iter().map(|node| (node, Look::For(names.clone()))));
+        }
+        if std::mem::take(&mut self.has_catalogue_to_show)
+            && let Some(written) = self.written.as_ref().filter(|_| map.speaks_safeguards(me))
+        {
+            let nodes = self.strays.whom_to_ask(map, written.number, second_look::lookers(map, me));
+            let question = |node| (node, Look::ForCatalogue(written.number, written.heading.clone()));
+            looks.extend(nodes.into_iter().filter(|node| *node != me).map(question));
+        }
+        looks
+    }
+
+    /// Another node has looked for a catalogue. Says whether that counts, which it does not if a sweep may have come first.
+    pub fn on_looked_for_catalogue(
+        &mut self,
+        map: &Map,
+        from: NodeId,
+        number: u64,
+        has: Option<bool>,
+    ) -> bool {
+        let is_kept = |it: &Arc<Written>| (number..number + sweep::KEPT_CATALOGUES).contains(&it.number);
+        self.written.as_ref().is_some_and(is_kept).then(|| self.strays.on_answer(map, from, has)).is_some()
+    }
+
     /// Another node has looked for some objects.
     pub fn on_looked(&mut self, map: &Map, answers: Vec<(Name, bool)>) {
+        let found = answers.iter().filter(|it| it.1);
+        let end = Vec::from_iter(found.filter_map(|(name, _)| self.unconfirmed_uploads.remove(name)));
+        if !end.is_empty() {
+            self.is_checking_uploads = false;
+            self.proposals.push(Change::Archive(Archival::Uploads { end, begin: Vec::new() }));
+        }
         if answers.iter().any(|answer| matches!(answer, (Name::Catalogue(_), true))) {
             // That catalogue names all that was asked about with it.
             let found = BTreeSet::from_iter(answers.iter().filter(|it| it.1).map(|it| it.0));
@@ -271,9 +323,15 @@ impl Cataloguer {
                     None => {}
                 }
             }
-            Outcome::UploadsChecked(Ok(end)) => {
-                self.is_checking_uploads = false;
-                self.proposals.push(Change::Archive(Archival::Uploads { end, begin: Vec::new() }));
+            Outcome::UploadsChecked(Ok(ended)) => {
+                let (found, end): (Vec<_>, Vec<_>) = ended.into_iter().partition(|it| it.2.is_some());
+                self.is_checking_uploads = !found.is_empty();
+                self.unconfirmed_uploads = found.into_iter().map(|it| (Name::Data(it.0, it.1), it)).collect();
+                self.questions.push(self.unconfirmed_uploads.keys().copied().collect());
+                self.strays.missed.extend(end.iter().map(|it| it.0));
+                if !end.is_empty() {
+                    self.proposals.push(Change::Archive(Archival::Uploads { end, begin: Vec::new() }));
+                }
             }
             Outcome::UploadsChecked(Err(error)) => self.round_error = Some(error),
             Outcome::Checked(written, presence) => {
@@ -318,6 +376,7 @@ impl Cataloguer {
             marks::reached("the leader found an object missing");
             self.proposals.push(Change::Archive(Archival::Missing(presence.missing_attempts())));
         }
+        self.strays.missed.extend(presence.missing.iter().map(|it| it.id));
         presence.found.sort_unstable();
         presence
     }
@@ -358,7 +417,7 @@ impl Cataloguer {
                 Outcome::Checked(written, presence)
             });
         }
-        self.written = Some(written);
+        (self.written, self.has_catalogue_to_show) = (Some(written), true);
     }
 
     fn has_new_commits(&self, written: &Written) -> bool {

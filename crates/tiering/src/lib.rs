@@ -11,6 +11,7 @@
 //! | `presence` | on that leader, looks for each object before it counts as archived, and rereads it before its files go |
 //! | `releases` | chooses which to reread next |
 //! | `second_look` | has another node find them too |
+//! | `strays` | finds the nodes that see another store than most |
 //! | `claim` | checks a store for a new cluster, and makes a restored cluster's first map |
 //! | [`salvage`] | uploads what a stopped node holds |
 //!
@@ -36,6 +37,7 @@ mod record;
 mod releases;
 pub mod salvage;
 mod second_look;
+mod strays;
 mod sweep;
 mod tiering;
 mod uploads;

@@ -24,11 +24,16 @@ pub enum Look {
     For(Vec<Name>),
     /// The answer for each. It is no if the store fails.
     Found(Vec<(Name, bool)>),
+    /// "Does it have the catalogue of this number that begins so?"
+    ForCatalogue(u64, Vec<u8>),
+    /// The answer, unless the store fails or has no catalogue at all.
+    FoundCatalogue(u64, Option<bool>),
 }
 
 /// The nodes to ask, of which one must say yes. A leader is in touch with some other voter for as long as it leads.
+/// If none of them has a build that could be asked, nothing is confirmed until one does.
 pub(crate) fn lookers(map: &Map, me: NodeId) -> Vec<NodeId> {
-    if !map.has_safeguards() {
+    if !map.speaks_safeguards(me) {
         return Vec::new();
     }
     let voters = Vec::from_iter(map.voters().iter().copied().filter(|id| *id != me));

@@ -19,7 +19,7 @@ use crate::name::{CATALOGUE_COPIES, CATALOGUES, DATA, PAGES, SALVAGE};
 use crate::{Bucket, Error, Name, record};
 
 /// A listing that is not atomic must not miss the newest catalogue because that was replaced as it went.
-const KEPT_CATALOGUES: u64 = 4;
+pub(crate) const KEPT_CATALOGUES: u64 = 4;
 
 struct Sweep<'a> {
     bucket: &'a dyn Bucket,

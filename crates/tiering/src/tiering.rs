@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_control::{Archival, Attempt, Change, Map, MapPage, Object};
+use tidelog_control::{Archival, Attempt, Change, Map, MapPage, OUTVOTED_ON_THE_STORE, Object};
 use tidelog_protocol::wire::{Bootstrap, Call, Commits, Refusal, Response, Restored, StorePlan};
 use tidelog_protocol::{ClusterId, HashRange, Instant, NodeId, Now, Page, PartitionId};
 use tidelog_storage::{Part, Store};
@@ -18,10 +18,13 @@ use crate::pages::{Loaded, PageCache};
 use crate::reads::{Fetched, Key, Reads};
 use crate::second_look::{self, Look, MAX_LOOKS};
 use crate::uploads::{Failure, Uploaded, Uploads};
-use crate::{Ask, Bucket, Error, Keys, Lookup, Name, Pinned, Stored, claim};
+use crate::{Ask, Bucket, Error, Keys, Lookup, Name, Pinned, Stored, claim, strays};
 
 const MAY_BE_A_BACKUP: &str = "its folder is a copy or is new, so the cluster may be a backup, and leaves the store alone. \
     If it is the real one, run `tidelog init --take-over-store`";
+
+const IS_A_STRAY: &str = "it does not find the same catalogues there as the others, so it may see a replica of the bucket. \
+    Give every node the same endpoint";
 
 /// Sizes. The simulator shrinks them.
 #[derive(Clone, Copy, Debug)]
@@ -106,6 +109,8 @@ pub struct Tiering {
     bad_objects: BadObjects,
     /// It has led while it might be part of a backup. Until that is settled, it is not fit to lead again.
     refusal: Option<Error>,
+    /// It has led, and most voters did not find its catalogues. This lasts until it finds that it shares a leader's store.
+    outvoted: Option<Error>,
     is_preparing: bool,
     /// How many of the leader's questions it is working on.
     looks: usize,
@@ -132,6 +137,7 @@ impl Tiering {
             health: Health::Doubtful(Instant(0), None),
             bad_objects: BadObjects::default(),
             refusal: None,
+            outvoted: None,
             is_preparing: false,
             looks: 0,
             jobs: Jobs::new(Arc::default()),
@@ -207,7 +213,26 @@ impl Tiering {
                 };
                 self.jobs.spawn_blocking(answer).aim_at(url);
             }
-            (Look::For(_), _) => {}
+            (Look::ForCatalogue(number, heading), Some(url)) if self.looks < MAX_LOOKS => {
+                self.looks += 1;
+                let answer = async move |it: Arc<dyn Bucket>| {
+                    let has = strays::finds(&*it, number, &heading).await.ok();
+                    Outcome::Looked(from, Look::FoundCatalogue(number, has))
+                };
+                self.jobs.spawn(answer).aim_at(url);
+            }
+            (Look::For(_) | Look::ForCatalogue(..), _) => {}
+            (Look::FoundCatalogue(number, has), _) => {
+                if let Some(cataloguer) = &mut self.cataloguer
+                    && cataloguer.on_looked_for_catalogue(map, from, number, has)
+                {
+                    if cataloguer.strays.is_outvoted() {
+                        self.outvoted = Some(Error::Failed(OUTVOTED_ON_THE_STORE.into()));
+                    } else if has == Some(true) {
+                        self.outvoted = None;
+                    }
+                }
+            }
             (Look::Found(answers), _) => {
                 if let Some(cataloguer) = &mut self.cataloguer {
                     cataloguer.on_looked(map, answers);
@@ -269,6 +294,7 @@ impl Tiering {
             }
             Outcome::Looked(leader, answer) => {
                 self.looks -= 1;
+                self.outvoted.take_if(|_| matches!(answer, Look::FoundCatalogue(_, Some(true))));
                 self.events.push_back(Event::Look(leader, answer));
             }
             Outcome::Fetched((object, key, result)) => {
@@ -317,6 +343,8 @@ impl Tiering {
         if let Some(url) = map.store_url().filter(|_| self.jobs.url.is_empty()) {
             self.jobs.url = url.into();
         }
+        // Only voters are sure to be asked again.
+        self.outvoted.take_if(|_| !map.voters().contains(&store.node()));
         let may_write = is_real || map.is_taking_over();
         if may_write {
             self.refusal = None;
@@ -334,14 +362,8 @@ impl Tiering {
             let term = cataloguer.term;
             let turn = |jobs: &mut _| cataloguer.turn(now, map, (bootstrap, may_write), jobs);
             let due = self.jobs.lend(move |it| Outcome::Led(term, it), turn);
-            for names in std::mem::take(&mut cataloguer.questions).into_iter().filter(|it| !it.is_empty()) {
-                let lookers = second_look::lookers(map, store.node());
-                if lookers.is_empty() {
-                    cataloguer.on_looked(map, names.iter().map(|name| (*name, true)).collect());
-                }
-                self.events
-                    .extend(lookers.into_iter().map(|node| Event::Look(node, Look::For(names.clone()))));
-            }
+            let questions = cataloguer.take_questions(map, store.node());
+            self.events.extend(questions.into_iter().map(|(node, look)| Event::Look(node, look)));
             self.events.extend(cataloguer.proposals.drain(..).map(Event::Propose));
             due
         });
@@ -393,7 +415,13 @@ impl Tiering {
     /// Why it cannot use the store, if it cannot.
     pub fn error(&self) -> Option<&Error> {
         let own = if let Health::Doubtful(_, error) = &self.health { error.as_ref() } else { None };
-        self.refusal.as_ref().or(own).or(self.cataloguer.as_ref().and_then(Cataloguer::error))
+        let leaders = self.cataloguer.as_ref().and_then(Cataloguer::error);
+        self.outvoted.as_ref().or(self.refusal.as_ref()).or(own).or(leaders)
+    }
+
+    /// Why another node cannot, though it does not know. Only the metadata leader can tell.
+    pub fn error_of(&self, node: NodeId) -> Option<&'static str> {
+        self.cataloguer.as_ref().is_some_and(|it| it.strays.has(node)).then_some(IS_A_STRAY)
     }
 
     /// Some objects that it has found missing, damaged or unreadable.

@@ -9,7 +9,7 @@ use super::liveness::Fitness;
 use super::rolls::RETENTION_STEPS;
 use super::survey::Survey;
 use crate::map::{Entry, Lineage};
-use crate::{Archival, Attempt, Change, Object, Report};
+use crate::{Archival, Attempt, Change, OUTVOTED_ON_THE_STORE, Object, Report};
 
 /// The most partitions that one tick begins to upload, or releases for one reason.
 const PARTITIONS_PER_TICK: usize = 4096;
@@ -26,7 +26,17 @@ pub(super) fn changes(survey: &Survey) -> Vec<Change> {
     if !survey.map.is_archiving() {
         return Vec::new();
     }
-    [uploads(survey), releases(survey), page(survey)].into_iter().flatten().map(Change::Archive).collect()
+    let letting_go = if is_disputed(survey) { [None, None] } else { [releases(survey), page(survey)] };
+    [uploads(survey)].into_iter().chain(letting_go).flatten().map(Change::Archive).collect()
+}
+
+/// Whether a voter has handed over because it saw another store than most, or may be about to say so. Its store may be
+/// the real one, so nothing must come to rest on the other.
+fn is_disputed(survey: &Survey) -> bool {
+    survey.map.voters().iter().any(|node| match report_of(survey, *node) {
+        Some(report) => report.store_error.as_deref() == Some(OUTVOTED_ON_THE_STORE),
+        None => survey.liveness.downtime(survey.now, survey.map, *node).is_zero(),
+    })
 }
 
 /// A voter that can use the store, if this leader has long been unable to. Only the leader writes catalogues.
@@ -116,7 +126,7 @@ pub(super) fn spares_a_copy(survey: &Survey, entry: &Entry) -> bool {
     let finds_objects = leader.is_some_and(|it| it.store_error.is_none() && it.bad_objects.is_empty());
     let is_about_to_go =
         if entry.is_archived { holders_see_the_store(survey, entry) } else { is_keeping_up() };
-    survey.map.is_archiving() && finds_objects && is_about_to_go
+    survey.map.is_archiving() && finds_objects && is_about_to_go && !is_disputed(survey)
 }
 
 /// A store that most of a file's holders say they cannot use may be a folder that only the leader's machine has.

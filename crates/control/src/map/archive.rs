@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Refusal;
-use tidelog_protocol::{BootId, ClusterId, NodeId, Partition, PartitionId, StreamId, Timestamp};
+use tidelog_protocol::{BootId, ClusterId, NodeId, Partition, PartitionId, StreamId, Timestamp, Version};
 
 use super::pages::Paging;
 use super::{Entry, Map};
@@ -96,6 +96,11 @@ impl Map {
     /// Whether the cluster has a store that it may write to.
     pub fn is_archiving(&self) -> bool {
         self.archive.url.is_some() && self.archive.replaced_by.is_none()
+    }
+
+    /// Whether a node's latest known run could be asked to look in the store, whatever the cluster's version is.
+    pub fn speaks_safeguards(&self, node: NodeId) -> bool {
+        self.has_safeguards() || self.node(node).is_some_and(|it| it.versions.newest >= Version::SAFEGUARDS)
     }
 
     /// The uploads that have no outcome yet.

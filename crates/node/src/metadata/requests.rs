@@ -79,7 +79,9 @@ impl MetadataHost {
             ControllerRequest::ReportWithWaits(report, waits) => {
                 self.hear(ControllerRequest::Report(tidelog_control::Report { waits, ..report }), cx)
             }
-            ControllerRequest::Report(report) => {
+            ControllerRequest::Report(mut report) => {
+                let unknown_to_it = cx.tiering.error_of(report.member.id);
+                report.store_error = report.store_error.or(unknown_to_it.map(String::from));
                 cx.peers.post(report.member.id, PeerMessage::Leader(LogId::Metadata, cx.me));
                 if let Some(time) = office.controller.time_of_day(now, map) {
                     cx.peers.post(report.member.id, PeerMessage::Time(time));

@@ -264,7 +264,7 @@ impl Node {
                     self.clients.on_page_arrived(attempt, &page, cx);
                 }
                 Event::Propose(change) => self.metadata.propose(change),
-                Event::Look(to, look) => cx.peers.post(to, PeerMessage::Look(look)),
+                Event::Look(to, look) => cx.peers.post_if_understood(to, PeerMessage::Look(look), map),
                 Event::Reply(call, reply) => cx.reply(call, reply),
                 Event::Unreadable(partition) => cx.store.suspect(partition),
             }

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::BACKOFF;
 use tidelog_protocol::wire::Bootstrap;
-use tidelog_protocol::{Address, FastMap, Instant, Member, NodeId, PartitionId, Version, marks};
+use tidelog_protocol::{Address, BootId, FastMap, Instant, Member, NodeId, PartitionId, Version, marks};
 use tidelog_storage::Watermark;
 
 pub(crate) use self::fragments::Transfers;
@@ -108,6 +108,11 @@ impl Transport {
 
     pub fn owns(&self, conn: ConnId) -> bool {
         self.conns.contains_key(&conn)
+    }
+
+    /// The run that a peer is connected as.
+    pub fn boot_of(&self, node: NodeId) -> Option<BootId> {
+        self.links.get(&node).filter(|link| !link.conns.is_empty())?.boot
     }
 
     pub fn peer_on(&self, conn: ConnId) -> Option<NodeId> {

@@ -60,10 +60,11 @@ impl Stray {
     }
 }
 
-/// Whether it leads, and has nobody to ask for a second look: it is alone, or the cluster's version is too low.
+/// Whether it leads, and has nobody to ask for a second look: it is alone, or runs the last release.
 fn is_only_witness(world: &World, node: usize) -> bool {
     let map = world.map();
-    world.leader_of(LogId::Metadata) == Some(node) && (!map.has_safeguards() || map.voters().len() == 1)
+    let is_old = world.id_of(node).is_none_or(|id| !map.speaks_safeguards(id));
+    world.leader_of(LogId::Metadata) == Some(node) && (is_old || map.voters().len() == 1)
 }
 
 fn check_releases(world: &World) -> Checked {

@@ -80,6 +80,11 @@ impl World {
         self.servers[node].own_store = Some(own);
     }
 
+    /// From now on `node` finds the same store as `other` does.
+    pub fn give_store_of(&mut self, other: usize, node: usize) {
+        self.servers[node].own_store = self.servers[other].own_store.clone();
+    }
+
     /// All that the cluster's store has now.
     pub fn copy_store(&self) -> Objects {
         self.objects.state().objects.clone()

@@ -8,6 +8,7 @@ use tidelog_tiering::Name;
 
 use crate::object_store::{archiving, expect_problem, until_released};
 use crate::script::*;
+use crate::upgrades::{restart_all_with, restart_with};
 
 fn without_pages(nodes: usize, partitions: u32) -> Scenario {
     archiving(nodes, partitions).with_nodes(|config| config.control.page_partitions = 1000)
@@ -123,12 +124,46 @@ fn a_leader_that_is_the_only_holder_releases_nothing_to_a_replica_of_the_bucket(
     scenario.play(|s| give_the_leader_a_replica_of_the_bucket(s, 6));
 }
 
-/// No message of that version asks another node to look for an object.
+/// Every node runs this build, and the new version has yet to be switched on.
 #[test]
-#[should_panic(expected = "is released, and is not in the store")]
-fn known_issue_below_version_3_a_leader_that_is_the_only_holder_releases_to_a_replica_of_the_bucket() {
-    let scenario = of_the_last_release(without_pages(3, 6)).with_stream(|it| it.replicas = 1);
-    scenario.play(|s| give_the_leader_a_replica_of_the_bucket(s, 6));
+fn nor_does_it_below_version_3() {
+    of_the_last_release(without_pages(3, 6)).with_stream(|it| it.replicas = 1).play(|s| {
+        upgrade_the_builds(s, 3);
+        give_the_leader_a_replica_of_the_bucket(s, 6);
+    });
+}
+
+/// Restarts so many nodes with this build. A stream of one replica is never safe to stop, so nobody asks.
+fn upgrade_the_builds(s: &mut Stage, nodes: usize) {
+    for node in 0..nodes {
+        s.shut_down(node);
+        s.until("it stops", |world| !world.is_running(node));
+        s.reconfigure(node, |config| config.storage.versions = Versions::OF_THIS_BUILD);
+        s.start(node);
+        s.wait(secs(2));
+    }
+    assert!(!s.map().has_safeguards());
+}
+
+#[test]
+fn a_leader_that_alone_runs_this_build_keeps_files_until_a_second_voter_does() {
+    of_the_last_release(without_pages(3, 1)).play(|s| {
+        restart_with(s, 0, Versions::OF_THIS_BUILD);
+        for _ in 0..20 {
+            s.wait(secs(2));
+            let leader = s.leader(METADATA);
+            if leader != 0 {
+                restart_with(s, leader, Versions::OF_THE_LAST_RELEASE);
+            }
+        }
+        s.save_everywhere();
+        s.rolled(P1);
+        s.wait(secs(5));
+        s.assume(s.leader_of(METADATA) == Some(0));
+        s.expect(Promise::Saved, !s.is_released(P1), "it is released on one node's word");
+        restart_with(s, 1, Versions::OF_THIS_BUILD);
+        until_released(s, P1);
+    });
 }
 
 #[test]
@@ -187,9 +222,32 @@ fn readers_get_past_an_upload_that_a_restored_store_never_had() {
     });
 }
 
+/// The leader hands over meanwhile, and its successor archives what the other nodes hold.
+#[test]
+fn only_what_the_real_store_has_is_called_archived_while_a_leader_leaves_a_replica_of_the_bucket() {
+    without_pages(3, 6).with_stream(|it| it.replicas = 1).play(|s| {
+        let leader = s.leader(METADATA);
+        s.give_own_store(leader, false);
+        s.replace_object("none", None);
+        let ids = (1..=6).map(PartitionId);
+        ids.clone().for_each(|id| _ = s.rolled(id));
+        let would_lack = |world: &World, id| {
+            let is_there = world.object_of(id).is_some_and(|name| world.objects_in("data/").contains(&name));
+            !is_there || world.catalogued_map().is_none_or(|it| it.object(id) != world.map().object(id))
+        };
+        let is_wrong = s.comes_true(secs(4), |world| {
+            ids.clone().any(|id| world.map().is_archived(id) && would_lack(world, id))
+        });
+        s.expect(Promise::Saved, !is_wrong, "a restore would lack it");
+        s.share_store(leader);
+    });
+}
+
+/// The leader stays in office throughout.
 #[test]
 fn nothing_is_called_archived_by_a_catalogue_in_a_replica_of_the_bucket() {
-    without_pages(3, 6).with_stream(|it| it.replicas = 1).play(|s| {
+    let scenario = without_pages(3, 6).with_nodes(|config| config.control.down_after = secs(8));
+    scenario.with_stream(|it| it.replicas = 1).play(|s| {
         let leader = s.leader(METADATA);
         s.give_own_store(leader, false);
         s.replace_object("none", None);
@@ -312,10 +370,8 @@ fn an_object_with_other_records_under_the_same_name_is_an_error() {
     });
 }
 
-/// Nothing is lost, but no rule moves the lead to a voter that sees the store.
 #[test]
-#[should_panic(expected = "the store gets no catalogue")]
-fn known_issue_archiving_goes_on_while_only_the_leader_sees_a_replica_of_the_bucket() {
+fn archiving_goes_on_while_only_the_leader_sees_a_replica_of_the_bucket() {
     without_pages(3, 1).play(|s| {
         s.save_everywhere();
         let leader = s.leader(METADATA);
@@ -326,7 +382,82 @@ fn known_issue_archiving_goes_on_while_only_the_leader_sees_a_replica_of_the_buc
         let before = s.last_catalogue();
         let goes_on = s.comes_true(secs(40), |world| world.last_catalogue() > before);
         s.expect(Promise::Recovery, goes_on, "the store gets no catalogue");
+        s.until("it is archived", |world| world.map().is_archived(P1));
         s.share_store(leader);
+        until_released(s, P1);
+        expect_in_store(s, P1);
+    });
+}
+
+/// It does so long before a partition is late, and nothing is uploaded in vain from then on.
+#[test]
+fn status_names_the_one_node_that_sees_a_replica_of_the_bucket() {
+    for (nodes, place, is_old) in [(3, 0, false), (3, 1, false), (5, 0, false), (3, 0, true), (3, 1, true)] {
+        let scenario = without_pages(nodes, 6).variant(format!("{place} of {nodes}, old: {is_old}"));
+        if is_old { of_the_last_release(scenario) } else { scenario }.play(|s| {
+            if is_old {
+                restart_all_with(s, Versions::OF_THIS_BUILD);
+            }
+            s.save_everywhere();
+            let stray = (s.leader(METADATA) + place) % nodes;
+            s.give_own_store(stray, false);
+            s.replace_object("none", None);
+            s.create("other");
+            s.wait(secs(2));
+            let (said, name) =
+                (s.problems().unwrap(), format!("failing for {}: ", Host::Node(stray).address()));
+            let is_named = said.iter().any(|it| it.contains(&name) && it.contains("replica of the bucket"));
+            s.expect(Promise::Recovery, is_named, format_args!("the status says {said:?}"));
+
+            let (ids, before) = ((1..=6).map(PartitionId), s.map().last_attempt());
+            ids.clone().for_each(|id| _ = s.rolled(id));
+            s.until("they are archived", |world| ids.clone().all(|id| world.map().is_archived(id)));
+            let uploads = s.map().last_attempt().0 - before.0;
+            s.expect(Promise::Recovery, uploads <= 12, format_args!("6 partitions took {uploads} uploads"));
+            s.share_store(stray);
+            s.until_healthy();
+        });
+    }
+}
+
+/// To the nodes this is the same as a leader that alone sees a replica.
+#[test]
+fn nothing_is_released_to_a_replica_of_the_bucket_by_voters_that_have_outvoted_the_leader() {
+    archiving(3, 1).play(|s| {
+        s.save_everywhere();
+        let leader = s.leader(METADATA);
+        let [one, other] = [1, 2].map(|place| (leader + place) % 3);
+        s.give_own_store(one, false);
+        s.give_store_of(one, other);
+        s.replace_object("none", None);
+        s.rolled(P1);
+        s.until("they have archived it", |world| world.map().is_archived(P1));
+        s.wait(secs(10));
+        s.expect(Promise::Saved, !s.is_released(P1), "it is released, and is not in the store");
+        s.nodes().for_each(|node| s.share_store(node));
+        until_released(s, P1);
+        expect_in_store(s, P1);
+    });
+}
+
+/// The leader asks it only once one of its uploads has gone astray.
+#[test]
+fn a_holder_that_is_no_voter_and_sees_a_replica_of_the_bucket_is_passed_over() {
+    without_pages(7, 14).with_stream(|it| it.replicas = 1).play(|s| {
+        s.save_everywhere();
+        let (voters, ids) = (s.nodes_of(s.map().voters()), (1..=14).map(PartitionId));
+        let held = ids.map(|id| (id, s.members::<1>(id)[0])).find(|(_, node)| !voters.contains(node));
+        let (id, stray) = held.expect("every node has some");
+        s.give_own_store(stray, false);
+        s.replace_object("none", None);
+        s.rolled(id);
+        s.wait(secs(4));
+        let before = s.map().last_attempt();
+        s.wait(secs(4));
+        s.expect(Promise::Recovery, s.map().last_attempt() == before, "it is uploaded again and again");
+        s.share_store(stray);
+        until_released(s, id);
+        expect_in_store(s, id);
     });
 }
 
@@ -349,10 +480,9 @@ fn a_holder_that_sees_a_replica_of_the_bucket_is_not_given_every_upload() {
     }
 }
 
-/// The leader does not upload while another holder says that it can.
+/// The leader uploads only once it has found that the other cannot.
 #[test]
-#[should_panic(expected = "archiving has stopped")]
-fn known_issue_archiving_goes_on_while_the_only_other_holder_sees_a_replica_of_the_bucket() {
+fn archiving_goes_on_while_the_only_other_holder_sees_a_replica_of_the_bucket() {
     without_pages(3, 1).with_stream(|it| it.replicas = 2).play(|s| {
         s.save_everywhere();
         let (leader, holders) = (s.leader(METADATA), s.members::<2>(P1));
@@ -436,4 +566,20 @@ fn one_other_voter_is_enough_for_the_second_look() {
             s.share_store(other);
         });
     }
+}
+
+/// To the nodes this is the same as one follower that sees a replica, which must not stop releases.
+#[test]
+#[should_panic(expected = "is released, and is not in the store")]
+fn known_issue_a_leader_and_another_voter_release_to_a_replica_of_the_bucket_that_both_see() {
+    without_pages(3, 1).play(|s| {
+        s.save_everywhere();
+        let leader = s.leader(METADATA);
+        s.give_own_store(leader, false);
+        s.give_store_of(leader, (leader + 1) % 3);
+        s.replace_object("none", None);
+        s.rolled(P1);
+        until_released(s, P1);
+        expect_in_store(s, P1);
+    });
 }

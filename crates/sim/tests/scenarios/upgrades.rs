@@ -28,7 +28,7 @@ fn start_with(s: &mut Stage, node: usize, build: Versions) {
 
 /// As an operator would.
 #[track_caller]
-fn restart_with(s: &mut Stage, node: usize, build: Versions) {
+pub fn restart_with(s: &mut Stage, node: usize, build: Versions) {
     let is_safe = (0..20).any(|_| obstacles(s, node).is_empty());
     s.expect(Promise::Recovery, is_safe, format_args!("n{node} is never safe to stop"));
     s.shut_down(node);
@@ -37,7 +37,7 @@ fn restart_with(s: &mut Stage, node: usize, build: Versions) {
 }
 
 #[track_caller]
-fn restart_all_with(s: &mut Stage, build: Versions) {
+pub fn restart_all_with(s: &mut Stage, build: Versions) {
     s.nodes().for_each(|node| restart_with(s, node, build));
     s.until_healthy();
 }

@@ -1,0 +1,65 @@
+//! Finding the nodes that see another store than most voters do.
+//!
+//! A replica of the bucket lacks the catalogue that the leader has just written to the real one, and the other way round. So
+//! the leader asks the other voters for that catalogue, and the holders of any partition whose object it has missed.
+//! Nothing tells which store is the real one, so the majority's counts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidelog_control::{Map, Standing};
+use tidelog_protocol::{NodeId, PartitionId};
+
+use crate::{Bucket, Error, Name, catalogue, record};
+
+#[derive(Default)]
+pub(crate) struct Strays {
+    /// Whether each node last found the leader's catalogue. One that cannot use a store at all says so itself.
+    answers: BTreeMap<NodeId, bool>,
+    /// The partitions whose objects have been missed since the last questions.
+    pub missed: BTreeSet<PartitionId>,
+    /// The catalogue that those were about.
+    asked_about: u64,
+    is_outvoted: bool,
+}
+
+impl Strays {
+    /// Whom to ask about the catalogue `number`, of which `lookers` are asked about every new one.
+    pub fn whom_to_ask(&mut self, map: &Map, number: u64, lookers: Vec<NodeId>) -> BTreeSet<NodeId> {
+        self.answers.retain(|id, _| map.node(*id).is_some_and(|it| !it.superseded));
+        let mut nodes = BTreeSet::from_iter(self.answers.iter().filter(|it| !it.1).map(|it| *it.0));
+        if std::mem::replace(&mut self.asked_about, number) != number || !nodes.is_empty() {
+            nodes.extend(lookers);
+        }
+        for id in std::mem::take(&mut self.missed) {
+            if let Standing::Sealed(partition) = map.standing(id) {
+                nodes.extend(&partition.replicas);
+            }
+        }
+        nodes
+    }
+
+    pub fn on_answer(&mut self, map: &Map, node: NodeId, has_found: Option<bool>) {
+        self.answers.remove(&node);
+        self.answers.extend(has_found.map(|it| (node, it)));
+        let against = map.voters().iter().filter(|id| self.answers.get(id) == Some(&false));
+        self.is_outvoted = 2 * against.count() > map.voters().len();
+    }
+
+    /// Whether it is the leader that sees another store than most.
+    pub fn is_outvoted(&self) -> bool {
+        self.is_outvoted
+    }
+
+    /// Whether some other node does.
+    pub fn has(&self, node: NodeId) -> bool {
+        self.answers.get(&node) == Some(&self.is_outvoted)
+    }
+}
+
+/// Whether this store has the catalogue that begins so, unless it fails or has none at all.
+pub(crate) async fn finds(bucket: &dyn Bucket, number: u64, heading: &[u8]) -> Result<bool, Error> {
+    if record::begins_with(bucket, Name::Catalogue(number), heading).await? {
+        return Ok(true);
+    }
+    catalogue::numbers(bucket).await?.first().map(|_| false).ok_or_else(catalogue::none_found)
+}
