@@ -15,10 +15,11 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{Instant, StreamId};
 
-use crate::growth::Growth;
+use crate::crowds;
+use crate::growth::{Growth, Partitions};
 use crate::kafka::{self, Timers};
 use crate::liveness::{Liveness, SLACK};
-use crate::queue::{MAX_ENTRY_WEIGHT, Queue, ranges_in};
+use crate::queue::{MAX_ENTRY_WEIGHT, Queue, Waiting, ranges_in};
 use crate::shard::{Command, CoordinatorShard, Effect, Step};
 
 /// However many members there are, the log gets at most one entry in this time, or as much work in smaller ones.
@@ -170,13 +171,13 @@ impl Coordinator {
         self.notify_heirs(shard, command, orders);
     }
 
-    /// Does what is due, and says when something next is. `partitions_of` counts a stream's open and sealed partitions.
+    /// Does what is due, and says when something next is. `partitions_of` counts a stream's partitions.
     /// It must give `None` only for one that certainly is deleted, and not for one that the node has yet to hear of.
     pub fn turn(
         &mut self,
         now: Instant,
         shard: &CoordinatorShard,
-        partitions_of: impl Fn(StreamId) -> Option<usize>,
+        partitions_of: impl Fn(StreamId) -> Option<Partitions>,
         orders: &mut Vec<Order>,
     ) -> Instant {
         if self.check_at <= now {
@@ -196,12 +197,13 @@ impl Coordinator {
         self.earlier_propose_from = std::mem::replace(&mut self.propose_from, now + BETWEEN_ENTRIES);
         let (mut entry, cost) = self.waiting.take_entry(shard);
         if let Some(kib) = self.room_kib {
-            let partitions_of = |stream| partitions_of(stream).unwrap_or(0);
+            let partitions_of = |stream| partitions_of(stream).unwrap_or_default();
             let excess = self.growth.take_excess(&mut entry, shard, (kib as usize) << 10, partitions_of);
-            let why = "this stream's groups have more hash ranges than the nodes have memory for: \
+            let why = "this stream's groups need more hash ranges than the nodes have memory for: \
                        delete some groups, or raise --memory";
-            let refuse = |call| Order::Reply(call, Err(Refusal::Invalid(why.into())));
-            orders.extend(excess.into_iter().filter_map(|(call, _)| call.map(refuse)));
+            orders.extend(refuse(excess, why));
+            let why = "this stream's groups have more members than the nodes have memory for: stop some, or raise --memory";
+            orders.extend(refuse(crowds::take_excess(&mut entry, shard, (kib as usize) << 10), why));
         }
         self.commit_from = now + BETWEEN_ENTRIES.mul_f64(cost as f64 / MAX_ENTRY_WEIGHT as f64);
         let first = [Some(Step::Safeguards), self.room_kib.map(Step::Room)].into_iter().flatten();
@@ -263,4 +265,8 @@ impl Coordinator {
             orders.extend(callers.map(Order::Rebalance));
         }
     }
+}
+
+fn refuse(steps: Vec<Waiting>, why: &str) -> impl Iterator<Item = Order> {
+    steps.into_iter().filter_map(|(call, _)| Some(Order::Reply(call?, Err(Refusal::Invalid(why.into())))))
 }

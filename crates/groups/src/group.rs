@@ -20,7 +20,7 @@ const INTERVAL_PER_MEMBER: Duration = Duration::from_millis(2);
 const SHORTEST_INTERVAL: Duration = Duration::from_millis(200);
 const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
 /// A member takes about as much memory as this many runs.
-const MEMBER_SIZE: usize = 8;
+pub(crate) const MEMBER_SIZE: usize = 8;
 /// A group counts for more than its memory, so that one stream cannot have all the groups that there may be.
 const GROUP_SIZE: usize = 128;
 

@@ -8,6 +8,7 @@
 
 mod connections;
 mod coordinator;
+mod crowds;
 mod group;
 mod growth;
 mod kafka;
@@ -18,4 +19,5 @@ mod shares;
 
 pub use connections::MemberConnections;
 pub use coordinator::{Coordinator, Order};
+pub use growth::Partitions;
 pub use shard::{Command, CoordinatorShard, Effect};

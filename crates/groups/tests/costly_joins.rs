@@ -34,7 +34,7 @@ fn join_in(group: &str, id: &str, instance: Option<&str>, protocols: &str) -> Co
     let caller = Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1), relay: None };
     let mut coordinator = Coordinator::new(now, &empty, Shards(1));
     coordinator.on_request(now, Call { caller, id: CallId(1) }, request, &mut orders);
-    coordinator.turn(now, &empty, |_| Some(1), &mut orders);
+    coordinator.turn(now, &empty, |_| Some(tidelog_groups::Partitions { open: 1, all: 1 }), &mut orders);
     let Some(Order::Propose(command)) = orders.pop() else { panic!("nothing was proposed") };
     command
 }

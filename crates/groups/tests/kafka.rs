@@ -48,7 +48,12 @@ impl Shard {
     /// Lets a tenth of a second pass.
     fn turn(&mut self, mut orders: Vec<Order>) -> Option<Result<Answer, Error>> {
         self.now = self.now + Duration::from_millis(100);
-        self.coordinator.turn(self.now, &self.shard, |id| (id >= self.stream).then_some(1), &mut orders);
+        self.coordinator.turn(
+            self.now,
+            &self.shard,
+            |id| (id >= self.stream).then_some(tidelog_groups::Partitions { open: 1, all: 1 }),
+            &mut orders,
+        );
         if let Some(Order::Propose(command)) = orders.last().cloned() {
             self.index += 1;
             let effect = self.shard.apply(self.index, &codec::decode(&codec::encode(&command)).unwrap());

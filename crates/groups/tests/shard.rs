@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidelog_groups::{Coordinator, CoordinatorShard, Order};
+use tidelog_groups::{Coordinator, CoordinatorShard, Order, Partitions};
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{
     Assignment, Call, CallId, Caller, Commits, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat,
@@ -16,6 +16,7 @@ use tidelog_protocol::{
 const CALL: Call =
     Call { caller: Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1), relay: None }, id: CallId(1) };
 const PARTITIONS: usize = 256;
+const ALL_OPEN: Partitions = Partitions { open: PARTITIONS, all: PARTITIONS };
 
 struct Shard {
     shard: CoordinatorShard,
@@ -39,7 +40,7 @@ impl Shard {
     /// Lets a tenth of a second pass. Each entry is applied to a shard that has been through a snapshot.
     fn turn(&mut self, mut orders: Vec<Order>) -> Option<Result<GroupResponse, Refusal>> {
         self.now = self.now + Duration::from_millis(100);
-        self.coordinator.turn(self.now, &self.shard, |_| Some(PARTITIONS), &mut orders);
+        self.coordinator.turn(self.now, &self.shard, |_| Some(ALL_OPEN), &mut orders);
         if let Some(Order::Propose(command)) = orders.last().cloned() {
             self.shard = codec::decode(&codec::encode(&self.shard)).unwrap();
             self.index += 1;
@@ -222,12 +223,7 @@ fn a_flood_of_short_requests_has_few_long_answers_and_delays_no_other_stream() {
     let create = GroupRequest::Change(other, GroupChange::Create(RangeMap::default()));
     shard.coordinator.on_request(shard.now, CALL, create, &mut orders);
 
-    shard.coordinator.turn(
-        shard.now + Duration::from_secs(1),
-        &shard.shard,
-        |_| Some(PARTITIONS),
-        &mut orders,
-    );
+    shard.coordinator.turn(shard.now + Duration::from_secs(1), &shard.shard, |_| Some(ALL_OPEN), &mut orders);
     let Some(Order::Propose(command)) = orders.pop() else { panic!("nothing was proposed") };
     let effect = shard.shard.apply(shard.index + 1, &command);
     shard.coordinator.on_applied(shard.now, &shard.shard, &command, effect, &mut orders);
@@ -276,7 +272,7 @@ fn a_lifeline_that_is_withdrawn_in_the_entry_that_would_end_it_dismisses_nobody(
     let mut orders = Vec::new();
     ask(&mut shard, GroupChange::ConnectionClosed(MemberId(1)));
     shard.now = shard.now + Duration::from_millis(100);
-    shard.coordinator.turn(shard.now, &shard.shard, |_| Some(PARTITIONS), &mut orders);
+    shard.coordinator.turn(shard.now, &shard.shard, |_| Some(ALL_OPEN), &mut orders);
     ask(&mut shard, GroupChange::Heartbeat(committing(1, &assignment, 50)));
     let Some(Order::Propose(command)) = orders.pop() else { panic!("nothing is proposed") };
     shard.now = shard.now + LIFELINE_LEASE;
@@ -466,8 +462,7 @@ fn nor_do_left_over_groups_of_their_own_stream_stop_them_there() {
 }
 
 #[test]
-#[should_panic(expected = "an honest commit was refused")]
-fn known_issue_dozens_of_groups_that_begin_on_a_wide_stream_are_refused_in_a_full_shard() {
+fn dozens_of_groups_that_begin_on_a_wide_stream_go_on_in_a_full_shard() {
     let mut shard = full_shard_with_jobs(100, RangeMap::default());
     for n in 0..100 {
         let mut send =
@@ -479,8 +474,7 @@ fn known_issue_dozens_of_groups_that_begin_on_a_wide_stream_are_refused_in_a_ful
 }
 
 #[test]
-#[should_panic(expected = "their members have made it keep")]
-fn known_issue_thousands_of_members_in_each_of_many_streams_outgrow_the_coordinators_memory() {
+fn thousands_of_members_in_each_of_many_streams_do_not_outgrow_the_coordinators_memory() {
     const ROOM_BYTES: usize = 256 << 10;
     let mut shard = Shard::with_group();
     shard.coordinator.set_safeguards(true);
@@ -497,4 +491,43 @@ fn known_issue_thousands_of_members_in_each_of_many_streams_outgrow_the_coordina
     }
     let bytes = codec::encoded_bytes(&shard.shard);
     assert!(bytes < 4 * ROOM_BYTES, "their members have made it keep {bytes} bytes");
+}
+
+#[test]
+fn nor_do_those_of_streams_that_come_one_after_another_and_they_shut_no_other_out() {
+    const ROOM_BYTES: usize = 256 << 10;
+    let mut shard = Shard::with_group();
+    shard.coordinator.set_safeguards(true);
+    shard.coordinator.set_room(ROOM_BYTES);
+    let groups = Vec::from_iter((2..40).map(|stream| GroupKey { stream: StreamId(stream), ..key("crowd") }));
+    for key in &groups {
+        shard.ask(GroupRequest::Change(key.clone(), GroupChange::Create(RangeMap::default()))).unwrap();
+    }
+    for key in groups {
+        for change in (0..200).map(|member| GroupChange::Heartbeat(joining(member))) {
+            shard.coordinator.on_request(
+                shard.now,
+                CALL,
+                GroupRequest::Change(key.clone(), change),
+                &mut Vec::new(),
+            );
+        }
+        shard.turn(Vec::new());
+    }
+    let members: usize = shard.shard.groups().map(|(_, count)| count).sum();
+    assert!((1024..2048).contains(&members), "it has {members} members, and room for 1,024");
+    (0..8).for_each(|member| _ = shard.join(member));
+}
+
+#[test]
+fn a_wide_stream_gets_no_more_groups_than_there_is_room_for_their_commits() {
+    const ROOM_BYTES: usize = 256 << 10;
+    let mut shard = Shard::with_group();
+    shard.coordinator.set_room(ROOM_BYTES);
+    let mut create =
+        |key| shard.ask(GroupRequest::Change(key, GroupChange::Create(RangeMap::default()))).is_ok();
+    let made = (0..200).filter(|n| create(key(&format!("job-{n}")))).count();
+    // Each has 128 runs in any case, and the first 16 have them all.
+    assert_eq!(1 + made, 16 + ROOM_BYTES / 32 / (PARTITIONS - 128));
+    assert!(create(GroupKey { stream: StreamId(2), ..key("other") }) && create(key("job-0")));
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidelog_consensus::{Committed, Group, Replicated, StateMachine, Transition, replay_uncommitted};
 use tidelog_control::{COORDINATOR_SHARDS, Inheritance, Map};
-use tidelog_groups::{Command, Coordinator, CoordinatorShard, Effect, Order};
+use tidelog_groups::{Command, Coordinator, CoordinatorShard, Effect, Order, Partitions};
 use tidelog_protocol::wire::kafka_group::Action;
 use tidelog_protocol::wire::{Call, Commits, GroupRequest, NodeFrame, Refusal, Response, Shards};
 use tidelog_protocol::{Instant, LogId, NodeId, codec, marks};
@@ -152,8 +152,10 @@ impl Shard {
     fn coordinate(&mut self, now: Instant, map: &Map) -> Instant {
         let Some((coordinator, replica)) = self.membership.office_mut() else { return Instant::NEVER };
         coordinator.set_safeguards(map.has_safeguards());
-        let count = |id| map.stream(id).map_or(0, |stream| map.count_partitions(&stream.name, true));
-        let partitions_of = |id| (!map.has_deleted(id)).then(|| count(id));
+        let count =
+            |id, sealed_too| map.stream(id).map_or(0, |it| map.count_partitions(&it.name, sealed_too));
+        let partitions_of =
+            |id| (!map.has_deleted(id)).then(|| Partitions { open: count(id, false), all: count(id, true) });
         coordinator.turn(now, &replica.state().0, partitions_of, &mut self.orders)
     }
 

@@ -283,7 +283,12 @@ impl Cluster {
             let effect = self.shard.apply(self.entries, &command);
             coordinator.on_applied(now, &self.shard, &command, effect, &mut orders);
         }
-        coordinator.turn(now, &self.shard, |_| (!self.stream_deleted).then_some(1), &mut orders);
+        coordinator.turn(
+            now,
+            &self.shard,
+            |_| (!self.stream_deleted).then_some(tidelog_groups::Partitions { open: 1, all: 1 }),
+            &mut orders,
+        );
         for order in orders {
             match order {
                 Order::Propose(command) => self.committing.push_back((now + COMMIT_TAKES, command)),
