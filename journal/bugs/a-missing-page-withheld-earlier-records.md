@@ -14,3 +14,18 @@ It gives the error once no hash has history left that can be read. A partition w
 **Rejected.** Leaving the page out of an ordinary listing: a search by time, or a group's lag, would skip its partitions in silence. Those still fail at once.
 
 **On the way.** A split's parent with one child in the bad page first counted as a dead end before a listing had placed the other child: `readers_get_all_that_comes_before_a_missing_page_of_splits_and_merges`.
+
+## Kinesis
+
+`ListShards` failed outright. A consumer of a shard whose child was in the page got none of that shard's records: it waited 20 s, and was told that there was no leader.
+
+**Fix.** A listing that has found something stops short of a bad page, and leaves the error to the next. So `ListShards` and `DescribeStream` give the shards with lower ids than the page has, and say that there are more.
+A list by time, or at the trim horizon, succeeds if the shards that were found cover every hash, with all their children where those are wanted. A node that is asked how a partition ends names the page at once,
+and `GetRecords` gives the shard's records before that error. It is a `ServiceUnavailable`, so consumers go on when the page is back.
+
+**Tests.** `the_shards_before_a_missing_page_are_listed` and `whoever_asks_for_children_that_are_in_a_missing_page_is_told_so` were expected to fail. New are `a_list_of_all_shards_goes_as_far_as_a_missing_page_and_never_past_it`
+and `a_list_with_a_filter_is_whole_or_fails`. No test runs the HTTP service on a missing page, since a real node makes its first page at 8,192 partitions.
+
+**Cost.** None while all pages are there.
+
+**Rejected.** Listing the later pages too. The KCL takes a parent that is not listed for one that has expired, and would begin its children, skipping its records in silence.

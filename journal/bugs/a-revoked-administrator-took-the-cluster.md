@@ -26,3 +26,17 @@ A revocation guards the store only once it is in a catalogue, which takes a few 
 
 **No fix is possible for a node that has no seed with a cluster.** Its disk, its flags and all that it hears are those of a new cluster's first node, which must honour `admin.toml`. It reaches nobody who knows of the revocation.
 Only a step at the node itself could tell them apart, and `init` needs none. What is founded there is another cluster, which the real one refuses.
+
+## Is there really no fix?
+
+The argument was read again. It holds for a node with no seeds, or whose seeds lead to no cluster: the test's node has the same files and flags as the first node of the old cluster had, and is sent the same bytes. Each way out changes that.
+
+| way out | why not |
+|---|---|
+| A flag without which a secured node founds nothing | It works, but `tidelog init` on nodes that were started with only `--identity` is how every secured cluster is documented to begin. A node that is meant to join has such a flag already, in `--seeds`. |
+| A mark beside the identity file, or in it | A new machine has a fresh copy. The authority is offline, and does not hear of revocations. |
+| An `admin.toml` that expires | A restore needs that file, perhaps years later. |
+| Asking the object store | The node has no URL but the one that the caller gives. |
+
+It does not hold for one narrow case: a node whose seeds are all new, while one of *their* seeds has a cluster and is silent. Those could pass their doubt on. That needs a count of hops in the hello, which is the same in all versions,
+and would have `init` wait for the seeds of seeds. It was not built. What is at stake is a folder that was empty.

@@ -32,5 +32,6 @@ Test: `a_kafka_consumer_finds_its_recent_offsets_without_the_pages_of_the_map`.
 - **A start by time could skip records in silence.** It passed pages by the date of their last seal, which is the controller's, where records have their leaders' dates. The map now keeps the latest of both for each page,
   at about 12 bytes. A page from before version 3 has no such date, and is passed only on the way to one that has. Test: `a_search_for_a_time_skips_no_page_whose_records_are_dated_after_its_seal`.
 - The test of a store that hangs had gone from pages of 1 to pages of 40 after it failed. Pages of 1 pass on 40 seeds, and are back, with other choices of the node, and with and without a rest before the fault.
-- **Still open.** If the entry node is the metadata leader, and its store hangs, a listing has nowhere to go until it hands over, after six catalogues. Sending the client away would make all clients hop from node to node
-  whenever the whole store is down. A fix needs the controller to pass the listing to a node that reports no error. Test: `known_issue_a_reader_waits_for_pages_at_a_metadata_leader_whose_store_hangs`.
+- If the entry node was the metadata leader, and its store hung, a listing had nowhere to go until it handed over, after six catalogues. Sending the client away would make all clients hop from node to node
+  whenever the whole store is down. The controller now passes the listing to a node that reports no error, which answers the caller or refuses, and never passes it back.
+  It costs a new message, at version 3. Test: `a_reader_does_not_wait_for_pages_at_a_metadata_leader_whose_store_hangs`, which was expected to fail.

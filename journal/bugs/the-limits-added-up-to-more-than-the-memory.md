@@ -36,3 +36,16 @@ that it got one. The flood and its limits are the same.
 
 These were only read. Threads count in tallies of their own, which touch the shared total once in 32 KiB. A Kafka connection still takes its requests one at a time, so smaller rooms reorder nothing by themselves, but a batch
 without a producer id that waits for a stuck partition is refused sooner. A node whose keys pass three eighths has its allocator give memory back every 10 ms for as long as it runs, which was not timed.
+
+## One flooder took all the large calls
+
+That megabyte a second went to whoever came first, so a caller that never stopped had it all, and a large commit waited for as long.
+
+**Fix** ([`calls.rs`](../../crates/node/src/admission/calls.rs)). Each credential has an equal share of it, and each of its connections an equal share of that. A caller that has had its share gets only what would go unused.
+Test: `a_flooder_does_not_take_all_the_large_calls_of_a_node_that_is_overdrawn`, which replaces one that was expected to fail.
+
+**Cost.** A few bytes for each connection that makes such calls, and only while the heap is overdrawn.
+
+**What is left.** A flooder that opens a new connection for each call looks like many honest newcomers, unless it has a credential of its own: `known_issue_without_credentials_ever_new_connections_take_all_the_large_calls`.
+
+**The other ways past `--memory`** were looked at again, and nothing was changed. In each, what fills the memory is keys, producers or history that must not be forgotten, so staying within the limit means refusing writes or shutting callers out.

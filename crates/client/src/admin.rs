@@ -5,7 +5,8 @@ use std::time::Duration;
 use rand::Rng;
 use tidelog_protocol::wire::{
     AdminChange, AdminRequest, AdminResponse, Amendment, CallId, ClusterStatus, Description, End,
-    HistoryPage, Identity, Nonce, PartitionStatus, Request, Reshard, ReshardOutcome, Response, Risk, Routes,
+    HistoryPage, Identity, Nonce, PartitionStatus, Refusal, Request, Reshard, ReshardOutcome, Response, Risk,
+    Routes,
 };
 use tidelog_protocol::{
     Address, Credential, CredentialId, Grant, HashFunction, Hidden, Located, PartitionId, Stream,
@@ -137,24 +138,46 @@ impl Admin {
         &self,
         stream: &str,
         lineage: bool,
-        (mut after, limit): (PartitionId, usize),
+        window: (PartitionId, usize),
         is_wanted: impl Fn(&PartitionStatus) -> bool,
     ) -> Result<Description, Error> {
+        match self.describe_despite_bad_page(stream, lineage, window, is_wanted).await? {
+            (description, None) => Ok(description),
+            (_, Some((_, refusal))) => Err(refusal.into()),
+        }
+    }
+
+    /// The same, unless it comes to a page of the map that is missing or damaged. It then also gives the refusal, and the
+    /// id up to which no partition is lacking. Above that there are all those that are not in pages, whatever the limit.
+    pub async fn describe_despite_bad_page(
+        &self,
+        stream: &str,
+        lineage: bool,
+        (mut after, limit): (PartitionId, usize),
+        is_wanted: impl Fn(&PartitionStatus) -> bool,
+    ) -> Result<(Description, Option<(PartitionId, Refusal)>), Error> {
         let response = self.ask(AdminRequest::Describe { stream: stream.into(), lineage }).await?;
         let AdminResponse::Description(mut description) = response else { return Err(Error::Protocol) };
         description.partitions.retain(|status| status.partition.id > after && is_wanted(status));
-        let (newest, mut oldest) = (description.left_out.take(), Vec::new());
+        let (newest, mut oldest, mut cut) = (description.left_out.take(), Vec::new(), None);
         while let Some(newest) = newest.filter(|_| oldest.len() < limit) {
             let request = Request::LeftOut { stream: stream.into(), newest, after };
-            let Response::LeftOut(more) = self.call(request).await? else { return Err(Error::Protocol) };
+            let more = match self.call(request).await {
+                Ok(Response::LeftOut(more)) => more,
+                Err(Error::Refused(refusal)) if refusal.is_of_a_bad_page() => {
+                    cut = Some((after, refusal));
+                    break;
+                }
+                other => return Err(other.err().unwrap_or(Error::Protocol)),
+            };
             let Some(last) = more.last() else { break };
             after = last.partition.id;
             oldest.extend(more.into_iter().filter(&is_wanted));
         }
         oldest.append(&mut description.partitions);
         oldest.sort_by_key(|status| status.partition.id);
-        oldest.truncate(limit);
-        Ok(Description { partitions: oldest, ..description })
+        oldest.truncate(if cut.is_none() { limit } else { usize::MAX });
+        Ok((Description { partitions: oldest, ..description }, cut))
     }
 
     /// One partition and its holders. Unlike [`describe`](Self::describe), it spares the metadata group, and

@@ -80,6 +80,8 @@ impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         let kind = match refusal {
             Refusal::Unavailable(_) | Refusal::NoCluster => Kind::ServiceUnavailable,
+            // The call is as it should be, and will work once the page is put back.
+            _ if refusal.is_of_a_bad_page() => Kind::ServiceUnavailable,
             Refusal::UnknownStream(_) | Refusal::NotFound(_) => Kind::ResourceNotFound,
             Refusal::StreamExists(_) => Kind::ResourceInUse,
             Refusal::Invalid(_) => Kind::InvalidArgument,

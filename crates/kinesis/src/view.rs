@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use tidelog_client::Error;
 use tidelog_protocol::wire::End;
 use tidelog_protocol::{Located, Offset, Page, PartitionId, Timestamp};
 
@@ -18,18 +19,26 @@ pub(crate) struct View<'a> {
     located: Located,
     /// Its records, with every one that was acknowledged before that moment.
     pub offsets: Range<Offset>,
-    /// Empty while it is open.
-    pub children: Vec<Located>,
+    /// Empty while it is open. It is an error if one is in a bad page of the map, which leaves the shard's own records readable.
+    pub children: Result<Vec<Located>>,
 }
 
 impl<'a> View<'a> {
     pub async fn of(session: &'a Session, stream: &'a str, id: PartitionId) -> Result<Self> {
         let located = session.admin.partition(stream, id).await?;
-        let (end, children) = match session.admin.end_of(id).await? {
-            End::Open(end) => (end, Vec::new()),
-            End::Sealed(succession) => (succession.end, succession.children),
+        let (end, children) = match (session.admin.end_of(id).await, located.partition.ending) {
+            (Ok(End::Open(end)), _) => (end, Ok(Vec::new())),
+            (Ok(End::Sealed(succession)), _) => (succession.end, Ok(succession.children)),
+            (Err(Error::Refused(refusal)), Some(ending)) if refusal.is_of_a_bad_page() => {
+                (ending.offset, Err(refusal.into()))
+            }
+            (Err(error), _) => return Err(error.into()),
         };
         Ok(Self { session, stream, offsets: located.partition.start..end, located, children })
+    }
+
+    pub fn is_closed(&self) -> bool {
+        !self.children.as_ref().is_ok_and(Vec::is_empty)
     }
 
     /// At least the first of `offsets`.

@@ -3,6 +3,7 @@
 use tidelog_control::{Map, Pages, Standing, Unloaded};
 use tidelog_protocol::wire::{Refusal, Request, Response};
 use tidelog_protocol::{HashRange, PartitionId};
+use tidelog_tiering::{Error, Name, Tiering};
 
 const SHORTEST_PAGE: usize = 64;
 const LONGEST_PAGE: usize = 512;
@@ -54,6 +55,20 @@ pub(crate) fn look_up(map: &Map, request: &Request, pages: &mut dyn Pages) -> Re
         }
         _ => Lookup::Missing(Refusal::Invalid("the map has no answer to that".into())),
     })
+}
+
+/// What to tell a caller whose question needs a page that is not at hand. `error` is why the last fetch failed, if it did.
+pub(crate) fn without_page(
+    Unloaded(page): Unloaded,
+    error: Option<Error>,
+    map: &Map,
+    tiering: &Tiering,
+) -> Refusal {
+    match error {
+        _ if tiering.is_bad(page) => Refusal::bad_page(Name::Page(page), map.has_safeguards()),
+        Some(error) => Refusal::Unavailable(format!("the object store is failing: {error}")),
+        None => Refusal::Unavailable("part of the map is being fetched from the object store".into()),
+    }
 }
 
 fn look_up_partition(

@@ -145,6 +145,8 @@ pub(crate) enum PeerMessage {
     Padding(Bytes),
     /// That answer.
     PaddingArrived,
+    /// From the controller, which cannot fetch the pages of the map that this call needs. Since [`Version::SAFEGUARDS`].
+    Listing(Call, Box<Request>),
 }
 
 impl PeerMessage {

@@ -256,6 +256,14 @@ impl Controller {
         status::problems(&survey, &self.census).len()
     }
 
+    /// Another node that says that it can use the object store. Voters come first, as their maps are the newest.
+    pub fn other_user_of_the_store(&self, now: Now, map: &Map) -> Option<NodeId> {
+        let nodes = map.voters().iter().copied().chain(map.nodes().map(|node| node.member.id));
+        let report_of = |node| self.liveness.latest(now.instant, map, node).map(|heard| &heard.report);
+        let mut others = nodes.filter(|node| *node != self.liveness.me);
+        others.find(|node| report_of(*node).is_some_and(|report| report.store_error.is_none()))
+    }
+
     fn publish_health(&mut self, now: Instant, map: &Map, orders: &mut Vec<Order>) {
         let (slow, silent) = (self.liveness.quarantine.slow(), self.liveness.silent(now, map));
         if slow != *map.slow() {

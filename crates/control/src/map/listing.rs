@@ -8,7 +8,7 @@ use tidelog_protocol::{Partition, PartitionId};
 use super::pages::PageSummary;
 use super::{Paged, Pages, Unloaded};
 
-/// A listing that has found something loads no more pages than this.
+/// A listing that has found something loads no more pages than this, and leaves a bad one to the next.
 const PAGES_A_LISTING: usize = 3;
 
 pub(super) struct Listing {
@@ -38,7 +38,7 @@ impl Listing {
         summaries.sort_unstable();
         for (loaded, (first, page)) in summaries.into_iter().enumerate() {
             let certain = self.found.partition_point(|it| it.partition.id < first);
-            if certain >= self.limit || certain > 0 && loaded >= PAGES_A_LISTING {
+            if certain >= self.limit || certain > 0 && (loaded >= PAGES_A_LISTING || pages.is_bad(page)) {
                 self.found.truncate(certain);
                 self.more = true;
                 break;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::Stream;
 use tidelog_protocol::wire::Description;
 
-use super::shards::{Shard, start_after};
+use super::shards::{Shard, Wanted, list, start_after};
 use super::streams::{Mode, ModeDetails};
 use super::{Context, LONG_ANSWER_BYTES, page, page_size, retention};
 use crate::encoding::Time;
@@ -132,11 +132,11 @@ impl DescribeStream {
         let size = page_size(self.limit, 100)?;
         let after = start_after(self.exclusive_start_shard_id, context.stream()?, context).await?;
         context.make_room(LONG_ANSWER_BYTES).await?;
-        let (admin, window) = (&context.session.admin, (after, size + 1));
-        let Description { stream, partitions, .. } =
-            admin.describe_some(context.stream()?, true, window, |_| true).await?;
-        let (shards, has_more_shards) =
+        let (Description { stream, partitions, .. }, is_cut_short) =
+            list(context.stream()?, Wanted::All, (after, size + 1), context).await?;
+        let (shards, has_more) =
             page(partitions.iter().map(|it| Shard::new(&it.partition, Layout::of(&stream))), size);
+        let has_more_shards = has_more || is_cut_short;
         Ok(Described::StreamDescription(Details::of(&stream, context, Shards { shards, has_more_shards })))
     }
 }

@@ -101,11 +101,13 @@ impl ShardIterator {
         let is_caught_up = self.next >= shard.offsets.end;
         let millis_behind_latest =
             read.last().filter(|_| !is_caught_up).map_or(0, |last| age_millis(last).max(1));
-        let sequel = if is_caught_up && !shard.children.is_empty() {
-            let stream = context.session.admin.stream(&self.stream).await?;
-            Sequel::ChildShards(ChildShard::all(&shard.children, Layout::of(&stream)))
-        } else {
-            sequel(self)
+        let sequel = match shard.children {
+            Ok(children) if is_caught_up && !children.is_empty() => {
+                let stream = context.session.admin.stream(&self.stream).await?;
+                Sequel::ChildShards(ChildShard::all(&children, Layout::of(&stream)))
+            }
+            Err(error) if is_caught_up && records.is_empty() => return Err(error),
+            _ => sequel(self),
         };
         Ok(Records { records, millis_behind_latest, sequel })
     }

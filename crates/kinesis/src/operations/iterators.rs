@@ -75,15 +75,13 @@ impl Position {
         let partition = Layout::of(stream).partition(shard);
         let mut shard = View::of(&context.session, &stream.name, partition).await?;
         // A node that is cut off can serve a closed shard of a stream that has been deleted and made again.
-        if !shard.children.is_empty()
-            && context.session.admin.current_stream(&stream.name).await?.id != stream.id
-        {
+        if shard.is_closed() && context.session.admin.current_stream(&stream.name).await?.id != stream.id {
             return Err(Kind::ResourceNotFound.because("the stream has just been deleted and made again"));
         }
         let number = |text: &str| {
             let number = text.parse::<SequenceNumber>().map_err(|why| Kind::InvalidArgument.because(why))?;
             // A restore or a forced seal may have ended the shard below a number that it once gave.
-            let is_closed = !shard.children.is_empty();
+            let is_closed = shard.is_closed();
             let is_here = number.partition == partition && (is_closed || number.offset <= shard.offsets.end);
             Kind::InvalidArgument
                 .unless(is_here, "that sequence number is not of this shard")

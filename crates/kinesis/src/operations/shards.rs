@@ -1,8 +1,8 @@
 //! Listing shards. Each page is of one moment, so it never shows an open parent beside its children.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::PartitionStatus;
-use tidelog_protocol::{Partition, PartitionId, Timestamp};
+use tidelog_protocol::wire::{Description, PartitionStatus};
+use tidelog_protocol::{HashRange, Partition, PartitionId, RangeMap, Timestamp};
 
 use super::{Context, LONG_ANSWER_BYTES, page, page_size};
 use crate::encoding::Time;
@@ -101,7 +101,7 @@ struct Listing {
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum Wanted {
+pub(super) enum Wanted {
     All,
     Open,
     /// A shard with no parent left counts as open since the beginning of time.
@@ -127,9 +127,7 @@ impl ListShards {
         }
         let after = start_after(after, &stream, context).await?;
         context.make_room(LONG_ANSWER_BYTES).await?;
-        let (admin, window) = (&context.session.admin, (after, size + 1));
-        let description =
-            admin.describe_some(&stream, wanted != Wanted::Open, window, |it| wanted.includes(it)).await?;
+        let (description, is_cut_short) = list(&stream, wanted, (after, size + 1), context).await?;
         let is_same = created_at.is_none_or(|at| at == description.stream.created_at);
         Kind::ResourceNotFound.unless(is_same, "the stream of that name was made at another time")?;
 
@@ -141,7 +139,8 @@ impl ListShards {
             size,
         );
         let (created_at, after) = (Some(description.stream.created_at), shards.last().map(|it| it.shard_id));
-        let next_token = has_more.then(|| token::encode(&Listing { stream, created_at, wanted, after }));
+        let next_token =
+            (has_more || is_cut_short).then(|| token::encode(&Listing { stream, created_at, wanted, after }));
         Ok(Shards { shards, next_token })
     }
 
@@ -160,6 +159,23 @@ impl ListShards {
             after: after.max(self.exclusive_start_shard_id),
         })
     }
+}
+
+/// The first shards that are wanted, and whether a bad page of the map has cut the list short. The next list then fails:
+/// a consumer takes a parent that is not listed for one that has expired, and would skip its records.
+pub(super) async fn list(
+    stream: &str,
+    wanted: Wanted,
+    window: (PartitionId, usize),
+    context: &Context,
+) -> Result<(Description, bool)> {
+    let admin = &context.session.admin;
+    let (mut description, cut) = admin
+        .describe_despite_bad_page(stream, wanted != Wanted::Open, window, |it| wanted.includes(it))
+        .await?;
+    let Some((last, refusal)) = cut else { return Ok((description, false)) };
+    let is_cut_short = wanted.cut(&mut description.partitions, last).ok_or(refusal)?;
+    Ok((description, is_cut_short))
 }
 
 /// The partition after which a listing starts.
@@ -190,6 +206,27 @@ impl ShardFilter {
 }
 
 impl Wanted {
+    /// Some shards above `last` may be lacking from `found`, which is in id order. Leaves what may be listed, and says
+    /// whether that is less than all. A list with a filter is seldom long, so its caller may not look for a token.
+    fn cut(self, found: &mut Vec<PartitionStatus>, last: PartitionId) -> Option<bool> {
+        let is_found = |id: &PartitionId| found.binary_search_by_key(id, |it| it.partition.id).is_ok();
+        let cover_all = |time| {
+            let open = found.iter().filter(|it| Self::OpenAt(time).includes(it));
+            RangeMap::from_iter(open.map(|it| it.partition.range)).lowest(HashRange::ALL)
+        };
+        match self {
+            Self::OpenAt(time) => cover_all(time).then_some(false),
+            Self::OpenAtOrAfter(time) => {
+                let mut children = found.iter().flat_map(|it| &it.partition.children);
+                (cover_all(time) && children.all(is_found)).then_some(false)
+            }
+            Self::All | Self::Open => {
+                found.retain(|it| it.partition.id <= last);
+                (!found.is_empty()).then_some(true)
+            }
+        }
+    }
+
     fn includes(self, status: &PartitionStatus) -> bool {
         let had_opened = |time| status.opened_at <= time || status.is_oldest;
         let had_closed = |time| status.sealed_at.is_some_and(|sealed_at| sealed_at <= time);
@@ -198,5 +235,59 @@ impl Wanted {
             Self::OpenAt(time) => had_opened(time) && !had_closed(time),
             Self::OpenAtOrAfter(time) => !had_closed(time),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::StreamId;
+
+    use super::*;
+
+    /// One of six partitions that follow each other, each of which is open for ten units of time.
+    fn rolled(id: u64) -> PartitionStatus {
+        let partition = Partition {
+            id: PartitionId(id),
+            stream: StreamId(1),
+            range: HashRange::ALL,
+            parents: (id > 1).then(|| PartitionId(id - 1)).into_iter().collect(),
+            children: (id < 6).then(|| PartitionId(id + 1)).into_iter().collect(),
+            replicas: Default::default(),
+            start: 0,
+            ending: None,
+        };
+        PartitionStatus {
+            partition,
+            opened_at: Timestamp(10 * id),
+            sealed_at: (id < 6).then(|| Timestamp(10 * id + 10)),
+            is_oldest: id == 1,
+            leader: None,
+            resharding: false,
+            archived: false,
+            next_offset: 0,
+            records_per_s: 0.0,
+            bytes_per_s: 0.0,
+        }
+    }
+
+    /// The third and fourth are in a missing page.
+    fn listed(wanted: Wanted, after: u64) -> Option<(Vec<u64>, bool)> {
+        let found = [1, 2, 5, 6].into_iter().filter(|id| *id > after).map(rolled);
+        let mut found = Vec::from_iter(found.filter(|it| wanted.includes(it)));
+        let is_cut_short = wanted.cut(&mut found, PartitionId(2))?;
+        Some((found.iter().map(|it| it.partition.id.0).collect(), is_cut_short))
+    }
+
+    #[test]
+    fn a_list_of_all_shards_goes_as_far_as_a_missing_page_and_never_past_it() {
+        assert_eq!([0, 2].map(|after| listed(Wanted::All, after)), [Some((vec![1, 2], true)), None]);
+    }
+
+    #[test]
+    fn a_list_with_a_filter_is_whole_or_fails() {
+        let at = [0, 35, 55].map(|time| listed(Wanted::OpenAt(Timestamp(time)), 0));
+        assert_eq!(at, [Some((vec![1], false)), None, Some((vec![5], false))]);
+        let from = [15, 35, 55].map(|time| listed(Wanted::OpenAtOrAfter(Timestamp(time)), 0));
+        assert_eq!(from, [None, None, Some((vec![5, 6], false))]);
     }
 }

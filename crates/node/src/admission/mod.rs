@@ -1,24 +1,22 @@
 //! Whether the node has room for more records, by its memory [`Budget`] and the [`Pace`] of its disk.
 
 mod budget;
+mod calls;
 mod pace;
 mod reserve;
 
-use std::time::Duration;
-
-use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::{Headroom, Instant};
 use tidelog_replica::Backlog;
 use tidelog_storage::Store;
 
 pub(crate) use self::budget::Budget;
 use self::budget::SMALL_BATCH_BYTES;
+use self::calls::LargeCalls;
+pub(crate) use self::calls::Payer;
 pub(crate) use self::pace::Pace;
 pub(crate) use self::reserve::has_disk_room_for;
 
 const SMALL_CALL_BYTES: usize = 2 << 10;
-/// While the memory is overdrawn, larger calls are taken at a megabyte a second.
-const TIME_PER_CALL_BYTE: Duration = Duration::from_micros(1);
 
 /// What the store holds, and whether that is on its way out.
 #[derive(Clone, Copy, Default)]
@@ -44,8 +42,7 @@ pub(crate) struct Admission {
     budget: Budget,
     table_bytes: usize,
     headroom: Headroom,
-    /// Until when the large calls that have been taken use up their rate.
-    calls_due_at: Instant,
+    large_calls: LargeCalls,
     /// What storage and the transport held at the end of the last turn.
     buffered_bytes: usize,
     /// A start may find the whole write-ahead log waiting to go to the partitions' files, which can take seconds. This
@@ -60,7 +57,7 @@ impl Admission {
             budget,
             table_bytes: 0,
             headroom: Headroom::AMPLE,
-            calls_due_at: Instant(0),
+            large_calls: LargeCalls::default(),
             buffered_bytes: 0,
             excused_bytes: usize::MAX,
             was_behind: false,
@@ -94,15 +91,10 @@ impl Admission {
 
     /// Calls wait in several queues, each of which counts them and does not weigh them.
     /// Commits are among the large ones, and the memory may be overdrawn for good, so some are always taken.
-    pub fn may_call(&mut self, now: Instant, call_bytes: usize) -> bool {
-        if call_bytes <= SMALL_CALL_BYTES || self.headroom > Headroom::OVERDRAWN {
-            return true;
-        }
-        let may_call = self.calls_due_at <= now + REQUEST_TIMEOUT;
-        if may_call {
-            self.calls_due_at = self.calls_due_at.max(now) + TIME_PER_CALL_BYTE * call_bytes as u32;
-        }
-        may_call
+    pub fn may_call(&mut self, now: Instant, payer: Payer, call_bytes: usize) -> bool {
+        call_bytes <= SMALL_CALL_BYTES
+            || self.headroom > Headroom::OVERDRAWN
+            || self.large_calls.may_take(now, payer, call_bytes)
     }
 
     pub fn on_turn_ended(&mut self, store: StoreUse, unsent_bytes: usize) {
@@ -157,6 +149,11 @@ impl Admission {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use tidelog_protocol::CredentialId;
+    use tidelog_protocol::net::ConnId;
+
     use super::*;
 
     const MIB: usize = 1 << 20;
@@ -194,21 +191,48 @@ mod tests {
         admission.on_headroom(Headroom::OVERDRAWN);
         let taken_at = |seconds| {
             let now = Instant(0) + Duration::from_secs(seconds);
-            (0..1000).filter(|_| admission.may_call(now, 100_000)).count()
+            (0..1000).filter(|_| admission.may_call(now, (None, ConnId(1)), 100_000)).count()
         };
         assert_eq!([0, 1, 60].map(taken_at), [11, 10, 11]);
     }
 
-    /// The flooder calls every millisecond, and so takes each turn that comes free. The other tries ten times a second.
+    /// The flooder calls every millisecond, and so would take each turn that comes free. The other tries ten times a second.
+    #[test]
+    fn a_flooder_does_not_take_all_the_large_calls_of_a_node_that_is_overdrawn() {
+        let (flooder, other) = (Some(CredentialId(1)), Some(CredentialId(2)));
+        // It has one connection, or twenty, or a new one each time. Only a credential tells those from honest newcomers.
+        for (credentials, conns) in [([None; 2], 1), ([flooder; 2], 20), ([flooder, other], u64::MAX)] {
+            let mut admission = started_with(writing(0));
+            admission.on_headroom(Headroom::OVERDRAWN);
+            let (mut flood_bytes, mut served_at_ms) = (0, 0);
+            for ms in 0..60_000 {
+                let now = Instant(0) + Duration::from_millis(ms);
+                while admission.may_call(now, (credentials[0], ConnId(1 + ms % conns)), 100_000) {
+                    flood_bytes += 100_000;
+                }
+                if ms % 100 == 50
+                    && admission.may_call(now, (credentials[1], ConnId(0)), 2 * SMALL_CALL_BYTES)
+                {
+                    served_at_ms = ms;
+                }
+                assert!(ms - served_at_ms < 5000, "an honest call is starved, by {conns} connections");
+            }
+            assert!(
+                (50_000_000..62_000_000).contains(&flood_bytes),
+                "it took {flood_bytes} bytes in a minute"
+            );
+        }
+    }
+
     #[test]
     #[should_panic(expected = "an honest call is starved")]
-    fn known_issue_a_flooder_takes_all_the_large_calls_of_a_node_that_is_overdrawn() {
+    fn known_issue_without_credentials_ever_new_connections_take_all_the_large_calls() {
         let mut admission = started_with(writing(0));
         admission.on_headroom(Headroom::OVERDRAWN);
         let is_taken = (0..60_000).any(|ms| {
             let now = Instant(0) + Duration::from_millis(ms);
-            while admission.may_call(now, 100_000) {}
-            ms % 100 == 50 && admission.may_call(now, 2 * SMALL_CALL_BYTES)
+            _ = (1..100).find(|n| !admission.may_call(now, (None, ConnId(100 * ms + n)), 100_000));
+            ms % 100 == 50 && admission.may_call(now, (None, ConnId(0)), 2 * SMALL_CALL_BYTES)
         });
         assert!(is_taken, "an honest call is starved for a minute");
     }

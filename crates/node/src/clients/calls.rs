@@ -101,6 +101,11 @@ impl Clients {
         }
     }
 
+    /// The controller cannot use the object store, and leaves a call to this node.
+    pub fn on_listing_passed_on(&mut self, call: Call, request: Request) {
+        self.listings.enqueue(Listing { is_passed_on: true, ..Listing::new(call, request) });
+    }
+
     pub(super) fn answer_from_own_map(&mut self, mut listing: Listing, map: &Map, cx: &mut Context) {
         let mut pages = cx.tiering.pages();
         pages.pinned = listing.pages;
@@ -108,11 +113,8 @@ impl Clients {
         listing.pages = pages.pinned;
         match (found, pages.error) {
             (Ok(Lookup::Found(response)), _) => cx.reply(listing.call, Ok(response)),
-            (Ok(Lookup::Missing(_)), _) => {
-                cx.ask_controller(ControllerRequest::Call(listing.call, listing.request))
-            }
             (Err(Unloaded(page)), None) => self.listings.enqueue(Listing { awaited: Some(page), ..listing }),
-            (Err(_), Some(_)) => give_up(listing, cx),
+            (Ok(Lookup::Missing(_)), _) | (Err(_), Some(_)) => give_up(listing, cx),
         }
     }
 
@@ -136,7 +138,12 @@ impl Clients {
 }
 
 /// A page that is missing may have expired, which only the latest map can tell. And the store may work for the controller.
-fn give_up(Listing { call, request, .. }: Listing, cx: &mut Context) {
+fn give_up(Listing { call, request, is_passed_on, .. }: Listing, cx: &mut Context) {
+    if is_passed_on {
+        let why =
+            "the object store is failing for the metadata leader, and another node could not answer for it";
+        return cx.reply(call, Err(Refusal::Unavailable(why.into())));
+    }
     cx.ask_controller(ControllerRequest::Call(call, request))
 }
 

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use tidelog_control::Attempt;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{Call, CallId, Request};
-use tidelog_protocol::{FastSet, codec, marks};
+use tidelog_protocol::{FastSet, NodeId, codec, marks};
 use tidelog_tiering::Pinned;
 
 const MAX_WAITING: usize = 4096;
@@ -23,7 +23,7 @@ pub(super) struct Listings {
     /// Those that wait for a page of the map.
     parked: Vec<Listing>,
     waiting_bytes: usize,
-    calls: FastSet<(ConnId, CallId)>,
+    calls: FastSet<(NodeId, ConnId, CallId)>,
 }
 
 pub(super) struct Listing {
@@ -32,11 +32,13 @@ pub(super) struct Listing {
     /// The pages of the map that it has needed so far, and the one that it needs next.
     pub pages: Pinned,
     pub awaited: Option<Attempt>,
+    /// It has come from the controller, and must not go back. Its caller may be another node's.
+    pub is_passed_on: bool,
 }
 
 impl Listing {
     pub fn new(call: Call, request: Request) -> Self {
-        Self { call, request, pages: Pinned::new(), awaited: None }
+        Self { call, request, pages: Pinned::new(), awaited: None, is_passed_on: false }
     }
 }
 
@@ -44,7 +46,7 @@ impl Listings {
     /// A call that finds no room is asked again by its client.
     pub fn enqueue(&mut self, listing: Listing) {
         let has_room = self.calls.len() < MAX_WAITING && self.waiting_bytes < MAX_WAITING_BYTES;
-        if !has_room || !self.calls.insert((listing.call.caller.conn, listing.call.id)) {
+        if !has_room || !self.calls.insert(key_of(&listing.call)) {
             return marks::reached("a call for lineage was dropped");
         }
         self.waiting_bytes += codec::encoded_bytes(&listing.request);
@@ -66,15 +68,19 @@ impl Listings {
     }
 
     fn forget(&mut self, Listing { call, request, .. }: &Listing) {
-        self.calls.remove(&(call.caller.conn, call.id));
+        self.calls.remove(&key_of(call));
         self.waiting_bytes -= codec::encoded_bytes(request);
     }
 }
 
+fn key_of(call: &Call) -> (NodeId, ConnId, CallId) {
+    (call.caller.node, call.caller.conn, call.id)
+}
+
 #[cfg(test)]
 mod tests {
+    use tidelog_protocol::BootId;
     use tidelog_protocol::wire::Caller;
-    use tidelog_protocol::{BootId, NodeId};
 
     use super::*;
 

@@ -99,7 +99,7 @@ impl Clients {
         self.warn_if_slow(cx);
         self.members.on_time(cx.now.instant);
         let waiting = std::iter::from_fn(|| self.listings.next());
-        let wanted = waiting.filter(|listing| self.greeted.contains(&listing.call.caller.conn));
+        let wanted = waiting.filter(|it| it.is_passed_on || self.greeted.contains(&it.call.caller.conn));
         for listing in wanted.take(PAGES_A_TURN).collect::<Vec<_>>() {
             self.answer_from_own_map(listing, map, cx);
         }

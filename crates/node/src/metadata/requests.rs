@@ -1,15 +1,14 @@
 //! Getting reports, outcomes and calls to the controller, from any node.
 
 use tidelog_control::{COORDINATOR_SHARDS, Change, Inheritance, Order};
-use tidelog_control::{Map, Unloaded, answer_from_map};
+use tidelog_control::{Map, answer_from_map};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::{AdminRequest, NodeFrame, Refusal, Request};
 use tidelog_protocol::{Instant, LogId, marks};
-use tidelog_tiering::Name;
 
 use super::MetadataHost;
 use crate::context::Context;
-use crate::lookup::{Lookup, look_up};
+use crate::lookup::{Lookup, look_up, without_page};
 use crate::message::{ControllerRequest, MAX_HOPS, PeerMessage};
 
 const MAX_WAITING: usize = 4096;
@@ -142,15 +141,15 @@ impl MetadataHost {
             let reply = match found {
                 Ok(Lookup::Found(response)) => Ok(response),
                 Ok(Lookup::Missing(refusal)) => Err(refusal),
-                Err(Unloaded(page)) if cx.tiering.is_bad(page) => {
-                    Err(Refusal::bad_page(Name::Page(page), map.has_safeguards()))
+                Err(_)
+                    if error.as_ref().is_some_and(|it| it.bad_object().is_none())
+                        && map.has_safeguards()
+                        && let Some(other) = office.controller.other_user_of_the_store(cx.now, map) =>
+                {
+                    cx.peers.post(other, PeerMessage::Listing(call, Box::new(request)));
+                    continue;
                 }
-                Err(_) if let Some(error) = error => {
-                    Err(Refusal::Unavailable(format!("the object store is failing: {error}")))
-                }
-                Err(_) => {
-                    Err(Refusal::Unavailable("part of the map is being fetched from the object store".into()))
-                }
+                Err(page) => Err(without_page(page, error, map, &cx.tiering)),
             };
             cx.reply(call, reply);
         }

@@ -13,6 +13,7 @@ use tidelog_tiering::Event;
 
 use super::Node;
 use super::scouting::is_scout;
+use crate::admission::Payer;
 use crate::batching::{Leg, MAX_BACKLOG_BYTES, Traffic};
 use crate::context::Effect;
 use crate::departure::{Departure, KeptEndings};
@@ -35,7 +36,7 @@ impl Node {
         }
     }
 
-    pub(super) fn on_client_frame(&mut self, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+    pub(super) fn on_client_frame(&mut self, payer @ (_, conn): Payer, body: &[u8], net: &mut dyn Network) {
         let (now, caller) = (self.cx.now.instant, clients::caller_on(conn, &self.cx));
         let feeds = self.partitions.feeds_mut();
         self.batcher.on_client_frame(conn);
@@ -48,7 +49,7 @@ impl Node {
             Ok(ClientFrame::Call(..)) if net.backlog(conn) > MAX_BACKLOG_BYTES => {
                 self.dismiss(conn, "read your answers", net)
             }
-            Ok(ClientFrame::Call(id, _)) if !self.admission.may_call(now, body.len()) => {
+            Ok(ClientFrame::Call(id, _)) if !self.admission.may_call(now, payer, body.len()) => {
                 let refusal =
                     tidelog_protocol::wire::Refusal::Unavailable("this node is short of memory".into());
                 self.cx.reply(Call { caller, id }, Err(refusal))
@@ -238,6 +239,7 @@ impl Node {
             PeerMessage::Shortage(shortage) => self.partitions.on_shortage(now, from, shortage),
             PeerMessage::Witness(message) => self.on_witness_message(from, message),
             PeerMessage::GivenUp(nodes) => self.cx.suspicion.said_to_be_given_up.extend(nodes),
+            PeerMessage::Listing(call, request) => self.clients.on_listing_passed_on(call, *request),
             PeerMessage::Look(look) => self.cx.tiering.on_look(from, look, self.map.map()),
             PeerMessage::Padding(_) => self.cx.peers.post(from, PeerMessage::PaddingArrived),
             PeerMessage::PaddingArrived => self.cx.peers.on_padding_answered(from),

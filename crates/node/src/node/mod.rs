@@ -181,6 +181,29 @@ impl Node {
         self.cx.tiering.finish(now.instant, done);
     }
 
+    /// Takes a frame, with the credential of its connection if it has one. That only shares out what is scarce.
+    pub fn on_frame_from(
+        &mut self,
+        now: Now,
+        payer @ (_, conn): (Option<tidelog_protocol::CredentialId>, ConnId),
+        body: &[u8],
+        net: &mut dyn Network,
+    ) {
+        self.set_time(now);
+        if let Some(departure) = &mut self.departure {
+            departure.on_frame(conn, body, &mut self.cx.store);
+        } else if self.clients.contains(conn) {
+            self.on_client_frame(payer, body, net);
+        } else if self.cx.peers.transport().owns(conn) {
+            self.on_peer_frame(conn, body, net);
+        } else if self.identity.owns(conn) {
+            self.identity.on_frame(conn, body, &self.cx.store, net);
+        } else {
+            self.on_greeting(conn, body, net);
+        }
+        self.carry_out_effects();
+    }
+
     fn turn_tiering(&mut self) -> Instant {
         let (cx, leading) = (&mut self.cx, self.metadata.term_in_office());
         let Some(bootstrap) = &cx.peers.transport().bootstrap else { return Instant::NEVER };
@@ -375,19 +398,7 @@ impl Endpoint for Node {
     }
 
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
-        self.set_time(now);
-        if let Some(departure) = &mut self.departure {
-            departure.on_frame(conn, body, &mut self.cx.store);
-        } else if self.clients.contains(conn) {
-            self.on_client_frame(conn, body, net);
-        } else if self.cx.peers.transport().owns(conn) {
-            self.on_peer_frame(conn, body, net);
-        } else if self.identity.owns(conn) {
-            self.identity.on_frame(conn, body, &self.cx.store, net);
-        } else {
-            self.on_greeting(conn, body, net);
-        }
-        self.carry_out_effects();
+        self.on_frame_from(now, (None, conn), body, net);
     }
 
     fn on_hangup(&mut self, conn: ConnId) {

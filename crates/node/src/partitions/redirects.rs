@@ -33,6 +33,12 @@ impl Partitions {
             Task::Ask(_, _, Question::LastKeySeq(_)) => {
                 return cx.answer(request.caller, request.unavailable());
             }
+            Task::Ask(call, _, Question::End)
+                if released::is_released(id, map)
+                    && let Some(refusal) = released::lacking_page(id, map, &mut cx.tiering) =>
+            {
+                return cx.answer(request.caller, NodeFrame::Reply(*call, Err(refusal)));
+            }
             Task::Ask(call, _, Question::End | Question::SlotEnds | Question::SlotJumps)
                 if released::is_released(id, map) =>
             {

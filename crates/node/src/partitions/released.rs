@@ -2,12 +2,13 @@
 
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::net::Network;
-use tidelog_protocol::wire::{Push, Succession};
+use tidelog_protocol::wire::{Push, Refusal, Succession};
 use tidelog_protocol::{Instant, Offset, Page, PartitionId, marks};
 use tidelog_replica::Supply;
 use tidelog_tiering::{Error, Stored, Tiering};
 
 use super::Partitions;
+use crate::lookup::without_page;
 
 pub(super) fn is_released(id: PartitionId, map: &Map) -> bool {
     match map.standing(id) {
@@ -41,6 +42,16 @@ pub(super) fn succession(
             Err(error.bad_object().map_or(Supply::Absent, |it| Supply::BadObject(offsets, it.into())))
         }
     }
+}
+
+/// Why this node cannot say how the partition ends, if that is for want of a page.
+pub(super) fn lacking_page(id: PartitionId, map: &Map, tiering: &mut Tiering) -> Option<Refusal> {
+    let mut pages = tiering.pages();
+    let ending = map.recall(id, &mut pages).and_then(|recalled| {
+        recalled.map_or(Ok(None), |(partition, _)| map.succession(&partition, &mut pages))
+    });
+    let (page, error) = (ending.err()?, pages.error);
+    Some(without_page(page, error, map, tiering))
 }
 
 impl Partitions {

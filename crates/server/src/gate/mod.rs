@@ -110,7 +110,7 @@ impl Gate {
                 net.send(conn, &NodeFrame::Reply(call, Ok(Response::Admin(secret))));
             }
             (Some(ClientFrame::Produce(_)), _) if is_unchanged => self.node.on_frame(now, conn, body, net),
-            (Some(rest), _) => self.node.on_frame(now, conn, &codec::encode(&rest), net),
+            (Some(rest), _) => self.node.on_frame_from(now, (Some(id), conn), &codec::encode(&rest), net),
             (None, _) => {}
         }
     }

@@ -68,10 +68,9 @@ fn a_group_skips_nothing_at_a_missing_page() {
     }
 }
 
-/// These are the requests of Kinesis's `ListShards`. It could have the shards of the other pages.
+/// These are the requests of Kinesis's `ListShards`. It must never go on past the page.
 #[test]
-#[should_panic(expected = "no shard is listed")]
-fn known_issue_a_missing_page_fails_the_listing_of_all_shards() {
+fn the_shards_before_a_missing_page_are_listed() {
     in_small_pages(2).play(|s| {
         lose_a_page(s, 1, Stage::save_everywhere);
         let described =
@@ -81,22 +80,43 @@ fn known_issue_a_missing_page_fails_the_listing_of_all_shards() {
         };
         let newest = it.left_out.expect("it has pages");
         let answer = s.ask(Request::LeftOut { stream: STREAM.into(), newest, after: PartitionId(0) });
-        let fails = matches!(answer, Ok(Err(Refusal::Invalid(why))) if why.contains("missing or damaged"));
+        let fails = matches!(&answer, Ok(Err(Refusal::Invalid(why))) if why.contains("missing or damaged"));
         s.expect(Promise::Recovery, !fails, "no shard is listed");
+
+        let Ok(Ok(Response::LeftOut(listed))) = answer else { panic!("{answer:?}") };
+        let ids = Vec::from_iter(listed.iter().map(|it| it.partition.id.0));
+        s.expect(
+            Promise::Saved,
+            ids.iter().copied().eq(1..=ids.len() as u64),
+            format_args!("it lists {ids:?}"),
+        );
+        let answer =
+            s.ask(Request::LeftOut { stream: STREAM.into(), newest, after: PartitionId(ids.len() as u64) });
+        let fails = matches!(&answer, Ok(Err(refusal)) if refusal.is_of_a_bad_page());
+        s.expect(Promise::Saved, fails, format_args!("it goes on with {answer:?}"));
     });
 }
 
-/// Kinesis asks so for a shard's children. The caller times out as if it had no leader, and is told nothing of the page.
+/// Kinesis asks so for a shard's children.
 #[test]
-#[should_panic(expected = "is never answered")]
-fn known_issue_the_end_of_a_partition_whose_child_is_in_a_missing_page_is_never_told() {
+fn whoever_asks_for_children_that_are_in_a_missing_page_is_told_so() {
     in_small_pages(2).play(|s| {
-        lose_a_page(s, 1, Stage::save_everywhere);
+        let (name, _) = lose_a_page(s, 1, Stage::save_everywhere);
+        let (began_at, mut is_named) = (s.now(), false);
         // Those are the first page.
         for id in (1..=3).map(PartitionId) {
-            if let Err(violation) = s.ask(Request::End(id)) {
-                s.expect(Promise::Recovery, false, violation);
+            match s.ask(Request::End(id)) {
+                Ok(answer) => {
+                    is_named |=
+                        answer.is_err_and(|it| it.is_of_a_bad_page() && it.to_string().contains(&name))
+                }
+                Err(violation) => s.expect(Promise::Recovery, false, violation),
             }
         }
+        s.expect(
+            Promise::Recovery,
+            is_named && s.now() - began_at < secs(5),
+            "the page is not named in time",
+        );
     });
 }

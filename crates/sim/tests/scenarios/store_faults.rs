@@ -177,10 +177,9 @@ fn a_reader_does_not_wait_again_and_again_for_a_node_whose_store_hangs() {
     }
 }
 
-/// Its listings are passed to the controller, which is the same node until that hands over.
+/// Its listings are passed to the controller, which is the same node, and then to another.
 #[test]
-#[should_panic(expected = "it has yet to get to the end")]
-fn known_issue_a_reader_waits_for_pages_at_a_metadata_leader_whose_store_hangs() {
+fn a_reader_does_not_wait_for_pages_at_a_metadata_leader_whose_store_hangs() {
     let scenario = archiving(3, 1).with_nodes(|config| config.control.catalogue_every = secs(1));
     scenario.play(|s| read_while_a_store_hangs(s, (3, 2), (0, 0)));
 }
