@@ -32,6 +32,9 @@ New are `status_names_the_one_node_that_sees_a_replica_of_the_bucket`, `a_holder
 `nothing_is_called_archived_by_a_catalogue_in_a_replica_of_the_bucket` demanded that nothing be archived for 4 s, which a successor now rightly does. It keeps that demand with a leader that hands over later.
 A twin has the old timing, and demands at every step that the real store and its catalogue have whatever is called archived.
 
+**On the way,** `an_heir_does_not_go_on_without_its_keys_because_its_leader_sees_an_old_copy_of_the_store` failed on its fourth seed, and a resend was stored twice. An heir takes an object for missing if its store's newest catalogue lists it,
+and a metadata leader that sees an old copy writes just such a catalogue there. A guard against that was written, and dropped once heirs [no longer went on by themselves](an-heir-did-not-wait-for-its-keys.md). `status` may still call that object missing, beside naming the stray.
+
 **Cost.** Two new messages. Each other voter reads a few bytes for each catalogue. After a leader has been outvoted, disks fill until the endpoints are mended, as they did before. After any election, releases wait for the voters' first reports.
 
 **What is left.** The outvoted voter remembers that only while it runs. If it was right, and then stops, files are released to the others' replica, as they would have been before. With one of three voters down, a disagreement has no majority, and archiving waits.

@@ -23,6 +23,6 @@ pub use map::{
 };
 pub use policy::Policy;
 pub use report::{
-    Capacity, Lack, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY, OUTVOTED_ON_THE_STORE, PartitionReport, Remains, Report, Survivor,
-    Wait,
+    Capacity, Lack, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY, OUTVOTED_ON_THE_STORE, PartitionReport,
+    Remains, Report, Survivor, Wait,
 };
