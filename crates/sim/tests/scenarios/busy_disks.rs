@@ -284,17 +284,17 @@ fn known_issue_disks_that_become_narrow_under_a_flood_first_work_off_their_queue
 /// Its records are too large to count as light, and its partition has nothing else.
 #[test]
 fn a_quiet_stream_does_not_wait_for_an_entry_of_every_flooded_partition() {
-    at_full_size(3, 128).play(flood_beside_a_quiet_stream);
+    at_full_size(3, 128).play(|s| flood_beside_a_quiet_stream(s, 20_000));
 }
 
-fn flood_beside_a_quiet_stream(s: &mut Stage) {
+fn flood_beside_a_quiet_stream(s: &mut Stage, padding_bytes: usize) {
     s.create_stream("quiet", 3, Default::default()).expect("all is well");
     let quiet = s.add_gateway(&["quiet"], Default::default(), None)[0];
     let (mut flood, mut writes) = (Flood::start(s, 4, 24), Vec::new());
     s.nodes().for_each(|node| s.throttle_disk(node, 3000));
     flood.go_on(s, secs(4));
     for van in 0..8 {
-        writes.extend(s.write(quiet, Reading { padding_bytes: 20_000, ..Van(van).into() }, None));
+        writes.extend(s.write(quiet, Reading { padding_bytes, ..Van(van).into() }, None));
         flood.go_on(s, ms(500));
     }
     flood.go_on(s, secs(5));
@@ -306,7 +306,9 @@ fn flood_beside_a_quiet_stream(s: &mut Stage) {
 /// It writes more than one partition's share of the disk, and far less than one stream's.
 #[test]
 fn a_quiet_stream_has_as_many_turns_as_a_flooded_one() {
-    at_full_size(3, 128).skipping(10).play(flood_beside_a_quiet_stream);
+    for record_bytes in [20_000, 80_000] {
+        at_full_size(3, 128).skipping(10).play(|s| flood_beside_a_quiet_stream(s, record_bytes));
+    }
 }
 
 /// Another node's last write may have been small, and one that has none of the flood makes only small ones.
