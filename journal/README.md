@@ -55,6 +55,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [A slow reader of the object store kept others waiting for all of its run](bugs/a-slow-reader-kept-its-run.md)
   - [Readers stayed with a holder whose pages trickled](bugs/readers-stayed-with-a-thin-holder.md)
   - [A reader stayed with a quarantined holder](bugs/a-reader-stayed-with-a-quarantined-holder.md)
+  - [A producer waited for the dead holder of an archived partition](bugs/a-producer-waited-for-an-archived-partitions-holder.md)
   - [Five seeds on which a write, a client or a merge waited](bugs/five-seeds-that-waited.md)
   - [Five known issues that had no test](bugs/five-waits-that-had-no-test.md)
   - [One cut link could leave a range dead](bugs/one-cut-link-stopped-a-reshard.md)

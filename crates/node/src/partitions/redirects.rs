@@ -5,7 +5,7 @@ use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{
     AckStatus, Batch, Caller, End, NodeFrame, Refusal, Response, Routes, WriteAcks, Writes,
 };
-use tidelog_protocol::{FastMap, marks};
+use tidelog_protocol::{FastMap, PartitionId, marks};
 use tidelog_replica::{PartitionRequest, Question, Task};
 use tidelog_tiering::{Ask, Error};
 
@@ -106,14 +106,14 @@ impl Partitions {
     ) {
         let PartitionRequest { caller, hops, .. } = *request;
         let (id, has_room) = (probe.partition, self.redirects.counting.len() < MAX_COUNTS_IN_FLIGHT);
-        let is_released = released::is_released(id, map);
-        if !(is_released || cx.store.has_sealed(id) && has_room) {
+        let needs_object = released::is_released(id, map) || is_only_in_store(id, map, cx);
+        if !(needs_object || cx.store.has_sealed(id) && has_room) {
             let task = Task::Write(Writes::one(conn, &probe));
             return self.ask_another_holder(PartitionRequest { caller, hops, task }, map, cx);
         }
         self.last_ticket += 1;
         self.redirects.counting.insert(self.last_ticket, (caller, conn, probe));
-        if !is_released {
+        if !needs_object {
             cx.store.count_saved(self.last_ticket, id, probe.producer);
         } else if let Some(object) = released::object(id, map, &mut cx.tiering).filter(|_| has_room) {
             marks::reached("an object was asked to settle a session");
@@ -124,8 +124,13 @@ impl Partitions {
     }
 
     /// An object that is missing or damaged will never say, and the producer's next records must not wait for it.
+    /// But they do wait for a holder that is only down.
     pub fn on_object_counted(&mut self, ticket: u64, count: Result<u64, Error>, map: &Map, cx: &mut Context) {
+        let asked = self.redirects.counting.get(&ticket).map(|(.., probe)| probe.partition);
         if count.as_ref().is_err_and(|error| error.bad_object().is_some())
+            && asked.is_some_and(
+                |id| !matches!(map.standing(id), Standing::Sealed(it) if !it.replicas.is_empty()),
+            )
             && let Some((caller, conn, probe)) = self.redirects.counting.remove(&ticket)
         {
             let mut acks = WriteAcks::with_capacity(probe.partition, 1);
@@ -162,6 +167,14 @@ impl Partitions {
         routes.partitions.extend(unpublished.iter().flatten().map(|child| (child.range, child.id)));
         routes
     }
+}
+
+/// Whether a partition is archived, and neither this node nor any that it reaches has the file.
+fn is_only_in_store(id: PartitionId, map: &Map, cx: &Context) -> bool {
+    let Standing::Sealed(partition) = map.standing(id) else { return false };
+    map.is_archived(id)
+        && !cx.store.has_sealed(id)
+        && partition.replicas.iter().all(|node| *node == cx.me || !cx.peers.health().is_reachable(*node))
 }
 
 fn send_redirects(caller: Caller, acks: WriteAcks, cx: &mut Context) {

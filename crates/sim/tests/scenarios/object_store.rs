@@ -213,6 +213,31 @@ fn a_producer_is_in_doubt_until_its_partition_is_in_a_page() {
 }
 
 #[test]
+fn a_producer_in_doubt_does_not_wait_for_the_dead_holder_of_an_archived_partition() {
+    let scenario = archiving(4, 1).with_stream(|it| (it.replicas, it.local_retention) = (1, secs(3600)));
+    scenario.with_nodes(|config| config.control.recopy_after = secs(600)).play(|s| {
+        s.save(Van(1));
+        let (gateway, nodes) = ([s.gateway()], s.nodes().map(Host::Node).collect::<Vec<_>>());
+        s.cut_one_way(&nodes, &gateway);
+        let stored = s.send(Van(1));
+        s.wait(ms(100));
+        s.cut(&nodes, &gateway);
+        let (lost, [holder]) = (s.send(Van(1)), s.members(P1));
+        let mut settings = s.map().stream_named(STREAM).unwrap().settings.clone();
+        settings.replicas = 3;
+        s.administer(tidelog_protocol::wire::AdminChange::ConfigureStream(STREAM.into(), settings));
+        s.until("it is archived", |world| world.map().is_archived(P1));
+        s.kill(holder);
+        s.reconnect_all();
+        let are_answered = s.comes_true(secs(5), |world| world.unanswered().next().is_none());
+        s.expect(Promise::Majority, are_answered, "its writes wait for the holder");
+        let places = (s.saved(stored), s.saved(lost));
+        s.expect(Promise::Saved, places.0 == P1 && places.1 != P1, format_args!("they are in {places:?}"));
+        s.start(holder);
+    });
+}
+
+#[test]
 fn a_draining_node_passes_no_file_on() {
     archiving(4, 2).with_stream(|it| it.local_retention = secs(3600)).play(|s| {
         s.start_traffic();
