@@ -58,6 +58,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [A producer waited for the dead holder of an archived partition](bugs/a-producer-waited-for-an-archived-partitions-holder.md)
   - [Five seeds on which a write, a client or a merge waited](bugs/five-seeds-that-waited.md)
   - [Five known issues that had no test](bugs/five-waits-that-had-no-test.md)
+  - [A throttled producer was left behind](bugs/a-throttled-producer-was-left-behind.md)
   - [One cut link could leave a range dead](bugs/one-cut-link-stopped-a-reshard.md)
   - [A freeze was taken for the void one before it](bugs/new-freeze-taken-for-a-void-one.md)
   - [On slow disks no election ever finished](bugs/elections-outran-slow-disks.md)

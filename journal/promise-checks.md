@@ -20,7 +20,7 @@ No saved record was seen lost, doubled or reordered, but for the losses that sce
 
 | failed | promise | what was seen |
 |---|---|---|
-| `paged-history` | 12 | While 200 partitions rolled about every 2 s, the metadata leader was paused for 7 s. 397 records of one producer waited 4 to 9.6 s, through several generations of partitions, and most were then stored within a second. Other producers waited up to 5.1 s, and gateways that had just started 1.5 s. The harness was at most 0.2 s late. **So a producer was left behind while the groups took writes. Why is not known.** The last reader was also killed after 60 s, with 53,941 of 62,327 records, so the checks reported losses. With the tail reader's output as the log there are none. |
+| `paged-history` | 12 | While 200 partitions rolled about every 2 s, the metadata leader was paused for 7 s. 397 records of one producer waited 4 to 9.6 s, through several generations of partitions, and most were then stored within a second. Other producers waited up to 5.1 s, and gateways that had just started 1.5 s. The harness was at most 0.2 s late. **So a producer was left behind while the groups took writes.** [Its window was shut](bugs/a-throttled-producer-was-left-behind.md), which is since fixed. The last reader was also killed after 60 s, with 53,941 of 62,327 records, so the checks reported losses. With the tail reader's output as the log there are none. |
 | `overload-under-fire` | 24 | With syncs of 300 ms, 6,297 of 7,680 records were saved in 120 s, with no gap or repeat. That is as few as at c6a3b730, which was called a regression. On a quieter machine the scenario takes 80 to 89 s. |
 | `deep-lineage` | 16 | None of the eight crowds of readers was done after 90 s, beside a thin link. The set-up alone took 55 s, where the whole scenario takes 30. The record cannot tell starvation from the known issue of a thin holder. |
 | `delayed-syncs-busy` | 12 | A backlog of 47,173 records took 9.9 s to be saved once syncs were quick, at a steady pace. The usual load waited 2.4 s. It is a known issue, which had been seen once. |

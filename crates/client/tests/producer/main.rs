@@ -5,4 +5,5 @@ mod model;
 mod scenarios;
 mod storms;
 mod strangers;
+mod throttled;
 mod world;

@@ -35,6 +35,8 @@ pub struct Model {
     pub log: Vec<Stored>,
     /// Its statuses name no partition to go to.
     pub withholds_routes: bool,
+    /// A bounce names only the partition's heirs, as it does to a producer that has missed very many reshards.
+    pub names_only_heirs: bool,
     partitions: BTreeMap<PartitionId, Partition>,
     /// The first and last `key_seq` of each key.
     spans: BTreeMap<Vec<u8>, (u64, u64)>,
@@ -51,6 +53,7 @@ impl Model {
             spans,
             partitions: BTreeMap::new(),
             withholds_routes,
+            names_only_heirs: false,
             next_id: 1,
         };
         model.recreate(partitions);
@@ -118,9 +121,14 @@ impl Model {
 
     /// What an entry node with an up-to-date map may say instead of relaying.
     pub fn bounce(&self, batch: &Batch<'_>) -> Option<AckStatus> {
-        let has_ended = !self.partitions.get(&batch.partition)?.children.is_empty();
-        (batch.fresh && has_ended)
-            .then(|| AckStatus::Bounced { first_seq: batch.first_seq, routes: self.routes() })
+        let partition = self.partitions.get(&batch.partition)?;
+        (batch.fresh && !partition.children.is_empty()).then(|| {
+            let mut routes = self.routes();
+            if self.names_only_heirs {
+                routes.partitions.retain(|(range, _)| range.overlaps(partition.range));
+            }
+            AckStatus::Bounced { first_seq: batch.first_seq, routes }
+        })
     }
 
     /// With `well_informed`, a sealed partition knows every route. Without, only its own children.

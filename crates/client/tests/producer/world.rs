@@ -63,6 +63,8 @@ pub struct World {
     pub strangers_are_unrelated: bool,
     /// Partitions that nothing reaches.
     pub unreachable: BTreeSet<PartitionId>,
+    /// Every ack takes so many milliseconds, and says that it has passed an overloaded node.
+    pub overload_ms: Option<u64>,
     pub outcomes: BTreeMap<u64, Outcome>,
     /// All that nodes have heard.
     pub heard: Vec<(Address, ClientFrame)>,
@@ -92,6 +94,7 @@ impl World {
             strangers_are_restored: false,
             strangers_are_unrelated: false,
             unreachable,
+            overload_ms: None,
             outcomes,
             heard,
             now,
@@ -217,7 +220,7 @@ impl World {
             self.model.bounce(&batch).filter(|_| !self.random.random_bool(self.conditions.stale_map))
         {
             // Slow, but not doubled: it never left the client's connection.
-            let ms = self.delay_ms();
+            let ms = self.overload_ms.unwrap_or_else(|| self.delay_ms());
             self.after_ms(ms, Event::AtClient(conn, ack(batch.tag, status)));
         } else if !self.unreachable.contains(&batch.partition) {
             self.between_nodes(|| Event::AtLeader(conn, [batch].into_iter().collect()));
@@ -233,6 +236,11 @@ impl World {
                     true => AckStatus::Busy,
                     false => self.model.append(&batch, !self.random.random_bool(self.conditions.stale_map)),
                 };
+                if let Some(ms) = self.overload_ms {
+                    let mut acks = Acks::from_iter([Ack { tag: batch.tag, status }]);
+                    acks.is_overloaded = true;
+                    return self.after_ms(ms, Event::AtClient(conn, NodeFrame::Acks(acks)));
+                }
                 self.between_nodes(|| Event::AtClient(conn, ack(batch.tag, status.clone())));
             }
             Event::AtClient(conn, _) if !self.net.open.contains_key(&conn) => {}

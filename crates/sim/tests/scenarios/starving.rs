@@ -183,6 +183,33 @@ fn one_node_runs_only_in_snatches() {
     }
 }
 
+/// `journal/bugs/a-throttled-producer-was-left-behind.md`.
+#[test]
+fn a_producer_keeps_up_with_many_rolling_partitions_on_nodes_that_run_in_snatches() {
+    let scenario = Scenario::of(3, 64).with_stream(|it| it.roll_age = Some(secs(2)));
+    scenario.reaches("pool throttled itself").play(|s| {
+        let producer = s.add_gateway(&[STREAM], Default::default(), None)[0];
+        let (mut vans, mut writes, mut longest_wait) = (0.., Vec::new(), Duration::ZERO);
+        for _ in 0..100 {
+            let now = s.now();
+            writes.extend(
+                vans.by_ref().take(20).flat_map(|van| Some((s.write(producer, Van(van), None)?, now))),
+            );
+            s.nodes().for_each(|node| s.pause(Host::Node(node)));
+            s.wait(ms(210));
+            s.nodes().for_each(|node| s.resume(Host::Node(node)));
+            s.wait(ms(2));
+            writes.retain(|(write, _)| s.answer(*write).is_none());
+            longest_wait = longest_wait.max(writes.first().map_or(Duration::ZERO, |(_, at)| s.now() - *at));
+        }
+        s.expect(
+            Promise::Overload,
+            longest_wait <= secs(5),
+            format_args!("a write waits for {longest_wait:?}"),
+        );
+    });
+}
+
 #[test]
 fn every_node_runs_only_in_snatches() {
     Scenario::of(5, 4).play(|s| {

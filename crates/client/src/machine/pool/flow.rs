@@ -13,6 +13,12 @@ use tidelog_protocol::{Instant, marks};
 
 /// About sixteen small records.
 const MIN_WINDOW_BYTES: usize = 2 << 10;
+/// Batches grow with a backlog, until one fills the least window. A pool would then serve one partition in each round
+/// trip, and the rest would wait for as many round trips as there are partitions. So this many queues may have a batch
+/// in flight whatever the window, while those are no larger than the least window on average.
+const MIN_QUEUES_IN_FLIGHT: usize = 16;
+/// Under overload the window grows by one byte for so many that are acknowledged in time.
+const ACKED_FOR_A_WINDOW_BYTE: usize = 4;
 /// A frame is sent once it is this big. One more batch still leaves it well under a node's limit.
 const MAX_FRAME_BYTES: usize = 256 << 10;
 /// Frames grow again by one byte for so many that are acknowledged.
@@ -44,6 +50,13 @@ impl Flow {
             round_trip: Duration::ZERO,
             acked_at: Instant(0),
         }
+    }
+
+    /// How many bytes may be in flight before a queue that has none there must wait, while so many `queues` have some.
+    pub fn window_beside(&self, queues: usize) -> usize {
+        let least_bytes =
+            if queues < MIN_QUEUES_IN_FLIGHT { MIN_QUEUES_IN_FLIGHT * MIN_WINDOW_BYTES } else { 0 };
+        self.window_bytes.max(least_bytes.min(self.max_window_bytes))
     }
 
     pub fn window_bytes(&self) -> usize {
@@ -87,6 +100,10 @@ impl Flow {
         } else if waited > ACK_TIMEOUT * 4 / 5 {
             marks::reached("pool throttled itself");
             self.on_congestion(2 * bytes, in_flight);
+        } else {
+            // A node may be overloaded for hours, and by others.
+            self.window_bytes =
+                self.max_window_bytes.min(self.window_bytes + bytes / ACKED_FOR_A_WINDOW_BYTE);
         }
     }
 

@@ -103,20 +103,23 @@ impl<T> Producer<T> {
         }
     }
 
-    /// Gives `record` to the queue for its hash, or holds it.
-    pub fn place(&mut self, record: Pending<T>, queues: &mut Queues<T>) {
+    /// Gives `record` to the queue for its hash and says which that is, or holds it.
+    pub fn place(&mut self, record: Pending<T>, queues: &mut Queues<T>) -> Option<Slot> {
         let Some(target) = self.target().filter(|_| !self.needs_reroute) else {
-            return self.waiting().held.push(record);
+            self.waiting().held.push(record);
+            return None;
         };
         if self.waiting.as_ref().is_some_and(|waiting| waiting.in_doubt.contains(&record.hash)) {
             marks::reached("producer held a key that is in doubt elsewhere");
-            return self.waiting().held.push(record);
+            self.waiting().held.push(record);
+            return None;
         }
         let (owner, partition) = (self.handle, target.route(record.hash));
         let open = |id, first_seq| queues.insert(Queue::new(owner, partition, id, first_seq));
         let slot = self.sessions.get_or_open(partition, open);
         queues[slot].push(record);
         queues.schedule(slot);
+        Some(slot)
     }
 
     pub fn resolve(&mut self, target: Target) {
@@ -168,7 +171,10 @@ impl<T> Producer<T> {
         }
         held.sort_by_key(|record| record.serial);
         for record in held {
-            self.place(record, queues);
+            let serial = record.serial;
+            if let Some(slot) = self.place(record, queues) {
+                queues.give_place_of(serial, slot);
+            }
         }
     }
 

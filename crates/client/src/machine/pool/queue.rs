@@ -163,6 +163,11 @@ impl<T> Queue<T> {
         self.records.into_iter().enumerate().map(move |(at, record)| (record, at < self.numbered))
     }
 
+    /// The serial of the next record that it would send.
+    pub fn next_serial(&self) -> Option<u64> {
+        self.records.get(self.cursor).map(|record| record.serial)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.records.is_empty()
     }

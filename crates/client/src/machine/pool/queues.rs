@@ -10,6 +10,7 @@ use tidelog_protocol::{Instant, PartitionId, prefetch, prefetch_room};
 
 use super::ProducerHandle;
 use super::breakers::Breakers;
+use super::flow::Flow;
 use super::pending::Pending;
 use super::queue::{Queue, Slot};
 
@@ -20,6 +21,9 @@ pub(super) struct Queues<T> {
     entries: Vec<Entry<T>>,
     free: Vec<Slot>,
     ready: VecDeque<Slot>,
+    /// Those that have taken over records which had waited elsewhere, by the serial of the oldest. If they only
+    /// joined the line, a partition that is resharded before its turn comes would never get one.
+    rerouted: BTreeSet<(u64, Slot)>,
     /// Those that owe a probe, which does not wait for the window.
     probing: BTreeSet<Slot>,
     breakers: Breakers,
@@ -27,6 +31,8 @@ pub(super) struct Queues<T> {
     first_due: Instant,
     /// What counts against the window.
     flowing_bytes: usize,
+    /// How many queues have a share of that.
+    flowing_queues: usize,
 }
 
 #[derive(Debug)]
@@ -37,6 +43,8 @@ struct Entry<T> {
     /// How many queues have had this slot, so that an ack for one is never taken for the next.
     generation: u32,
     is_ready: bool,
+    /// Its serial among the rerouted.
+    rerouted_as: Option<u64>,
     /// It is waiting behind a breaker.
     is_stopped: bool,
     /// Its share of the total.
@@ -45,8 +53,10 @@ struct Entry<T> {
 
 impl<T> Queues<T> {
     pub fn new() -> Self {
-        let (entries, free, ready, probing, breakers) = Default::default();
-        Self { entries, free, ready, probing, breakers, first_due: Instant::NEVER, flowing_bytes: 0 }
+        let (entries, free, ready, rerouted, probing, breakers, flowing_bytes, flowing_queues) =
+            Default::default();
+        let first_due = Instant::NEVER;
+        Self { entries, free, ready, rerouted, probing, breakers, first_due, flowing_bytes, flowing_queues }
     }
 
     pub fn len(&self) -> usize {
@@ -64,6 +74,7 @@ impl<T> Queues<T> {
                 spare: VecDeque::new(),
                 generation: 0,
                 is_ready: false,
+                rerouted_as: None,
                 is_stopped: false,
                 flowing_bytes: 0,
             });
@@ -77,7 +88,9 @@ impl<T> Queues<T> {
 
     pub fn remove(&mut self, slot: Slot) -> Queue<T> {
         self.free.push(slot);
+        self.end_reroute(slot);
         let entry = &mut self.entries[slot as usize];
+        self.flowing_queues -= usize::from(entry.flowing_bytes > 0);
         self.flowing_bytes -= std::mem::take(&mut entry.flowing_bytes);
         (entry.generation, entry.is_stopped) = (entry.generation.wrapping_add(1), false);
         let mut queue = entry.queue.take().expect("a slot is forgotten with its queue");
@@ -151,8 +164,26 @@ impl<T> Queues<T> {
         }
         self.first_due = self.first_due.min(queue.due());
         let flowing_bytes = if entry.is_stopped { 0 } else { queue.flowing_bytes() };
+        self.flowing_queues += usize::from(flowing_bytes > 0);
+        self.flowing_queues -= usize::from(entry.flowing_bytes > 0);
         self.flowing_bytes += flowing_bytes;
         self.flowing_bytes -= std::mem::replace(&mut entry.flowing_bytes, flowing_bytes);
+    }
+
+    /// The queue has taken over the record with this serial. Its next turn comes before that of any later record.
+    pub fn give_place_of(&mut self, serial: u64, slot: Slot) {
+        let entry = &self.entries[slot as usize];
+        if entry.is_ready && entry.rerouted_as.is_none_or(|known| serial < known) {
+            self.end_reroute(slot);
+            self.entries[slot as usize].rerouted_as = Some(serial);
+            self.rerouted.insert((serial, slot));
+        }
+    }
+
+    fn end_reroute(&mut self, slot: Slot) {
+        if let Some(serial) = self.entries[slot as usize].rerouted_as.take() {
+            self.rerouted.remove(&(serial, slot));
+        }
     }
 
     /// What is in flight in the queues that are not in trouble.
@@ -172,21 +203,38 @@ impl<T> Queues<T> {
     }
 
     /// The next queue with something to send. They take turns, while there is room in the window.
-    pub fn next_ready(&mut self, window_bytes: usize) -> Option<Slot> {
+    pub fn next_ready(&mut self, flow: &Flow) -> Option<Slot> {
         while let Some(slot) = self.probing.pop_first() {
             if self.may_send(slot) && self[slot].owes_probe() {
                 return Some(slot);
             }
         }
-        while self.flowing_bytes < window_bytes {
-            let slot = self.ready.pop_front()?;
-            self.prefetch_line();
-            self.entries[slot as usize].is_ready = false;
+        loop {
+            let slot = self.first_in_line()?;
+            let window_bytes = match self.entries[slot as usize].flowing_bytes {
+                0 => flow.window_beside(self.flowing_queues),
+                _ => flow.window_bytes(),
+            };
+            if self.flowing_bytes >= window_bytes {
+                return None;
+            }
+            self.end_reroute(slot);
+            if self.ready.pop_front_if(|first| *first == slot).is_some() {
+                self.prefetch_line();
+                self.entries[slot as usize].is_ready = false;
+            }
             if self.may_send(slot) {
                 return Some(slot);
             }
         }
-        None
+    }
+
+    /// Every rerouted queue is in the line too, so it can only gain by that.
+    fn first_in_line(&self) -> Option<Slot> {
+        let first = *self.ready.front()?;
+        let Some(&(serial, rerouted)) = self.rerouted.first() else { return Some(first) };
+        let its_serial = self.entries[first as usize].queue.as_ref().and_then(Queue::next_serial);
+        Some(if its_serial.is_some_and(|it| serial < it) { rerouted } else { first })
     }
 
     /// A backlog waits in line for so long that it leaves the cache. It must not cost more for that, or it would grow.

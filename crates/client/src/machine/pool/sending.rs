@@ -60,7 +60,7 @@ impl<T> Pool<T> {
     fn send_ready(&mut self, now: Instant, entry: ConnId, net: &mut dyn Network) -> bool {
         let (mut frames, mut records) = (Vec::<Frame>::new(), Vec::new());
         let mut has_room = net.backlog(entry) < MAX_BACKLOG_BYTES;
-        while has_room && let Some(slot) = self.queues.next_ready(self.flow.window_bytes()) {
+        while has_room && let Some(slot) = self.queues.next_ready(&self.flow) {
             let batch = self.next_batch(now, slot, &mut records);
             let conn = self.endpoints.detour(batch.partition).unwrap_or(entry);
             let at = frames.iter().position(|frame| frame.conn == conn).unwrap_or_else(|| {

@@ -1,0 +1,123 @@
+//! A pool whose window is shut by nodes that are short of time, though not through any doing of its own:
+//! `journal/bugs/a-throttled-producer-was-left-behind.md`.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rand::Rng;
+use tidelog_client::{Outcome, PoolOptions, ProducerHandle, Write};
+
+use crate::model::STREAM;
+use crate::world::World;
+
+const PARTITIONS: u32 = 200;
+const LATE_MS: u64 = 240;
+const STEP_MS: u64 = 10;
+
+struct Load {
+    world: World,
+    producers: Vec<ProducerHandle>,
+    now_ms: u64,
+    /// Each record that has no outcome yet, and when it was submitted.
+    unanswered: VecDeque<(u64, u64)>,
+    longest_wait_ms: u64,
+    rolls: usize,
+}
+
+impl Load {
+    fn new(producers: usize) -> Self {
+        let mut world = World::new(1, PARTITIONS, PoolOptions::default());
+        let producers = (0..producers).map(|_| world.pool.open(STREAM)).collect();
+        world.run_ms(10);
+        Self { world, producers, now_ms: 0, unanswered: VecDeque::new(), longest_wait_ms: 0, rolls: 0 }
+    }
+
+    /// Every ten milliseconds has so many `records`, and so many `rolls` of the partitions in turn.
+    fn run(&mut self, seconds: u64, records: usize, rolls: usize) {
+        for _ in 0..seconds * 1000 / STEP_MS {
+            for _ in 0..records {
+                let van = self.world.random.random_range(0..10_000);
+                let producer = self.producers[van % self.producers.len()];
+                let (key, value) = (van.to_string(), format!("{:060}", self.now_ms));
+                let token = self.world.submit(producer, Write::new(&key, &value)).unwrap();
+                self.unanswered.push_back((token, self.now_ms));
+            }
+            for _ in 0..rolls {
+                // In no order that the pool's line could fall in with.
+                let (range, id) = self.world.model.open()[self.rolls * 77 % PARTITIONS as usize];
+                self.world.model.reshard(&[id], vec![range]);
+                self.rolls += 1;
+            }
+            self.world.run_ms(STEP_MS);
+            self.now_ms += STEP_MS;
+            while self.unanswered.pop_front_if(|(token, _)| self.world.outcomes.contains_key(token)).is_some()
+            {
+            }
+            let wait_ms = self.unanswered.front().map_or(0, |(_, since)| self.now_ms - since);
+            self.longest_wait_ms = self.longest_wait_ms.max(wait_ms);
+        }
+    }
+
+    /// Lets the overload end, checks the log, and says how long a record had waited at most until then.
+    fn finish(mut self) -> u64 {
+        self.world.overload_ms = None;
+        self.world.run_ms(5000);
+        assert!(self.world.pool.all_answered());
+        assert!(self.world.outcomes.values().all(|outcome| matches!(outcome, Outcome::Saved { .. })));
+        assert_eq!(self.world.model.log.len(), self.world.outcomes.len());
+        let mut last = BTreeMap::new();
+        for stored in &self.world.model.log {
+            assert!(last.insert(&stored.key, &stored.value) <= Some(&stored.value), "out of order");
+        }
+        self.longest_wait_ms
+    }
+}
+
+#[test]
+fn a_window_opens_again_once_an_overloaded_node_answers_in_time() {
+    let mut load = Load::new(100);
+    load.world.overload_ms = Some(LATE_MS);
+    load.run(1, 6, 0);
+    load.world.overload_ms = Some(100);
+    load.run(20, 6, 0);
+    let wait_ms = load.finish();
+    assert!(wait_ms < 5000, "a record waits {wait_ms} ms");
+}
+
+#[test]
+fn the_least_window_serves_several_partitions_at_a_time() {
+    let mut load = Load::new(1);
+    load.world.overload_ms = Some(LATE_MS);
+    load.run(20, 2, 0);
+    let wait_ms = load.finish();
+    assert!(wait_ms < 5000, "a record waits {wait_ms} ms");
+}
+
+#[test]
+fn a_throttled_producer_keeps_up_with_partitions_that_roll_every_two_seconds() {
+    let mut load = Load::new(1);
+    load.world.overload_ms = Some(LATE_MS);
+    load.run(30, 2, 1);
+    let wait_ms = load.finish();
+    assert!(wait_ms < 5000, "a record waits {wait_ms} ms");
+}
+
+/// Each batch takes two turns, since its first is bounced.
+#[test]
+fn a_throttled_producer_that_hears_only_of_heirs_is_not_bounced_for_ever() {
+    let mut load = Load::new(1);
+    (load.world.overload_ms, load.world.model.names_only_heirs) = (Some(LATE_MS), true);
+    load.run(30, 2, 1);
+    let wait_ms = load.finish();
+    assert!(wait_ms < 10_000, "a record waits {wait_ms} ms");
+}
+
+/// Each record is a batch of its own, and sixteen of those go in a round trip.
+#[test]
+#[should_panic(expected = "a record waits")]
+fn known_issue_many_producers_share_a_window_that_every_ack_keeps_shut() {
+    let mut load = Load::new(100);
+    load.world.overload_ms = Some(LATE_MS);
+    load.run(20, 2, 0);
+    let wait_ms = load.finish();
+    assert!(wait_ms < 5000, "a record waits {wait_ms} ms");
+}

@@ -1,0 +1,61 @@
+# A throttled producer was left behind
+
+**Found by** [the audit](../promise-checks.md#c5236875-seed-108938172), on a starved machine. In `paged-history`, 200 partitions rolled about every 2 s. One producer's records waited up to 9.6 s,
+while producers that had just started waited 1.5 s. Nothing was lost, doubled or reordered.
+
+## The cause
+
+Readers see when each record was stored. Set beside the acks, that shows the wait to be in the producer: for most of ten seconds it had stored batches on their way back from one to three partitions,
+and 300 to 800 records waiting. Acks took 0.1 to 0.4 s. So [its window](../one-congestion-window.md) was at its least, 2 kB. A late ack from an overloaded node cuts the window to what is in flight,
+which for a light producer is next to nothing. A new producer starts with all of it. The paused leader had no part in it that we can see. Three things then went wrong.
+
+1. **The least window held one batch.** It was meant for sixteen small ones. But batches grow with a backlog, so the pool served one partition in each round trip, and 200 took 200 round trips.
+   Now sixteen queues may have a batch in flight whatever the window, up to 32 kB in all. [The window of queues](starved-clusters-stall.md) had that floor, and lost it when it became one of bytes.
+2. **The window never grew while a node said that it was overloaded,** however quick its acks were. A node can say so for hours, because of others. Now an ack in time adds a quarter of its bytes,
+   and a late one takes away all of them, as before. So the window settles where about one byte in five is late.
+3. **A reshard cost records their place in the line.** They went to a new queue, at the back or wherever its slot had last stood. Once a lap took longer than a partition lived, a key's turn came only by luck.
+   Now such a queue goes ahead of those whose records were submitted later. That is for one batch, so a backlog still takes turns with a light producer.
+
+Only the time at which a queue sends has changed. Numbers, doubts and the holding of keys are as they were. A topic's slot writer has no such window.
+
+## The tests
+
+The longest wait, in seconds. The first four are in [`throttled.rs`](../../crates/client/tests/producer/throttled.rs), and where it nears the test's length of 20 or 30 s, it was still growing.
+
+| | before | without 1 | without 2 | without 3 | now |
+|---|---|---|---|---|---|
+| `the_least_window_serves_several_partitions_at_a_time` | 18.2 | 18.2 | 2.4 | 2.4 | 2.4 |
+| `a_window_opens_again_once_an_overloaded_node_answers_in_time` | 18.3 | 1.5 | 14.3 | 1.4 | 1.4 |
+| `a_throttled_producer_keeps_up_with_partitions_that_roll_every_two_seconds` | 29.7 | 28.3 | 3.3 | 11.9 | 3.3 |
+| `a_throttled_producer_that_hears_only_of_heirs_is_not_bounced_for_ever` | 29.7 | 29.1 | 9.7 | 29.7 | 9.7 |
+| the simulator's `a_producer_keeps_up_with_many_rolling_partitions_on_nodes_that_run_in_snatches` | 8.9 | | | | 0.8 to 1.1 |
+
+The simulator showed nothing while its nodes ran for 4 or 20 ms at a time, since several round trips then fit in one snatch. It does with 2 ms.
+`paged-history` then passed with the same seed, and a longest wait of 0.9 s. That says little: the load average was 68, and had been over 100.
+So did `delayed-syncs-busy` and `-large`, narrowly, with 4.7 and 4.9 s, and `overload-under-fire`: once each, on six cores and in memory, at a load average of 89. They had failed at 185 and over.
+
+## What it cost
+
+No format or protocol has changed. Overloaded nodes get more from each pool that they have throttled: sixteen batches or 32 kB, where it was about seven small ones or 2 kB. As before, the last batch may pass the limit.
+The scenarios in `starving.rs` pass with their limits unchanged.
+
+To see whether that brings back the collapse, `gateway-churn.toml --seed 7 --workers 18` was played once by c5236875 and once with the fix, at the same time, on three shared cores each.
+That is far too few, and both failed, with waits of over two minutes and no wrong record. Other changes lie between the two, and their cores had other neighbours, so this shows only that nothing collapsed.
+
+| | c5236875 | with the fix |
+|---|---|---|
+| saved a second, in its two phases | 23,000 and 45,800 | 30,900 and 66,600 |
+| network bytes for each saved byte | 8.2 | 6.6 |
+| the largest node, in MB | 200 | 207 |
+| records unanswered at the end | 2.2 million | 184,000 |
+
+Its cost on a quiet machine, and in `overload.toml`, was not measured.
+
+## What is left
+
+- **While every ack is late, a pool sends sixteen batches in a round trip.** With more than about 300 queues in line, of many producers or partitions, a lap takes over 5 s:
+  `known_issue_many_producers_share_a_window_that_every_ack_keeps_shut`. A stream of over 512 partitions that keep rolling halves that, since a bounce then names only heirs.
+  The pool cannot tell whether it is the cause of the lateness, and without the throttle [a starved cluster saves nothing](starved-clusters-stall.md).
+- **`cut-at-peak.toml`'s wait of 35 s** fits the second cause, for one or two of its 500 pools. Its report cannot show that, and it has not been run again.
+- **Slow syncs on an overloaded node** make every ack late too, and shut the window though the disk needs more in flight. That may be why `overload-under-fire` loses a third of its rate on a starved machine. It was not traced, and is unchanged.
+- **The backlog of `delayed-syncs-busy`** is [another matter](five-waits-that-had-no-test.md): its test still fails.
