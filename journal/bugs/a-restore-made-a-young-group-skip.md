@@ -10,6 +10,10 @@ it makes the group there, or at its own later commits. Its own hashes alone woul
 
 **Cost.** One more call when a member that starts at the end joins. Other members' hashes repeat from where they were at that moment, which is after the last catalogue. No format has changed.
 
+**A second reader** found that a group did come back, with all that it had read since, if it was deleted at any time after a restore that a paused member had outlived. That member went by the lowest commit that it knew, which was another's from before the restore.
+Now offsets must have jumped past every commit, and further than the member's fences have: `a_group_that_is_deleted_after_a_restore_begins_anew`. Commits alone were tried first, and failed for a member that had made none since.
+One that has not seen the group since the restore, or joined after it and has no later commit, still takes a deletion for a loss. It then repeats records, and skips none.
+
 ## What has no fix
 
 A member that has been started again remembers nothing. To the restored cluster it is then, byte for byte, the first member of a new group, which must begin at the end. The store is the same in both cases too.

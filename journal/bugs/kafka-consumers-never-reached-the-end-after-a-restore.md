@@ -33,3 +33,5 @@ A file of version 2 has no table of slots, so after a restore from release 0.2 e
 
 **What is left.** If a slot's last record before the jump expires before the read, or cannot be read, nothing says where it ended. To answer "out of range" then would make every consumer that had read it all
 skip to the end: `known_issue_a_consumer_is_not_told_of_old_records_that_expired_before_the_topic_was_read`. After a later loss that goes back to a file of version 2, the read waits for an operator, whom `status` tells unless the topic has only one slot.
+
+**A second reader** read this fix, reran the first reproductions, and restored the store of a real release 0.2, with topics of one slot and of 1,024. Nothing broke.

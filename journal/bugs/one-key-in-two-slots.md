@@ -183,4 +183,25 @@ Only a topic's records say whose an old key is, and to read them takes as long a
 To read first and switch afterwards changes nothing for such a write, which version 2 does not judge either. So in any design that keeps writes flowing, an old key is guarded only once the command has ended.
 
 **Also left,** and found by reading. A kind that fills a slot's list gets all that the other has not listed, and the read cannot take those back: it does not know which of them that kind has written meanwhile. It counts them as written by both.
-After a loss, a gathering that meets a list which has overflowed does the same to old native keys.
+After a loss, a gathering that meets a list which has overflowed does the same to old native keys. The next section narrows both.
+
+## A reading of the spill and of lost old claims
+
+**A second reader** ran release 0.2 itself, with librdkafka: a restore from its store, a rolling upgrade, and a restore that lost the read's claims. Then both kinds raced for 6,000 keys beside 120,000 vans, through kills, pauses, splits and merges.
+No key got a second slot, and no record was lost, doubled or reordered. But the key table was asked only in a slot that had spilled, and that made three bugs:
+
+- **300 old strays had 75,083 of 100,000 vans refused after a restore,** until the topic was read again, though the heirs had their numbers. Now none is: `an_old_van_is_not_refused_after_a_loss_for_the_sake_of_old_strays`.
+- **The read gave a van of a large fleet to Kafka's producers for good,** and said nothing, if one had ever used its key: `a_van_of_a_large_fleet_is_not_given_to_a_kafka_producer_that_once_used_its_key`.
+- **Kafka's producers could claim an old van before the read,** or get it by filling a list: `an_old_van_keeps_its_slot_if_kafkas_producers_fill_a_list_before_the_read`.
+
+A key in that table is now native in every slot, unless it is listed as Kafka's. It costs a look in the table for each key that is claimed or would be refused, and no format.
+
+**To run `upgrade --to 3` again undid the spill,** in every topic, and librdkafka was refused all new keys for good. A slot that has spilled now lets the read's keys spill too, unless it may lack old native ones, since the read names only a list's worth.
+The tests are `to_read_a_large_fleet_again_takes_no_key_from_kafkas_producers` and `an_old_key_without_a_number_keeps_its_slot_if_its_list_has_spilled_before_the_read`.
+
+**Left,** for keys that no table has: `known_issue_an_old_key_without_a_number_keeps_its_slot_if_kafkas_producers_fill_a_list_first`, `known_issue_an_old_stray_keeps_its_slot_if_native_producers_fill_a_list_before_the_read`,
+and one that is newly found, `known_issue_old_strays_keep_their_slots_if_both_kinds_had_too_many_keys_to_list`. The second has a fix that nobody has tried: the read could take strays back from the rest, after a second pass to leave out those that both have written.
+The first needs a way to revoke the claims that gateways remember, and the third lists without a bound.
+
+**The changed tests** are as strict as before, or more. The two with librdkafka were also run with their first partition moved on purpose, so that they began again. They now wait for a lineage that shows the seal, since a node without a metadata leader answers from an older map.
+`test_librdkafka_places_new_keys_beside_a_fleet_that_is_too_large_to_list` fails if lists do not spill.

@@ -129,6 +129,20 @@ def force_seal(nodes, topic, partition, just_before=lambda: None):
     wait_for(force, lambda: "it is not sealed")
 
 
+def child_of(nodes, topic, partition):
+    """While the metadata group has no leader, a node answers from its own map, which may be older."""
+    children = []
+
+    def look():
+        lineage = nodes.json("stream", "describe", topic, "--lineage")[0]["partitions"]
+        children.extend(it for it in lineage if partition["id"] in it["parents"])
+        return children
+
+    wait_for(look, lambda: "it has no child")
+    [child] = children
+    return child
+
+
 def lose_the_claims(site, prepare=lambda topic, partition: lambda: None):
     """Returns a topic whose claims a forced seal has lost. What `prepare` returns is called before that.
 
@@ -139,10 +153,8 @@ def lose_the_claims(site, prepare=lambda topic, partition: lambda: None):
     for topic in [f"forced-{n}" for n in range(10)]:
         partition = kill_the_home_of_claims(site, topic)
         force_seal(nodes, topic, partition, prepare(topic, partition))
-        lineage = nodes.json("stream", "describe", topic, "--lineage")[0]["partitions"]
-        [child] = [it for it in lineage if partition["id"] in it["parents"]]
         # Only a forced seal makes offsets jump.
-        if child["start_offset"] >= 2**31:
+        if child_of(nodes, topic, partition)["start_offset"] >= 2**31:
             return topic
         nodes.up()
     pytest.fail("each partition was moved before its node was killed")

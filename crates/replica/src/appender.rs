@@ -67,6 +67,7 @@ pub(crate) struct Draft {
     may_forget_keys: bool,
     lossy_hashes: Option<RangeMap<bool>>,
     forgotten_writers: Writers,
+    is_unread: bool,
     /// Written rows.
     receipts: Vec<u8>,
     acks: Vec<(Caller, WriteAcks)>,
@@ -86,6 +87,7 @@ impl Draft {
             refuses_new_rows: self.refuses_new_keys,
             has_safeguards: around.store.version() >= Version::SAFEGUARDS,
             forgotten_writers: self.forgotten_writers,
+            is_unread: self.is_unread,
             second: (around.now.instant - Instant(0)).as_secs() as u32,
             wall: around.now.wall,
         }
@@ -115,6 +117,7 @@ impl Appender {
                 || state.keys.has_been_swept(),
             lossy_hashes: outlook.lossy_hashes.cloned(),
             forgotten_writers: outlook.forgotten_writers,
+            is_unread: outlook.is_unread,
             receipts: Vec::new(),
             acks: Vec::new(),
         }

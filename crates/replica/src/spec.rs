@@ -97,6 +97,8 @@ pub struct Outlook<'a> {
     pub gaps: Option<&'a RangeMap<u64>>,
     /// In a topic, the kinds of producer whose claims from the upgrade's read may have been lost here.
     pub forgotten_writers: Writers,
+    /// It is of a topic that may be from before there were claims, and has never been read.
+    pub is_unread: bool,
     /// The cluster's time, if this node has heard it.
     pub time: Option<TimeOfDay>,
     /// One of its replicas has no memory for more keys, or its key table is full.

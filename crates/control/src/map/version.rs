@@ -66,6 +66,12 @@ impl Map {
         unread.filter_map(|(id, _)| self.stream(*id))
     }
 
+    /// Whether a topic is one of those, or this map is too old to say.
+    pub fn may_be_unread(&self, topic: StreamId) -> bool {
+        !self.has_safeguards()
+            || self.safeguards.old_topics.get(&topic).is_some_and(|keys| keys.read.is_none())
+    }
+
     /// Those that have been told, and may have forgotten.
     pub(crate) fn topics_to_read_again(&self) -> impl Iterator<Item = &Stream> {
         let in_doubt = self.safeguards.old_topics.iter().filter(|(_, keys)| keys.in_doubt().is_some());

@@ -58,16 +58,21 @@ impl Claims {
             return Ok(Some(ClaimStep::TAKEN));
         }
         if step == ClaimStep::Leave {
-            return self
-                .take_native(keys.map(|(_, key)| (key, false)), slots, drafting)
-                .map(|()| Some(ClaimStep::TAKEN));
+            // A read names only a list's worth. So it may spill only if the slot knows all the others anyway.
+            let knows_all = !drafting.is_unread && !drafting.forgotten_writers.has_native;
+            let may_spill = knows_all && self.placer(slot).has_spilled && !drafting.may_forget_keys;
+            let keys = Records(batch.records)
+                .flatten()
+                .map(|(it, _)| (it.hash, may_spill && (drafting.has_key)(it.key)));
+            return self.take_native(keys, slots, drafting).map(|()| Some(ClaimStep::TAKEN));
         }
         if !batch.is_probe() {
             let placer = self.placer(slot);
             // A claim that gives only a hash cannot be looked up.
-            let has_spilled = |(Record { hash, key, .. }, _): (Record<'_>, _)| {
-                placer.may_have_spilled(hash)
-                    && (drafting.may_forget_keys || slots.place(slot, key) != hash || (drafting.has_key)(key))
+            let may_be_numbered = |(Record { hash, key, .. }, _): (Record<'_>, _)| {
+                let is_named = slots.place(slot, key) == hash;
+                let cannot_tell = placer.has_spilled && (drafting.may_forget_keys || !is_named);
+                placer.goes_by_key_table(hash) && (cannot_tell || is_named && (drafting.has_key)(key))
             };
             // Kafka's producers must not shut out the new keys of so large a fleet.
             let hashes = keys.clone().map(|(_, key)| key);
@@ -75,7 +80,7 @@ impl Claims {
                 placer.has_spilled && !placer.has_room_for(hashes, slots, drafting.refuses_new_rows);
             if keys.clone().any(|(_, key)| placer.refuses(Side::Kafka, key))
                 || is_full
-                || Records(batch.records).flatten().any(has_spilled)
+                || Records(batch.records).flatten().any(may_be_numbered)
             {
                 marks::reached("a native producer's key was kept out of a second slot");
                 return Err(AckStatus::Behind);
@@ -148,20 +153,18 @@ impl Claims {
         if batch.is_probe() || !self.begin(table, drafting.has_safeguards) || slots.count() == 1 {
             return Ok(());
         }
-        let has_spilled = |record: &Record<'_>| {
-            self.placer(slots.of_hash(record.hash)).may_have_spilled(record.hash)
-                && (drafting.has_key)(record.key)
-        };
+        let placer_of = |it: &Record<'_>| self.placer(slots.of_hash(it.hash));
+        let is_numbered =
+            |it: &Record<'_>| placer_of(it).goes_by_key_table(it.hash) && (drafting.has_key)(it.key);
         let is_known = |it: &Record<'_>| {
-            self.placer(slots.of_hash(it.hash)).has(Side::Native, it.hash) || has_spilled(it)
+            placer_of(it).has(Side::Native, it.hash) || placer_of(it).has_spilled && is_numbered(it)
         };
         let records = Records(batch.records).flatten().map(|(record, _)| record);
         let records = records.filter(|record| !record.filler && !record.explicit_hash);
         let new = Vec::from_iter(records.clone().filter(|it| !is_known(it)));
         let refuse = |is_refused: &dyn Fn(&Placer, KeyHash) -> bool, why: &str| {
-            let refused =
-                new.iter().map(|it| it.hash).filter(|key| is_refused(self.placer(slots.of_hash(*key)), *key));
-            match Vec::from_iter(refused.take(MAX_REFUSED_KEYS)) {
+            let refused = new.iter().filter(|it| is_refused(placer_of(it), it.hash) && !is_numbered(it));
+            match Vec::from_iter(refused.map(|it| it.hash).take(MAX_REFUSED_KEYS)) {
                 keys if keys.is_empty() => Ok(()),
                 keys if batch.wants_refused_keys => Err(AckStatus::KeysRefused(keys, why.into())),
                 _ => Err(AckStatus::Invalid(why.into())),

@@ -40,6 +40,8 @@ pub(crate) struct Drafting<'a> {
     pub has_safeguards: bool,
     /// Any key that a slot does not know of may be theirs, until the topic has been read again.
     pub forgotten_writers: Writers,
+    /// The topic may have keys from before there were claims, and has never been read.
+    pub is_unread: bool,
     /// Whether the key table has a key, or will once the entries in flight are applied.
     pub has_key: &'a dyn Fn(&[u8]) -> bool,
     /// That table has lost keys, or may yet.

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use serde_json::{Value, json};
 use tidelog_local::Signal;
 
-use crate::support::{Load, Run, TestCluster, eventually, tidelog};
+use crate::support::{Load, Run, Running, TestCluster, eventually, tidelog};
 
 /// A cluster with the stream `s`, and the folder that is its store.
 fn archiving(nodes: usize, flags: &str) -> (TestCluster, PathBuf) {
@@ -153,6 +153,55 @@ fn a_member_that_outlives_its_cluster_skips_nothing_though_no_catalogue_has_its_
     }
     assert!(numbers.first() >= Some(&100), "it has records from before its group");
     assert_eq!(numbers.range(100_000..).count(), 200, "the group has skipped records");
+}
+
+/// The member is paused until it has been taken for dead, since only a group without members can be deleted.
+#[test]
+fn a_group_that_is_deleted_after_a_restore_begins_anew() {
+    let (mut cluster, store) = archiving(1, "--replicas 1");
+    let describe = |cluster: &TestCluster| {
+        let group = cluster.tidelog("group describe s g --json").run();
+        (group.code == Some(0)).then(|| group.json()[0].clone())
+    };
+    // The first has only half of the hashes after the restore, and so knows nothing later of the others.
+    let members = [(); 2].map(|()| cluster.tidelog("consume s --json --group g --from latest").spawn());
+    let has_read = |member: &Running, numbers: std::ops::Range<u32>| {
+        let number = |line: &Value| line["value"].as_str()?.parse().ok();
+        member.printed().filter_map(|(_, line)| number(&line)).any(|it| numbers.contains(&it))
+    };
+    let write_until_both_read = |cluster: &TestCluster, first: u32| {
+        eventually("both have joined", || {
+            (describe(cluster)?["members"].as_array()?.len() == 2).then_some(())
+        });
+        for member in &members {
+            eventually("it reads", || {
+                cluster.save_numbers(first..first + 100);
+                has_read(member, first..first + 100).then_some(())
+            });
+        }
+    };
+    write_until_both_read(&cluster, 0);
+    cluster.roll_all();
+    cluster.until_archived();
+    members[0].signal(Signal::STOP);
+    cluster.kill_all().unwrap();
+    fs::remove_dir_all(&cluster.nodes()[0].dir).unwrap();
+    cluster.up_with(&["--restore".into(), format!("file://{}", store.display())]).unwrap();
+    eventually("the other is back", || (describe(&cluster)?["members"].as_array()?.len() == 1).then_some(()));
+    members[0].signal(Signal::CONT);
+    write_until_both_read(&cluster, 100);
+
+    let [member, other] = members;
+    member.signal(Signal::STOP);
+    drop(other);
+    eventually("it is deleted", || (cluster.tidelog("group delete s g").run().code == Some(0)).then_some(()));
+    cluster.save_numbers(200..300);
+    member.signal(Signal::CONT);
+    eventually("it is made anew", || describe(&cluster));
+    cluster.save_numbers(300..400);
+    let numbers = std::iter::repeat_with(|| member.next_json());
+    let numbers = numbers.filter_map(|it| it["value"].as_str()?.parse::<u32>().ok()).filter(|it| *it >= 200);
+    assert!(numbers.take(100).all(|it| it >= 300), "the group that was deleted has come back");
 }
 
 #[test]

@@ -78,6 +78,15 @@ impl Topic {
         self.client.producer("s").await.unwrap().send(write).await.await.is_saved()
     }
 
+    /// As a command does that is interrupted before its read. It returns once slot 0 keeps claims.
+    async fn switch_version_on(&self) {
+        self.client.admin().upgrade(Version::SAFEGUARDS).await.unwrap();
+        let deadline = tokio::time::Instant::now() + PATIENCE;
+        while self.claim(0, None, ClaimStep::Ask).await == SlotClaim::NotKept {
+            assert!(tokio::time::Instant::now() < deadline, "it keeps no claims");
+        }
+    }
+
     async fn merge(&self) {
         let open = self.client.admin().describe("s", false).await.unwrap().partitions;
         self.client
@@ -199,6 +208,130 @@ async fn kafkas_producers_cannot_shut_out_the_new_vans_of_a_large_fleet() {
         assert_eq!(is_granted, number < 8);
     }
     assert!(topic.takes_reading(&others[11], 1).await && !topic.takes_reading(&others[0], 1).await);
+}
+
+/// The command reads every topic, and `status` asks for it after a loss in any old one.
+#[tokio::test]
+async fn to_read_a_large_fleet_again_takes_no_key_from_kafkas_producers() {
+    let cluster = TestCluster::running(1);
+    let (topic, fleet, others) = with_a_large_fleet(&cluster).await;
+    cluster.tidelog("upgrade --to 3").succeeds();
+    assert_eq!(topic.claim(0, Some(&others[0]), ClaimStep::Take).await, SlotClaim::Granted, "nobody has it");
+    assert_eq!(topic.claim(0, Some(&fleet[39]), ClaimStep::Take).await, SlotClaim::Refused);
+}
+
+/// At version 2. A slot of this topic lists eight keys of each kind too.
+async fn old_topic_with_short_lists() -> (TestCluster, Topic, [String; 24]) {
+    let cluster = at_version_2().await;
+    cluster.tidelog("stream create s --slots 8192 --partitions 1 --replicas 1").succeeds();
+    let topic = Topic::of(&cluster).await;
+    let keys = topic.vans();
+    (cluster, topic, keys)
+}
+
+/// The read stops at nine vans, which have all come with a number.
+#[tokio::test]
+async fn an_old_key_without_a_number_keeps_its_slot_if_its_list_has_spilled_before_the_read() {
+    let (cluster, topic, [fleet @ .., plain]) = old_topic_with_short_lists().await;
+    for key_seq in [1, 2] {
+        for van in &fleet {
+            assert!(topic.takes_reading(van, key_seq).await);
+        }
+        if key_seq == 1 {
+            assert!(topic.takes_native(&plain).await);
+            topic.switch_version_on().await;
+        }
+    }
+    cluster.tidelog("upgrade --to 3").succeeds();
+    assert_eq!(topic.claim(0, Some(&plain), ClaimStep::Take).await, SlotClaim::Refused);
+}
+
+#[tokio::test]
+async fn a_van_of_a_large_fleet_is_not_given_to_a_kafka_producer_that_once_used_its_key() {
+    let (cluster, topic, fleet) = old_topic_with_short_lists().await;
+    for van in &fleet {
+        assert!(topic.takes_reading(van, 1).await);
+    }
+    topic.put_in_slot_1(&fleet[23], false).await.unwrap();
+    cluster.tidelog("upgrade --to 3").succeeds();
+    assert!(topic.takes_reading(&fleet[23], 2).await, "a van is refused for good");
+    assert_eq!(topic.claim(0, Some(&fleet[23]), ClaimStep::Take).await, SlotClaim::Refused);
+}
+
+#[tokio::test]
+async fn an_old_van_keeps_its_slot_if_kafkas_producers_fill_a_list_before_the_read() {
+    let (cluster, topic, [van, theirs @ ..]) = old_topic_with_short_lists().await;
+    assert!(topic.takes_reading(&van, 1).await);
+    topic.switch_version_on().await;
+    for key in &theirs {
+        assert_eq!(topic.claim(0, Some(key), ClaimStep::Take).await, SlotClaim::Granted);
+    }
+    for key_seq in [2, 3] {
+        let claim = topic.claim(0, Some(&van), ClaimStep::Take).await;
+        assert_eq!(claim, SlotClaim::Refused, "a key is in two slots");
+        assert!(topic.takes_reading(&van, key_seq).await && !topic.takes_reading(&theirs[0], 1).await);
+        cluster.tidelog("upgrade --to 3").succeeds();
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a key is in two slots")]
+async fn known_issue_an_old_key_without_a_number_keeps_its_slot_if_kafkas_producers_fill_a_list_first() {
+    let (cluster, topic, [ours, theirs @ ..]) = old_topic_with_short_lists().await;
+    assert!(topic.takes_native(&ours).await);
+    topic.switch_version_on().await;
+    for key in &theirs {
+        assert_eq!(topic.claim(0, Some(key), ClaimStep::Take).await, SlotClaim::Granted);
+    }
+    cluster.tidelog("upgrade --to 3").succeeds();
+    let claim = topic.claim(0, Some(&ours), ClaimStep::Take).await;
+    assert_eq!(claim, SlotClaim::Refused, "a key is in two slots");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a key is in two slots")]
+async fn known_issue_an_old_stray_keeps_its_slot_if_native_producers_fill_a_list_before_the_read() {
+    let (cluster, topic, [theirs, ours @ ..]) = old_topic_with_short_lists().await;
+    topic.put_in_slot_1(&theirs, false).await.unwrap();
+    topic.switch_version_on().await;
+    for key in &ours {
+        assert!(topic.takes_native(key).await);
+    }
+    cluster.tidelog("upgrade --to 3").succeeds();
+    assert!(!topic.takes_native(&theirs).await, "a key is in two slots");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a key is in two slots")]
+async fn known_issue_old_strays_keep_their_slots_if_both_kinds_had_too_many_keys_to_list() {
+    let (cluster, topic, keys) = old_topic_with_short_lists().await;
+    let (ours, theirs) = keys.split_at(12);
+    for (ours, theirs) in ours.iter().zip(theirs) {
+        assert!(topic.takes_native(ours).await && topic.put_in_slot_1(theirs, false).await.is_ok());
+    }
+    cluster.tidelog("upgrade --to 3").succeeds();
+    assert!(!topic.takes_native(&theirs[11]).await, "a key is in two slots");
+}
+
+/// The store has only files of version 2, so the restore loses all that the read had claimed.
+#[tokio::test]
+async fn an_old_van_is_not_refused_after_a_loss_for_the_sake_of_old_strays() {
+    let (mut old, mut new) = (at_version_2().await, TestCluster::planned(1));
+    let url = format!("file://{}", old.folder().join("store").display());
+    old.tidelog(&format!("init --object-store {url}")).succeeds();
+    let topic = Topic::on(&old).await;
+    let [van, theirs] = topic.vans();
+    assert!(topic.takes_reading(&van, 1).await && topic.put_in_slot_1(&theirs, false).await.is_ok());
+    old.reshard(&format!("roll s {}", old.open()[0]["id"]));
+    old.tidelog("upgrade --to 3").succeeds();
+    old.reshard(&format!("roll s {}", old.open()[1]["id"]));
+    old.until_archived();
+    old.kill_all().unwrap();
+
+    new.up_with(&["--restore".into(), url]).unwrap();
+    let topic = Topic::of(&new).await;
+    assert!(!topic.takes_reading(&theirs, 1).await, "a key is in two slots");
+    assert!(topic.takes_reading(&van, 2).await, "a van is refused");
 }
 
 #[tokio::test]

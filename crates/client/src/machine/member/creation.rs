@@ -1,9 +1,9 @@
 //! Making the group, when a member finds that there is none.
 
 use tidelog_protocol::wire::{CallId, GroupChange, GroupKey, GroupRequest, Refusal, Request};
-use tidelog_protocol::{HashRange, Instant, Offset, RangeMap};
+use tidelog_protocol::{HashRange, Instant};
 
-use super::landmark::is_restored_since;
+use super::landmark::Former;
 use crate::Error;
 use crate::machine::read::Opening;
 use crate::machine::{Endpoints, Start};
@@ -14,12 +14,12 @@ pub(super) struct Creation {
     stream: String,
     opening: Opening,
     /// Where the group was, if this member has seen it.
-    former: Option<RangeMap<Offset>>,
+    former: Option<Former>,
     call: Option<CallId>,
 }
 
 impl Creation {
-    pub fn new(stream: &str, start: Start, former: Option<RangeMap<Offset>>) -> Self {
+    pub fn new(stream: &str, start: Start, former: Option<Former>) -> Self {
         Self {
             stream: stream.into(),
             opening: Opening::new(stream, HashRange::ALL, Some(start), false),
@@ -48,9 +48,11 @@ impl Creation {
             if bounds.stream.id != key.stream {
                 return Err(Error::StreamDeleted(self.stream.clone()));
             }
-            let former = self.former.take().filter(|former| is_restored_since(former, &bounds.start));
-            let create =
-                GroupRequest::Change(key.clone(), GroupChange::Create(former.unwrap_or(bounds.start)));
+            let former = self.former.take().filter(|former| former.is_lost(&bounds.start));
+            let create = GroupRequest::Change(
+                key.clone(),
+                GroupChange::Create(former.map_or(bounds.start, |it| it.committed)),
+            );
             self.call = Some(endpoints.call(Request::Group(create)));
         }
         Ok(Some(self.opening.due()))

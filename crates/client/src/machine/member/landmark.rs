@@ -15,12 +15,16 @@ const RESTORE_JUMP: u64 = 1 << 39;
 pub(super) struct Landmark {
     committed: Option<RangeMap<Offset>>,
     call: Option<CallId>,
+    /// The member's when it looked, and its latest.
+    fences: (u64, u64),
 }
 
 impl Landmark {
     /// Call this whenever the group has answered a heartbeat.
-    pub fn look(&mut self, key: &GroupKey, endpoints: &mut Endpoints) {
+    pub fn look(&mut self, key: &GroupKey, fence: u64, endpoints: &mut Endpoints) {
+        self.fences.1 = fence;
         if self.committed.is_none() && self.call.is_none() {
+            self.fences.0 = fence;
             self.call = Some(endpoints.call(Request::Group(GroupRequest::Describe(key.clone()))));
         }
     }
@@ -36,15 +40,28 @@ impl Landmark {
     }
 
     /// Forgets what it has seen of a group that is missing, and gives that, with what the member has had `confirmed`.
-    pub fn take(&mut self, confirmed: &RangeMap<Offset>) -> Option<RangeMap<Offset>> {
+    pub fn take(&mut self, confirmed: &RangeMap<Offset>) -> Option<Former> {
         let mut committed = self.committed.take()?;
+        // Fences jump as offsets do, so they tell of each restore after which the group has been seen.
+        let (first, last) = self.fences;
+        let least_end = committed.lowest(HashRange::ALL).saturating_add(last.saturating_sub(first));
         confirmed.iter().for_each(|(range, next)| committed.raise(range, *next));
-        Some(committed)
+        let reached = committed.iter().map(|(_, next)| *next).fold(least_end, Offset::max);
+        Some(Former { committed, reached })
     }
 }
 
-/// Whether a stream that now ends at `end` has been restored since a group was at `committed`. Otherwise somebody has
-/// deleted that group.
-pub(super) fn is_restored_since(committed: &RangeMap<Offset>, end: &RangeMap<Offset>) -> bool {
-    end.lowest(HashRange::ALL).saturating_sub(committed.lowest(HashRange::ALL)) >= RESTORE_JUMP
+/// A group that is missing.
+#[derive(Debug)]
+pub(super) struct Former {
+    pub committed: RangeMap<Offset>,
+    /// About how far offsets had got when it was last seen.
+    reached: Offset,
+}
+
+impl Former {
+    /// Whether a stream that now ends at `end` has been restored since then. Otherwise somebody has deleted the group.
+    pub fn is_lost(&self, end: &RangeMap<Offset>) -> bool {
+        end.lowest(HashRange::ALL).saturating_sub(self.reached) >= RESTORE_JUMP
+    }
 }

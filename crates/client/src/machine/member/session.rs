@@ -192,8 +192,10 @@ impl Session {
         match self.membership.listen(endpoints)? {
             Some(News::Accepted(progress)) => {
                 progress.into_iter().for_each(|(range, next)| self.confirmed.raise(range, next));
-                if self.options.start == Start::Latest {
-                    self.landmark.look(&self.key, endpoints);
+                if self.options.start == Start::Latest
+                    && let Some(assignment) = self.membership.assignment()
+                {
+                    self.landmark.look(&self.key, assignment.fence, endpoints);
                 }
             }
             Some(News::NoSuchGroup) => {

@@ -17,7 +17,8 @@
 //! gets no new key there if the other had any that old, until the topic has been read again.
 //!
 //! Lists are bounded. The side that fills one gets all the slot's keys that the other has not listed. But the
-//! key table has each native key that came with a `key_seq`, so a slot lets its list *spill* over into that.
+//! key table has each native key that came with a `key_seq`, even from before there were claims. Those stay native
+//! unless they are listed as Kafka's, so a slot lets its list *spill* over into that table.
 
 use std::collections::BTreeSet;
 
@@ -82,7 +83,7 @@ pub(crate) struct Placer {
     rest: Option<Side>,
     /// For each side, its keys whose home this is.
     lists: Option<Box<[BTreeSet<KeyHash>; 2]>>,
-    /// Any key in the key table that is not listed as Kafka's is a native one too.
+    /// Some of its native keys are only in the key table.
     pub(super) has_spilled: bool,
     /// The strays that have been stored here, until there are too many.
     landed: BTreeSet<KeyHash>,
@@ -159,8 +160,8 @@ impl Placer {
     }
 
     /// Whether a key is a native one if the key table has it, whoever has the rest.
-    pub(super) fn may_have_spilled(&self, key: KeyHash) -> bool {
-        self.has_spilled && !self.list(Side::Kafka).contains(&key)
+    pub(super) fn goes_by_key_table(&self, key: KeyHash) -> bool {
+        !self.list(Side::Kafka).contains(&key)
     }
 
     /// Whether Kafka's producers can have these keys without being given the rest.

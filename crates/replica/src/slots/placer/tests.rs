@@ -73,6 +73,7 @@ impl Partition {
             has_key: &|_| false,
             may_forget_keys: false,
             forgotten_writers: Default::default(),
+            is_unread: false,
             second: 0,
             wall: Default::default(),
         };
