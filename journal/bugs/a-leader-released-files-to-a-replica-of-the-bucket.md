@@ -42,3 +42,6 @@ is the one that is connected, so a node that has been rolled back does not get i
 **Cost.** A leader that is the only voter with this build archives and releases nothing, until a second has it. `status` then warns that partitions are late. And one message of version 3 is now sent below it.
 
 **Rejected.** Releasing nothing below version 3: a cluster may stay there for as long as it likes, and its disks would fill. Releasing only what another node uploaded: the map does not say who did, so a new leader could not tell.
+
+**A second reader** found no way for the question to reach release 0.2: nobody relays it, and what waits for a node is dropped when another run of it connects. The audit's `rolling-upgrade`, `upgrade-with-a-store`
+and `restore-of-an-older-cluster` pass with that release's own program.

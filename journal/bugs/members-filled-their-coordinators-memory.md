@@ -38,3 +38,5 @@ The coordinator decides both before it proposes, so no format changes.
 
 **Cost.** By default a shard has room for about 2,000 groups of 256 partitions, or 80 of 4,096. Someone who keeps 32,000 members alive in a hundred streams holds other streams to 30 in that shard, where they had 5,000.
 A stream that splits beneath hundreds of groups is granted runs that were never reserved, up to its old limit of 16 MB in each shard. That is chosen: the other way stops honest jobs.
+
+**A second reader** found no honest group that is refused beyond those costs. Both rules also hold below version 3. Neither touches a group that exists or a member that has joined, but a member that restarts joins anew.

@@ -38,3 +38,19 @@ and a metadata leader that sees an old copy writes just such a catalogue there. 
 **Cost.** Two new messages. Each other voter reads a few bytes for each catalogue. After a leader has been outvoted, disks fill until the endpoints are mended, as they did before. After any election, releases wait for the voters' first reports.
 
 **What is left.** The outvoted voter remembers that only while it runs. If it was right, and then stops, files are released to the others' replica, as they would have been before. With one of three voters down, a disagreement has no majority, and archiving waits.
+
+## The handover, read again
+
+A second reader found no new way to release a file to a store that lacks it, and three faults. Each test fails without its fix.
+
+- **What the successors archived in their replica stayed there,** if the outvoted leader had been right. Once the endpoints were mended `status` was healthy, and the real store's catalogue named objects that it lacked,
+  until their files were due for release, by default four hours later. Each leader now lists the objects of all that nodes hold once every other voter finds its catalogues, and again after any has disagreed. What is missing is uploaded again.
+  It waits for all of them, since a stray leader would forget objects that the real store has. That costs a listing for each thousand such objects at each election.
+  Below version 3 the map cannot forget an object, so `status` names it, and its files stay until it is copied or the version is switched on.
+  Test: `what_was_archived_in_a_replica_of_the_bucket_is_uploaded_again_once_the_voters_agree`.
+- **The lead went round for ever** among five voters that saw three stores, as when each zone has its own. A voter forgot that it had been outvoted on finding its neighbour's catalogue.
+  An outvoted leader now stays unless the voters that are left could be a majority. Test: `the_lead_is_not_handed_round_while_no_store_has_most_voters`.
+- **`status` blamed the one node that was right,** if the leader was the stray and the third voter was down. Whoever gave that node the leader's endpoint would have had files released to the replica.
+  Without a fresh majority it now says that either may be the stray. Test: `status_does_not_blame_the_one_voter_that_is_up_for_its_leaders_replica_of_the_bucket`.
+
+An outvoted voter that is paused or cut off protects no files meanwhile, any more than one that is stopped. That is the [known issue](a-leader-released-files-to-a-replica-of-the-bucket.md) of two voters on one replica.

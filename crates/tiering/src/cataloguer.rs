@@ -59,6 +59,11 @@ pub(crate) struct Cataloguer {
     pub strays: Strays,
     /// A round has found its catalogue to be the newest, so others should find it too.
     has_catalogue_to_show: bool,
+    /// The voters may have seen different stores, under this leader or an earlier one. So what is called archived may be in
+    /// a replica of the bucket, and is to be looked for again.
+    doubts_the_archived: bool,
+    /// They all see this one now.
+    is_agreed: bool,
     /// For the metadata group.
     pub proposals: Vec<Change>,
     round_error: Option<Error>,
@@ -80,6 +85,7 @@ pub(crate) enum Outcome {
     Round(Result<Round, Error>),
     UploadsChecked(Result<Vec<Ended>, Error>),
     Checked(Arc<Written>, Result<Presence, Error>),
+    CheckedAgain(Arc<Written>, Result<Presence, Error>),
     Reread(Arc<Written>, Vec<Stored>, Result<Presence, Error>),
     Swept(Result<String, Error>),
     PageWritten(Attempt, Result<(), Error>),
@@ -120,6 +126,8 @@ impl Cataloguer {
             questions: Vec::new(),
             strays: Strays::default(),
             has_catalogue_to_show: false,
+            doubts_the_archived: true,
+            is_agreed: false,
             proposals: Vec::new(),
             round_error: None,
             sweep_error: None,
@@ -165,7 +173,9 @@ impl Cataloguer {
         if std::mem::take(&mut self.has_catalogue_to_show)
             && let Some(written) = self.written.as_ref().filter(|_| map.speaks_safeguards(me))
         {
-            let nodes = self.strays.whom_to_ask(map, written.number, second_look::lookers(map, me));
+            let lookers = second_look::lookers(map, me);
+            self.is_agreed = self.strays.all_agree(&lookers);
+            let nodes = self.strays.whom_to_ask(map, written.number, lookers);
             let question = |node| (node, Look::ForCatalogue(written.number, written.heading.clone()));
             looks.extend(nodes.into_iter().filter(|node| *node != me).map(question));
         }
@@ -180,6 +190,9 @@ impl Cataloguer {
         number: u64,
         has: Option<bool>,
     ) -> bool {
+        if has == Some(false) && map.voters().contains(&from) {
+            (self.doubts_the_archived, self.is_agreed) = (true, false);
+        }
         let is_kept = |it: &Arc<Written>| (number..number + sweep::KEPT_CATALOGUES).contains(&it.number);
         self.written.as_ref().is_some_and(is_kept).then(|| self.strays.on_answer(map, from, has)).is_some()
     }
@@ -345,6 +358,10 @@ impl Cataloguer {
                 }
                 return missing;
             }
+            Outcome::CheckedAgain(written, presence) => {
+                self.doubts_the_archived |= !presence.as_ref().is_ok_and(|it| it.missing.is_empty());
+                return self.on_checked(&written.map, presence).missing;
+            }
             Outcome::Reread(written, batch, presence) => {
                 self.questions.push(self.releases.finish(&batch, presence.as_ref().ok(), now + self.period));
                 return self.on_checked(&written.map, presence).missing;
@@ -415,6 +432,16 @@ impl Cataloguer {
             jobs.spawn_blocking(async move |bucket| {
                 let presence = presence::check(&*bucket, (&written.map, written.number), &ids).await;
                 Outcome::Checked(written, presence)
+            });
+        }
+        if self.is_agreed
+            && std::mem::take(&mut self.doubts_the_archived)
+            && written.map.all_held().next().is_some()
+        {
+            let written = written.clone();
+            jobs.spawn_blocking(async move |bucket| {
+                let presence = presence::check_the_held(&*bucket, (&written.map, written.number)).await;
+                Outcome::CheckedAgain(written, presence)
             });
         }
         (self.written, self.has_catalogue_to_show) = (Some(written), true);

@@ -80,7 +80,16 @@ pub(crate) async fn check(
     catalogue::confirm(bucket, number).await.map(|()| presence)
 }
 
-/// The same, but it reads every byte.
+/// The same for all archived partitions that nodes hold, but only to find what is missing. That takes a listing.
+pub(crate) async fn check_the_held(
+    bucket: &dyn Bucket,
+    (map, number): (&Map, u64),
+) -> Result<Presence, Error> {
+    let ids = Vec::from_iter(unlisted(bucket, map, map.all_held()).await?.into_iter().map(|(id, _)| id));
+    if ids.is_empty() { Ok(Presence::default()) } else { check(bucket, (map, number), &ids).await }
+}
+
+/// As [`check`], but it reads every byte.
 pub(crate) async fn reread(
     bucket: &dyn Bucket,
     (map, number): (&Map, u64),

@@ -11,15 +11,23 @@ use tidelog_protocol::{NodeId, PartitionId};
 
 use crate::{Bucket, Error, Name, catalogue, record};
 
+const IS_A_STRAY: &str = "it does not find the same catalogues there as the others, so it may see a replica of the bucket. \
+    Give every node the same endpoint";
+const IS_AT_ODDS: &str = "it does not find the same catalogues there as the metadata leader, and too few voters have said \
+    which they find, so either may see a replica of the bucket. Give every node the endpoint of the real one";
+
 #[derive(Default)]
 pub(crate) struct Strays {
     /// Whether each node last found the leader's catalogue. One that cannot use a store at all says so itself.
     answers: BTreeMap<NodeId, bool>,
+    /// Those that have found it since another last began not to. Until then the leader may have seen another store.
+    backers: BTreeSet<NodeId>,
     /// The partitions whose objects have been missed since the last questions.
     pub missed: BTreeSet<PartitionId>,
     /// The catalogue that those were about.
     asked_about: u64,
     is_outvoted: bool,
+    is_backed: bool,
 }
 
 impl Strays {
@@ -39,7 +47,12 @@ impl Strays {
     }
 
     pub fn on_answer(&mut self, map: &Map, node: NodeId, has_found: Option<bool>) {
-        self.answers.remove(&node);
+        if self.answers.remove(&node) != Some(false) && has_found == Some(false) {
+            self.backers.clear();
+        }
+        self.backers.extend(has_found.filter(|it| *it).map(|_| node));
+        let backers = map.voters().iter().filter(|id| self.backers.contains(id));
+        self.is_backed = 2 * (1 + backers.count()) > map.voters().len();
         self.answers.extend(has_found.map(|it| (node, it)));
         let against = map.voters().iter().filter(|id| self.answers.get(id) == Some(&false));
         self.is_outvoted = 2 * against.count() > map.voters().len();
@@ -50,9 +63,16 @@ impl Strays {
         self.is_outvoted
     }
 
-    /// Whether some other node does.
-    pub fn has(&self, node: NodeId) -> bool {
-        self.answers.get(&node) == Some(&self.is_outvoted)
+    /// What to say of another node, if it does, or may.
+    pub fn error_of(&self, node: NodeId) -> Option<&'static str> {
+        let has_majority = self.is_outvoted || self.is_backed;
+        let error = if has_majority { IS_A_STRAY } else { IS_AT_ODDS };
+        (self.answers.get(&node) == Some(&self.is_outvoted)).then_some(error)
+    }
+
+    /// Whether there are some `lookers`, and all of them find the leader's catalogues.
+    pub fn all_agree(&self, lookers: &[NodeId]) -> bool {
+        !lookers.is_empty() && lookers.iter().all(|node| self.answers.get(node) == Some(&true))
     }
 }
 

@@ -23,9 +23,6 @@ use crate::{Ask, Bucket, Error, Keys, Lookup, Name, Pinned, Stored, claim, stray
 const MAY_BE_A_BACKUP: &str = "its folder is a copy or is new, so the cluster may be a backup, and leaves the store alone. \
     If it is the real one, run `tidelog init --take-over-store`";
 
-const IS_A_STRAY: &str = "it does not find the same catalogues there as the others, so it may see a replica of the bucket. \
-    Give every node the same endpoint";
-
 /// Sizes. The simulator shrinks them.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -421,7 +418,7 @@ impl Tiering {
 
     /// Why another node cannot, though it does not know. Only the metadata leader can tell.
     pub fn error_of(&self, node: NodeId) -> Option<&'static str> {
-        self.cataloguer.as_ref().is_some_and(|it| it.strays.has(node)).then_some(IS_A_STRAY)
+        self.cataloguer.as_ref()?.strays.error_of(node)
     }
 
     /// Some objects that it has found missing, damaged or unreadable.

@@ -46,7 +46,16 @@ pub(super) fn successor(survey: &Survey, failing_since: &mut Option<Instant>) ->
     let patience = survey.policy.catalogue_every * HAND_OVER_AFTER_CATALOGUES;
     failing_since.take_if(|since| survey.now - *since >= patience.max(survey.policy.down_after))?;
     let is_able = |node: &NodeId| survey.is_up(*node) && can_use_store(survey, *node);
-    survey.map.voters().iter().copied().filter(|_| survey.map.is_archiving()).find(is_able)
+    let may_help = survey.map.is_archiving() && !would_be_outvoted_too(survey);
+    survey.map.voters().iter().copied().filter(|_| may_help).find(is_able)
+}
+
+/// Whether this leader is outvoted on the store, and too few are left to make a majority for any other.
+fn would_be_outvoted_too(survey: &Survey) -> bool {
+    let error_of = |node| report_of(survey, node).and_then(|report| report.store_error.as_deref());
+    let left = survey.map.voters().iter().filter(|node| error_of(**node).is_none());
+    error_of(survey.liveness.me) == Some(OUTVOTED_ON_THE_STORE)
+        && 2 * left.count() <= survey.map.voters().len()
 }
 
 /// What has become of history that only the store has.

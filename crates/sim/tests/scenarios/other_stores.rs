@@ -8,7 +8,7 @@ use tidelog_tiering::Name;
 
 use crate::object_store::{archiving, expect_problem, until_released};
 use crate::script::*;
-use crate::upgrades::{restart_all_with, restart_with};
+use crate::upgrades::{restart_all_with, restart_with, upgrades};
 
 fn without_pages(nodes: usize, partitions: u32) -> Scenario {
     archiving(nodes, partitions).with_nodes(|config| config.control.page_partitions = 1000)
@@ -437,6 +437,82 @@ fn nothing_is_released_to_a_replica_of_the_bucket_by_voters_that_have_outvoted_t
         s.nodes().for_each(|node| s.share_store(node));
         until_released(s, P1);
         expect_in_store(s, P1);
+    });
+}
+
+/// Its files are kept for hours yet, but a restore needs the object now.
+#[test]
+fn what_was_archived_in_a_replica_of_the_bucket_is_uploaded_again_once_the_voters_agree() {
+    for is_old in [false, true] {
+        let scenario = without_pages(3, 1).with_stream(|it| it.local_retention = secs(3600));
+        let scenario = scenario.variant(format!("old: {is_old}"));
+        if is_old { of_the_last_release(scenario) } else { scenario }.play(|s| {
+            if is_old {
+                restart_all_with(s, Versions::OF_THIS_BUILD);
+            }
+            s.save_everywhere();
+            let leader = s.leader(METADATA);
+            let [one, other] = [1, 2].map(|place| (leader + place) % 3);
+            s.give_own_store(one, false);
+            s.give_store_of(one, other);
+            s.replace_object("none", None);
+            s.rolled(P1);
+            s.until("they have archived it", |world| world.map().is_archived(P1));
+            s.wait(secs(2));
+            s.nodes().for_each(|node| s.share_store(node));
+            if is_old {
+                // Such a map cannot forget an object, so an operator has to copy it.
+                let name = s.object_of(P1).unwrap();
+                s.wait(secs(10));
+                let said = s.problems().unwrap();
+                let is_named = said.iter().any(|it| it.contains(&name));
+                s.expect(Promise::Saved, is_named, format_args!("the status says {said:?}"));
+                assert!(upgrades(s, Version::SAFEGUARDS));
+            }
+            let is_there =
+                |it: &World| it.object_of(P1).is_some_and(|name| it.objects_in("data/").contains(&name));
+            let is_mended = s.comes_true(secs(10), |world| world.map().is_archived(P1) && is_there(world));
+            s.expect(Promise::Saved, is_mended, "it is called archived, and a restore would lack it");
+        });
+    }
+}
+
+/// Each of three zones has a store of its own, so every leader is outvoted.
+#[test]
+fn the_lead_is_not_handed_round_while_no_store_has_most_voters() {
+    without_pages(5, 1).bootstrapped_by(5).play(|s| {
+        s.save_everywhere();
+        s.give_own_store(1, false);
+        s.give_store_of(1, 3);
+        s.give_own_store(4, false);
+        s.replace_object("none", None);
+        s.create("other");
+        s.wait(secs(30));
+        let leader = s.leader(METADATA);
+        let has_moved = s.comes_true(secs(20), |world| world.leader_of(METADATA) != Some(leader));
+        s.expect(Promise::Recovery, !has_moved, "the lead is still being handed round");
+        s.nodes().for_each(|node| s.share_store(node));
+        s.rolled(P1);
+        until_released(s, P1);
+        expect_in_store(s, P1);
+    });
+}
+
+/// An operator who gave that node the leader's endpoint would have files released to the replica.
+#[test]
+fn status_does_not_blame_the_one_voter_that_is_up_for_its_leaders_replica_of_the_bucket() {
+    without_pages(3, 1).play(|s| {
+        s.save_everywhere();
+        s.wait(secs(2));
+        let leader = s.leader(METADATA);
+        s.kill((leader + 1) % 3);
+        s.give_own_store(leader, false);
+        s.replace_object("none", None);
+        s.wait(secs(8));
+        let said = s.problems().unwrap();
+        let is_fair = said.iter().any(|it| it.contains("either may see a replica of the bucket"));
+        s.expect(Promise::Recovery, is_fair, format_args!("the status says {said:?}"));
+        s.share_store(leader);
     });
 }
 

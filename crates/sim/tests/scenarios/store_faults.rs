@@ -300,6 +300,32 @@ fn a_reader_gets_all_that_comes_before_a_missing_page_and_then_an_error() {
     }
 }
 
+/// The page has the one partition of some hashes. It is put back while the reader is busy with the others.
+#[test]
+fn a_reader_does_not_stop_for_a_page_that_has_been_put_back() {
+    archiving(3, 2).with_nodes(|config| config.control.page_partitions = 4).losing_records().play(|s| {
+        let (mut open, mut writes) = ([P1, P2], Vec::new());
+        let vans = open.map(|id| s.van_in(id));
+        for side in (0..24).map(|turn| usize::from(turn == 10)) {
+            let write = s.send(vans[side]);
+            writes.push((s.saved(write), write));
+            open[side] = s.rolled(open[side]);
+        }
+        s.until("there are pages", |world| world.map().page_of(writes[15].0).is_some());
+        let name = tidelog_tiering::Name::Page(s.map().page_of(P2).unwrap()).to_string();
+        let bytes = s.replace_object(&name, None);
+        s.nodes().for_each(|node| s.kill(node));
+        s.nodes().for_each(|node| s.start(node));
+        s.wait(secs(3));
+        s.hold_store_requests("data/", ms(500));
+        let reader = s.read_to_end_through(0, HashRange::ALL);
+        s.wait(ms(300));
+        s.replace_object(&name, Some(bytes));
+        let stopped = s.stopped(reader);
+        s.expect(Promise::Recovery, stopped == Progress::Finished, format_args!("it ends with {stopped:?}"));
+    });
+}
+
 /// Merged children wait for both their parents, and the page may have any part of the lineage.
 #[test]
 fn readers_get_all_that_comes_before_a_missing_page_of_splits_and_merges() {

@@ -58,7 +58,7 @@ fn obstacles(s: &mut Stage, node: usize) -> Vec<String> {
 }
 
 #[track_caller]
-fn upgrades(s: &mut Stage, version: Version) -> bool {
+pub fn upgrades(s: &mut Stage, version: Version) -> bool {
     let call = s.change(AdminChange::Upgrade(version));
     answer(s, call).is_some()
 }

@@ -1,7 +1,7 @@
 //! Questions about lineage that are waiting for their answers.
 //!
 //! One that is refused for a bad page of the map is asked again of the history before that page. The refusal is kept until the
-//! reader can get no further.
+//! reader can get no further. The page may be back by then, so it asks once more.
 
 use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::{CallId, Refusal, Request, Response};
@@ -21,6 +21,7 @@ pub(super) struct Lookups {
     bad_page: Option<Refusal>,
     /// The hashes that have nothing to read before that page.
     stuck: RangeMap<bool>,
+    has_doubted_it: bool,
 }
 
 #[derive(Debug)]
@@ -99,6 +100,15 @@ impl Lookups {
         self.bad_page.as_ref()
     }
 
+    /// Forgets that refusal, so that it is asked for afresh. It gives false if that has been done before.
+    pub fn doubt_bad_page(&mut self) -> bool {
+        let is_first = !std::mem::replace(&mut self.has_doubted_it, true);
+        if is_first {
+            (self.bad_page, self.stuck) = Default::default();
+        }
+        is_first
+    }
+
     /// Whether it is of no use to ask where these hashes are.
     pub fn is_stuck(&self, range: HashRange) -> bool {
         self.bad_page.is_some() && self.stuck.lowest(range)
@@ -107,7 +117,7 @@ impl Lookups {
     /// An answer holds only for the offsets that it was asked with, or higher ones.
     pub fn cancel_all(&mut self, endpoints: &mut Endpoints) {
         self.open.drain(..).for_each(|it| endpoints.cancel(it.call));
-        (self.bad_page, self.stuck) = Default::default();
+        (self.bad_page, self.stuck, self.has_doubted_it) = Default::default();
     }
 
     fn ask(

@@ -316,8 +316,8 @@ impl Walk {
     }
 
     /// Fails if some hashes are stuck at a bad page of the map, once the others have no history left that can be read.
-    fn check_pages(&self) -> Result<(), Error> {
-        let Some(refusal) = self.lookups.bad_page() else { return Ok(()) };
+    fn check_pages(&mut self) -> Result<(), Error> {
+        let Some(refusal) = self.lookups.bad_page().cloned() else { return Ok(()) };
         let can_go_on = |leg: &Leg| {
             self.position.known(leg.partition).is_some_and(|known| known.is_sealed())
                 && self.dead_end(*leg).is_none()
@@ -328,7 +328,11 @@ impl Walk {
             return Ok(());
         }
         self.check_objects(HashRange::ALL)?;
-        if self.is_placed() { Ok(()) } else { Err(refusal.clone().into()) }
+        if self.is_placed() {
+            return Ok(());
+        }
+        self.sweep_at = AT_ONCE;
+        if self.lookups.doubt_bad_page() { Ok(()) } else { Err(refusal.into()) }
     }
 
     /// Chooses the legs to have feeds for.
