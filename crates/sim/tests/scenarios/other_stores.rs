@@ -96,6 +96,31 @@ fn nothing_is_released_to_a_store_that_only_the_leader_sees() {
     });
 }
 
+/// Another voter sees it too, so the second look passes.
+#[test]
+fn nothing_is_released_to_a_store_that_most_holders_do_not_see() {
+    without_pages(5, 5).with_nodes(|config| config.control.linger = secs(3)).play(|s| {
+        s.save_everywhere();
+        let voters = s.nodes_of(s.map().voters());
+        let others = Vec::from_iter(s.nodes().filter(|node| !voters.contains(node)));
+        for node in &others {
+            s.give_own_store(*node, true);
+            s.kill(*node);
+            s.start(*node);
+            s.wait(secs(2));
+        }
+        let mut ids = (1..=5).map(PartitionId);
+        let held = ids.find(|id| others.iter().all(|node| s.members::<3>(*id).contains(node)));
+        s.assume(held.is_some());
+        let id = held.unwrap();
+        s.rolled(id);
+        s.wait(secs(8));
+        s.expect(Promise::Saved, !s.is_released(id), "it is released");
+        s.nodes().for_each(|node| s.share_store(node));
+        until_released(s, id);
+    });
+}
+
 /// It has the cluster's catalogues, so nothing in it gives it away.
 fn give_the_leader_a_replica_of_the_bucket(s: &mut Stage, partitions: u64) {
     s.save_everywhere();
@@ -305,6 +330,30 @@ fn a_missing_object_that_has_been_replaced_is_not_reported_for_good() {
         s.wait(secs(3));
         s.until_healthy();
     });
+}
+
+/// It stays in office, and is far ahead in the replica. At some phase a catalogue is on its way there, whose sweep meets the real store.
+#[test]
+fn a_sweep_by_a_catalogue_in_a_replica_of_the_bucket_leaves_the_real_store_its_own() {
+    for phase in [0, 150, 300, 450].map(ms) {
+        let scenario = without_pages(3, 1).with_nodes(|config| config.control.down_after = secs(30));
+        scenario.variant(format!("{phase:?}")).play(|s| {
+            let leader = s.leader(METADATA);
+            s.replace_object("none", None);
+            s.hold_store_requests("catalogue/", ms(100));
+            let objects = s.copy_store();
+            s.show_store(leader, &objects);
+            s.set_store(Service::GOOD);
+            for n in 0..20 {
+                s.create(&format!("other-{n}"));
+                s.wait(ms(500));
+            }
+            s.wait(phase);
+            s.share_store(leader);
+            let is_swept = s.comes_true(secs(3), |world| world.objects_in("catalogue/").is_empty());
+            s.expect(Promise::Saved, !is_swept, "every catalogue has been swept");
+        });
+    }
 }
 
 /// If it is busy for long enough before it first reaches the store, its map is as late as the real one.
