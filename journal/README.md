@@ -381,6 +381,10 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A search for an offset crept below a jump](bugs/a-search-crept-below-a-jump.md)
   - [A stub without its first sector was not set aside](bugs/a-stub-without-its-first-sector-was-not-set-aside.md)
   - [An heir went on without keys that it could have had](bugs/an-heir-went-on-without-keys-that-it-could-have-had.md)
+  - [Rebuilding keys took a node past its memory](bugs/rebuilding-keys-took-a-node-past-its-memory.md)
+  - [A slow clock made rebuilt keys expire](bugs/a-slow-clock-made-rebuilt-keys-expire.md)
+  - [Cutting a rebuilding short gave up too many keys](bugs/cutting-a-rebuilding-short-gave-up-too-many-keys.md)
+  - [A batch from after a gap was told that it had failed](bugs/a-batch-from-after-a-gap-was-told-that-it-had-failed.md)
   - [`status` named an ancestor that its heir had read](bugs/status-named-an-ancestor-that-its-heir-had-read.md)
   - [A batch that was given up was acknowledged](bugs/a-batch-that-was-given-up-was-acknowledged.md)
   - [A page hid the ancestor that an heir waited for](bugs/a-page-hid-an-heirs-ancestor.md)

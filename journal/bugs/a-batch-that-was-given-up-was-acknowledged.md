@@ -11,3 +11,5 @@ A batch that is older than a row's last five has no known offset, and was called
 `a_row_knows_which_numbers_came_before_a_gap_however_many_follow` has the count. The simulator's producers take that error only in a slot that has such a gap, and only for a batch that was once stored.
 
 **Cost.** A number in version 3's slots, and one in its rows. Nothing says which of a slot's offsets the lost partition had. So a retry of any batch from before the gap was noted fails, though it may be in the log, just as a key's resend is `unknown`.
+
+**A second reader** saw the child's test fail without the fix, and added that mutant. The simulator's producers had become too lenient, and hid [a new bug](a-batch-from-after-a-gap-was-told-that-it-had-failed.md).

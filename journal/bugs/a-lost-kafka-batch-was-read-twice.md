@@ -62,3 +62,7 @@ It costs each KafkaJS producer from before a loss five failed sends in each slot
 **What is left.** A retry whose times lie between the loss and the present is the same bytes as a new batch. A clock that is ahead by about the outage makes those, and so does Sarama, which nothing tells from other clients.
 To fail them would fail five batches of every producer, and often its whole backlog. `known_issue_a_batch_that_was_read_and_then_lost_is_not_stored_again_whatever_its_times` is expected to fail.
 KafkaJS retries concurrent sends in any order, so no count short of all of them is sure to include the lost one. And a batch that is like the lost one must fail while it may be that one, so some such failures have no fix.
+
+**A second reader of the third fix** found its changed tests as strict as before. The all-alike one now demands exactly 16 refusals, over four rolls. A time in the future no longer means "after the loss", so the test that used one had to change.
+By reading, and not run: a KafkaJS batch that was contested just before the loss comes again marked as Sarama's are, and so is taken as those are.
+And once a topic has had a loss, a later salvage that loses nothing costs the KafkaJS producers from between the two their five failed sends as well.

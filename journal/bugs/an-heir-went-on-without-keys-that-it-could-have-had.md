@@ -36,3 +36,9 @@ Version 3's map has two more fields, and one more edit.
 **Rejected.** Emptying the ancestor, as is done with one that has no copy. The log could then never have a record twice. But the object may only be late in a replica of the bucket, or have one bad chunk, and a page cannot be changed.
 
 **What no fix can do.** Once an operator has let an heir go on, nothing that it can read tells a resend from a new record. Nor can records tell of a key whose last one has expired, or of Kafka's producers and claims. So a topic waits at a damaged table.
+`known_issue_a_resend_is_stored_again_once_its_keys_have_been_given_up` is expected to fail.
+
+**A second reader** found three bugs in the rebuilding: [its memory](rebuilding-keys-took-a-node-past-its-memory.md), [its trust in a clock](a-slow-clock-made-rebuilt-keys-expire.md) and [what cutting it short gave up](cutting-a-rebuilding-short-gave-up-too-many-keys.md).
+The rest held, and is in `lost_tables_and_faults.rs`. A rebuilding outlasts its leader, an outage of the store, a split, a roll and a second restore. A wait ends with retention, with its stream, or by the command after every node has restarted. The command deletes nothing.
+The tests of a missing object, a damaged table, cutting short and a refused command each fail without their rule, and now have mutants. The last passed if the command said "Done" and did nothing, and now demands the refusal.
+The replaced known issue is stricter than the old one: it demands the same repeat, and the advice too.

@@ -90,11 +90,12 @@ impl Legacy {
         }
         for Tables { range, overcounted, mut bytes } in tables {
             let rest = &bytes[key_rows(&bytes).map(|row| row.bytes()).sum()..];
-            if let Some(Ok(rows)) = rest.strip_prefix(&SLOTS_FOLLOW).map(codec::decode) {
+            if let Some(Ok(rows)) = rest.strip_prefix(&SLOTS_FOLLOW).map(codec::decode::<SlotRows>) {
                 let mut table = SlotTable::new(spec.slots_within(range), 0);
                 table.inherit(&rows);
                 if let Some(slots) = spec.hash.slots() {
-                    table.note_gap(|slot| *overcounted.get(slots.range(slot).first()));
+                    let has_a_gap = |slot| *overcounted.get(slots.range(slot).first());
+                    table.note_gap(|slot| has_a_gap(slot) && !rows.has_noted_a_gap(slot));
                 }
                 pass_on(table);
             }

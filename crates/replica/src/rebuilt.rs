@@ -13,9 +13,10 @@ use crate::legacy::{Tables, key_rows};
 pub struct Rebuilt(KeyTable);
 
 impl Rebuilt {
-    /// Takes in the next records of one partition, as far as they are of these `hashes` and no older than `since`.
-    pub fn add(&mut self, page: &Page, hashes: &RangeMap<bool>, since: Timestamp) {
-        let records = page.iter().flatten().filter(|it| it.saved_at >= since && *hashes.get(it.record.hash));
+    /// Takes in the next records of one partition, as far as they are of these `hashes` and their dates are recent.
+    pub fn add(&mut self, page: &Page, hashes: &RangeMap<bool>, is_recent: impl Fn(Timestamp) -> bool) {
+        let records =
+            page.iter().flatten().filter(|it| is_recent(it.saved_at) && *hashes.get(it.record.hash));
         for (key, key_seq) in records.filter_map(|it| Some((it.record.key, it.record.key_seq?))) {
             let run = self.0.get(key).filter(|it| it.last.checked_add(1) == Some(key_seq));
             let first = run.map_or(key_seq, |it| it.first);
@@ -65,7 +66,7 @@ mod tests {
                 .encode_into(&mut encoded);
             page.push(offset, Timestamp(0), &encoded);
         }
-        rebuilt.add(&page.finish(numbers.len() as u64), &RangeMap::filled(true), Timestamp(0));
+        rebuilt.add(&page.finish(numbers.len() as u64), &RangeMap::filled(true), |_| true);
         rebuilt
     }
 

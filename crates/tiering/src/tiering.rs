@@ -14,6 +14,7 @@ use tidelog_storage::{Part, Store};
 use crate::bad_objects::{BadObjects, Failed, MAX_BAD_OBJECTS};
 use crate::cataloguer::{self, Cataloguer};
 use crate::job::{Jobs, Work};
+use crate::keys::Turns;
 use crate::pages::{Loaded, PageCache};
 use crate::reads::{Fetched, Key, Reads};
 use crate::second_look::{self, Look, MAX_LOOKS};
@@ -100,6 +101,7 @@ pub struct Tiering {
     period: Duration,
     uploads: Uploads,
     reads: Reads,
+    rebuilds: Turns<Work<Outcome>>,
     pages: PageCache,
     cataloguer: Option<Cataloguer>,
     health: Health,
@@ -129,6 +131,7 @@ impl Tiering {
             period,
             uploads: Uploads::default(),
             reads: Reads::new(&options),
+            rebuilds: Turns::new(&options),
             pages: PageCache::new(),
             cataloguer: None,
             health: Health::Doubtful(Instant(0), None),
@@ -181,6 +184,10 @@ impl Tiering {
             keys => keys,
         };
         self.jobs.spawn(async move |bucket| Outcome::Keys(ticket, job(bucket).await)).aim_at(url);
+        if let Some(job) = self.jobs.ready.pop_if(|_| chunk.is_some()) {
+            self.rebuilds.add(ticket, stored.object.bytes, job);
+            self.jobs.ready.extend(self.rebuilds.take());
+        }
     }
 
     /// Fetches some of an object's bytes, unchecked. [`Event::Part`] answers.
@@ -301,7 +308,11 @@ impl Tiering {
                     .inspect(|error| self.on_read_failed(now, Failed::Part(object, key), error));
                 self.reads.finish(now, key, result, &mut self.events);
             }
-            Outcome::Keys(ticket, keys) => self.events.push_back(Event::Keys(ticket, keys)),
+            Outcome::Keys(ticket, keys) => {
+                self.rebuilds.on_done(ticket);
+                self.jobs.ready.extend(std::iter::from_fn(|| self.rebuilds.take()));
+                self.events.push_back(Event::Keys(ticket, keys));
+            }
             Outcome::Part(id, part, bytes) => self.events.push_back(Event::Part(id, part, bytes)),
             Outcome::PageLoaded((attempt, result)) => {
                 result.as_ref().err().inspect(|error| self.on_read_failed(now, Failed::Page(attempt), error));

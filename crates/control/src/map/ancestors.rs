@@ -1,10 +1,11 @@
 //! An heir's walk back through its ancestors, to the nearest that have tables.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use tidelog_protocol::{Partition, PartitionId, RangeMap};
+use tidelog_protocol::{Partition, PartitionId, RangeMap, Timestamp};
 
-use super::{Attempt, Map, Object, Pages, Unloaded};
+use super::{Attempt, Map, Object, Paged, Pages, Unloaded};
 
 /// The ancestors that an heir has yet to read, each with the hashes that it is needed for.
 #[derive(Debug, Default)]
@@ -20,6 +21,8 @@ pub struct Testator {
     pub partition: Partition,
     /// Its records in the store.
     pub object: Option<Object>,
+    /// When it was opened, and when it was sealed.
+    pub life: Range<Timestamp>,
     /// The hashes for which no later one has given a table.
     pub hashes: RangeMap<bool>,
 }
@@ -46,16 +49,17 @@ impl Ancestors {
                 earlier.iter().for_each(|(id, hashes)| self.add(&[*id], hashes));
                 continue;
             }
-            let Some((partition, object)) = map.recall(id, pages).map_err(unloaded)? else {
+            let Some(Paged { partition, life, object }) = map.recall_dated(id, pages).map_err(unloaded)?
+            else {
                 self.left.remove(&id);
                 continue;
             };
             let hashes: RangeMap<bool> = hashes.ranges_within(partition.range).collect();
             match partition.ending.filter(|_| hashes.ranges().next().is_some()) {
                 Some(ending) if ending.position.index > 0 => {
-                    return Ok(Some(Testator { partition, object, hashes }));
+                    return Ok(Some(Testator { partition, object, life, hashes }));
                 }
-                Some(_) => self.pass(&Testator { partition, object, hashes }),
+                Some(_) => self.pass(&Testator { partition, object, life, hashes }),
                 None => _ = self.left.remove(&id),
             }
         }

@@ -201,14 +201,23 @@ impl Map {
         id: PartitionId,
         pages: &mut dyn Pages,
     ) -> Result<Option<(Partition, Option<Object>)>, Unloaded> {
-        if let Some(entry) = self.entry(id) {
-            return Ok(Some((entry.partition.clone(), entry.object)));
+        Ok(self.recall_dated(id, pages)?.map(|it| (it.partition, it.object)))
+    }
+
+    pub(super) fn recall_dated(
+        &self,
+        id: PartitionId,
+        pages: &mut dyn Pages,
+    ) -> Result<Option<Paged>, Unloaded> {
+        if let Some(it) = self.entry(id) {
+            let life = it.opened_at..it.sealed_at;
+            return Ok(Some(Paged { partition: it.partition.clone(), life, object: it.object }));
         }
         let Some(summary) = self.summary_of(id) else { return Ok(None) };
         // Every step of every reader asks this, and a search of the page would miss the cache a dozen times.
         let (page, place) = (pages.get(summary.attempt)?, summary.ids.rank(id.0) as usize - 1);
         let paged = page.partitions.get(place).filter(|paged| paged.partition.id == id);
-        Ok(paged.map(|paged| (paged.partition.clone(), paged.object)))
+        Ok(paged.cloned())
     }
 
     /// For each of these hashes, the newest partition in a page before `page`, but for the pages that are `lost`.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidelog_control::{Ancestors, Attempt, Lack, Map, Standing, Testator, Wait};
 use tidelog_protocol::timing::{REQUEST_TIMEOUT, RETRY};
-use tidelog_protocol::{Ending, HashRange, Instant, NodeId, Partition, PartitionId, RangeMap, marks};
+use tidelog_protocol::{HashRange, Instant, NodeId, Partition, PartitionId, RangeMap, Timestamp, marks};
 use tidelog_replica::{Rebuilt, Tables};
 use tidelog_tiering::{Error, Keys, Stored};
 
@@ -161,6 +161,8 @@ impl Gathering {
 
     fn is_done_with(&mut self, now: Instant, it: &Testator, ancestors: &mut Ancestors, map: &Map) -> bool {
         let (partition, since) = (&it.partition, map.keys_silent_since(self.heir));
+        // A record's date is from its leader's clock, which was wrong if that is before its partition opened.
+        let is_recent = |at: Timestamp| since <= if at < it.life.start { it.life.end } else { at };
         let is_topic = map.stream(partition.stream).is_some_and(|it| it.hash.slots().is_some());
         let has_own_table = match self.reading.fetched.take() {
             _ if self.reading.is_whole => true,
@@ -181,15 +183,14 @@ impl Gathering {
             }
             Some(Keys::Records(pages, next)) => {
                 let (_, mut keys) = self.reading.records.take().unwrap_or_default();
-                pages.iter().for_each(|page| keys.add(page, &it.hashes, since));
+                pages.iter().for_each(|page| keys.add(page, &it.hashes, is_recent));
                 self.advanced_at = now;
                 let Some(next) = next else {
                     marks::reached("an heir rebuilt an ancestor's keys from its records");
                     self.rebuilt.add_older(&keys);
                     // Before version 3, a partition that followed a loss began with no keys.
                     let began_empty = map.was_born_open(partition) && map.may_lack_tables(partition.id);
-                    let is_old = |it: Ending| it.offset > partition.start && it.last_saved_at < since;
-                    match began_empty || partition.ending.is_some_and(is_old) {
+                    match began_empty || it.life.end < since {
                         true => ancestors.stop_at(it),
                         false => ancestors.pass(it),
                     }
@@ -209,7 +210,11 @@ impl Gathering {
         } else if self.reading.records.is_some() && map.waivers(self.heir).any(|it| it.0 == Lack::Table) {
             self.note_going_on();
             self.rebuilding_since = None;
-            ancestors.stop_at(it);
+            // The parent of one whose table is damaged has its own, which is soon read.
+            match map.may_lack_tables(partition.id) {
+                true => ancestors.stop_at(it),
+                false => ancestors.pass(it),
+            }
         } else if has_no_source || self.reading.is_bad && may_pass {
             self.note_going_on();
             ancestors.pass(it);

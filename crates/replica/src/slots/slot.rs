@@ -25,10 +25,12 @@ pub(super) struct Slot {
     pub refused: Refused,
     /// A sealed partition has been given up, and may have had any of the offsets below this.
     pub lost_below: u64,
+    /// This very partition has raised that, so it covers all its ancestors. No child takes this over.
+    pub has_noted_a_gap: bool,
 }
 
 /// What follows a slot's numbers if the first has its top bit set. Any other is just as it was before the safeguards.
-pub(crate) type SlotSafeguards = (Placer, Vec<Jump>, Refused, u64);
+pub(crate) type SlotSafeguards = (Placer, Vec<Jump>, Refused, u64, bool);
 const HAS_SAFEGUARDS: u64 = 1 << 63;
 
 impl Slot {
@@ -65,15 +67,17 @@ impl Slot {
 
 impl Serialize for Slot {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { next, forgotten, placer, jumps, refused, lost_below } = self;
+        let Self { next, forgotten, placer, jumps, refused, lost_below, has_noted_a_gap } = self;
         if *placer == Placer::default()
             && jumps.is_empty()
             && *refused == Refused::default()
             && *lost_below == 0
+            && !has_noted_a_gap
         {
             (next, forgotten).serialize(serializer)
         } else {
-            (next | HAS_SAFEGUARDS, forgotten, (placer, jumps, refused, lost_below)).serialize(serializer)
+            (next | HAS_SAFEGUARDS, forgotten, (placer, jumps, refused, lost_below, has_noted_a_gap))
+                .serialize(serializer)
         }
     }
 }
@@ -95,8 +99,16 @@ impl<'de> Visitor<'de> for Fields {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Slot, A::Error> {
         let (next, forgotten): (u64, u64) = (take(&mut fields)?, take(&mut fields)?);
-        let (placer, jumps, refused, lost_below): SlotSafeguards =
+        let (placer, jumps, refused, lost_below, has_noted_a_gap): SlotSafeguards =
             if next & HAS_SAFEGUARDS == 0 { Default::default() } else { take(&mut fields)? };
-        Ok(Slot { next: next & !HAS_SAFEGUARDS, forgotten, placer, jumps, refused, lost_below })
+        Ok(Slot {
+            next: next & !HAS_SAFEGUARDS,
+            forgotten,
+            placer,
+            jumps,
+            refused,
+            lost_below,
+            has_noted_a_gap,
+        })
     }
 }

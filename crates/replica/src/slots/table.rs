@@ -62,6 +62,13 @@ pub(crate) struct SlotRows {
     rows: Vec<Row>,
 }
 
+impl SlotRows {
+    /// Whether the partition that they are from has noted a gap in this slot.
+    pub fn has_noted_a_gap(&self, slot: u32) -> bool {
+        self.slots.binary_search_by_key(&slot, |it| it.0).is_ok_and(|at| self.slots[at].1.has_noted_a_gap)
+    }
+}
+
 impl SlotAdvances {
     pub fn is_empty(&self) -> bool {
         self.ends.is_empty()
@@ -176,7 +183,8 @@ impl SlotTable {
     /// Any batch that the `affected` slots have had so far may have been in a partition that is given up.
     pub fn note_gap(&mut self, affected: impl Fn(u32) -> bool) {
         for slot in self.numbers().filter(|slot| affected(*slot)) {
-            self.slot_mut(slot).lost_below = self.slot(slot).next;
+            let slot = self.slot_mut(slot);
+            (slot.lost_below, slot.has_noted_a_gap) = (slot.next, true);
         }
         self.rows.retain(|row| {
             if affected(row.key().0.into()) {

@@ -31,6 +31,8 @@ pub(crate) struct Topic {
     pub is_old: bool,
     /// Batches ask a slot to refuse them sooner than guess, as the real gateway's do. Otherwise it must know every repeat.
     pub has_cautious_gateways: bool,
+    /// How many have failed because they may have been in a partition that was given up.
+    pub doubted_at_gaps: usize,
     batches: Vec<Batch>,
     /// By slot and slot offset.
     records: BTreeMap<(u32, u64), Stored>,
@@ -148,6 +150,12 @@ impl Checker {
     pub fn unplaced_batch(&self) -> Option<usize> {
         let is_owed = |it: &Batch| it.acked_at.is_some() || it.is_implied && !self.was_cut_short(it.slot);
         self.topic.batches.iter().position(|batch| batch.base.is_none() && is_owed(batch))
+    }
+
+    /// A sender has been told that its batch was stored, perhaps in what has been given up.
+    pub fn on_batch_doubted(&mut self, id: BatchId) -> Checked {
+        self.topic.doubted_at_gaps += 1;
+        self.on_batch_saved(id, None)
     }
 
     /// A sender has been told that its batch is saved, and perhaps where.

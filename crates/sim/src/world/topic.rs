@@ -122,6 +122,11 @@ impl World {
         self.checker.topic.has_a_batch_twice()
     }
 
+    /// How many batches have failed because they may have been in a partition that was given up.
+    pub fn batches_doubted_at_gaps(&self) -> usize {
+        self.checker.topic.doubted_at_gaps
+    }
+
     /// The lowest slot offset of the batches that have been acknowledged `since` then.
     pub fn lowest_acked_since(&self, since: Instant) -> Option<u64> {
         self.checker.topic.lowest_acked_since(since)

@@ -92,6 +92,24 @@ fn a_batch_that_was_stored_after_a_gap_is_known_after_a_forced_seal() {
         s.add_slot_consumer(64 << 10, false);
         s.wait(secs(5));
         s.expect(Promise::Resent, !s.has_a_batch_twice(), "a batch is stored twice");
+        s.expect(Promise::Saved, s.batches_doubted_at_gaps() == 0, "a batch that is in the log fails");
+    });
+}
+
+#[test]
+fn a_retry_of_a_batch_that_was_stored_after_a_gap_is_acknowledged() {
+    with_one_copy_of_p1(9).with_slots(1).reaches("slot recognised a repeated batch").play(|s| {
+        s.add_idempotent_producer(LOSSY);
+        s.save_in_every_slot();
+        let child = lose_p1(s);
+        force(s, P1);
+        s.wait(secs(5));
+        let doubted = s.batches_doubted_at_gaps();
+        s.wait(secs(2));
+        s.rolled(child);
+        s.wait(secs(2));
+        s.save_in_every_slot();
+        s.expect(Promise::Saved, s.batches_doubted_at_gaps() == doubted, "a batch that is in the log fails");
     });
 }
 

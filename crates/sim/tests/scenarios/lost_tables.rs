@@ -9,18 +9,18 @@ use crate::object_store::{archiving, expect_problem, until_released};
 use crate::script::*;
 use crate::waiting_heirs::{seal_the_child, with_only_an_object};
 
-const VANS: u32 = 12;
+pub const VANS: u32 = 12;
 
-fn without_pages(scenario: Scenario) -> Scenario {
+pub fn without_pages(scenario: Scenario) -> Scenario {
     scenario.with_nodes(|node| node.control.page_partitions = 1000).losing_records()
 }
 
-fn of_the_last_release() -> Scenario {
+pub fn of_the_last_release() -> Scenario {
     archiving(3, 1).with_nodes(|node| node.storage.versions = Versions::OF_THE_LAST_RELEASE).losing_records()
 }
 
 /// Saves these numbers of some vans, and rolls the partition. Gives its child, once only the store has them.
-fn archive(s: &mut Stage, id: PartitionId, vans: std::ops::Range<u32>, key_seq: u64) -> PartitionId {
+pub fn archive(s: &mut Stage, id: PartitionId, vans: std::ops::Range<u32>, key_seq: u64) -> PartitionId {
     vans.for_each(|van| _ = s.save(numbered(van, key_seq)));
     let child = s.rolled(id);
     until_released(s, id);
@@ -29,20 +29,20 @@ fn archive(s: &mut Stage, id: PartitionId, vans: std::ops::Range<u32>, key_seq: 
     child
 }
 
-fn restore(s: &mut Stage) {
+pub fn restore(s: &mut Stage) {
     s.nodes().for_each(|node| s.cut_power(node));
     s.restore_beside_with(3, |new| new.install(Versions::OF_THIS_BUILD));
     s.write_through(0);
 }
 
 /// The new cluster finds these bytes in an object.
-fn restore_with(s: &mut Stage, name: &str, bytes: Option<Vec<u8>>) {
+pub fn restore_with(s: &mut Stage, name: &str, bytes: Option<Vec<u8>>) {
     s.nodes().for_each(|node| s.cut_power(node));
     s.restore_beside_with(3, |new| _ = new.replace_object(name, bytes.clone()));
     s.write_through(0);
 }
 
-fn advice(id: PartitionId) -> String {
+pub fn advice(id: PartitionId) -> String {
     format!("with `tidelog partition force-seal {STREAM} {id}`")
 }
 
@@ -122,8 +122,9 @@ fn the_keys_of_an_ancestor_that_can_be_read_cannot_be_given_up() {
             s.fail_reads_of(name);
         });
         expect_problem(s, &format!("keys of partition {P1}, which neither"));
-        s.change(AdminChange::ForceSeal(STREAM.into(), P1));
+        let call = s.change(AdminChange::ForceSeal(STREAM.into(), P1));
         s.wait(secs(3));
+        s.expect(Promise::Resent, s.reply(call).is_some_and(|it| it.is_err()), "the command is not refused");
         let is_waived = s.map().waivers(PartitionId(3)).next().is_some();
         s.expect(Promise::Resent, !is_waived, "the heir may go on");
         s.fail_reads_of(None);

@@ -47,6 +47,7 @@ mod late_signals;
 mod lifelines;
 mod links;
 mod lost_tables;
+mod lost_tables_and_faults;
 mod memberships;
 mod memory;
 mod missing_pages;

@@ -36,6 +36,12 @@ pub fn seal_the_child(s: &mut Stage, mishap: impl Fn(&mut Stage, usize)) -> usiz
     holder
 }
 
+/// The script is about to stop this node, and the heir has only one replica.
+fn assume_the_heir_is_not_on(s: &Stage, node: usize) {
+    let mut open = s.map().open_partitions(s.map().stream_named(STREAM).unwrap().id);
+    s.assume(open.all(|it| !s.nodes_of(&it.replicas).contains(&node)));
+}
+
 fn lose_the_file(s: &mut Stage, holder: usize) {
     s.kill(holder);
     s.damage(holder, Some(FileName::Sealed(P1)), Damage::Lose);
@@ -81,6 +87,7 @@ fn an_heir_goes_on_once_a_holder_that_lacks_its_file_is_stopped_and_the_file_giv
     without_a_store().play(|s| {
         let holder = seal_the_child(s, lose_the_file);
         expect_problem(s, "takes no writes until");
+        assume_the_heir_is_not_on(s, holder);
         s.kill(holder);
         s.wait(secs(14));
         s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
@@ -172,6 +179,8 @@ fn the_heir_of_an_heir_that_was_still_waiting_knows_a_resend() {
             s.kill(holder);
             s.wait(secs(3));
         });
+        // The holder may have taken the place of a voter that was lost.
+        s.assume(s.replicas_of(METADATA).count() == 3);
         let (heir, voters) = (PartitionId(3), s.members::<3>(METADATA));
         let [node] = s.members(heir);
         s.assume(!voters.contains(&node));
@@ -280,6 +289,7 @@ fn status_does_not_say_to_give_up_an_ancestor_whose_keys_an_heir_has_while_it_wa
             s.wait(secs(3));
         });
         s.wait(secs(3));
+        assume_the_heir_is_not_on(s, second);
         s.kill(second);
         s.wait(secs(5));
         let problems = s.problems().unwrap().join("\n");
@@ -345,6 +355,7 @@ fn status_does_not_name_an_ancestor_whose_keys_an_heir_has_while_it_waits_for_a_
         s.save_everywhere();
         let [first, second] = seal_the_merged(s, |s, [first, _]| s.slow_disk(first, secs(20)));
         s.wait(secs(3));
+        assume_the_heir_is_not_on(s, second);
         s.kill(second);
         s.wait(secs(5));
         let problems = s.problems().unwrap().join("\n");

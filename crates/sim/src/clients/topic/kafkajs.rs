@@ -101,7 +101,7 @@ impl KafkaJs {
             Err(AppendError::MayBeStored)
                 if checker.lineage.has_a_gap(self.topic.id, checker.topic.slots().range(slot).first()) =>
             {
-                return checker.on_batch_saved(id, None);
+                return checker.on_batch_doubted(id);
             }
             Err(AppendError::TimedOut) => {}
             Err(AppendError::Contested) if could_be_contested => {}

@@ -185,7 +185,7 @@ impl SlotProducer {
             // It was stored, perhaps in what has been given up.
             (Err(AppendError::MayBeStored), sequence) if follows_a_gap => {
                 queue.has_had_refusal |= sequence.is_some();
-                checker.on_batch_saved(id, None).map(|()| true)?
+                checker.on_batch_doubted(id).map(|()| true)?
             }
             // No two of its batches are alike, so it is. The producer fails it, and raises its epoch.
             (Err(AppendError::MayBeStored), Some(_)) if checker.topic.has_cautious_gateways => {

@@ -1,0 +1,14 @@
+# A slow clock made rebuilt keys expire
+
+**Found by** a second reader of [the rebuilding of keys](an-heir-went-on-without-keys-that-it-could-have-had.md). In a stream with `--key-expiry`, a leader's clock was an hour slow, and its object's table was then damaged. After a restore, a resend of a reading that was seconds old was stored again.
+
+**Cause.** The rebuilding left out records whose dates were older than the expiry, and stopped at a partition whose last one was. But those dates are from one leader's clock, which is why a key table does not use them.
+
+**Fix.** It stops only at a partition that the map says was sealed that long ago. A record that is dated before its partition opened counts as from when that was sealed.
+
+**Test.** `a_rebuilt_key_does_not_expire_because_its_records_are_dated_before_their_partition`.
+
+**Cost.** One more partition may be read, and such a record's key may be kept for longer.
+
+**What is left.** A clock that is slow by less than its partition's age gives dates that could be true. To go by the seal alone would bring back every key that expired while that partition was open.
+Those could be more than a node can hold, and a van that had begun again would be refused for another whole expiry. `known_issue_a_rebuilt_key_expires_early_if_its_leaders_clock_was_a_little_slow` is expected to fail.
