@@ -11,5 +11,5 @@ Of two nodes that say they lead the heir, the one with the later term is believe
 
 **Cost.** One more kind of message in version 3. It holds the report too, since two messages could part, and an old wait then pass for a new one.
 
-**A second reader** found no fault. On 60 seeds, three tests in `waiting_heirs.rs` each met one where the heir's only replica was on the node that the script stops.
+**A second reader** found no fault. On 60 seeds, three tests in `waiting_heirs.rs` met some where the heir's only replica was on a node that the script stops or stalls.
 A fourth met two where that node had just become a voter. Those were the scripts' faults, and they now pass over such casts.

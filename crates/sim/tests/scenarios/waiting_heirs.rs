@@ -36,7 +36,7 @@ pub fn seal_the_child(s: &mut Stage, mishap: impl Fn(&mut Stage, usize)) -> usiz
     holder
 }
 
-/// The script is about to stop this node, and the heir has only one replica.
+/// The script stops or stalls this node, and the heir has only one replica.
 fn assume_the_heir_is_not_on(s: &Stage, node: usize) {
     let mut open = s.map().open_partitions(s.map().stream_named(STREAM).unwrap().id);
     s.assume(open.all(|it| !s.nodes_of(&it.replicas).contains(&node)));
@@ -355,7 +355,7 @@ fn status_does_not_name_an_ancestor_whose_keys_an_heir_has_while_it_waits_for_a_
         s.save_everywhere();
         let [first, second] = seal_the_merged(s, |s, [first, _]| s.slow_disk(first, secs(20)));
         s.wait(secs(3));
-        assume_the_heir_is_not_on(s, second);
+        [first, second].into_iter().for_each(|node| assume_the_heir_is_not_on(s, node));
         s.kill(second);
         s.wait(secs(5));
         let problems = s.problems().unwrap().join("\n");
