@@ -28,3 +28,7 @@ In `slot_retries.rs`, the batch that got through after 16 refusals is now refuse
 
 **KafkaJS's two cases stay.** Each has [a twin](kafkajs-reused-its-numbers.md#a-refusal-tells-the-twins-apart) with the same bytes and the opposite right answer, and no connection can part them. KafkaJS hangs up when it gives a request up,
 so the retry is the first thing on a new one, as a repeat on purpose can be. A longer memory would only turn the double into a dropped record.
+
+**A second reader** found the leader's count still in [the doubt after a loss](a-lost-kafka-batch-was-read-twice.md). Sixteen refusals by one leader took the batch, heard or not, and [a refusal that is put off](a-frozen-node-held-kafka-clients.md#the-refusal-waits-and-not-the-client) is one that is not heard.
+That count now ends the doubt only on the gateway's word, or for KafkaJS. `no_number_of_refusals_that_were_not_heard_takes_a_batch` fails without that. It costs any other client that keeps its epoch after a failure, and whose old batches are all alike, a new id.
+The changed tests are as strict as before or more: each refusal that they demanded is still demanded, and the new client test covers the count that moved.

@@ -56,3 +56,6 @@ If one has been lost by then, the batch gets `NOT_LEADER_OR_FOLLOWER` instead, u
 **Cost.** Each such refusal takes a round trip more, or up to 50 ms when they come often, and up to 3 s at a loss. Nodes get an empty connection for it, 20 a second from each other node at most.
 
 **What is left.** A node that freezes in the moment between that dial and the client's last answer from it.
+
+**A second reader** found one fault beside it, by reading: [a leader counted these refusals](a-batch-was-doubled-after-271-timeouts.md#only-a-refusal-that-was-heard-counts) as if they had been heard.
+The test allows 45 s where the script allowed five, so CI shows that the client leaves the node, and not how soon. So the script is back, to be run by hand.

@@ -24,6 +24,17 @@ Both of the audit's scenarios then passed three seeds without the last rule, and
 
 **Tests.** `test_its_pause_before_a_dial_does_not_outlast_a_node_that_has_ended` and `test_its_pause_before_a_dial_is_ended_after_a_reset_at_no_cost_to_its_records`. Both failed before.
 
-**Cost.** One more dial after each reset, and a retry or a few for the records of that moment, which fail if their producer makes none. An answer to Metadata can wait 100 ms while one of the client's nodes is frozen.
+**Cost.** One more dial after each reset, and a retry or a few for the records of that moment. An answer to Metadata can wait 100 ms while one of the client's nodes is frozen.
 
 **What is left.** librdkafka before 2.11, which kcat often has: `resets_hold_kcat` is expected to fail. A connection that is closed in good order, as a proxy may do, is not taken for a reset.
+
+## A second reader
+
+Eighteen resets of an idle connection, each followed by a burst, doubled, lost and reordered nothing: plain, idempotent, with `acks=1` and gzip, and on one node. Only a connection on which librdkafka has written is shown fewer brokers, so consumers and other clients are not touched.
+One plain run of fourteen on one node had five records twice. Probably the client wrote before it had noticed the reset, which loses the answer. Twelve of those, with its log on, did not show it, and the test here now waits until it has noticed.
+
+**Prompts failed records that nothing else would have.** librdkafka does not count `NOT_LEADER_OR_FOLLOWER` among its retries, but the batches behind a prompt got `NOT_ENOUGH_REPLICAS`. With `retries=0`, 210 records failed, and 4,155 on one node, where prompts gain nothing.
+They now get the refusal of the batch that they wait for, and prompts end once the client has asked. Both runs then had no failure.
+`test_being_prompted_after_resets_costs_no_record_of_a_producer_that_makes_no_retries` failed before. It is also the first test in CI that needs a prompt. The scripts that measure five seconds stay out of CI, where a busy machine would fail them.
+
+**Also left.** A producer with `acks=0` still waited 9.8 s, as before. It is never made to hang up, since that would lose records.

@@ -25,3 +25,21 @@ A batch that has timed out can be stored much later, if its producer goes on wri
 - Clients that do not name themselves as one of those two. KafkaJS and Sarama set new times, so to keep their batches would store every try: `test_any_producer_without_an_id_keeps_its_order_through_a_timeout` is expected to fail.
 - A retry on another connection, more records than fit in that room, or a pause of over 4 s before the retry of a refused batch.
 - A light producer still waits with the heavy ones, 21 s in the short flood. That is now only a wait. A second writer would part those with an id from those without, and not the light from the heavy, so it was not added.
+
+## A second reader
+
+No way was found to have a record acknowledged and dropped: each one that is recognised stands for one whose producer was told that it failed. Java, zstd with `acks=1`, and 174,000 records through a kill were all right. Five things were not.
+
+- **The fix doubled what a producer had given up.** With `retries=0`, an application that sends a failed record afresh, and a partition down for 27 s, 1,675 records were doubled, up to four copies. Before the fix none was.
+  A client sends its retries ahead of new records. So if new ones come 4 s after it was told, and the retry has not, its batch is now released. A connection that has never made a retry has all released, and none kept after.
+  That run then had none. With `retries=1` it fell from 396 to 200, where there were none before the fix. `test_a_record_that_was_given_up_is_not_stored_long_after`.
+- **A refusal's 4 s began before its client could know of it,** while the answer waited for another slot of the request. Later records then took its turn. `test_a_refusal_keeps_its_turn_while_its_answer_waits_for_another_slot`.
+- **They also ran on while the connection was not read,** in a wait for room or behind 1,024 requests. [The clock](../../crates/kafka/src/hearing.rs) now stands still. Found by reading, and it has a unit test.
+- **Java was given an offset of -4611686018427387904** for records that are stored apart. It takes only -1 for none. `test_java_is_given_no_made_up_offset`.
+- **A `client.id` with `rdkafka` in it made any client librdkafka,** whose every try would then be kept. Found by reading: `a_client_is_known_by_its_library_and_not_by_its_id`.
+
+Two more were mended from reading, with no test of their own. A connection that fell silent never gave back its memory for retries. And batches that were forgotten for want of memory were kept again if another came at once.
+
+**What the fix still costs.** A kept batch is stored when its partition returns, though its retry may come where we cannot know it: 22 doubled when a slot moved at that moment, where before they were reordered, and the 200 above.
+`test_a_batch_that_timed_out_is_not_stored_beside_a_retry_that_the_node_cannot_know` is expected to fail. To hold such a batch until its retry comes was thought through and not built: the queue would follow the retries at the pace of the timeouts, and might never catch up.
+Another client's batch that was sent with a kept one stays as long, too. The fix stays, since without it a producer on its defaults is wrong at every long outage.

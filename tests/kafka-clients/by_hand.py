@@ -22,6 +22,12 @@ def array(items):
     return pack("i", len(items)) + b"".join(items)
 
 
+def varint(length):
+    number = 2 * length
+    places = range(0, max(1, number.bit_length()), 7)
+    return bytes(number >> it & 127 | 128 * (it != places[-1]) for it in places)
+
+
 def crc32c(data):
     crc = 0xFFFFFFFF
     for byte in data:
@@ -32,10 +38,13 @@ def crc32c(data):
 
 
 def batch(value, producer=-1, first=-1, epoch=0, timestamp=None):
-    """One short record, with no key."""
-    record = b"\0\0\0\x01" + bytes([2 * len(value)]) + value.encode() + b"\0"
+    """One record with no key, or one for each value in a list."""
+    values, records = [value] if isinstance(value, str) else value, b""
+    for index, each in enumerate(values):
+        record = b"\0\0" + varint(index) + b"\x01" + varint(len(each)) + each.encode() + b"\0"
+        records += varint(len(record)) + record
     at = timestamp or int(time.time() * 1000)
-    checked = pack("hiqqqhii", 0, 0, at, at, producer, epoch, first, 1) + bytes([2 * len(record)]) + record
+    checked = pack("hiqqqhii", 0, len(values) - 1, at, at, producer, epoch, first, len(values)) + records
     return pack("qiibI", 0, len(checked) + 9, -1, 2, crc32c(checked)) + checked
 
 
@@ -65,11 +74,18 @@ class Connection:
         self.send(key, version, body)
         return self.receive()
 
+    def name_library(self, name):
+        self.ask(18, 3, b"\0" + bytes([len(name) + 1]) + name.encode() + b"\x021\0")
+        return self
+
     def producer_id(self):
         return struct.unpack(">ihqh", self.ask(22, 0, pack("hi", -1, 60000)))[2]
 
     def begin_produce(self, topic, records, slot=0, version=3):
-        slots = array([pack("i", slot) + blob(records)])
+        self.begin_produce_many(topic, {slot: records}, version)
+
+    def begin_produce_many(self, topic, batches, version=3):
+        slots = array([pack("i", slot) + blob(records) for slot, records in batches.items()])
         self.send(0, version, pack("hhi", -1, -1, 30000) + array([text(topic) + slots]))
 
     def produced(self):

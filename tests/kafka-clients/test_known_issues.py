@@ -6,7 +6,7 @@ import pytest
 from by_hand import Connection, batch
 from programs import wait_for
 from test_answers import values
-from test_failover import paused
+from test_failover import is_open, paused
 
 
 class WrongLog(Exception):
@@ -57,3 +57,24 @@ def test_any_producer_without_an_id_keeps_its_order_through_a_timeout(site):
         wait_for(lambda each=each: connection.produce(topic, each)[0] == 0, lambda: "no write is taken")
     wait_for(lambda: site.nodes.json("status")[0]["healthy"], lambda: site.nodes.json("status"))
     expect(site, topic, ["first", "second"])
+
+
+@known_issue("the node keeps the batch for a retry, and cannot know in time that none will come")
+@pytest.mark.parametrize("why", ["its slot has moved", "it has been given up and made afresh"])
+def test_a_batch_that_timed_out_is_not_stored_beside_a_retry_that_the_node_cannot_know(site, why):
+    topic = site.create(f"kept-{len(why)}", 1, "--replicas", 1)
+    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
+    connection = Connection(site.nodes, (holder + 1) % 3).name_library("apache-kafka-java")
+    site.nodes.kill(holder)
+    wait_for(lambda: not is_open(site.nodes.nodes[holder]["kafka"]), lambda: "it is still running")
+    assert connection.produce(topic, batch("reading", timestamp=1000))[0] != 0
+    site.nodes.up()
+    wait_for(lambda: site.nodes.json("status")[0]["healthy"], lambda: site.nodes.json("status"))
+    has_moved = "moved" in why
+    again = Connection(site.nodes, holder) if has_moved else connection
+    retry = batch("reading", timestamp=1000 if has_moved else 2000)
+    wait_for(lambda: again.produce(topic, retry)[0] == 0, lambda: "no write is taken")
+    # Behind whatever the first node has kept.
+    wait_for(lambda: connection.produce(topic, batch("next"))[0] == 0, lambda: "no write is taken")
+    expect(site, topic, ["reading", "next"])

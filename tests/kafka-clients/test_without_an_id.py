@@ -2,11 +2,11 @@
 
 import contextlib
 import logging
-import os
 import re
 import socket
 import struct
 import time
+from pathlib import Path
 
 import pytest
 from confluent_kafka import KafkaException, Producer
@@ -30,7 +30,7 @@ class Writer(logging.Handler):
         super().__init__()
         logger = logging.Logger("librdkafka")
         logger.addHandler(self)
-        self.producer = Producer(settings | {"debug": "broker", "logger": logger})
+        self.producer = Producer({"debug": "broker", "logger": logger} | settings)
         self.topic, self.slots, self.count, self.lines, self.acks = topic, slots, 0, [], []
 
     def emit(self, record):
@@ -62,9 +62,13 @@ class Writer(logging.Handler):
         assert not any(error for error, _, _ in self.acks)
         assert all(offset in (None, int(value.split()[1])) for _, value, offset in self.acks)
 
+    def said(self, pattern):
+        self.producer.poll(0)
+        return sum(bool(re.search(pattern, it)) for it in self.lines)
+
     def handles(self, address):
         """How many it has made for that broker. Each begins with the shortest pause before a dial."""
-        return sum(bool(re.search(f"{address}/\\d+: Added new broker", it)) for it in self.lines)
+        return self.said(f"{address}/\\d+: Added new broker")
 
 
 @pytest.mark.parametrize("padding", [0, 100_000], ids=["timeouts", "refusals"])
@@ -105,6 +109,10 @@ def test_its_pause_before_a_dial_is_ended_after_a_reset_at_no_cost_to_its_record
     writer.write(1)
     assert writer.producer.flush(60) == 0
     reset(address)
+    # What it wrote before it noticed would be stored, and its answer lost.
+    wait_for(
+        lambda: writer.said(f"{address}/\\d+: Broker changed state UP -> DOWN"), lambda: "it is still up"
+    )
     for _ in range(60):
         writer.write(0.1)
         with contextlib.suppress(KafkaException):
@@ -113,9 +121,27 @@ def test_its_pause_before_a_dial_is_ended_after_a_reset_at_no_cost_to_its_record
     assert writer.handles(address) == 2
 
 
+def test_being_prompted_after_resets_costs_no_record_of_a_producer_that_makes_no_retries(site):
+    """librdkafka sends again what a node refuses as no leader, and does not count that."""
+    settings = {"retries": 0, "linger.ms": 0, "batch.num.messages": 1, "reconnect.backoff.max.ms": 100}
+    writer = Writer(site.settings() | settings | {"debug": "msg"}, site.create("prompted", 3), [0, 1, 2] * 5)
+
+    def is_prompted_often():
+        writer.write(0.1)
+        assert writer.producer.flush(60) == 0
+        for node in site.nodes.nodes:
+            reset(node["kafka"])
+        return writer.said("(?i)not leader") >= 20
+
+    wait_for(is_prompted_often, lambda: "it is not prompted")
+    # A client that is slow to notice a reset may lose what it sends meanwhile.
+    assert {error.name() for error, _, _ in writer.acks if error} <= {"_TRANSPORT", "_DESTROY_BROKER"}
+
+
 def reset(address):
     """This process's connections to it."""
-    for descriptor in map(int, os.listdir("/dev/fd")):
+    sockets = [int(it.name) for it in Path("/dev/fd").iterdir() if it.is_socket()]
+    for descriptor in sockets:
         with (
             contextlib.suppress(OSError),
             socket.fromfd(descriptor, socket.AF_INET, socket.SOCK_STREAM) as it,

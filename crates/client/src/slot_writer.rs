@@ -137,6 +137,11 @@ impl SlotWriter {
         self.driver.with(|Dispatcher(it), now| it.keep(keeper, (topic, slot), now.instant + time));
     }
 
+    /// Stops keeping this keeper's batches for the slot, up to its number `last`, whatever it keeps later.
+    pub fn release(&self, keeper: u64, topic: StreamId, slot: u32, last: u64) {
+        self.driver.with(|Dispatcher(it), now| it.release((keeper, last), (topic, slot), now.instant));
+    }
+
     /// Forgets a keeper, whose batches then have their own timeouts again.
     pub fn keep_no_more(&self, keeper: u64) {
         self.driver.with(|Dispatcher(it), now| it.keep_no_more(keeper, now.instant));

@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 
 use crate::arrival::{Answer, Arrival, Pending};
 use crate::context::Connection;
+use crate::keeping::{keep_sweeping, unheard};
 use crate::room::Rooms;
 use crate::session::Session;
 use crate::transfer::{receive, send};
@@ -35,6 +36,7 @@ pub(crate) async fn serve(
         ending = answer(pending, output, &session.rooms) => ending,
         ending = read(&connection, session.clone(), input, begun) => ending,
         never = connection.readers.close_unused() => match never {},
+        never = keep_sweeping(&connection.keeper) => match never {},
     };
     ending.inspect_err(|_| redials::on_reset(&connection, &session.resets))
 }
@@ -45,8 +47,9 @@ async fn read(
     mut input: impl AsyncBufRead + Unpin,
     begun: mpsc::Sender<Pending>,
 ) -> Result<()> {
+    let keeper = &connection.keeper;
     while !input.fill_buf().await?.is_empty() {
-        let place = begun.reserve().await?;
+        let place = unheard(keeper, begun.reserve()).await?;
         let length =
             wire::read_length(&mut input, MAX_REQUEST_BYTES.min(session.rooms.largest_request_bytes()))
                 .await?;
@@ -60,7 +63,7 @@ async fn read(
         };
         let (connection, session) = (connection.clone(), session.clone());
         let arrival = Arrival { label: Label::of(&frame)?, frame, space, connection, session };
-        place.send(requests::begin(arrival).await?);
+        place.send(unheard(keeper, requests::begin(arrival)).await?);
     }
     Ok(())
 }

@@ -4,44 +4,51 @@
 //! need not end the batch. [`Retries`] has the rules. Here are its memory, its clock and its waits.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::Shared;
-use tidelog_client::{AppendError, Appending, SlotWriter};
-use tidelog_protocol::timing::{BACKOFF, REQUEST_TIMEOUT};
-use tidelog_protocol::{Record, StreamId};
+use kafka_protocol::ResponseError;
+use tidelog_client::{AppendError, Appending, SlotBatch, SlotWriter};
+use tidelog_protocol::timing::{BACKOFF, IDLE_TIMEOUT, REQUEST_TIMEOUT};
+use tidelog_protocol::{Record, Stream, StreamId};
 use twox_hash::XxHash3_64;
 
-use crate::PATIENCE;
+use crate::hearing::Hearing;
 use crate::retries::{Queued, Refusal, Retries, Sum};
 use crate::room::{Room, Space};
+use crate::{PATIENCE, lock};
 
 /// What it takes to remember a record.
 const RECORD_BYTES: usize = 80;
 /// And a slot.
 const SLOT_BYTES: usize = 1 << 10;
-/// Given for records that are stored apart. librdkafka counts on from it, so from -1 it would make offsets up.
-const NO_OFFSET: u64 = (i64::MIN / 2) as u64;
 
-pub(crate) type Fate = Shared<Appending>;
+/// A batch that was queued: its number on this connection, and what will become of it.
+type Fate = (u64, Shared<Appending>);
 pub(crate) type Slot = (StreamId, u32);
 
 /// One connection's.
 pub(crate) struct Keeper {
     /// What the writer knows it by.
-    pub id: u64,
+    id: u64,
     writer: SlotWriter,
-    has_kept: bool,
+    /// How many batches it has queued.
+    count: u64,
+    has_retried: bool,
+    has_given_up: bool,
     /// Only those that are in trouble.
     slots: BTreeMap<Slot, Account>,
-    /// How long the connection has not been reading. Retries may have lain in its socket meanwhile, so that does not count.
-    deaf_for: Duration,
+    hearing: Hearing,
     swept_at: Instant,
 }
 
 struct Account {
     retries: Retries<Fate>,
+    /// What its latest refusal said.
+    reason: ResponseError,
     spaces: Vec<Space>,
     paid_bytes: usize,
 }
@@ -50,27 +57,40 @@ struct Account {
 pub(crate) struct Kept {
     pub slot: Slot,
     /// Its records that were queued before.
-    pub old: Vec<Queued<Fate>>,
+    old: Vec<Queued<Fate>>,
     /// The others.
     pub new: Vec<Sum>,
-    pub fate: Option<Fate>,
+    fate: Option<Fate>,
+    refusal: Option<Refusal>,
     /// A new record came before an old one.
     is_mixed: bool,
 }
 
 impl Keeper {
     pub fn new(writer: SlotWriter) -> Self {
-        let (slots, deaf_for, swept_at) = (BTreeMap::new(), Duration::ZERO, Instant::now());
-        Self { id: rand::random(), writer, has_kept: false, slots, deaf_for, swept_at }
+        let (count, has_retried, has_given_up, slots, hearing) = Default::default();
+        Self {
+            id: rand::random(),
+            writer,
+            count,
+            has_retried,
+            has_given_up,
+            slots,
+            hearing,
+            swept_at: Instant::now(),
+        }
     }
 
     fn now(&self) -> Instant {
-        Instant::now() - self.deaf_for
+        self.hearing.time(Instant::now())
     }
 
-    /// A request has taken this long to begin.
-    pub fn on_begun(&mut self, taken: Duration) {
-        self.deaf_for += taken;
+    /// Otherwise nothing is kept for it, and it is in no order that could be kept.
+    fn may_retry(&self) -> bool {
+        self.has_retried || !self.has_given_up
+    }
+
+    fn sweep(&mut self) {
         if self.swept_at.elapsed() >= REQUEST_TIMEOUT {
             let now = self.now();
             self.slots.values_mut().for_each(|it| it.retries.expire(now));
@@ -87,7 +107,7 @@ impl Keeper {
     pub fn begin(&mut self, slot: Slot) -> Kept {
         let now = self.now();
         self.slots.get_mut(&slot).into_iter().for_each(|it| it.retries.expire(now));
-        Kept { slot, old: Vec::new(), new: Vec::new(), fate: None, is_mixed: false }
+        Kept { slot, old: Vec::new(), new: Vec::new(), fate: None, refusal: None, is_mixed: false }
     }
 
     /// Says whether the batch's next record has yet to be queued.
@@ -100,44 +120,59 @@ impl Keeper {
             batch.new.push(sum);
             return true;
         };
+        self.has_retried = true;
         batch.is_mixed |= !batch.new.is_empty();
         batch.old.push(old);
         false
     }
 
-    pub fn is_turn_of(&self, batch: &Kept) -> bool {
-        self.slots.get(&batch.slot).is_none_or(|it| it.retries.is_turn_of(&batch.new))
+    /// If it would overtake a batch that was refused, the same refusal. Some cost their client no retry.
+    pub fn refusal_of(&self, batch: &Kept) -> Option<ResponseError> {
+        self.slots.get(&batch.slot).filter(|it| !it.retries.is_turn_of(&batch.new)).map(|it| it.reason)
     }
 
-    pub fn on_queued(&mut self, batch: &Kept) {
+    /// The whole batch has been looked at. What its producer has given up is stored no more, if that can be helped.
+    pub fn on_seen(&mut self, Kept { slot, new, .. }: &Kept) {
+        let now = self.now();
+        let Some(account) = self.slots.get_mut(slot).filter(|_| !new.is_empty()) else { return };
+        let given_up = std::iter::from_fn(|| account.retries.take_given_up(now));
+        if let Some(last) = given_up.map(|(number, _)| number).max() {
+            self.has_given_up = true;
+            self.writer.release(self.id, slot.0, slot.1, if self.may_retry() { last } else { self.count });
+        }
+    }
+
+    /// Queues the batch's new records, which are in `ours`.
+    pub fn queue(&mut self, batch: &mut Kept, topic: &Stream, mut ours: SlotBatch) {
+        self.count += 1;
+        ours.keeper = self.may_retry().then_some((self.id, self.count));
+        batch.fate = Some((self.count, self.writer.append(topic, ours, None, PATIENCE).shared()));
         self.slots.get_mut(&batch.slot).into_iter().for_each(|it| it.retries.on_queued(&batch.new));
     }
 
     /// Its producer is still writing to the slot through this connection, and will hear within `overtime` more than usual.
-    pub fn keep(&mut self, (topic, slot): Slot, overtime: Duration) {
-        self.has_kept = true;
+    pub fn keep(&self, (topic, slot): Slot, overtime: Duration) {
         self.writer.keep(self.id, topic, slot, 2 * PATIENCE + overtime);
     }
 
-    pub fn on_refused(&mut self, batch: Kept, room: &Room) -> Option<Refusal> {
-        self.note(batch.slot, room, |retries, now| {
-            retries.expect(now, batch.old);
-            retries.on_refused(now, &batch.new)
-        })
+    pub fn on_refused(&mut self, batch: &mut Kept, reason: ResponseError, room: &Room) {
+        let new = std::mem::take(&mut batch.new);
+        if self.may_retry() {
+            batch.refusal = self.note(batch.slot, room, |retries, now| retries.on_refused(now, &new));
+            self.slots.get_mut(&batch.slot).into_iter().for_each(|it| it.reason = reason);
+        }
     }
 
-    pub fn on_told(&mut self, slot: Slot, refusal: Refusal) {
-        let now = self.now();
-        self.slots.get_mut(&slot).into_iter().for_each(|it| it.retries.on_told(now, refusal));
-    }
-
-    /// Its producer is told to send it again. What has failed in its queue is not stored by this, and must be queued anew.
-    pub fn on_failed(&mut self, Kept { slot, old, new, fate, .. }: Kept, room: &Room) {
+    /// Its producer is told now to send it again. What has failed in its queue is not stored by this, and must be queued anew.
+    pub fn on_failed(&mut self, Kept { slot, old, new, fate, refusal, .. }: Kept, room: &Room) {
         let queued =
             |batch: Fate| (0..).zip(new).map(move |(index, sum)| Queued { sum, batch: batch.clone(), index });
         let all = old.into_iter().chain(fate.map(queued).into_iter().flatten());
-        let alive = all.filter(|it| !matches!(it.batch.clone().now_or_never(), Some(Err(_))));
-        self.note(slot, room, |retries, now| retries.expect(now, alive));
+        let alive = all.filter(|it| !matches!(it.batch.1.clone().now_or_never(), Some(Err(_))));
+        self.note(slot, room, |retries, now| {
+            refusal.into_iter().for_each(|it| retries.on_told(now, it));
+            retries.expect(now, alive);
+        });
     }
 
     /// Without the memory for it, the slot's batches are given up as any other client's are.
@@ -148,7 +183,8 @@ impl Keeper {
         change: impl FnOnce(&mut Retries<Fate>, Instant) -> T,
     ) -> Option<T> {
         let now = self.now();
-        let new = || Account { retries: Retries::new(now), spaces: Vec::new(), paid_bytes: 0 };
+        let reason = ResponseError::NotEnoughReplicas;
+        let new = || Account { retries: Retries::new(now), reason, spaces: Vec::new(), paid_bytes: 0 };
         let account = self.slots.entry(slot).or_insert_with(new);
         let result = change(&mut account.retries, now);
         let owed = (SLOT_BYTES + account.retries.len() * RECORD_BYTES).saturating_sub(account.paid_bytes);
@@ -156,7 +192,7 @@ impl Keeper {
             let bytes = owed.max(SLOT_BYTES);
             let Some(space) = room.try_reserve(bytes).filter(|_| bytes <= room.bytes() / 2) else {
                 self.slots.remove(&slot);
-                self.writer.keep(self.id, slot.0, slot.1, Duration::ZERO);
+                self.writer.release(self.id, slot.0, slot.1, self.count);
                 return None;
             };
             account.spaces.push(space);
@@ -166,23 +202,42 @@ impl Keeper {
     }
 }
 
+/// Does something during which the connection is not read.
+pub(crate) async fn unheard<T>(keeper: &Mutex<Keeper>, work: impl Future<Output = T>) -> T {
+    lock(keeper).hearing.stop(Instant::now());
+    let result = work.await;
+    let mut keeper = lock(keeper);
+    keeper.hearing.start(Instant::now());
+    keeper.sweep();
+    result
+}
+
+/// A connection that has fallen silent must give its memory back too.
+pub(crate) async fn keep_sweeping(keeper: &Mutex<Keeper>) -> Infallible {
+    loop {
+        tokio::time::sleep(IDLE_TIMEOUT).await;
+        lock(keeper).sweep();
+    }
+}
+
 /// Its client sends the rest again, perhaps to another node.
 impl Drop for Keeper {
     fn drop(&mut self) {
-        if self.has_kept {
+        if self.count > 0 {
             self.writer.keep_no_more(self.id);
         }
     }
 }
 
 impl Kept {
-    /// Its first record's offset. It waits for [`PATIENCE`] `since` it came, and for `overtime` more while its leader answers.
+    /// Its first record's offset, unless they are stored apart.
+    /// It waits for [`PATIENCE`] `since` it came, and for `overtime` more while its leader answers.
     pub async fn outcome(
         &self,
         writer: &SlotWriter,
         since: Instant,
         overtime: Duration,
-    ) -> Result<u64, AppendError> {
+    ) -> Result<Option<u64>, AppendError> {
         let giving_up = async {
             tokio::time::sleep_until((since + PATIENCE).into()).await;
             while writer.hears_from_leader(self.slot.0, self.slot.1) {
@@ -196,15 +251,15 @@ impl Kept {
         }
     }
 
-    async fn offset(&self) -> Result<u64, AppendError> {
+    async fn offset(&self) -> Result<Option<u64>, AppendError> {
         let old = self.old.iter().map(|it| (&it.batch, it.index));
         let (mut first, mut are_together) = (None, !self.is_mixed);
         for (before, (batch, index)) in
             (0..).zip(old.chain(self.fate.iter().map(|it| (it, 0))).collect::<Vec<_>>())
         {
-            let offset = batch.clone().await? + u64::from(index);
+            let offset = batch.1.clone().await? + u64::from(index);
             are_together &= *first.get_or_insert(offset) + before == offset;
         }
-        Ok(first.filter(|_| are_together).unwrap_or(NO_OFFSET))
+        Ok(first.filter(|_| are_together))
     }
 }

@@ -11,7 +11,7 @@
 //! | `requests` | what each request means |
 //! | `gaps` | how a producer is told that its batches are out of order |
 //! | `moves` | how a producer without an id keeps its order when its slots move |
-//! | `retries`, `keeping` | how it keeps that order, and is stored once, through our own timeouts and refusals |
+//! | `retries`, `keeping`, `hearing` | how it keeps that order, and is stored once, through our own timeouts and refusals |
 //! | `redials`, `probes` | how librdkafka is kept from pausing before it dials, and whether another node's process is there |
 //! | `doubts` | when a batch that is just like a stored one is new |
 //! | `software` | which library a client is |
@@ -36,6 +36,7 @@ mod error;
 mod gaps;
 mod group_state;
 mod groups;
+mod hearing;
 mod keeping;
 mod moves;
 mod probes;

@@ -29,7 +29,7 @@ use crate::software::Software;
 /// librdkafka's pause ends by itself if it has not dialled for twice its longest.
 const PAUSE_LASTS: Duration = Duration::from_secs(20);
 const MAX_RESETS: usize = 4096;
-/// After so many the pause is up to 0.6 s, and after four more it can be over five. A prompt costs a record one of its retries.
+/// After so many the pause is up to 0.6 s, and after four more it can be over five.
 const DIALS_TO_PROMPT: u32 = 3;
 const PROMPTS_FOR: Duration = Duration::from_secs(1);
 const FIRST_PRODUCE_TO_PROMPT: i16 = 10;
@@ -142,7 +142,12 @@ pub(crate) async fn left_out(cx: &Context, cluster: &Cluster) -> Vec<BrokerId> {
         join_all(cluster.down.iter().map(has_ended)).await.into_iter().flatten().collect();
     // A retry on another connection would not be known for one.
     let may_hang_up = !redial.wants_no_acks.load(Relaxed) && !lock(&cx.connection.keeper).expects_repeats();
-    if redial.is_deciding.load(Relaxed) && may_hang_up && cluster.brokers.len() > 1 {
+    if !redial.is_deciding.load(Relaxed) {
+        return left_out;
+    }
+    // It has asked, so more prompts would gain nothing, whatever the answer.
+    lock(&redial.producer).iter_mut().for_each(|it| it.prompt_at = it.since + PROMPTS_FOR);
+    if may_hang_up && cluster.brokers.len() > 1 {
         left_out.extend(cluster.own().inspect(|_| redial.has_left_itself_out.store(true, Relaxed)));
     }
     left_out

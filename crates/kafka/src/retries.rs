@@ -5,6 +5,8 @@
 //!
 //! - A batch that has had to be answered with a timeout stays in its slot's queue. When its records come again they are not
 //!   queued, and get the answer that it gets. Each stands for one that comes, so records that are alike still add up.
+//! - A client sends its retries ahead of new records. If only new ones come, it has given those up, and its application may
+//!   send them afresh. So they should no longer be stored.
 //! - Behind a batch that was refused, all are, until the refused records have come back in their order.
 //!
 //! This is one slot's account, without I/O. `F` is what will become of a batch that was queued.
@@ -32,6 +34,8 @@ pub(crate) struct Retries<F> {
     /// Those that their producer has been told to send again. The number keeps equal ones apart, and in order.
     queued: BTreeMap<(Sum, u64), (F, u32)>,
     count: u64,
+    /// The failures that those are from, each by the number of its first record.
+    failures: BTreeMap<u64, Failure<F>>,
     /// Those that were refused, each with its turn. The turns are consecutive.
     refused: BTreeMap<Sum, u64>,
     next_turn: u64,
@@ -40,19 +44,27 @@ pub(crate) struct Retries<F> {
     failed_at: Instant,
 }
 
+struct Failure<F> {
+    told_at: Instant,
+    /// How many of its records have yet to come again.
+    missing: u64,
+    /// The batch of its last record.
+    last: F,
+}
+
 /// Stands for a refusal until its producer is told.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Refusal(u64);
 
-impl<F> Retries<F> {
+impl<F: Clone> Retries<F> {
     pub fn new(now: Instant) -> Self {
-        let (queued, refused) = Default::default();
-        Self { queued, count: 0, refused, next_turn: 0, awaited: (0, None), failed_at: now }
+        let (queued, failures, refused) = Default::default();
+        Self { queued, count: 0, failures, refused, next_turn: 0, awaited: (0, None), failed_at: now }
     }
 
-    /// How many records it remembers.
+    /// How many records and failures it remembers.
     pub fn len(&self) -> usize {
-        self.queued.len() + self.refused.len()
+        self.queued.len() + self.failures.len() + self.refused.len()
     }
 
     pub fn has_any_queued(&self) -> bool {
@@ -73,16 +85,32 @@ impl<F> Retries<F> {
     /// A record has come. If it is a retry of one that is queued, this is that one.
     pub fn recognise(&mut self, sum: Sum) -> Option<Queued<F>> {
         let key = *self.queued.range((sum, 0)..=(sum, u64::MAX)).next()?.0;
+        if let Some((&first, failure)) = self.failures.range_mut(..=key.1).next_back() {
+            failure.missing -= 1;
+            if failure.missing == 0 {
+                self.failures.remove(&first);
+            }
+        }
         self.queued.remove(&key).map(|(batch, index)| Queued { sum, batch, index })
     }
 
     /// These are queued or stored, and their producer is told to send them again.
     pub fn expect(&mut self, now: Instant, records: impl IntoIterator<Item = Queued<F>>) {
         self.failed_at = now;
+        let (before, mut last) = (self.count, None);
         for Queued { sum, batch, index } in records {
             self.count += 1;
+            last = Some(batch.clone());
             self.queued.insert((sum, self.count), (batch, index));
         }
+        let missing = self.count - before;
+        self.failures.extend(last.map(|last| (before + 1, Failure { told_at: now, missing, last })));
+    }
+
+    /// New records have come. Gives a batch that their producer has thereby shown to be given up. Its records are still known.
+    pub fn take_given_up(&mut self, now: Instant) -> Option<F> {
+        let oldest = self.failures.first_entry()?;
+        (now.saturating_duration_since(oldest.get().told_at) >= RETRIED_WITHIN).then(|| oldest.remove().last)
     }
 
     /// Whether a batch's other records would overtake none that was refused.
@@ -196,6 +224,20 @@ mod tests {
         let mut retries = Retries::new(Instant::now());
         retries.expect(Instant::now(), [0, 1].map(|index| Queued { sum: 7, batch: (), index }));
         assert_eq!([7; 3].map(|sum| retries.recognise(sum).map(|it| it.index)), [Some(0), Some(1), None]);
+    }
+
+    #[test]
+    fn only_a_batch_whose_records_have_long_stayed_away_is_given_up() {
+        let (start, mut retries) = (Instant::now(), Retries::new(Instant::now()));
+        let at = |second| start + Duration::from_secs(second);
+        for (batch, second) in [(1, 0), (2, 0), (3, 2)] {
+            let record = |index| Queued { sum: 10 * batch + u64::from(index), batch, index };
+            retries.expect(at(second), [0, 1].map(record));
+        }
+        assert!([10, 11, 21].into_iter().all(|sum| retries.recognise(sum).is_some()));
+        assert_eq!([3, 4, 4].map(|second| retries.take_given_up(at(second))), [None, Some(2), None]);
+        assert!([20, 30].into_iter().all(|sum| retries.recognise(sum).is_some()));
+        assert_eq!(retries.take_given_up(at(6)), Some(3));
     }
 
     #[test]

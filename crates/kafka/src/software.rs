@@ -12,7 +12,10 @@ pub(crate) enum Software {
 impl Software {
     /// The name is there from version 3. Libraries that wrap librdkafka give their own.
     pub fn on_api_versions(&mut self, version: i16, frame: &[u8]) {
-        let frame = &frame[frame.len().saturating_sub(LONGEST_NAMES)..];
+        // The `client.id` is the application's own word, and says nothing of its library.
+        let Some(([.., high, low], rest)) = frame.split_first_chunk::<BEFORE_CLIENT_ID>() else { return };
+        let frame = rest.get(i16::from_be_bytes([*high, *low]).max(0) as usize..).unwrap_or_default();
+        let frame = &frame[..frame.len().min(LONGEST_NAMES)];
         let says = |name: &[u8]| version >= 3 && frame.windows(name.len()).any(|it| it == name);
         if says(b"apache-kafka-java") {
             *self = Self::Java;
@@ -25,7 +28,34 @@ impl Software {
     pub fn retries_unchanged(self) -> bool {
         self != Self::Other
     }
+
+    /// What it takes for a batch without an offset. librdkafka would count on from -1, and Java from any other number.
+    pub fn no_offset(self) -> u64 {
+        (if self == Self::Librdkafka { i64::MIN / 2 } else { -1 }) as u64
+    }
 }
 
+/// A key, a version, a correlation id and a length.
+const BEFORE_CLIENT_ID: usize = 10;
 /// A name and a version end the request.
 const LONGEST_NAMES: usize = 256;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_client_is_known_by_its_library_and_not_by_its_id() {
+        let software = |id: &str, name: &str| {
+            let (head, mut software) = ([0, 18, 0, 3, 0, 0, 0, 1, 0, id.len() as u8], Software::Other);
+            let length = [0, name.len() as u8 + 1];
+            software.on_api_versions(
+                3,
+                &[&head[..], id.as_bytes(), &length, name.as_bytes(), b"\x021\0"].concat(),
+            );
+            software
+        };
+        assert_eq!(software("billing", "confluent-kafka-python"), Software::Librdkafka);
+        assert_eq!(software("was-on-confluent-kafka", "sarama"), Software::Other);
+    }
+}

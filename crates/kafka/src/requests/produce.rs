@@ -4,7 +4,6 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use futures_util::FutureExt;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
@@ -24,7 +23,6 @@ use crate::departures::{should_put_off_refusal, should_refuse_batch};
 use crate::error::{Error, Result};
 use crate::keeping::{Kept, Slot};
 use crate::records::Batch;
-use crate::retries;
 use crate::session::Session;
 use crate::topic::Topic;
 use crate::{PATIENCE, TooLate, lock, moves, redials};
@@ -83,7 +81,6 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         }
         topics.push((TopicName(data.name.to_string().into()), slots));
     }
-    lock(&cx.connection.keeper).on_begun(arrived_at.elapsed());
     // The writer has the records now, and nothing else may point into the frame. So a wait for a partition that is
     // down keeps no other request out.
     if topics.iter().all(|(name, _)| Stream::check_name(name).is_ok()) {
@@ -229,15 +226,17 @@ async fn append_and_keep(
 ) -> Result<Queued> {
     let mut ours = SlotBatch::new(topic.slots, slot).ok_or(ResponseError::UnknownTopicOrPartition)?;
     let (theirs, slot_id) = (theirs.as_ref().map_err(|error| *error)?, (topic.stream.id, slot));
-    let (mut kept, is_its_turn) = {
+    let (mut kept, refusal) = {
         let mut keeper = lock(&connection.keeper);
         let mut kept = keeper.begin(slot_id);
         theirs.for_each(|it| if keeper.is_new(&mut kept, &it) { copy(it, &mut ours) } else { Ok(()) })?;
-        let is_its_turn = keeper.is_turn_of(&kept);
-        (kept, is_its_turn)
+        keeper.on_seen(&kept);
+        let refusal =
+            if has_room { keeper.refusal_of(&kept) } else { Some(ResponseError::NotEnoughReplicas) };
+        (kept, refusal)
     };
-    let admitted = if !(kept.new.is_empty() || has_room && is_its_turn) {
-        Err(ResponseError::NotEnoughReplicas.into())
+    let admitted = if let Some(refusal) = refusal.filter(|_| !kept.new.is_empty()) {
+        Err(refusal.into())
     } else if !kept.new.is_empty() && redials::should_prompt(cx) {
         Err(ResponseError::NotLeaderOrFollower.into())
     } else if ours.strays().is_empty() {
@@ -248,15 +247,15 @@ async fn append_and_keep(
     };
     let mut keeper = lock(&connection.keeper);
     if admitted.is_ok() && !kept.new.is_empty() {
-        (ours.keeper, ours.overtime) = (Some(keeper.id), overtime);
-        kept.fate = Some(session.writer.append(&topic.stream, ours, None, PATIENCE).shared());
-        keeper.on_queued(&kept);
+        ours.overtime = overtime;
+        keeper.queue(&mut kept, &topic.stream, ours);
     }
     keeper.keep(slot_id, overtime);
     let wait = match admitted {
         Ok(()) => Wait::Kept(kept, Instant::now(), overtime),
         Err(error) if error.kind.is_retriable() => {
-            Wait::Refused(error, slot_id, keeper.on_refused(kept, &session.rooms.retries))
+            keeper.on_refused(&mut kept, error.kind, &session.rooms.retries);
+            Wait::Refused(error, kept)
         }
         Err(error) => return Err(error),
     };
@@ -286,7 +285,7 @@ enum Wait {
     Unnumbered(Appending, Instant),
     /// Since when, and its overtime.
     Kept(Kept, Instant, Duration),
-    Refused(Error, Slot, Option<retries::Refusal>),
+    Refused(Error, Kept),
 }
 
 struct Queued {
@@ -303,13 +302,15 @@ struct Verdicts {
     prints: Vec<Print>,
     /// Those that may be stored under an earlier epoch.
     doubted: Vec<(Slot, Sequence)>,
+    /// Those that their producer will send again once it has the answer, which may yet wait for other slots.
+    expected: Vec<Kept>,
     contested: usize,
     failed: usize,
 }
 
 impl Verdicts {
     async fn wait_for(&mut self, queued: Result<Queued>, cx: &Context) -> Result<u64> {
-        let (session, keeper) = (&cx.session, &cx.connection.keeper);
+        let session = &cx.session;
         let Queued { wait, topic, producer, print } = queued.inspect_err(|_| self.failed += 1)?;
         self.prints.extend(print);
         let outcome = match wait {
@@ -330,10 +331,11 @@ impl Verdicts {
             }
             Wait::Kept(kept, since, overtime) => {
                 let outcome = kept.outcome(&session.writer, since, overtime).await;
-                outcome.inspect_err(|_| lock(keeper).on_failed(kept, &session.rooms.retries))
+                self.expected.extend(outcome.is_err().then_some(kept));
+                outcome.map(|offset| offset.unwrap_or_else(|| lock(&cx.connection.software).no_offset()))
             }
-            Wait::Refused(error, slot, refusal) => {
-                refusal.into_iter().for_each(|it| lock(keeper).on_told(slot, it));
+            Wait::Refused(error, kept) => {
+                self.expected.push(kept);
                 self.failed += 1;
                 return Err(error);
             }
@@ -358,6 +360,9 @@ impl Verdicts {
 
     fn report(self, cx: &Context) {
         self.doubted.into_iter().for_each(|(slot, it)| lock(&cx.connection.doubts).on_refused(slot, it));
+        for kept in self.expected {
+            lock(&cx.connection.keeper).on_failed(kept, &cx.session.rooms.retries);
+        }
         if self.failed > 0 && self.failed == self.contested {
             lock(&cx.connection.contests).on_contested(self.prints);
         }

@@ -20,8 +20,8 @@ use super::row::RowKey;
 const MAX_PRODUCERS: usize = 1 << 14;
 /// A topic's slots share that number for their notes, but each has room for this many.
 const LEAST_ROOM: u32 = 4;
-/// A producer whose batches are all alike, times too, gets through once one leader has refused this many, or once it has heard so in
-/// this many epochs. Repeats within one are not added up over leaders, since a change of leader is just when a refusal is lost.
+/// A producer whose batches are all alike, times too, gets through once it has heard refusals in this many epochs. KafkaJS, which
+/// keeps its epoch, does once one leader has refused this many. A change of leader is just when a refusal is lost.
 const MAX_REFUSALS: usize = 16;
 
 /// The checksums of a batch's records, and of their times.
@@ -96,6 +96,8 @@ pub(super) struct Attempt {
     pub epoch: Option<u16>,
     /// Its gateway has no doubt that its producer heard the refusals in its earlier epochs.
     pub has_heard: bool,
+    /// Its producer may be KafkaJS, of which no gateway can tell that.
+    pub keeps_its_epoch: bool,
 }
 
 /// The batches that one leader has refused, with repeats.
@@ -111,7 +113,7 @@ impl Doubts {
     pub fn refuses(
         &mut self,
         key: RowKey,
-        Attempt { contents, epoch, has_heard }: Attempt,
+        Attempt { contents, epoch, has_heard, keeps_its_epoch }: Attempt,
         (slots, noted): (Slots, &Refused),
     ) -> bool {
         if self.own.len() >= MAX_PRODUCERS && !self.own.contains_key(&key) {
@@ -123,11 +125,12 @@ impl Doubts {
             noted.batches.get(&(key.1, key.2)).cloned().unwrap_or_default();
         different.extend(own.iter());
         let is_new = !different.contains(&sums);
-        let is_in_doubt = (!is_new || different.len() < REMEMBERED_BATCHES) && own.len() < MAX_REFUSALS;
+        let is_worn_out = own.len() >= MAX_REFUSALS && (has_heard || keeps_its_epoch);
+        let is_in_doubt = (!is_new || different.len() < REMEMBERED_BATCHES) && !is_worn_out;
         let is_later = epoch > last_epoch;
         let is_in_doubt = is_in_doubt && !(has_heard && is_later && usize::from(epochs) >= MAX_REFUSALS);
         if is_in_doubt {
-            own.push(sums);
+            own.extend((is_new || own.len() < MAX_REFUSALS).then_some(sums));
             let room = (MAX_PRODUCERS as u32 / slots.count()).max(LEAST_ROOM);
             self.new.extend((is_new || is_later).then_some(Change::Refuse(Refusal {
                 key,
@@ -168,7 +171,12 @@ mod tests {
         let judge = |all| {
             doubts.refuses(
                 key,
-                Attempt { contents: Contents { all, ..Default::default() }, epoch, has_heard },
+                Attempt {
+                    contents: Contents { all, ..Default::default() },
+                    epoch,
+                    has_heard,
+                    keeps_its_epoch: false,
+                },
                 noted,
             )
         };
@@ -195,6 +203,13 @@ mod tests {
     #[test]
     fn batches_that_are_all_alike_get_through_in_the_end() {
         assert_eq!(refusals([1; MAX_REFUSALS + 1]).iter().position(|it| !it), Some(MAX_REFUSALS));
+    }
+
+    #[test]
+    fn no_number_of_refusals_that_were_not_heard_takes_a_batch() {
+        let mut table = SlotTable::new(0..1, 0);
+        assert_eq!(term_in((Some(0), false), &mut table, KEY, [1; 100]), [true; 100]);
+        assert_eq!(term_in((Some(1), false), &mut table, KEY, 2..=6), [true, true, true, true, false]);
     }
 
     #[test]

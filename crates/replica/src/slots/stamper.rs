@@ -160,7 +160,8 @@ impl Stamper {
         let has_own_times = caution.times != Times::Unknown;
         let doubted = Contents { times: if has_own_times { contents.times } else { 0 }, ..contents };
         let epoch = sent_before_as.is_none().then_some(sequence.epoch);
-        let attempt = Attempt { contents: doubted, epoch, has_heard: !caution.doubts_new_epochs };
+        let (has_heard, keeps_its_epoch) = (!caution.doubts_new_epochs, !has_own_times);
+        let attempt = Attempt { contents: doubted, epoch, has_heard, keeps_its_epoch };
         if decision == Decision::Append
             && known.as_ref().is_none_or(is_before_a_jump)
             && sequence.producer <= spec.forgotten_producers.lowest(slots.range(slot))

@@ -26,7 +26,8 @@ pub struct SlotBatch {
     /// sequence has any, and it shares the longest with the others that wait for its slot.
     pub overtime: Duration,
     /// Who may [keep](crate::SlotWriter::keep) it in its queue beyond all that. Only a batch without a sequence can be kept.
-    pub keeper: Option<u64>,
+    /// The second number is the keeper's own for this batch. Those rise.
+    pub keeper: Option<(u64, u64)>,
     pub(crate) encoded: Vec<u8>,
 }
 

@@ -48,7 +48,7 @@ pub(super) struct Pending<T> {
     previous: Option<u32>,
     deadline: Instant,
     /// Its own [keeper](SlotBatch::keeper), and those of the batches that were joined to it.
-    keepers: Vec<u64>,
+    keepers: Vec<(u64, u64)>,
     sent_at: Instant,
 }
 
@@ -101,7 +101,7 @@ impl<T> Pending<T> {
     }
 
     fn kept_until(&self, kept: &FastMap<u64, Instant>) -> Instant {
-        self.keepers.iter().filter_map(|it| kept.get(it).copied()).max().unwrap_or_default()
+        self.keepers.iter().filter_map(|(it, _)| kept.get(it).copied()).max().unwrap_or_default()
     }
 
     fn bytes(&self) -> usize {
@@ -202,7 +202,6 @@ impl<T> Queue<T> {
             batch.joined.push((next.token, batch.count));
             batch.records.extend(next.records);
             batch.keepers.extend(next.keepers);
-            batch.keepers.dedup();
             batch.has_unclaimed_keys |= next.has_unclaimed_keys;
             batch.claimed_in = batch.claimed_in.into_iter().chain(next.claimed_in).min();
             (batch.count, batch.deadline) = (batch.count + next.count, batch.deadline.min(next.deadline));
@@ -334,6 +333,13 @@ impl<T> Queue<T> {
         match until {
             Some(until) => self.kept.insert(keeper, until).is_some_and(|before| until < before),
             None => self.kept.remove(&keeper).is_some(),
+        }
+    }
+
+    /// This keeper's batches up to its number `last` are not kept again.
+    pub fn release(&mut self, keeper: u64, last: u64) {
+        for batch in self.pending.iter_mut().flatten().chain(&mut self.unnumbered) {
+            batch.keepers.retain(|it| it.0 != keeper || it.1 > last);
         }
     }
 
@@ -513,7 +519,7 @@ mod tests {
             let mut queue = Queue::new(StreamId(1), Place::new("readings", 0), KeyHash(0), 7);
             let mut outcomes = Outcomes { answers: VecDeque::new(), held_bytes: 0, holes: Holes::default() };
             let mut kept = with_overtime(0);
-            kept.keeper = Some(1);
+            kept.keeper = Some((1, 0));
             queue.push("kept", (kept, None), at(8), &mut outcomes);
             if is_sent {
                 queue.next_to_send(at(0));
@@ -528,6 +534,22 @@ mod tests {
             queue.expire(at(100), &mut outcomes);
             assert_eq!(outcomes.answers.len(), 2);
         }
+    }
+
+    #[test]
+    fn a_batch_that_is_released_is_not_kept_with_later_ones() {
+        let at = |second| Instant(0) + Duration::from_secs(second);
+        let mut queue = Queue::new(StreamId(1), Place::new("readings", 0), KeyHash(0), 7);
+        let mut outcomes = Outcomes { answers: VecDeque::new(), held_bytes: 0, holes: Holes::default() };
+        for keeper in [(1, 0), (2, 0), (1, 1)] {
+            let mut batch = with_overtime(0);
+            batch.keeper = Some(keeper);
+            queue.push(keeper, (batch, None), at(8), &mut outcomes);
+        }
+        queue.release(1, 0);
+        [1, 2].into_iter().for_each(|keeper| _ = queue.keep(keeper, Some(at(30))));
+        queue.expire(at(9), &mut outcomes);
+        assert_eq!(outcomes.answers, [((1, 0), Err(AppendError::TimedOut))]);
     }
 
     #[test]

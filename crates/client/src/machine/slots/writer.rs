@@ -183,6 +183,15 @@ impl<T> SlotWriter<T> {
         }
     }
 
+    /// This keeper's batches for the slot, up to its number `last`, have their own deadlines for good.
+    pub fn release(&mut self, (keeper, last): (u64, u64), (topic, slot): (StreamId, u32), now: Instant) {
+        let id = self.topics.get(&topic).and_then(|topic| topic.queues.get(&slot));
+        if let Some(queue) = id.and_then(|id| self.queues.get_mut(id)) {
+            queue.release(keeper, last);
+            self.expire_at = self.expire_at.min(now);
+        }
+    }
+
     /// This keeper's batches have their own deadlines again. It must be called for each that has kept any.
     pub fn keep_no_more(&mut self, keeper: u64, now: Instant) {
         self.queues.values_mut().for_each(|queue| _ = queue.keep(keeper, None));

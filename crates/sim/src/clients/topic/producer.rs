@@ -146,7 +146,7 @@ impl SlotProducer {
                 if self.sending.habits == Habits::Patient {
                     batch.overtime = OVERTIME;
                 }
-                batch.keeper = (self.sending.habits == Habits::Kept).then_some(KEEPER);
+                batch.keeper = (self.sending.habits == Habits::Kept).then_some((KEEPER, 0));
                 open.send_at = Instant::NEVER;
                 self.writer.submit(
                     (slot, open.id),
