@@ -9,3 +9,5 @@
 **Tests.** `a_reader_that_is_behind_leaves_a_holder_which_says_that_it_is_slow` fails without the fix. `a_reader_stays_with_a_holder_that_says_that_it_is_slow_if_no_other_serves_it` fails without its second half.
 
 **Cost.** Each subscription at a node moves once when that is quarantined, and what was on its way is fetched again.
+
+**A second reader** read the change and ran its tests, and found no fault.

@@ -15,4 +15,5 @@ since only a tail that has more shows the holder up. It now asks about a quarter
 Test: `a_reader_of_many_idle_tails_soon_leaves_such_a_holder`, which was expected to fail at 6 s and now allows 5.
 
 **Cost.** An idle reader makes a call every 2 s for each partition, and each has a leader confirmed. With 256 idle partitions that is 128 calls a second, where it was two. A partition with steady writes costs none.
-This was not measured with thousands of idle readers, and the slowing down has no test.
+A second reader ran 1,000 idle readers of 256 partitions against three nodes, once, with debug builds, all on six shared cores. The nodes used 1.2 cores where they had used 0.8.
+Another stream's writes took 46 ms at the median and 388 at worst, where they had taken 25 and 72. The slowing down has no test.

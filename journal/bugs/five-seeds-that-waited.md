@@ -20,3 +20,8 @@ Those were not traced. After the election the light caller has a backlog, and ma
 With syncs of 300 ms there is little to spare: on 15 seeds a write from before the death waited up to 4.1 s after it.
 The merge takes about 12 s with the test's small pieces, and on one seed of fourteen over 15: `known_issue_a_merge_under_heavy_writes_can_take_over_fifteen_seconds`.
 Both tests go on through the seeds until one fails, so a change of timing does not make them pass.
+
+**A second reading** found no fault in these fixes. The turns choose only which partition has room, so they cannot reorder one's records. A leader's answer doubles a client's patience and no more.
+Merges under endless writes ended on syncs of 150 ms, in 37 s at most. On 400 and 700 ms they were rolled back within 18 s. Of 20 seeds on 50 ms none was rolled back, and two took over 15 s.
+The merge's test had stopped checking that every write is saved and every row handed on, and does so again. The known issue's test no longer takes a rollback for its own bug.
+Both known issues' tests also failed as expected from later seeds, four or five times each.

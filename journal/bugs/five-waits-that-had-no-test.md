@@ -17,3 +17,5 @@ The simulator has no librdkafka, whose own pauses may be the rest. There is stil
 stand for nearly full machines, and we have no such cluster. `an_entry_node_does_not_dial_the_whole_cluster_when_a_zone_is_lost` holds the likely cause.
 
 **The soak's rise** is [mostly the allocator's](memory-rose-in-the-soaks.md#both-soaks-profiled), which the simulator does not have, and it takes an hour to show. No test was written.
+
+**A second reading** played the two new tests on five other seeds each. They failed in the expected words on all.

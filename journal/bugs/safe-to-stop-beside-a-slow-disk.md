@@ -17,6 +17,14 @@ The second never forgave a mended disk in an idle cluster, where a node may writ
 
 **A second reading found a flaw.** A write's time was judged without its size, and against another node's last write, however small or old. So in a flood of equal disks one was called slow, off and on:
 in 5 of 40 looks with three nodes at 6 MB/s, and in 20 of 40 with five at 3 MB/s. It errs towards no, and each of six such clusters was healthy again after its flood.
-A node is now excused if, within 6 s, every replica of one of its partitions has reported a write of 100 ms, and one of them an overload.
+A node was then excused if, within 6 s, every replica of one of its partitions has reported a write of 100 ms, and one of them an overload.
 Tests: `none_of_several_equal_disks_is_called_slow_in_a_flood`, which was expected to fail and now has three clusters, and `one_slow_disk_among_quick_ones_is_still_named_in_a_flood`.
-The cost is that a slow disk counts while a flood overloads its fellows too, and for 6 s more, as disks that are all slow do.
+
+**A third reading broke that excuse.** Slow disks that share a partition overload it, and so excused each other in every group. Beside syncs of 412, 110 and 110 ms, five nodes were healthy in 12 of 20 looks, and a sound one safe to stop in 5.
+A flood of half a second also excused a slow disk for 6 s.
+Now `safe-to-stop` accepts no excuse. For `status`, the others' long writes must be no more than 3 s older than the node's own, and none of its busy partitions may be easy for all its other replicas.
+Tests: `slow_disks_do_not_excuse_each_other_in_a_flood` and `a_flood_that_is_over_makes_no_node_safe_to_stop_beside_a_slow_disk`. Both fail without that.
+To demand that all its busy partitions be flooded, or to allow only 1 s, had equal disks called slow again.
+
+The cost is that `safe-to-stop` can say no, off and on, while equal disks are overloaded. `status` still counts a slow disk while its fellows are flooded too, and for 3 s more, as it does disks that are all slow.
+So does `safe-to-stop`, at a moment when every node's last write was long.

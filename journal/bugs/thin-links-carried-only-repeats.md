@@ -64,6 +64,7 @@ Test: `a_second_leader_whose_links_trickle_is_not_excused_by_the_first`, which w
 
 **Cost.** Two new messages, from cluster version 3 on. A node sends the padding at most once in 30 s, and on a link of 1 Mbit/s it takes half a second.
 A shaper that lets 64 kB through in a burst makes a thin link look wide. So a timing counts against one peer only, and a third leader that trickles can be excused until the next: `known_issue_a_third_leader_whose_links_trickle_is_excused_for_a_while`.
+A second reader found that this test showed it on only two seeds in over a hundred, so that a change of timing could have made it pass. It now sends each leader one record, and shows it on six of eight.
 
 ## Handing over on congested links
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidelog_protocol::{Instant, LogId, NodeId};
+use tidelog_protocol::{Instant, LogId, NodeId, PartitionId};
 
 use super::liveness::Heard;
 use super::survey::Survey;
@@ -17,6 +17,8 @@ const HAS_SLOW_DISK: &str = "has a disk that is too slow for a failover";
 pub(super) const SLOW_WRITE: Duration = Duration::from_millis(200);
 /// In a flood, a node's pace keeps its writes a little longer than this.
 pub(super) const LONG_WRITE: Duration = Duration::from_millis(100);
+/// Not every report in a flood tells of a long write, or of the overload.
+const SAME_FLOOD: Duration = Duration::from_secs(3);
 /// One long write is reason enough to put off a stop, but not to call the cluster unhealthy.
 const SLOW_FOR: Duration = Duration::from_secs(2);
 /// An idle node goes on reporting its last write, which says nothing of a disk that has been mended since.
@@ -64,21 +66,32 @@ impl<'a> Evidence<'_, 'a> {
         slow_since.is_some_and(|since| self.stop.is_some() || *timed_at - since >= SLOW_FOR)
             && now - *timed_at < TIMING_LIFE
             && others.any(|other| other.report.sync_time < report.sync_time / SLOW_FACTOR)
-            && !self.shares_a_flood(report.member.id)
+            && (self.stop.is_some() || !self.shares_a_flood(report.member.id, *timed_at))
     }
 
-    /// Whether its writes are long because they are large: every replica of one of its partitions has lately made long ones,
-    /// and producers are being held back. Another node's last write may have been small, so that says nothing then.
-    fn shares_a_flood(&self, id: NodeId) -> bool {
-        let Survey { now, map, liveness, .. } = *self.survey;
-        let is_recent = |at: Option<Instant>| at.is_some_and(|at| now - at < TIMING_LIFE);
-        map.placed_on(id).any(|partition| {
-            let members = self.members(partition.into());
-            let heard = || members.iter().filter_map(|member| liveness.latest(now, map, *member));
-            heard().count() > 1
-                && heard().all(|it| is_recent(it.long_write_at))
-                && heard().any(|it| is_recent(it.overloaded_at))
-        })
+    /// Whether its writes seem long because they are large: at about that time every replica of one of its partitions made long ones,
+    /// and producers were held back. Slow disks that share a partition do that too, so no busy one may be easy for its other replicas.
+    /// It is too unsure to let a node be stopped.
+    fn shares_a_flood(&self, id: NodeId, timed_at: Instant) -> bool {
+        let Survey { now, map, liveness, loads, .. } = *self.survey;
+        let was_then = |at: Option<Instant>| at.is_some_and(|at| timed_at < at + SAME_FLOOD);
+        let heard = |partition: PartitionId| {
+            self.members(partition.into()).iter().filter_map(|member| liveness.latest(now, map, *member))
+        };
+        let is_flooded = |partition| {
+            heard(partition).count() > 1
+                && heard(partition).all(|it| was_then(it.long_write_at))
+                && heard(partition).any(|it| was_then(it.overloaded_at))
+        };
+        let rate = |partition| loads.get(partition).map_or(0.0, |load| load.bytes_per_s);
+        let highest_rate = map.placed_on(id).map(rate).fold(0.0, f64::max);
+        let is_easy_for_others = |partition| {
+            let others = || heard(partition).filter(|it| it.report.member.id != id);
+            rate(partition) >= highest_rate / 4.0
+                && others().next().is_some()
+                && others().all(|it| it.long_write_at.is_none_or(|at| now - at >= TIMING_LIFE))
+        };
+        map.placed_on(id).any(is_flooded) && !map.placed_on(id).any(is_easy_for_others)
     }
 
     /// What the other members say of `id`. A cut between two followers counts, since either may have to lead.

@@ -6,6 +6,7 @@ use tidelog_node::Purpose;
 use tidelog_protocol::Autoscale;
 use tidelog_sim::{Producer, WriteId};
 
+use crate::health::is_safe_to_stop;
 use crate::script::*;
 
 const RECORD_BYTES: usize = 16_000;
@@ -338,6 +339,53 @@ fn one_slow_disk_among_quick_ones_is_still_named_in_a_flood() {
             flood.go_on(s, ms(500));
             let is_healthy = s.problem() == Ok(None);
             s.expect(Promise::Majority, !is_healthy, "the cluster calls itself healthy");
+        }
+        s.repair_disk(2);
+    });
+}
+
+/// The partitions that they share are overloaded, and all their replicas' writes are long.
+#[test]
+fn slow_disks_do_not_excuse_each_other_in_a_flood() {
+    for (nodes, partitions, syncs_ms) in [(5, 8, [412, 110, 110]), (6, 16, [412; 3])] {
+        at_full_size(nodes, partitions).play(|s| {
+            let mut flood = Flood::start(s, 4, 24);
+            (2..).zip(syncs_ms).for_each(|(node, sync_ms)| s.slow_disk(node, ms(sync_ms)));
+            flood.go_on(s, secs(4));
+            let (mut healthy, mut safe) = (0, 0);
+            for _ in 0..20 {
+                flood.go_on(s, ms(500));
+                healthy += u32::from(s.problem() == Ok(None));
+                safe += u32::from(is_safe_to_stop(s, 0));
+            }
+            let complaint = format_args!(
+                "it is called healthy {healthy} times, and a sound node safe to stop {safe} times"
+            );
+            s.expect(Promise::Majority, healthy + safe == 0, complaint);
+            s.nodes().for_each(|node| s.repair_disk(node));
+        });
+    }
+}
+
+/// It is asked once the sound disks are quick again.
+#[test]
+fn a_flood_that_is_over_makes_no_node_safe_to_stop_beside_a_slow_disk() {
+    at_full_size(3, 4).play(|s| {
+        let mut flood = Flood::start(s, 4, 24);
+        s.slow_disk(2, ms(412));
+        for _ in 0..4 {
+            s.nodes().for_each(|node| s.throttle_disk(node, 6000));
+            flood.records_a_step = 30;
+            flood.go_on(s, ms(500));
+            flood.records_a_step = 0;
+            s.nodes().for_each(|node| s.repair_disk(node));
+            s.slow_disk(2, ms(412));
+            flood.go_on(s, secs(1));
+            for _ in 0..8 {
+                flood.go_on(s, ms(300));
+                let is_safe = is_safe_to_stop(s, 0);
+                s.expect(Promise::Majority, !is_safe, "a sound node is called safe to stop");
+            }
         }
         s.repair_disk(2);
     });

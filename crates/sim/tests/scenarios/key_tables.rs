@@ -58,9 +58,14 @@ fn reshard_under_changing_keys(s: &mut Stage, is_merge: bool) {
     s.slow_all_disks(ms(50));
     let reshard = if is_merge { s.merge(P1, P2) } else { s.split(P1) };
     let writes = outrun_the_pieces(s, |world| reshard.has_reached(Step::Published, world));
-    let has_opened = reshard.has_reached(Step::Published, s) && s.ends(&reshard);
-    s.expect(Promise::Recovery, has_opened, "it has not resharded");
+    s.expect(Promise::Recovery, reshard.has_reached(Step::Published, s), "it has not resharded");
+    hands_every_row_on(s, &reshard, writes);
+}
+
+fn hands_every_row_on(s: &mut Stage, reshard: &Reshard, writes: Vec<WriteId>) {
     s.slow_all_disks(ms(1));
+    let has_opened = s.ends(reshard);
+    s.expect(Promise::Recovery, has_opened, "it was rolled back");
     writes.into_iter().for_each(|write| _ = s.saved(write));
     // A row that the children lack would have its reading stored again.
     save_keys(s, 1000, 1);
@@ -75,9 +80,8 @@ fn a_merge_is_not_rolled_back_while_its_pieces_work_off_a_large_batch() {
         save_keys(s, 1000, 0);
         s.slow_all_disks(ms(50));
         let merge = s.merge(P1, P2);
-        outrun_the_pieces(s, |world| merge.has_reached(Step::Published, world));
-        s.slow_all_disks(ms(1));
-        s.succeeds(&merge);
+        let writes = outrun_the_pieces(s, |world| merge.has_reached(Step::Published, world));
+        hands_every_row_on(s, &merge, writes);
     });
 }
 

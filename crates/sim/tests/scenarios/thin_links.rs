@@ -137,7 +137,7 @@ fn leaders_are_not_moved_for_balance_over_congested_links() {
     });
 }
 
-/// It ends at the first seed that shows it.
+/// Most seeds show it, and it ends at the first.
 #[test]
 #[should_panic(expected = "Majority")]
 fn known_issue_a_flood_of_thin_links_can_hold_a_light_writer_for_over_five_seconds() {
@@ -215,14 +215,16 @@ fn a_second_leader_whose_links_trickle_is_not_excused_by_the_first() {
     });
 }
 
-/// Its followers have just timed their links against the second. It ends at the first seed that shows it.
+/// Its followers have just timed their links against the second. Most seeds show it, and it ends at the first.
 #[test]
 #[should_panic(expected = "a write waits for a leader whose links trickle")]
 fn known_issue_a_third_leader_whose_links_trickle_is_excused_for_a_while() {
-    Scenario::of(7, 64).on_seeds(50).play(|s| {
-        let thin = [4, 5, 6];
-        vans_led_by(s, thin).iter().for_each(|vans| {
-            save_large(s, vans);
+    Scenario::of(6, 64).on_seeds(20).play(|s| {
+        let thin = [3, 4, 5];
+        let vans = vans_led_by(s, thin);
+        s.assume(vans.iter().all(|vans| !vans.is_empty()));
+        vans.iter().for_each(|vans| {
+            save_large(s, &vans[..1]);
             s.wait(secs(1));
         });
         widen(s, thin);
