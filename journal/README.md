@@ -272,6 +272,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A stub took another partition's entries](bugs/a-stub-took-another-partitions-entries.md)
   - [A damaged footer set the kept file aside](bugs/a-damaged-footer-set-the-kept-file-aside.md)
   - [A crash doubled what was set aside](bugs/a-crash-doubled-what-was-set-aside.md)
+  - [A lost start cost a whole write-ahead file](bugs/a-lost-start-cost-a-whole-write-ahead-file.md)
   - [Damage set kept records aside](bugs/damage-set-kept-records-aside.md)
   - [A salvage named a file that it had not written](bugs/a-salvage-named-a-file-that-it-had-not-written.md)
   - [Rot waited for a start](bugs/rot-waited-for-a-start.md)

@@ -16,3 +16,6 @@ If no line is new, nothing is written.
 
 **Cost.** A new name in the folder, which a start removes. Adding to a file needs room for a second copy of it meanwhile. The lines of a salvage that was withdrawn are no longer written over by a later forced seal's,
 and the log may have kept those records.
+
+**A second reader** found that a draft was written over and not emptied. One stays if the disk is found full at its sync or rename, and the check of an `unchecked` file may then write a shorter one.
+The old draft's end would be set aside too. It is now removed first: `nothing_of_an_earlier_draft_is_set_aside`, which plants one, and fails without the fix.

@@ -88,3 +88,7 @@ A node that was given up is sent them with the endings. Any other node uses them
 
 **Left.** The map has no terms of a partition that rolled, or is still open, and the node is not told of those. Their records stay in its folder:
 `known_issue_a_node_that_was_given_up_does_not_set_aside_a_fork_of_a_partition_that_rolled`. That would take terms in every ending, or a client in the departing node that reads from any holder. Neither was tried.
+
+**A second reader** found no fault in the terms. By reading, they leave the map with their ending, and are neither sent nor kept below version 3.
+But they hid a rule from its test: the scenario of a fork before a forced seal now passed without any comparison, which a map without terms still needs. `a_log_is_compared_with_what_a_forced_seal_has_kept` fails without it.
+That scenario was tried at version 2 first. At one seed a peer noticed the old disk, so the group rightly waited, and the script's write was not answered.

@@ -23,3 +23,6 @@ Such a segment names neither its node nor its cluster, so it is the same in ever
 
 **A second reader** damaged 222 logs and sealed files at random, with and without stubs and footers. Each time, as many records beyond the kept ending were set aside as before this fix and
 [the footer's](a-damaged-footer-set-the-kept-file-aside.md), and they included all that `dump` could find there. By reading only, neither fix hides a true fork.
+
+**A second reader** found no fault in the stubs' checksums. On real processes, release 0.2 read all that this build had left in stubs below version 3, and this build read a file with both kinds.
+The tests of lost sectors, footers and entries had all moved to version 3, which left the old stubs untried. They now run at both versions.

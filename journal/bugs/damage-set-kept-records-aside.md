@@ -14,3 +14,9 @@ A node that is not to hold the file keeps the lines, and `status` tells them fro
 `a_file_is_not_taken_for_the_kept_one_because_all_that_follows_that_is_damaged` had asserted that the 1,800 kept records were set aside with the others. It now asserts that just those are unchecked.
 
 **Cost.** A new kind of file, which release 0.2 leaves alone, and one more reading of the sealed file.
+
+**A second reader** found that the check deleted a last line which had lost its end, without looking it up: `an_unchecked_line_that_has_lost_its_end_is_not_deleted`, which fails without the fix.
+A crash or a full disk at any step of the check lost and doubled nothing, and nor did a sealed file that was damaged or was another. A scenario now shows that a running node does the check.
+What a node says when it was given up named only its `set-aside` files, and `status` called unchecked records "probably in the log", though a fork may have taken them all. Both are reworded.
+The simulator would have called a node that keeps such a file unhealthy. The audit damages no file before it reads what is set aside, so it still demands every record there.
+The changed test is as strict as before: it fails if the file is taken for the kept one, and now names each record that is in doubt.

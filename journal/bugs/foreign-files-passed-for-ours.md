@@ -32,9 +32,11 @@ It now counts as damage, and a `wal-N` that is disowned becomes `orphan-wal-N`. 
 The model could not have shown a misfire, since all its writes named the node. It now plays release 0.2 too: `no_write_ahead_file_of_an_older_build_is_taken_for_another_nodes` found none in 3,000 seeds.
 
 **A nameless file among named ones** still passed below version 3, since the node may have gone back to 0.2 for a while. But that takes a start, and the basics list each start's first write. So a file that names nobody is now disowned
-if one of its writes has a number from a run that named the node. A start since the last basics would be in a lost write, so a gap there excuses the file if any other is damaged.
+if one of its writes has a number from a run that named the node. A start since the last basics would be in a lost write, so any gap there excuses the file.
 Tests: `an_old_builds_write_ahead_file_does_not_pass_for_part_of_a_run_of_this_build`, which fails without it, and `no_write_ahead_file_is_disowned_for_going_back_to_an_old_build`.
-A start below version 3 reads back to the last basics for it, if it finds writes of both kinds. No format has changed. The node's own file is wrongly disowned, and kept as an orphan, if it went back to 0.2 and zeros replace just the write of that start.
+A start below version 3 reads back to the last basics for it, if it finds writes of both kinds. No format has changed.
+At first a gap excused it only if another file showed damage, and [that lost saved records](a-lost-start-cost-a-whole-write-ahead-file.md).
 
 **Left,** as a `known_issue_…` test beside those: a file of release 0.2 whose numbers fit among those that 0.2 wrote here. One of 210 plantings did. If they fit exactly, no byte tells it from the node's own. If they leave a small gap, so does a lost write, and a file that
 is wrongly disowned takes the node's own last entries with it.
+For that reason one also passes among this build's writes, if a write is missing before it: `known_issue_an_old_builds_write_ahead_file_passes_for_ours_after_a_small_gap`. The gap demotes the logs.

@@ -17,8 +17,8 @@ pub(crate) type KeptEndings = Vec<(PartitionId, Ending, Vec<LogPosition>)>;
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error(
     "this node was given up with `tidelog node give-up`, and can take no more part. Its folder may hold saved records \
-     that no other node has, and any that are known to be missing from the log are in its `set-aside-*` files. Keep it, \
-     and start the node with an empty one"
+     that no other node has, and any that are known to be missing from the log are in its `set-aside-*` files. \
+     More may be in `unchecked-*`. Keep it, and start the node with an empty one"
 )]
 pub struct GivenUp;
 

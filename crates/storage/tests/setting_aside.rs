@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use common::{ended, entries, entry_after, events, open, seeded, settle};
+use common::{ended, entries, entry_after, events, open, seeded, settle, try_settle};
 use rand::Rng;
 use tidelog_protocol::{Ending, LogId, LogPosition, PartitionId, Version, Versions};
 use tidelog_storage::{
@@ -71,14 +71,20 @@ fn offsets(disk: &MemoryDisk, file: FileName) -> Vec<u64> {
     lines.lines().map(|line| line.split([':', ',']).nth(3).unwrap().parse().unwrap()).collect()
 }
 
-/// Puts the sealed file of `kept` in place, as a repair would, and says which offsets are then set aside.
-fn mend_with(kept: &[Entry], disk: &Arc<MemoryDisk>) -> Vec<u64> {
+/// Puts the sealed file of `kept` in place, as a repair would.
+fn open_with_file_of(kept: &[Entry], disk: &Arc<MemoryDisk>) -> Store {
     let (theirs, _) = sealed_store(kept, SHARING.without_shared_files());
     disk.tamper(FileName::Sealed(ID), |file| {
         *file = theirs.read(FileName::Sealed(ID), 0, usize::MAX).unwrap()
     });
     let mut store = open(disk, SHARING, &mut seeded(3));
     store.expect_ending(ID, ended(ID, kept).ending.unwrap());
+    store
+}
+
+/// Does that, and says which offsets are then set aside.
+fn mend_with(kept: &[Entry], disk: &Arc<MemoryDisk>) -> Vec<u64> {
+    let mut store = open_with_file_of(kept, disk);
     for _ in 0..12 {
         store.tick();
         events(&mut store);
@@ -100,7 +106,7 @@ fn damage_last_chunk(disk: &MemoryDisk) {
 
 #[test]
 fn a_sealed_file_that_has_lost_its_footer_is_set_aside() {
-    for options in [SHARING.without_shared_files(), SHARING] {
+    for options in [SHARING.without_shared_files(), SHARING, BEFORE_THE_UPGRADE] {
         let (disk, mut store) = sealed_store(&log_entries(), options);
         disk.tamper(FileName::Sealed(ID), |file| _ = file.pop());
         assert_eq!(set_aside(&disk, &mut store), 2000);
@@ -114,17 +120,19 @@ fn what_is_intact_of_a_damaged_chunk_is_set_aside() {
     let records = set_aside(&disk, &mut store);
     assert!((1990..2000).contains(&records), "{records}");
 
-    let (disk, mut store) = store_with(&log_entries(), SHARING);
-    // The chunk is a stub, and one of its entries is beyond what parity can put right.
-    let entry = log_entries().swap_remove(55);
-    for shared in disk.list().unwrap().into_iter().filter(|it| matches!(it, FileName::Shared(_))) {
-        disk.tamper(shared, |file| {
-            let at = file.windows(16).position(|it| *it == entry.block[100..116]);
-            at.into_iter().for_each(|at| file[at..at + 2048].fill(1));
-        });
+    for options in [SHARING, BEFORE_THE_UPGRADE] {
+        let (disk, mut store) = store_with(&log_entries(), options);
+        // The chunk is a stub, and one of its entries is beyond what parity can put right.
+        let entry = log_entries().swap_remove(55);
+        for shared in disk.list().unwrap().into_iter().filter(|it| matches!(it, FileName::Shared(_))) {
+            disk.tamper(shared, |file| {
+                let at = file.windows(16).position(|it| *it == entry.block[100..116]);
+                at.into_iter().for_each(|at| file[at..at + 2048].fill(1));
+            });
+        }
+        let records = set_aside(&disk, &mut store);
+        assert_eq!(records, 1980);
     }
-    let records = set_aside(&disk, &mut store);
-    assert_eq!(records, 1980);
 }
 
 #[test]
@@ -136,6 +144,15 @@ fn a_fork_in_a_damaged_chunk_is_found_and_damage_alone_is_no_fork() {
         let fork = fork_from(&theirs, &mut store);
         assert_eq!(fork, (shared < 100).then_some(90));
     }
+}
+
+/// A map from before version 3 has no terms of it, and by its ending this log has only fallen behind.
+#[test]
+fn a_log_is_compared_with_what_a_forced_seal_has_kept() {
+    let (_, mut store) = store_with(&log_entries(), BEFORE_THE_UPGRADE);
+    let kept = ended(ID, &forked_after(95)).ending.unwrap();
+    assert!(!store.set_aside(ID, kept));
+    assert!(store.plan_comparison(ID, kept, true).is_some());
 }
 
 /// The index after which the log is found to part from a sealed file of `theirs`.
@@ -173,7 +190,7 @@ fn continued() -> Vec<Entry> {
 /// Each start asks again, and replaying the file would store the whole partition twice.
 #[test]
 fn the_kept_file_is_not_set_aside_for_a_damaged_footer() {
-    for options in [SHARING.without_shared_files(), SHARING] {
+    for options in [SHARING.without_shared_files(), SHARING, BEFORE_THE_UPGRADE] {
         let (disk, mut store) = sealed_store(&log_entries(), options);
         disk.tamper(FileName::Sealed(ID), |file| _ = file.pop());
         assert_eq!(set_aside_beyond(ended(ID, &log_entries()).ending.unwrap(), &disk, &mut store), 0);
@@ -323,12 +340,12 @@ fn two_records_of_one_offset_are_both_set_aside_and_a_full_disk_costs_neither() 
 /// Chunks of many sizes, so that stubs lie at any place in their sectors.
 #[test]
 fn any_sectors_lost_with_the_footer_cost_no_chunk_that_has_a_copy_of_its_stub() {
-    for seed in 0..40 {
+    for (seed, options) in (0..40).flat_map(|it| [(it, SHARING), (it, BEFORE_THE_UPGRADE)]) {
         let (mut all, random) = (Vec::new(), &mut seeded(seed));
         for _ in 0..60 {
             all.push(entry_after(&all, 1, random.random_range(8..30), 200, random));
         }
-        let (disk, mut store) = sealed_store(&all, Options { chunk_entries: 3, ..SHARING });
+        let (disk, mut store) = sealed_store(&all, Options { chunk_entries: 3, ..options });
         let (own, _) = dump(&disk, FileName::Sealed(ID));
         disk.tamper(FileName::Sealed(ID), |file| {
             file.pop();
@@ -382,13 +399,15 @@ fn add_other_shared_files(disk: &MemoryDisk, id: PartitionId, keeps_its_own: boo
 
 #[test]
 fn another_partitions_shared_files_are_no_fork_and_are_not_set_aside() {
-    let (disk, mut store) = store_with(&log_entries(), SHARING);
-    let own = dump(&disk, FileName::Segment(ID)).0;
-    add_other_shared_files(&disk, PartitionId(2), false, SHARING);
-    assert_eq!(fork_from(&continued(), &mut store), None);
-    set_aside(&disk, &mut store);
-    let lines = String::from_utf8(disk.read(FileName::SetAside(ID), 0, usize::MAX).unwrap()).unwrap();
-    assert!(lines.lines().all(|line| own.contains(line)));
+    for options in [SHARING, BEFORE_THE_UPGRADE] {
+        let (disk, mut store) = store_with(&log_entries(), options);
+        let own = dump(&disk, FileName::Segment(ID)).0;
+        add_other_shared_files(&disk, PartitionId(2), false, options);
+        assert_eq!(fork_from(&continued(), &mut store), None);
+        set_aside(&disk, &mut store);
+        let lines = String::from_utf8(disk.read(FileName::SetAside(ID), 0, usize::MAX).unwrap()).unwrap();
+        assert!(lines.lines().all(|line| own.contains(line)));
+    }
 }
 
 /// The lines, and whether they are said to be all.
@@ -460,25 +479,27 @@ fn known_issue_a_segment_from_before_version_3_takes_another_clusters_shared_fil
 /// Nothing says where its chunk began, and the copies' checksum holds only for that place.
 #[test]
 fn a_stub_that_has_lost_its_first_sector_is_set_aside_from_a_file_without_its_footer() {
-    let (whole, _) = sealed_store(&log_entries(), SHARING);
-    let file = whole.read(FileName::Sealed(ID), 0, usize::MAX).unwrap();
-    let sector = |at: usize| &file[at..at + 512];
-    let is_copy = |at: usize| sector(at)[0] != 0 && sector(at) == sector(at + 512);
-    let is_first = |at: &usize| is_copy(*at) && (*at == 0 || !is_copy(at - 512));
-    let firsts = Vec::from_iter((0..file.len() - 1024).step_by(512).filter(is_first));
-    assert!(firsts.len() >= 5, "{firsts:?}");
-    for at in firsts {
-        let stub = &sector(at)[..usize::from(sector(at)[0])];
-        let start = (at.saturating_sub(511)..=at).find(|it| file[*it..].starts_with(stub)).unwrap();
-        for (fill, bytes) in [(0, 512 - start % 512), (0xff, 1536 - start % 512)] {
-            let (disk, mut store) = sealed_store(&log_entries(), SHARING);
-            disk.tamper(FileName::Sealed(ID), |file| {
-                file.pop();
-                file[start..start + bytes].fill(fill);
-            });
-            assert_eq!(set_aside(&disk, &mut store), 2000, "at {start}");
-            disk.tamper(FileName::SetAside(ID), Vec::clear);
-            assert_eq!(set_aside_beyond(ended(ID, &log_entries()).ending.unwrap(), &disk, &mut store), 0);
+    for options in [SHARING, BEFORE_THE_UPGRADE] {
+        let (whole, _) = sealed_store(&log_entries(), options);
+        let file = whole.read(FileName::Sealed(ID), 0, usize::MAX).unwrap();
+        let sector = |at: usize| &file[at..at + 512];
+        let is_copy = |at: usize| sector(at)[0] != 0 && sector(at) == sector(at + 512);
+        let is_first = |at: &usize| is_copy(*at) && (*at == 0 || !is_copy(at - 512));
+        let firsts = Vec::from_iter((0..file.len() - 1024).step_by(512).filter(is_first));
+        assert!(firsts.len() >= 5, "{firsts:?}");
+        for at in firsts {
+            let stub = &sector(at)[..usize::from(sector(at)[0])];
+            let start = (at.saturating_sub(511)..=at).find(|it| file[*it..].starts_with(stub)).unwrap();
+            for (fill, bytes) in [(0, 512 - start % 512), (0xff, 1536 - start % 512)] {
+                let (disk, mut store) = sealed_store(&log_entries(), options);
+                disk.tamper(FileName::Sealed(ID), |file| {
+                    file.pop();
+                    file[start..start + bytes].fill(fill);
+                });
+                assert_eq!(set_aside(&disk, &mut store), 2000, "at {start}");
+                disk.tamper(FileName::SetAside(ID), Vec::clear);
+                assert_eq!(set_aside_beyond(ended(ID, &log_entries()).ending.unwrap(), &disk, &mut store), 0);
+            }
         }
     }
 }
@@ -535,4 +556,96 @@ fn a_dump_of_an_undamaged_segment_shows_no_damage() {
         disk.tamper(file, |bytes| bytes[..8192].fill(1));
         assert!(dump().is_damaged());
     }
+}
+
+/// The first 1,700 records are unchecked, and 200 of those are lost to a fork. The last 300 are set aside.
+fn with_unchecked_records() -> (Arc<MemoryDisk>, Vec<Entry>) {
+    let (disk, mut store) = sealed_store(&log_entries(), SHARING.without_shared_files());
+    disk.tamper(FileName::Sealed(ID), |file| _ = file.pop());
+    let kept = forked_after(75);
+    assert_eq!(set_aside_beyond(ended(ID, &kept).ending.unwrap(), &disk, &mut store), 300);
+    (disk, kept)
+}
+
+#[test]
+fn an_unchecked_line_that_has_lost_its_end_is_not_deleted() {
+    let (disk, kept) = with_unchecked_records();
+    disk.tamper(FileName::Unchecked(ID), |file| _ = file.pop());
+    assert!(mend_with(&kept, &disk) == Vec::from_iter(1500..2000), "a record is deleted");
+}
+
+/// A disk may be found full only at the sync or the rename, and the next try may have fewer lines.
+#[test]
+fn nothing_of_an_earlier_draft_is_set_aside() {
+    let (disk, mut store) = store_with(&log_entries(), SHARING);
+    disk.write(FileName::SettingAside(ID), 0, &b"an earlier line\n".repeat(100_000)).unwrap();
+    assert!(store.set_aside(ID, Ending::empty_at(0)));
+    settle(&mut store);
+    assert_eq!(lines_set_aside(&disk).iter().filter(|it| **it == b'\n').count(), 2000);
+}
+
+#[test]
+fn a_crash_or_a_full_disk_during_the_check_neither_drops_nor_doubles_a_record() {
+    let faults = (0..12).flat_map(|it| [(Some(it), None), (None, Some(it * 20_000))]);
+    for ((changes, room), loses_power) in faults.flat_map(|it| [(it, false), (it, true)]) {
+        let (mut disk, kept) = with_unchecked_records();
+        let mut store = open_with_file_of(&kept, &disk);
+        changes.into_iter().for_each(|it| disk.fail_after(it));
+        disk.set_capacity(room.map(|it| disk.used_bytes() + it));
+        _ = (0..12).try_for_each(|_| {
+            store.tick();
+            try_settle(&mut store)
+        });
+        if !loses_power {
+            disk = Arc::new(disk.copy());
+        }
+        disk.crash(&mut seeded(changes.unwrap_or(0)));
+        disk.set_capacity(None);
+        assert!(mend_with(&kept, &disk) == Vec::from_iter(1500..2000), "{changes:?}, {room:?}");
+    }
+}
+
+#[test]
+fn unchecked_records_stay_while_the_sealed_file_is_damaged_or_is_another() {
+    for is_another in [false, true] {
+        let (disk, kept) = with_unchecked_records();
+        let unchecked = offsets(&disk, FileName::Unchecked(ID));
+        let (other, _) = sealed_store(&log_entries(), SHARING.without_shared_files());
+        let mut store = open_with_file_of(&kept, &disk);
+        disk.tamper(FileName::Sealed(ID), |file| match is_another {
+            true => *file = other.read(FileName::Sealed(ID), 0, usize::MAX).unwrap(),
+            false => file[100_000..109_000].fill(1),
+        });
+        for _ in 0..12 {
+            store.tick();
+            events(&mut store);
+        }
+        assert!(offsets(&disk, FileName::Unchecked(ID)) == unchecked);
+        drop(store);
+        disk.write(FileName::Sealed(ID), 0, &[0]).unwrap();
+        assert!(mend_with(&kept, &disk) == Vec::from_iter(1500..2000));
+    }
+}
+
+/// Some of its entries have no records.
+#[test]
+fn a_segment_with_stubs_from_before_and_after_the_upgrade_gives_all_its_records() {
+    let (mut all, random) = (Vec::new(), &mut seeded(0));
+    (0..100).for_each(|it| all.push(entry_after(&all, 1, if it % 50 == 3 { 0 } else { 20 }, 200, random)));
+    let (disk, store) = store_with(&all[..55], BEFORE_THE_UPGRADE);
+    drop(store);
+    let mut store = open(&disk, SHARING, &mut seeded(2));
+    store.raise_version(Version::SAFEGUARDS);
+    for entry in &all[55..] {
+        store.log(LogId::Partition(ID)).append(vec![entry.clone()]);
+        store.log(LogId::Partition(ID)).commit_to(entry.index);
+        settle(&mut store);
+    }
+    assert!(store.seal(&ended(ID, &all), Vec::new(), Bytes::new()));
+    settle(&mut store);
+    assert!(stubs_in(&disk.read(FileName::Sealed(ID), 0, usize::MAX).unwrap()).len() >= 5);
+    disk.tamper(FileName::Sealed(ID), |file| _ = file.pop());
+    assert_eq!(set_aside_beyond(ended(ID, &all).ending.unwrap(), &disk, &mut store), 0);
+    assert_eq!(offsets(&disk, FileName::Unchecked(ID)), []);
+    assert_eq!(set_aside(&disk, &mut store), 1960);
 }

@@ -297,8 +297,9 @@ impl World {
         else {
             broken!(Sanity, "the cluster does not give its status");
         };
-        // Only an operator can deal with records that are set aside.
-        let warnings = status.warnings.into_iter().filter(|warning| !warning.contains("set-aside-"));
+        // Only an operator can deal with records that are set aside, or are unchecked on a node that lacks their sealed file.
+        let is_of_lines = |warning: &str| warning.contains("set-aside-") || warning.contains("unchecked-");
+        let warnings = status.warnings.into_iter().filter(|warning| !is_of_lines(warning));
         let all: Vec<_> = status.problems.into_iter().chain(warnings).collect();
         // The operator finishes the upgrade. No key here is written by both kinds of producer, so it has none to claim.
         if let Some(topic) = self.checker.topic.stream.as_ref().filter(|_| self.checker.topic.is_old)

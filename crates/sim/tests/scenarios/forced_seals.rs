@@ -394,3 +394,28 @@ fn a_log_that_had_forked_before_the_seal_was_forced_is_set_aside() {
         expect_set_aside(s, a, P1, 2);
     });
 }
+
+#[test]
+fn a_kept_file_that_is_cut_short_leaves_nothing_set_aside_or_unchecked_once_it_is_repaired() {
+    let scenario = Scenario::of(7, 1).with_nodes(|node| node.storage.chunk_entries = 1).losing_records();
+    scenario.reaches("storage: unchecked records were checked").play(|s| {
+        let [a, b, c] = members(s);
+        s.write_through(a);
+        (0..30).for_each(|_| _ = s.save(Van(1)));
+        s.wait(secs(2));
+        [b, c].into_iter().for_each(|node| s.cut_power(node));
+        force(s, P1);
+        [b, c].into_iter().for_each(|node| s.start(node));
+        s.until_healthy();
+        s.wait(secs(5));
+        let holder = s.nodes().find(|it| s.back_up(*it).size(FileName::Sealed(P1)).unwrap() > 0).unwrap();
+        s.kill(holder);
+        s.damage(holder, Some(FileName::Sealed(P1)), Damage::Cut);
+        s.start(holder);
+        s.wait(secs(30));
+        s.until_healthy();
+        expect_set_aside(s, holder, P1, 0);
+        let is_checked = !s.back_up(holder).list().unwrap().contains(&FileName::Unchecked(P1));
+        s.expect(Promise::Recovery, is_checked, "its records are still unchecked");
+    });
+}

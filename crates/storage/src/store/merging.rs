@@ -125,6 +125,10 @@ impl Merging {
 
     fn flush(&mut self) -> Result<(), WriteError> {
         if !self.pending.is_empty() {
+            // An earlier try may have left a longer one.
+            if self.written == 0 && self.disk.size(self.draft)? > 0 {
+                self.disk.remove(self.draft)?;
+            }
             self.disk.write(self.draft, self.written, &self.pending).or_else(|error| self.give_up(error))?;
             self.written += std::mem::take(&mut self.pending).len() as u64;
         }

@@ -46,8 +46,13 @@ fn check(file: &SegmentFile, ending: Ending) -> Result<Option<u64>, WriteError> 
     let mut set_aside = Merging::set_aside(file.disk.clone(), partition)?;
     // The lines of one chunk, and its number.
     let (mut kept, mut at_hand, mut unread) = (BTreeSet::new(), None, Vec::new());
-    for at in (0..disk.size(unchecked)?).step_by(READ_BYTES) {
+    let bytes = disk.size(unchecked)?;
+    for at in (0..bytes).step_by(READ_BYTES) {
         unread.extend(disk.read(unchecked, at, READ_BYTES)?);
+        // What damage has left of a last line is a line too.
+        if at + READ_BYTES as u64 >= bytes && unread.last().is_some_and(|byte| *byte != b'\n') {
+            unread.push(b'\n');
+        }
         let whole = unread.iter().rposition(|byte| *byte == b'\n').map_or(0, |last| last + 1);
         let mut missing = Vec::new();
         for line in unread[..whole].split_inclusive(|byte| *byte == b'\n') {

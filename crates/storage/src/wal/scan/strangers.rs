@@ -43,10 +43,9 @@ impl Scan {
         for (file, write, _) in nameless {
             for (_, other, _) in &named {
                 let (first, last) = (*write.min(other), *write.max(other));
-                // A start after the last basics would be in a write that is lost.
-                let is_unharmed = self.blemished.iter().all(|it| it == file);
+                // A start after the last basics would be in a write that is lost, and zeros leave no sign of damage.
                 if basics.is_one_run(first, last)
-                    && (is_unharmed || self.has_all(first.max(noted_at)..last)?)
+                    && self.has_all(first.max(noted_at)..last)?
                     && !self.names(*file, node)?
                 {
                     return Ok(Some(*file));
