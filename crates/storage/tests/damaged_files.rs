@@ -651,3 +651,22 @@ fn a_manifest_that_rots_under_a_running_node_is_written_again() {
     }
     assert!(!open(&disk, OPTIONS, &mut seeded(2)).was_damaged());
 }
+
+/// An object can be overwritten between the read of its footer and that of a piece.
+#[test]
+fn a_footer_takes_no_count_from_another_objects_producer_table() {
+    let producer = tidelog_protocol::ProducerId(7);
+    let [ours, theirs] = [5, 3].map(|count| {
+        let (disk, mut bytes) = (Arc::new(MemoryDisk::new()), Vec::new());
+        let mut store = open(&disk, OPTIONS.without_shared_files(), &mut seeded(1));
+        fill(&mut store, ID, &log_entries());
+        store.seal(&ended(ID, &log_entries()), vec![(producer, count)], Bytes::new());
+        events(&mut store);
+        disk.tamper(FileName::Sealed(ID), |file| bytes = file.clone());
+        bytes
+    });
+    let layout = Layout::parse(ID, &ours).unwrap();
+    let span = layout.producer_span(producer).unwrap();
+    let count_in = |file: &[u8]| layout.count_saved(producer, &file[span.start as usize..span.end as usize]);
+    assert_eq!((count_in(&ours).ok(), count_in(&theirs).ok()), (Some(5), None));
+}

@@ -238,6 +238,11 @@ impl Map {
         }
     }
 
+    /// Whether a partition is archived, and all its holders are silent. Any node then serves it from the store.
+    pub fn is_only_in_store(&self, id: PartitionId) -> bool {
+        self.entry(id).is_some_and(|it| it.is_archived && !self.has_live_holder(&it.partition))
+    }
+
     fn has_live_holder(&self, partition: &Partition) -> bool {
         let is_there =
             |id: &NodeId| !self.silent.contains(id) && self.node(*id).is_some_and(|it| !it.superseded);

@@ -49,6 +49,12 @@ impl Map {
         let nodes = partition.replicas.iter().filter_map(|id| self.node(*id));
         let mut holders: Vec<_> = nodes.filter(|it| !it.superseded).map(|it| it.member.clone()).collect();
         holders.sort_by_key(|holder| self.silent.contains(&holder.id));
+        if self.is_only_in_store(partition.id) {
+            let mut servers = self.servers_of(partition.id);
+            holders.retain(|holder| !servers.contains(holder));
+            servers.append(&mut holders);
+            holders = servers;
+        }
         Located { partition: partition.clone(), holders }
     }
 

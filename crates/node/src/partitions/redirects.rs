@@ -106,7 +106,7 @@ impl Partitions {
     ) {
         let PartitionRequest { caller, hops, .. } = *request;
         let (id, has_room) = (probe.partition, self.redirects.counting.len() < MAX_COUNTS_IN_FLIGHT);
-        let needs_object = released::is_released(id, map) || is_only_in_store(id, map, cx);
+        let needs_object = released::is_released(id, map) || is_out_of_reach(id, map, cx);
         if !(needs_object || cx.store.has_sealed(id) && has_room) {
             let task = Task::Write(Writes::one(conn, &probe));
             return self.ask_another_holder(PartitionRequest { caller, hops, task }, map, cx);
@@ -170,7 +170,7 @@ impl Partitions {
 }
 
 /// Whether a partition is archived, and neither this node nor any that it reaches has the file.
-fn is_only_in_store(id: PartitionId, map: &Map, cx: &Context) -> bool {
+fn is_out_of_reach(id: PartitionId, map: &Map, cx: &Context) -> bool {
     let Standing::Sealed(partition) = map.standing(id) else { return false };
     map.is_archived(id)
         && !cx.store.has_sealed(id)

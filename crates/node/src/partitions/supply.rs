@@ -34,9 +34,15 @@ impl Partitions {
     }
 }
 
+impl Records<'_> {
+    fn needs_object(&self, id: PartitionId) -> bool {
+        released::is_released(id, self.map) || self.map.is_only_in_store(id) && !self.cx.store.has_sealed(id)
+    }
+}
+
 impl Source for Records<'_> {
     fn supply(&mut self, id: PartitionId) -> Supply {
-        if !released::is_released(id, self.map) {
+        if !self.needs_object(id) {
             return supply(id, self.cx.me, self.replicas.get(id), self.map, &self.cx.store);
         }
         let succession = released::succession(id, self.map, &mut self.cx.tiering);
@@ -45,8 +51,9 @@ impl Source for Records<'_> {
 
     fn read(&mut self, id: PartitionId, range: HashRange, from: Offset, max_bytes: usize) -> u64 {
         *self.last_ticket += 1;
+        let needs_object = self.needs_object(id);
         let (Context { store, tiering, .. }, ticket) = (&mut *self.cx, *self.last_ticket);
-        match released::is_released(id, self.map).then(|| released::object(id, self.map, tiering)).flatten() {
+        match needs_object.then(|| released::object(id, self.map, tiering)).flatten() {
             Some(object) => tiering.ask(ticket, object, Ask::Records(range, from, max_bytes)),
             None => store.read(ticket, id, range, from, max_bytes),
         }

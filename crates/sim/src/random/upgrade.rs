@@ -8,10 +8,12 @@ use crate::dice::{Dice, ms};
 use crate::{Checked, World};
 
 const NEW: Versions = Versions::OF_THIS_BUILD;
-const OLD: Versions = Versions::OF_THE_LAST_RELEASE;
+const LAST: Versions = Versions::OF_THE_LAST_RELEASE;
+const FIRST: Versions = Versions { newest: NEW.oldest, ..NEW };
 
 pub(super) struct Upgrade {
     random: Random,
+    old_build: Versions,
     /// The nodes that have the old build, and those that have been given the new one.
     old: Vec<usize>,
     new: Vec<usize>,
@@ -25,11 +27,14 @@ impl Upgrade {
         (nodes, voters): (usize, usize),
         mut random: Random,
     ) -> Checked<Self> {
-        let (build, next_at) = if random.chance(0.1) { (OLD, Instant(0)) } else { (NEW, Instant::NEVER) };
+        // It takes no number from the others' draws, so that those stay as they were.
+        let old_build = if random.clone().fork().chance(0.3) { FIRST } else { LAST };
+        let (build, next_at) =
+            if random.chance(0.1) { (old_build, Instant(0)) } else { (NEW, Instant::NEVER) };
         world.give_new_machines(build);
         world.bootstrap(nodes, voters)?;
         world.give_new_machines(NEW);
-        Ok(Self { random, old: (0..nodes).collect(), new: Vec::new(), next_at })
+        Ok(Self { random, old_build, old: (0..nodes).collect(), new: Vec::new(), next_at })
     }
 
     pub fn act(&mut self, world: &mut World) -> Checked {
@@ -42,7 +47,7 @@ impl Upgrade {
             return Ok(());
         }
         let (from, to, build) = match !self.new.is_empty() && self.random.chance(0.2) {
-            true => (&mut self.new, &mut self.old, OLD),
+            true => (&mut self.new, &mut self.old, self.old_build),
             false => (&mut self.old, &mut self.new, NEW),
         };
         let node = from.swap_remove(self.random.random_range(0..from.len()));

@@ -46,6 +46,7 @@ mod last_copies;
 mod late_signals;
 mod lifelines;
 mod links;
+mod lost_holders;
 mod lost_tables;
 mod lost_tables_and_faults;
 mod memberships;

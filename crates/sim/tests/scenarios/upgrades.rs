@@ -12,12 +12,8 @@ const NEW: Versions = Versions::OF_THIS_BUILD;
 const NEXT: Version = NEW.newest;
 const UNSUPPORTED: &str = "cluster is at a version that this build does not speak";
 
-fn old_cluster(nodes: usize) -> Scenario {
-    Scenario::of(nodes, 2).with_nodes(|config| config.storage.versions = OLD)
-}
-
-fn first_cluster(nodes: usize) -> Scenario {
-    Scenario::of(nodes, 2).with_nodes(|config| config.storage.versions = FIRST)
+fn cluster_of(nodes: usize, build: Versions) -> Scenario {
+    Scenario::of(nodes, 2).with_nodes(|config| config.storage.versions = build)
 }
 
 #[track_caller]
@@ -90,8 +86,8 @@ fn expect_unsafe(s: &mut Stage, node: usize, why: &str) {
 
 #[test]
 fn nodes_go_forward_and_back_under_load_until_the_new_version_is_switched_on() {
-    for (cluster, old) in [(first_cluster(3), FIRST), (old_cluster(3), OLD)] {
-        cluster.on_seeds(1).reaches("writes were sent without a return address").play(|s| {
+    for old in [FIRST, OLD] {
+        cluster_of(3, old).on_seeds(1).reaches("writes were sent without a return address").play(|s| {
             s.start_traffic();
             for build in [NEW, old, NEW] {
                 restart_all_with(s, build);
@@ -108,7 +104,7 @@ fn nodes_go_forward_and_back_under_load_until_the_new_version_is_switched_on() {
 
 #[test]
 fn a_new_build_writes_only_old_formats_until_the_switch() {
-    first_cluster(3).play(|s| {
+    cluster_of(3, FIRST).play(|s| {
         let [_, entry, _] = s.members(P1);
         restart_with(s, entry, NEW);
         s.until_healthy();
@@ -123,88 +119,102 @@ fn a_new_build_writes_only_old_formats_until_the_switch() {
 
 #[test]
 fn a_version_is_not_switched_on_while_one_node_runs_an_old_build() {
-    old_cluster(4).play(|s| {
-        (0..3).for_each(|node| restart_with(s, node, NEW));
-        s.until_healthy();
-        let is_upgraded = upgrades(s, NEXT);
-        s.expect(Promise::Agreement, !is_upgraded, "n3 was left behind");
-    });
+    for old in [FIRST, OLD] {
+        cluster_of(4, old).play(|s| {
+            (0..3).for_each(|node| restart_with(s, node, NEW));
+            s.until_healthy();
+            let is_upgraded = upgrades(s, NEXT);
+            s.expect(Promise::Agreement, !is_upgraded, "n3 was left behind");
+        });
+    }
 }
 
 #[test]
 fn a_version_is_not_switched_on_while_a_node_is_down() {
-    old_cluster(3).play(|s| {
-        restart_all_with(s, NEW);
-        s.kill(2);
-        s.wait(secs(4));
-        let is_upgraded = upgrades(s, NEXT);
-        s.expect(Promise::Agreement, !is_upgraded, "n2 was left behind");
-        start_with(s, 2, OLD);
-    });
+    for old in [FIRST, OLD] {
+        cluster_of(3, old).play(|s| {
+            restart_all_with(s, NEW);
+            s.kill(2);
+            s.wait(secs(4));
+            let is_upgraded = upgrades(s, NEXT);
+            s.expect(Promise::Agreement, !is_upgraded, "n2 was left behind");
+            start_with(s, 2, old);
+        });
+    }
 }
 
 #[test]
 fn an_old_build_refuses_a_folder_that_has_run_at_the_new_version() {
-    old_cluster(3).play(|s| {
-        restart_all_with(s, NEW);
-        assert!(upgrades(s, NEXT));
-        s.wait(secs(1));
-        s.cut_power(2);
-        start_with(s, 2, OLD);
-        s.expect(Promise::Agreement, !s.is_running(2), "the old build opened the folder");
-        start_with(s, 2, NEW);
-    });
+    for old in [FIRST, OLD] {
+        cluster_of(3, old).play(|s| {
+            restart_all_with(s, NEW);
+            assert!(upgrades(s, NEXT));
+            s.wait(secs(1));
+            s.cut_power(2);
+            start_with(s, 2, old);
+            s.expect(Promise::Agreement, !s.is_running(2), "the old build opened the folder");
+            start_with(s, 2, NEW);
+        });
+    }
 }
 
 #[test]
 fn a_node_that_missed_the_switch_follows_it_or_stops() {
-    old_cluster(3).reaches(UNSUPPORTED).play(|s| {
-        restart_all_with(s, NEW);
-        let [_, missing, _] = s.members(METADATA);
-        s.start_traffic();
-        s.kill(missing);
-        assert!(upgrades(s, NEXT));
-        s.wait(secs(1));
-        // Neither the map nor the metadata group's log tells it.
-        let trap = s.hold(Mail::about(|_| true).to(missing));
-        start_with(s, missing, OLD);
-        expect_to_stop(s, missing);
-        s.lift(trap);
-        start_with(s, missing, NEW);
-        expect_all_at(s, NEXT);
-    });
+    for old in [FIRST, OLD] {
+        cluster_of(3, old).reaches(UNSUPPORTED).play(|s| {
+            restart_all_with(s, NEW);
+            let [_, missing, _] = s.members(METADATA);
+            s.start_traffic();
+            s.kill(missing);
+            assert!(upgrades(s, NEXT));
+            s.wait(secs(1));
+            // Neither the map nor the metadata group's log tells it.
+            let trap = s.hold(Mail::about(|_| true).to(missing));
+            start_with(s, missing, old);
+            expect_to_stop(s, missing);
+            s.lift(trap);
+            start_with(s, missing, NEW);
+            expect_all_at(s, NEXT);
+        });
+    }
 }
 
 #[test]
 fn a_node_whose_rollback_is_overtaken_by_the_switch_stops_before_it_reads_a_new_format() {
-    old_cluster(4).reaches(UNSUPPORTED).play(|s| {
-        restart_all_with(s, NEW);
-        let late = s.outsider(METADATA);
-        s.start_traffic();
-        // Its links are made before the switch, and neither its report nor the map gets through.
-        let traps = [s.hold(Mail::about(|_| true).from(late)), s.hold(map_news().to(late))];
-        s.kill(late);
-        start_with(s, late, OLD);
-        s.wait(ms(300));
-        s.assume(s.map().nodes().all(|node| node.versions == NEW));
-        assert!(upgrades(s, NEXT));
-        let has_stopped = s.comes_true(ms(200), |world| !world.is_running(late));
-        s.expect(Promise::Agreement, has_stopped, "the old build reads on");
-        traps.into_iter().for_each(|trap| s.lift(trap));
-        start_with(s, late, NEW);
-    });
+    for old in [FIRST, OLD] {
+        cluster_of(4, old).reaches(UNSUPPORTED).play(|s| {
+            restart_all_with(s, NEW);
+            let late = s.outsider(METADATA);
+            s.start_traffic();
+            // Its links are made before the switch, and neither its report nor the map gets through.
+            let traps = [s.hold(Mail::about(|_| true).from(late)), s.hold(map_news().to(late))];
+            s.kill(late);
+            start_with(s, late, old);
+            s.wait(ms(300));
+            s.assume(s.map().nodes().all(|node| node.versions == NEW));
+            assert!(upgrades(s, NEXT));
+            let has_stopped = s.comes_true(ms(200), |world| !world.is_running(late));
+            s.expect(Promise::Agreement, has_stopped, "the old build reads on");
+            traps.into_iter().for_each(|trap| s.lift(trap));
+            start_with(s, late, NEW);
+        });
+    }
 }
 
 #[test]
 fn an_empty_node_with_an_old_build_does_not_join() {
-    Scenario::of(3, 1).with_nodes(|config| config.storage.versions = NEW).reaches(UNSUPPORTED).play(|s| {
-        expect_all_at(s, NEXT);
-        s.kill(2);
-        s.wipe(2);
-        start_with(s, 2, OLD);
-        expect_to_stop(s, 2);
-        start_with(s, 2, NEW);
-    });
+    for old in [FIRST, OLD] {
+        Scenario::of(3, 1).with_nodes(|config| config.storage.versions = NEW).reaches(UNSUPPORTED).play(
+            |s| {
+                expect_all_at(s, NEXT);
+                s.kill(2);
+                s.wipe(2);
+                start_with(s, 2, old);
+                expect_to_stop(s, 2);
+                start_with(s, 2, NEW);
+            },
+        );
+    }
 }
 
 #[test]

@@ -63,6 +63,11 @@ impl Layout {
         span(self.0.chunks[chunk].region)
     }
 
+    /// Whether these are a chunk's bytes. Its pieces' own checksums would fit another cluster's object too.
+    pub fn is_chunk(&self, chunk: usize, bytes: &[u8]) -> bool {
+        self.0.chunks[chunk].region.holds(bytes)
+    }
+
     /// Where a chunk's index is.
     pub fn index_span(&self, chunk: usize) -> Range<u64> {
         let chunk = &self.0.chunks[chunk];
@@ -100,7 +105,8 @@ impl Layout {
     /// Adds to `keys` what the bytes of one of those runs hold.
     pub fn read_keys(&self, run: usize, mut bytes: &[u8], keys: &mut Vec<u8>) -> Result<(), Malformed> {
         for region in self.0.keys.iter().skip(run * KEY_PIECES_A_RUN).take(KEY_PIECES_A_RUN) {
-            let piece = bytes.split_off(..region.bytes as usize).ok_or(Malformed)?;
+            let piece =
+                bytes.split_off(..region.bytes as usize).filter(|it| region.holds(it)).ok_or(Malformed)?;
             keys.extend_from_slice(piece::open(piece, self.0.id.seed(region.at))?);
         }
         Ok(())
@@ -120,7 +126,7 @@ impl Layout {
 
     /// How many of a producer's numbers the partition decided, from the bytes of its piece.
     pub fn count_saved(&self, producer: ProducerId, piece: &[u8]) -> Result<u64, Malformed> {
-        let at = self.0.producer_piece(producer).ok_or(Malformed)?.at;
+        let at = self.0.producer_piece(producer).filter(|it| it.holds(piece)).ok_or(Malformed)?.at;
         Ok(count_in(&codec::decode(piece::open(piece, self.0.id.seed(at))?)?, producer))
     }
 }

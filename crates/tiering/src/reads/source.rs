@@ -10,6 +10,9 @@ use tidelog_storage::{Buckets, Layout};
 use super::Part;
 use crate::{Bucket, Error, Name};
 
+/// An object's last bytes, which include its footer's checksum.
+const TAIL_BYTES: usize = 32;
+
 /// A partition's object, as the map has it.
 #[derive(Clone, Copy, Debug)]
 pub struct Stored {
@@ -41,6 +44,7 @@ pub(crate) struct Source {
     small_bytes: u64,
     /// All of it, if it is small.
     whole: Option<Bytes>,
+    tail: [u8; TAIL_BYTES],
 }
 
 impl Source {
@@ -54,8 +58,16 @@ impl Source {
         let end = get(bucket, name, from..object.bytes).await?;
         let layout =
             Layout::parse(id, &end).ok().filter(|it| it.ending().digest == digest).ok_or(name.damaged())?;
+        let tail = *end.last_chunk().ok_or(name.damaged())?;
         // A client's buffer may be far larger than what it has read into it.
-        Ok(Self { name, stored, layout, small_bytes, whole: is_small.then(|| Bytes::copy_from_slice(&end)) })
+        Ok(Self {
+            name,
+            stored,
+            layout,
+            small_bytes,
+            whole: is_small.then(|| Bytes::copy_from_slice(&end)),
+            tail,
+        })
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -100,10 +112,21 @@ impl Source {
             true => self.cut(&first, all.start, buckets.span.clone())?,
             false => self.get(bucket, buckets.span.clone()).await?,
         };
+        // It may have been overwritten since its footer was read, and that has checksums only of whole chunks.
+        let is_ours =
+            if is_wide { self.layout.is_chunk(chunk, &first) } else { self.ends_as_before(bucket).await? };
+        if !is_ours {
+            return Err(self.damaged());
+        }
         buckets.pages(&bytes, page_bytes).map(Part::Run).map_err(|_| self.name.damaged())
     }
 
-    /// The same at once, if the object is in memory and intact.
+    async fn ends_as_before(&self, bucket: &dyn Bucket) -> Result<bool, Error> {
+        let end = self.stored.object.bytes;
+        Ok(self.get(bucket, end - TAIL_BYTES as u64..end).await? == self.tail[..])
+    }
+
+    /// Pages at once, if the object is in memory and intact.
     pub fn pages_in_memory(
         &self,
         (chunk, range): (usize, HashRange),
