@@ -241,6 +241,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Mutants in place of switches](mutants.md)
 - [Power loss on separate machines](power-loss.md)
 - [An hour of faults](soaks.md)
+- [Are the tests that changed as strict as they were?](changed-tests.md)
 - [Auditing the libraries and the object store](auditing-the-libraries.md)
 - Bugs:
   - [Forced seals were excused from more checks than they needed](bugs/forced-seals-were-checked-too-little.md)
@@ -347,6 +348,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [One lost disk and one moved folder ended a cluster](bugs/one-lost-disk-ended-a-cluster.md)
   - [One node without its zone made every partition roll for ever](bugs/a-machine-in-two-zones-rolled-for-ever.md)
   - [One node's fault, or one flipped bit, stopped archiving for good](bugs/one-fault-stopped-archiving-for-good.md)
+  - **[An overwritten object gave another cluster's records](bugs/an-overwritten-object-gave-anothers-records.md)**
   - [A sweep deleted the twin of a missing object](bugs/a-sweep-deleted-the-twin-of-a-missing-object.md)
   - [A restore emptied all that followed a lost partition](bugs/a-restore-emptied-all-that-followed-a-lost-partition.md)
   - [A restore left a gap that nobody had accepted](bugs/a-restore-left-a-gap-that-nobody-had-accepted.md)

@@ -11,4 +11,10 @@ Nodes asked its object only once it had no holders at all.
 
 **Cost.** A read of the store for each such question.
 
-**Not tried.** Whether a reader of such a partition waits for the holder too.
+## A second reader
+
+**Readers waited too,** until the dead holder's files were released, which takes over 30 s. Now, once the map calls all of an archived partition's holders silent, it offers readers three other nodes, and those read the object.
+If that is bad, the reader waits for a holder and gets no error. Tests: `a_reader_does_not_wait_for_the_dead_holder_of_an_archived_partition`, which fails without this, and `a_reader_waits_for_the_holder_if_the_object_is_missing`.
+
+No object that was missing, cut short, flipped in any of eleven places or another cluster's gave a wrong count, at version 2 or 3: `no_object_gives_a_producer_in_doubt_a_wrong_count`.
+One that was [overwritten after its footer had been read](an-overwritten-object-gave-anothers-records.md) did.

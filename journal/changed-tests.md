@@ -1,0 +1,24 @@
+# Are the tests that changed as strict as they were?
+
+A second reader, who wrote none of them, read what the tests lost or changed between `0aab3ce` and `305ff096`. [The audit's own readings](promise-checks.md) cover its harness.
+No seed was skipped, and no fault test's time limit was raised.
+
+| file | verdict |
+|---|---|
+| `scenarios/bad_disks.rs`, `zones.rs` | **Two are weaker, on purpose.** `one_node_is_dead_for_good_and_the_others_restart` and `every_client_has_been_driven_into_a_zone_that_is_cut_off` kill processes where they cut the power. Their old form demanded the very vote that [lost records](bugs/an-old-disk-voted.md#tests-that-had-to-change), so it cannot come back. The rest run as they were, and again with `trust_disk` or one more cut. |
+| `clocks.rs`, `slowness.rs`, `clones.rs`, `cuts.rs` | As strict. Each old case is one turn of a new loop. |
+| `links.rs` | Stricter: the old loads have a tighter limit. The deleted stream's case keeps its steps at version 2. At version 3 its name cannot be used again so soon, and a twin covers that. |
+| `upgrades.rs`, `random/upgrade.rs` | **They had lost version 1,** which this build still speaks: "old" had come to mean version 2. Six scenarios now run from both, and three in ten of the search's upgrades begin at 1. |
+| `random/majorities.rs` | **Weaker, as the promise is.** The majority that must take writes in 5 s now leaves out disks that have lost power, and includes witnesses and a holder of each file that is being moved. If there is none, all nodes are healed, or nothing is demanded if a disk has lied. |
+| `random/mod.rs` | The old demands stand, and three kinds were added. **One way out is new:** a run below version 3 that waits for a lost disk ends without the final checks, since giving a node up forgets keys there. From version 3 a node that is given up excuses no lost record. |
+| `random/bad_disks.rs`, `disaster.rs`, `topic.rs` | More kinds of fault, so a copied folder is drawn less often. A cluster with nothing to restore must recover. |
+| `check/topic.rs` | As strict for the old clients. Only KafkaJS's concurrent batches are let off order. The new excuse for a jump needs a partition that an operator gave up. Implied acks are now owed. |
+| `check/objects.rs` | **More is excused:** an object may stay if it may be the last copy, as after a restore. It must still go with its partition. In runs with a stray node, only releases are checked. |
+| `check/ages.rs`, `resent.rs`, `lineage.rs` | Stricter on clocks and sizes. A key may jump only over a forced seal or a restore. |
+| `audit/scenarios/shared_files.py`, `busy.py` | As strict. The loads are the same or larger, and the demand that stubs need shared files stands. A file of under eight pages has all of them blanked. |
+| `audit/scenarios/disks.py` | Stricter. Both old cases are kept as `disk-rollback-…`. `documented-loss` now needs memory to go back too, since the old case loses nothing. |
+| `scenarios/object_store.rs` | As strict. The late catalogue's test holds only that write, and must still reach its mark. |
+| `process/hostile`, `bad_input.rs`, the KPL's test, `closed_loop/retention.rs` | As strict or stricter. |
+| `kafka-clients/test_day.py` | librdkafka's writers on the shared topic now set a partitioner, since its default is refused there. A new writer keeps the default on a topic of its own. |
+| `client/tests/reader/scenarios.rs` | A token may have 51 characters, not 49: it now [names its cluster](bugs/clients-strayed-into-another-cluster.md). |
+| `tests/mutants.toml` | Of 210, two went with the code that they changed, and their tests stay. Eight name another test. |
