@@ -1,7 +1,7 @@
 # Are the tests that changed as strict as they were?
 
 A second reader, who wrote none of them, read what the tests lost or changed between `0aab3ce` and `305ff096`. [The audit's own readings](promise-checks.md) cover its harness.
-No seed was skipped, and no fault test's time limit was raised.
+No old test's seed has changed.
 
 | file | verdict |
 |---|---|
@@ -11,6 +11,7 @@ No seed was skipped, and no fault test's time limit was raised.
 | `upgrades.rs`, `random/upgrade.rs` | **They had lost version 1,** which this build still speaks: "old" had come to mean version 2. Six scenarios now run from both, and three in ten of the search's upgrades begin at 1. |
 | `random/majorities.rs` | **Weaker, as the promise is.** The majority that must take writes in 5 s now leaves out disks that have lost power, and includes witnesses and a holder of each file that is being moved. If there is none, all nodes are healed, or nothing is demanded if a disk has lied. |
 | `random/mod.rs` | The old demands stand, and three kinds were added. **One way out is new:** a run below version 3 that waits for a lost disk ends without the final checks, since giving a node up forgets keys there. From version 3 a node that is given up excuses no lost record. |
+| `world/cluster.rs`, `world/topic.rs` | **Two limits of the search were eased,** [as wrong checks](bugs/the-searchs-last-late-writes.md#the-checks). Both changes are narrow. Only a dead voter whose vote must wait by design gets over 30 s. A narrow window gets the allowance that narrow links had, while the consumer keeps its least rate. |
 | `random/bad_disks.rs`, `disaster.rs`, `topic.rs` | More kinds of fault, so a copied folder is drawn less often. A cluster with nothing to restore must recover. |
 | `check/topic.rs` | As strict for the old clients. Only KafkaJS's concurrent batches are let off order. The new excuse for a jump needs a partition that an operator gave up. Implied acks are now owed. |
 | `check/objects.rs` | **More is excused:** an object may stay if it may be the last copy, as after a restore. It must still go with its partition. In runs with a stray node, only releases are checked. |
