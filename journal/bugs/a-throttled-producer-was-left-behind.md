@@ -51,6 +51,28 @@ That is far too few, and both failed, with waits of over two minutes and no wron
 
 Its cost on a quiet machine, and in `overload.toml`, was not measured.
 
+## A second reading: the fix brought a collapse back
+
+**A fixed 32 kB for each pool stalled a starved cluster.** In the simulator, gateways with one producer each offer 2,000 records a second to three nodes that take 20 µs over each byte.
+Batches grow with the backlog, so every pool soon had sixteen times the bytes in flight, and could not be throttled below that. Records saved in 20 s, in thousands, on eight seeds (two for the last column):
+
+| gateways, partitions | before the fix | with a fixed 32 kB | now |
+|---|---|---|---|
+| 8, 64 | 22 to 24 | 20 to 22, with elections on seven seeds | 22 to 23 |
+| 20, 32 | 22 to 24 | 4 to 9, and under 100 a second at the end | 23 |
+| 30, 64 | 12 to 16 | 2 to 4, likewise | 14 to 15 |
+
+The first part of the fix did it: the collapse goes without that, and stays without the second. So the 32 kB are now an allowance that must be earned. It starts at 2 kB, grows by a quarter of what is acknowledged within half a second,
+and is halved by each slower ack. `a_crowd_of_throttled_gateways_with_backlogs_does_not_stall_a_starved_cluster` is the middle row. The five tests above pass unchanged.
+**The cost:** where every ack takes over half a second, a pool is back to one large batch in a round trip: `known_issue_acks_that_all_take_over_half_a_second_leave_one_partition_served_at_a_time`. None of this was run on real processes.
+
+What else was tried:
+
+- **Order, repeats and deadlines held.** `a_shut_window_changes_no_outcome_order_or_deadline` plays 1,000 storms with a shut window, splits, merges, loss and deadlines. The older storms never shut it with late acks.
+- **Thin links are unchanged.** On ten seeds `overload_on_thin_links_only_slows_the_flood_down` fails on the ninth, at the same microsecond with and without the fix. That is the known issue of a light writer's 5 s.
+- **A light producer that shares a throttled pool with a large backlog** waited 20 to 29 s while 64 or 200 partitions rolled. It waited longer before the fix.
+- **Larger crowds stall with or without the fix:** 200 gateways of 32 producers on those nodes, or 20 with records of 1 kB at 1 µs a byte. That is [the limit of any least window](starved-clusters-stall.md#what-is-left).
+
 ## What is left
 
 - **While every ack is late, a pool sends sixteen batches in a round trip.** With more than about 300 queues in line, of many producers or partitions, a lap takes over 5 s:

@@ -54,8 +54,51 @@ fn storm(seed: u64) -> Result<(), String> {
     check_order(&world).and_then(|()| check_outcomes(&world, &sent))
 }
 
+/// More queues than a shut window has room for, so that records wait in line while their partitions split and merge.
+fn throttled_storm(seed: u64) -> Result<(), String> {
+    const KEYS: usize = 60;
+    const STEP_MS: u64 = 10;
+    let mut world = World::new(seed, 1 + seed as u32 % 40, PoolOptions::default());
+    let mut up_to =
+        |most: f64| if world.random.random() { world.random.random_range(0.0..most) } else { 0.0 };
+    let (loss, doubling, delay, busy) = (up_to(0.2), up_to(0.3), up_to(0.5), up_to(0.1));
+    let conditions = Conditions { loss, doubling, delay, busy, reset: up_to(0.01), stale_map: up_to(1.0) };
+    let (deadlines, reshards, most_bytes) = (up_to(0.5), 0.05 + up_to(0.5), 8 + up_to(4000.0) as usize);
+    (world.conditions, world.model.names_only_heirs) = (conditions, seed.is_multiple_of(3));
+
+    let producers: Vec<_> = (0..1 + seed % 7).map(|_| world.pool.open(STREAM)).collect();
+    let (mut sent, mut next_key_seq, mut due) = (Vec::new(), [0; KEYS], Vec::new());
+    for token in 0..400u64 {
+        if token.is_multiple_of(100) {
+            world.overload_ms = Some(world.random.random_range(150..400));
+        }
+        let key = world.random.random_range(0..KEYS);
+        let key_seq = key.is_multiple_of(2).then_some(next_key_seq[key]);
+        next_key_seq[key] += 1;
+        let deadline_ms = world.random.random_bool(deadlines).then_some(token * 37 % 1500);
+        let (key_bytes, mut value) = ([key as u8], token.to_le_bytes().to_vec());
+        value.resize(world.random.random_range(8..=most_bytes), 0);
+        let deadline = deadline_ms.map(Duration::from_millis);
+        let write = Write { key_seq, deadline, ..Write::new(&key_bytes, &value) };
+        world.submit(producers[key % producers.len()], write);
+        sent.push(Sent { key, key_seq, has_deadline: deadline.is_some() });
+        due.extend(deadline_ms.map(|ms| (token, token * STEP_MS + ms)));
+        if world.random.random_bool(reshards) {
+            world.model.reshard_at_random(&mut world.random);
+        }
+        world.run_ms(STEP_MS);
+        due.retain(|(token, _)| !world.outcomes.contains_key(token));
+        if let Some((late, _)) = due.iter().find(|(_, at_ms)| at_ms + STEP_MS < token * STEP_MS) {
+            return Err(format!("record {late} has outlived its deadline"));
+        }
+    }
+    (world.conditions, world.overload_ms) = (Conditions::default(), None);
+    world.run_ms(5000);
+    check_order(&world).and_then(|()| check_outcomes(&world, &sent))
+}
+
 fn token_of(value: &[u8]) -> u64 {
-    u64::from_le_bytes(value.try_into().unwrap())
+    u64::from_le_bytes(value[..8].try_into().unwrap())
 }
 
 /// A `key_seq` key is ordered by its numbers, and any other by submission.
@@ -110,6 +153,18 @@ fn every_outcome_is_true_and_every_key_in_order() {
         "producer sent records again",
         "sealed parent had records that were in doubt",
     ] {
+        assert!(reached.contains_key(mark), "no storm reached `{mark}`: {reached:#?}");
+    }
+}
+
+#[test]
+fn a_shut_window_changes_no_outcome_order_or_deadline() {
+    let ((), reached) = marks::watch(|| {
+        for seed in 0..SEEDS {
+            throttled_storm(seed).unwrap_or_else(|wrong| panic!("seed {seed}: {wrong}"));
+        }
+    });
+    for mark in ["pool throttled itself", "producer held a key that is in doubt elsewhere"] {
         assert!(reached.contains_key(mark), "no storm reached `{mark}`: {reached:#?}");
     }
 }

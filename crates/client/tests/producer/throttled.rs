@@ -121,3 +121,14 @@ fn known_issue_many_producers_share_a_window_that_every_ack_keeps_shut() {
     let wait_ms = load.finish();
     assert!(wait_ms < 5000, "a record waits {wait_ms} ms");
 }
+
+/// The pool then has only the least window, and one batch of a backlog fills that.
+#[test]
+#[should_panic(expected = "a record waits")]
+fn known_issue_acks_that_all_take_over_half_a_second_leave_one_partition_served_at_a_time() {
+    let mut load = Load::new(1);
+    load.world.overload_ms = Some(600);
+    load.run(20, 2, 0);
+    let wait_ms = load.finish();
+    assert!(wait_ms < 10_000, "a record waits {wait_ms} ms");
+}

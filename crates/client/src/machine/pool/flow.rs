@@ -15,8 +15,12 @@ use tidelog_protocol::{Instant, marks};
 const MIN_WINDOW_BYTES: usize = 2 << 10;
 /// Batches grow with a backlog, until one fills the least window. A pool would then serve one partition in each round
 /// trip, and the rest would wait for as many round trips as there are partitions. So this many queues may have a batch
-/// in flight whatever the window, while those are no larger than the least window on average.
+/// in flight whatever the window, within an allowance.
 const MIN_QUEUES_IN_FLIGHT: usize = 16;
+const MAX_ALLOWANCE_BYTES: usize = MIN_QUEUES_IN_FLIGHT * MIN_WINDOW_BYTES;
+/// An ack that takes longer halves the allowance. If it were fixed, a crowd of pools could keep more in flight than
+/// starved nodes work off in a request's timeout, and nothing would be saved.
+const VERY_LATE: Duration = ACK_TIMEOUT.saturating_mul(2);
 /// Under overload the window grows by one byte for so many that are acknowledged in time.
 const ACKED_FOR_A_WINDOW_BYTE: usize = 4;
 /// A frame is sent once it is this big. One more batch still leaves it well under a node's limit.
@@ -31,6 +35,7 @@ const AVERAGED_OVER: u32 = 16;
 pub(super) struct Flow {
     window_bytes: usize,
     max_window_bytes: usize,
+    allowance_bytes: usize,
     frame_bytes: usize,
     /// What has been acknowledged on the present connection.
     acked_bytes: usize,
@@ -45,6 +50,7 @@ impl Flow {
         Self {
             window_bytes,
             max_window_bytes: window_bytes,
+            allowance_bytes: MIN_WINDOW_BYTES,
             frame_bytes: MAX_FRAME_BYTES,
             acked_bytes: 0,
             round_trip: Duration::ZERO,
@@ -54,8 +60,7 @@ impl Flow {
 
     /// How many bytes may be in flight before a queue that has none there must wait, while so many `queues` have some.
     pub fn window_beside(&self, queues: usize) -> usize {
-        let least_bytes =
-            if queues < MIN_QUEUES_IN_FLIGHT { MIN_QUEUES_IN_FLIGHT * MIN_WINDOW_BYTES } else { 0 };
+        let least_bytes = if queues < MIN_QUEUES_IN_FLIGHT { self.allowance_bytes } else { 0 };
         self.window_bytes.max(least_bytes.min(self.max_window_bytes))
     }
 
@@ -93,6 +98,12 @@ impl Flow {
         self.round_trip = (self.round_trip * (AVERAGED_OVER - 1) + waited) / AVERAGED_OVER;
         (self.acked_at, self.acked_bytes) = (now, self.acked_bytes.saturating_add(bytes));
         self.frame_bytes = MAX_FRAME_BYTES.min(self.frame_bytes + bytes / ACKED_FOR_A_FRAME_BYTE);
+        let growth_bytes = bytes / ACKED_FOR_A_WINDOW_BYTE;
+        self.allowance_bytes = if waited > VERY_LATE {
+            MIN_WINDOW_BYTES.max(self.allowance_bytes / 2)
+        } else {
+            MAX_ALLOWANCE_BYTES.min(self.allowance_bytes + growth_bytes)
+        };
         if !is_overloaded {
             // A longer wait was for an outage, and says nothing of the next.
             self.round_trip = self.round_trip.min(REQUEST_TIMEOUT);
@@ -102,8 +113,7 @@ impl Flow {
             self.on_congestion(2 * bytes, in_flight);
         } else {
             // A node may be overloaded for hours, and by others.
-            self.window_bytes =
-                self.max_window_bytes.min(self.window_bytes + bytes / ACKED_FOR_A_WINDOW_BYTE);
+            self.window_bytes = self.max_window_bytes.min(self.window_bytes + growth_bytes);
         }
     }
 
