@@ -386,6 +386,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [An heir went on without keys that it could have had](bugs/an-heir-went-on-without-keys-that-it-could-have-had.md)
   - [Rebuilding keys took a node past its memory](bugs/rebuilding-keys-took-a-node-past-its-memory.md)
   - [A slow clock made rebuilt keys expire](bugs/a-slow-clock-made-rebuilt-keys-expire.md)
+  - [A fast clock made rebuilt keys expire](bugs/a-fast-clock-made-rebuilt-keys-expire.md)
   - [Cutting a rebuilding short gave up too many keys](bugs/cutting-a-rebuilding-short-gave-up-too-many-keys.md)
   - [A batch from after a gap was told that it had failed](bugs/a-batch-from-after-a-gap-was-told-that-it-had-failed.md)
   - [`status` named an ancestor that its heir had read](bugs/status-named-an-ancestor-that-its-heir-had-read.md)

@@ -12,3 +12,5 @@ anywhere in a slot with a gap, so it still passed. So did all the tests of gaps 
 and `a_retry_of_a_batch_that_was_stored_after_a_gap_is_acknowledged` demands it of an ordinary partition and its child.
 
 **Cost.** A flag in version 3's slots.
+
+**Another reader** found no fault, by reading only. A partition notes a gap only once it has all its ancestors' tables, so its mark does cover them, and a later gap among them too.

@@ -66,3 +66,6 @@ KafkaJS retries concurrent sends in any order, so no count short of all of them 
 **A second reader of the third fix** found its changed tests as strict as before. The all-alike one now demands exactly 16 refusals, over four rolls. A time in the future no longer means "after the loss", so the test that used one had to change.
 By reading, and not run: a KafkaJS batch that was contested just before the loss comes again marked as Sarama's are, and so is taken as those are.
 And once a topic has had a loss, a later salvage that loses nothing costs the KafkaJS producers from between the two their five failed sends as well.
+
+**Fourth fix,** for the contested batch. Its gateway now says that a contest has shown its times to be set at each try, and the slot doubts it as it does KafkaJS's others. That takes the unused value of two bits that a batch already had.
+`a_batch_that_was_contested_and_read_and_then_lost_is_not_stored_again` fails if the slot takes that mark as it did the old one, and a test in `contests.rs` demands it of the gateway. No real KafkaJS was run through a contest and a loss.

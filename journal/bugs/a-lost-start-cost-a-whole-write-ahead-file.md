@@ -11,3 +11,6 @@ The rule's author had known of this only for a node that goes back to 0.2. An or
 **Cost.** The planted file that the rule was made for follows a gap of one write, so it passes again, and is a known issue. A lost start looks just the same. That is the smaller harm:
 it takes a file that was copied by hand from another node, with numbers that happen to fit, and the gap demotes the logs. The rule still catches an exact fit, which demoted nothing.
 `an_old_builds_write_ahead_file_does_not_pass_for_part_of_a_run_of_this_build` now plants that, and still fails without the rule.
+
+**Another reader** ran that test with a second start after the loss, since the first one's basics know nothing of the lost start. No file was disowned, with or without a write between the two.
+The changed test keeps its other plantings, and demands the orphan of an exact fit. It is weaker by the one case that the fix gives up, and that case is unchanged in its `known_issue_…` test.

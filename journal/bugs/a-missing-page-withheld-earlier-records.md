@@ -37,3 +37,4 @@ and `a_list_with_a_filter_is_whole_or_fails`. No test runs the HTTP service on a
 It kept the first refusal while it read the other hashes, however long that took, and then stopped with it. `a_reader_gets_all_that_comes_before_a_missing_page_and_then_an_error` showed it on one of 120 runs,
 where the second reader's question had joined a fetch from just before the page was put back. A reader now asks once more before it stops, which costs two calls.
 Test: `a_reader_does_not_stop_for_a_page_that_has_been_put_back`, which fails without it.
+Another reader found no wrong answer in that, by reading only. A page that comes back after the second refusal still stops the reader, with an error.

@@ -19,3 +19,5 @@ One that has not seen the group since the restore, or joined after it and has no
 A member that has been started again remembers nothing. To the restored cluster it is then, byte for byte, the first member of a new group, which must begin at the end. The store is the same in both cases too.
 The only way round is to hand out no record until a catalogue has the group. Then no such group could begin while the store is down, which is when most go uncatalogued. Nor would it help Kafka's consumers:
 they choose the end by themselves, and need not tell the group before they read. `known_issue_a_restore_without_a_salvage_forgets_a_group_that_no_catalogue_has` stays.
+
+**Another reader** of the fix for a group that was deleted after a restore found no way for it to take a lost group for a deleted one. That was by reading only.

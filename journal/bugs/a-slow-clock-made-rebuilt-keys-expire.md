@@ -12,3 +12,5 @@
 
 **What is left.** A clock that is slow by less than its partition's age gives dates that could be true. To go by the seal alone would bring back every key that expired while that partition was open.
 Those could be more than a node can hold, and a van that had begun again would be refused for another whole expiry. `known_issue_a_rebuilt_key_expires_early_if_its_leaders_clock_was_a_little_slow` is expected to fail.
+
+**Another reader** found that the seals which it now trusts are dated by the median of the clocks, and ran the same case with [a fast clock at the restore](a-fast-clock-made-rebuilt-keys-expire.md), which failed.

@@ -9,3 +9,5 @@
 **Test.** `an_heir_takes_the_table_before_a_damaged_one_though_the_rebuilding_is_cut_short`.
 
 **Cost.** It reads one more table before it takes writes.
+
+**Another reader** found no fault, by reading only. The command counts as a loss, so a key whose number in the parent's table is too low may jump.

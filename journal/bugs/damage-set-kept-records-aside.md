@@ -20,3 +20,6 @@ A crash or a full disk at any step of the check lost and doubled nothing, and no
 What a node says when it was given up named only its `set-aside` files, and `status` called unchecked records "probably in the log", though a fork may have taken them all. Both are reworded.
 The simulator would have called a node that keeps such a file unhealthy. The audit damages no file before it reads what is set aside, so it still demands every record there.
 The changed test is as strict as before: it fails if the file is taken for the kept one, and now names each record that is in doubt.
+
+**Another reader,** by reading only, found no fault in those fixes. The simulator's health check now passes over any `unchecked` file, even on a node that could check it. That is as strict as when those lines were set aside,
+but no search would notice a check that never runs. Only `a_kept_file_that_is_cut_short_leaves_nothing_set_aside_or_unchecked_once_it_is_repaired` and the store's own tests would.

@@ -59,3 +59,7 @@ An outvoted voter that is paused or cut off protects no files meanwhile, any mor
 since an outvoted leader begins no upload and so writes few catalogues. `a_sweep_by_a_catalogue_in_a_replica_of_the_bucket_leaves_the_real_store_its_own` now does so on purpose.
 Three other mutants of the store survived their tests too, where one rule covers for another. Two now name other tests, and one has `nothing_is_released_to_a_store_that_most_holders_do_not_see`.
 The other changed tests are as strict as before. `nor_does_it_below_version_3` no longer runs nodes of release 0.2, which still have that bug.
+
+**Another reader** of those three found that the look was given up if the store failed to answer for an object that it did not list. That object stayed missing until its file was due for release.
+The leader now looks again at each catalogue until it has an answer. Test, which fails without it: `what_was_archived_in_a_replica_of_the_bucket_is_looked_for_until_the_store_answers`.
+By reading only: no object is forgotten unless it has a live holder, and the other two fixes change only who leads and what `status` says.

@@ -9,3 +9,5 @@
 **Tests.** `a_hundred_heirs_do_not_each_fetch_a_chunk_at_once` and `each_has_its_turn_however_little_room_there_is`.
 
 **Cost.** Writes began after 1.1 s instead of 0.4 s, with the store in memory. A large history takes longer in step, and less so with more `--memory`.
+
+**Another reader** found no fault, by reading only. A read gives up its turn whether it works or fails. One that hangs keeps it until it times out.

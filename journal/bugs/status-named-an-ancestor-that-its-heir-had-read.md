@@ -13,3 +13,7 @@ Of two nodes that say they lead the heir, the one with the later term is believe
 
 **A second reader** found no fault. On 60 seeds, three tests in `waiting_heirs.rs` met some where the heir's only replica was on a node that the script stops or stalls.
 A fourth met two where that node had just become a voter. Those were the scripts' faults, and they now pass over such casts.
+
+**Another reader** played those four on 60 seeds each with the new assumptions only logged. They would have passed over just the 37 runs that failed, and none of the 203 that passed.
+On seeds 16, 21, 39 and 68 the heir's one replica was on a stopped or stalled node. On 49 and 66 no promise broke: the script asked for three running voters when it had stopped one. In 66's trace a lost voter is replaced just before that.
+On the seeds that CI plays, the new assumptions pass over nothing, and each test runs to its end three times.

@@ -99,7 +99,7 @@ impl Contests {
         } else if alike.iter().all(|(_, is_back)| !is_back)
             && alike.iter().any(|(it, _)| batch.is_restamped(it))
         {
-            Times::Afresh
+            Times::Restamped
         } else {
             Times::Unknown
         };
@@ -145,7 +145,7 @@ mod tests {
         );
         assert_eq!(
             [(1600, 610), (1000, 620), (1630, 630)].map(times),
-            [Times::Afresh, Times::Own, Times::Unknown]
+            [Times::Restamped, Times::Own, Times::Unknown]
         );
     }
 }

@@ -359,7 +359,8 @@ impl Cataloguer {
                 return missing;
             }
             Outcome::CheckedAgain(written, presence) => {
-                self.doubts_the_archived |= !presence.as_ref().is_ok_and(|it| it.missing.is_empty());
+                let has_all = |it: &Presence| it.missing.is_empty() && it.unreadable.is_empty();
+                self.doubts_the_archived |= !presence.as_ref().is_ok_and(has_all);
                 return self.on_checked(&written.map, presence).missing;
             }
             Outcome::Reread(written, batch, presence) => {

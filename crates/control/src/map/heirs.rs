@@ -128,13 +128,15 @@ impl Map {
         self.safeguards.heirs.waivers = waivers;
     }
 
-    /// A key that has had no record since then had expired when this heir opened.
-    pub fn keys_silent_since(&self, heir: PartitionId) -> Timestamp {
-        let since = |it: &Entry| {
-            let expiry = self.stream(it.partition.stream)?.settings.key_expiry?;
-            Some(Timestamp(it.opened_at.0.saturating_sub(expiry.as_millis() as u64)))
+    /// A key that has had no record since then had expired when this heir opened. A restore dates that by one clock, which
+    /// may be fast, so the steady time must agree. There is no answer until that has begun.
+    pub fn keys_silent_since(&self, heir: PartitionId) -> Option<Timestamp> {
+        let it = self.entry(heir)?;
+        let Some(expiry) = self.stream(it.partition.stream)?.settings.key_expiry else {
+            return Some(Timestamp(0));
         };
-        self.entry(heir).and_then(since).unwrap_or_default()
+        let opened_at = it.opened_at.min(self.steady_time()?);
+        Some(Timestamp(opened_at.0.saturating_sub(expiry.as_millis() as u64)))
     }
 
     /// Whether a partition is from before objects had tables, and before heirs took them over.

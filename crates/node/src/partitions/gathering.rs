@@ -160,7 +160,7 @@ impl Gathering {
     }
 
     fn is_done_with(&mut self, now: Instant, it: &Testator, ancestors: &mut Ancestors, map: &Map) -> bool {
-        let (partition, since) = (&it.partition, map.keys_silent_since(self.heir));
+        let (partition, since) = (&it.partition, map.keys_silent_since(self.heir).unwrap_or_default());
         // A record's date is from its leader's clock, which was wrong if that is before its partition opened.
         let is_recent = |at: Timestamp| since <= if at < it.life.start { it.life.end } else { at };
         let is_topic = map.stream(partition.stream).is_some_and(|it| it.hash.slots().is_some());
@@ -244,6 +244,7 @@ impl Gathering {
         if let (Some(object), Some(ending)) = (it.object, it.partition.ending)
             && let Some((url, bootstrap)) = map.store_url().zip(map.bootstrap())
             && (holders.is_empty() || is_stuck || reading.records.is_some())
+            && (reading.records.is_none() || map.keys_silent_since(self.heir).is_some())
             && reading.ticket.is_none()
             && reading.fetch_at <= now
         {

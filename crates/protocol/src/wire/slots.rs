@@ -112,7 +112,7 @@ impl Batch<'_> {
     /// What its slot is not to guess.
     pub fn caution(&self) -> Caution {
         let bits = (self.producer.0 >> Self::CAUTION_AT) as usize;
-        let times = [Times::Afresh, Times::Unknown, Times::Own, Times::Afresh][bits >> 2 & 3];
+        let times = [Times::Afresh, Times::Unknown, Times::Own, Times::Restamped][bits >> 2 & 3];
         Caution { doubts_new_epochs: bits & 1 != 0, may_be_given_up: bits & 2 != 0, times }
     }
 
@@ -172,6 +172,8 @@ pub enum Times {
     Unknown,
     /// They are part of the records.
     Own,
+    /// A contest has shown that they are set at each try.
+    Restamped,
 }
 
 /// What a [claim](Batch::claimed_slot) wants. It is the batch's first number.

@@ -157,7 +157,7 @@ impl Stamper {
         let is_later = |at: Timestamp| (lost_before..=drafting.wall.0 + MAX_AHEAD_MS).contains(&at.0);
         let may_be_older = |(record, _): (Record<'_>, _)| record.created_at.is_some_and(|at| !is_later(at));
         // KafkaJS sets them at each try. So they say neither when a batch was made, nor that it differs from another.
-        let has_own_times = caution.times != Times::Unknown;
+        let has_own_times = !matches!(caution.times, Times::Unknown | Times::Restamped);
         let doubted = Contents { times: if has_own_times { contents.times } else { 0 }, ..contents };
         let epoch = sent_before_as.is_none().then_some(sequence.epoch);
         let (has_heard, keeps_its_epoch) = (!caution.doubts_new_epochs, !has_own_times);

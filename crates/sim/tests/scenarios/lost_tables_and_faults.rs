@@ -200,3 +200,46 @@ fn a_rebuilt_key_does_not_expire_because_its_records_are_dated_before_their_part
 fn known_issue_a_rebuilt_key_expires_early_if_its_leaders_clock_was_a_little_slow() {
     rebuild_from_a_slow_clock(100, 80_000);
 }
+
+/// The node that restores dates the heir, by its own clock.
+#[test]
+fn a_rebuilt_key_does_not_expire_because_one_clock_of_the_restored_cluster_is_fast() {
+    for node in 0..3 {
+        let scenario = without_pages(archiving(3, 1)).with_stream(|it| it.key_expiry = Some(secs(60)));
+        scenario.variant(format!("n{node}")).play(|s| {
+            archive(s, P1, 0..VANS, 0);
+            let (name, whole, damaged) = damage_table(s, P1);
+            s.nodes().for_each(|node| s.cut_power(node));
+            s.restore_beside_with(3, |new| {
+                new.replace_object(&name, Some(damaged.clone()));
+                new.skew_clock(Host::Node(node), 3_600_000);
+            });
+            s.write_through(0);
+            (0..VANS).for_each(|van| expect_outcome(s, numbered(van, 0), "unknown"));
+            s.replace_object(&name, Some(whole));
+        });
+    }
+}
+
+#[test]
+fn a_key_that_had_expired_is_not_rebuilt() {
+    for is_old in [false, true] {
+        let scenario = if is_old { of_the_last_release() } else { archiving(3, 1) };
+        let scenario = without_pages(scenario).with_stream(|it| it.key_expiry = Some(secs(20)));
+        scenario.variant(format!("old: {is_old}")).play(|s| {
+            s.save(numbered(0, 0));
+            s.wait(secs(40));
+            archive(s, P1, 1..VANS, 0);
+            if is_old {
+                restore(s);
+            } else {
+                let (name, whole, damaged) = damage_table(s, P1);
+                restore_with(s, &name, Some(damaged));
+                s.wait(secs(3));
+                s.replace_object(&name, Some(whole));
+            }
+            expect_outcome(s, numbered(1, 0), "unknown");
+            expect_outcome(s, numbered(0, 0), "stored");
+        });
+    }
+}

@@ -526,6 +526,30 @@ fn what_was_archived_in_a_replica_of_the_bucket_is_uploaded_again_once_the_voter
     }
 }
 
+#[test]
+fn what_was_archived_in_a_replica_of_the_bucket_is_looked_for_until_the_store_answers() {
+    without_pages(3, 1).with_stream(|it| it.local_retention = secs(3600)).play(|s| {
+        s.save_everywhere();
+        let leader = s.leader(METADATA);
+        let [one, other] = [1, 2].map(|place| (leader + place) % 3);
+        s.give_own_store(one, false);
+        s.give_store_of(one, other);
+        s.replace_object("none", None);
+        s.rolled(P1);
+        s.until("they have archived it", |world| world.map().is_archived(P1));
+        s.wait(secs(2));
+        let name = s.object_of(P1);
+        s.fail_reads_of(name);
+        s.nodes().for_each(|node| s.share_store(node));
+        s.wait(secs(10));
+        s.fail_reads_of(None);
+        let is_there =
+            |it: &World| it.object_of(P1).is_some_and(|name| it.objects_in("data/").contains(&name));
+        let is_mended = s.comes_true(secs(10), |world| world.map().is_archived(P1) && is_there(world));
+        s.expect(Promise::Saved, is_mended, "it is called archived, and a restore would lack it");
+    });
+}
+
 /// Each of three zones has a store of its own, so every leader is outvoted.
 #[test]
 fn the_lead_is_not_handed_round_while_no_store_has_most_voters() {

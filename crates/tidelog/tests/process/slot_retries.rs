@@ -32,6 +32,7 @@ async fn a_cautious_batch_is_neither_dropped_nor_doubled_by_a_guess() {
     assert_eq!(send(("moving", 1), 0, first_try).await, Err(AppendError::Contested));
     assert_eq!(send(("parked", 2), 0, second_try(Times::Unknown)).await, Err(AppendError::Contested));
     assert_eq!(send(("parked", 3), 0, second_try(Times::Afresh)).await, Ok(0));
+    assert_eq!(send(("parked", 3), 0, second_try(Times::Restamped)).await, Ok(0));
     assert_eq!(send(("parked", 2), 0, second_try(Times::Own)).await, Ok(1));
     assert_eq!(send(("parked", 2), 1, first_try).await, Err(AppendError::MayBeStored));
     assert_eq!(send(("parked", 4), 1, first_try).await, Ok(2));
@@ -191,6 +192,15 @@ async fn a_batch_that_was_read_and_then_lost_is_not_stored_again_though_its_time
         assert_eq!(answer, Err(AppendError::MayBeStored));
     }
     send_with(Times::Unknown, &new, (id, 0, 1), (6, now())).await.unwrap();
+}
+
+/// Its gateway has outlived the loss, and remembers the contest.
+#[tokio::test]
+async fn a_batch_that_was_contested_and_read_and_then_lost_is_not_stored_again() {
+    let Survivor { id, new, old: _store } = Survivor::whose_clock_says(now()).await;
+    for times in [Times::Restamped, Times::Unknown].repeat(4) {
+        assert_eq!(send_with(times, &new, (id, 0, 1), (1, now())).await, Err(AppendError::MayBeStored));
+    }
 }
 
 /// So it looks if its clock is ahead by as long as the outage has lasted, or if Sarama has set its times afresh.

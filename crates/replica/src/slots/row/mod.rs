@@ -240,7 +240,7 @@ impl Claim {
 
     /// The checksum of its times, unless a repeat may have others.
     fn times(self) -> Option<u32> {
-        (self.caution.times != Times::Afresh).then_some(self.contents.times)
+        matches!(self.caution.times, Times::Unknown | Times::Own).then_some(self.contents.times)
     }
 
     fn judge_by_rules(self, known: Option<&Row>, forgotten: u64) -> Result<Decision, AckStatus> {
