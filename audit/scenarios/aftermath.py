@@ -82,11 +82,16 @@ def _force_and_return(s):
     _expect_set_aside(s, apis.lost_values())
 
 
+def _files(s, pattern):
+    return [file for node in s.cluster.nodes for file in node.dir.glob(pattern)]
+
+
 def _expect_set_aside(s, values):
-    files = [file for node in s.cluster.nodes for file in node.dir.glob("set-aside-*")]
+    """A record in an `unchecked-*` file is missing too: no replay reads that, and nothing here damages a file."""
+    files, unchecked_files = (_files(s, pattern) for pattern in ("set-aside-*", "unchecked-[0-9]*"))
     kept = {json.loads(line).get("value") for file in files for line in file.read_text().splitlines()}
     missing = [value[-12:] for value in values if value not in kept]
-    saw = (len(values), len(missing), missing[:5])
+    saw = (len(values), len(missing), missing[:5], [str(file) for file in unchecked_files])
     s.expect("R9", not missing, "once its nodes are back, all that a forced seal lost is set aside", saw)
     if files:
         is_told = within(10, lambda: "set-aside" in str(s.cluster.status()), every_s=1)

@@ -13,6 +13,7 @@ it makes the group there, or at its own later commits. Its own hashes alone woul
 **A second reader** found that a group did come back, with all that it had read since, if it was deleted at any time after a restore that a paused member had outlived. That member went by the lowest commit that it knew, which was another's from before the restore.
 Now offsets must have jumped past every commit, and further than the member's fences have: `a_group_that_is_deleted_after_a_restore_begins_anew`. Commits alone were tried first, and failed for a member that had made none since.
 One that has not seen the group since the restore, or joined after it and has no later commit, still takes a deletion for a loss. It then repeats records, and skips none.
+Both are open, and no fix was tried: `known_issue_a_member_that_has_not_seen_its_group_since_a_restore_undoes_its_deletion` and `known_issue_a_member_that_joined_after_a_restore_and_has_committed_nothing_undoes_a_deletion`.
 
 ## What has no fix
 

@@ -38,3 +38,4 @@ They now get the refusal of the batch that they wait for, and prompts end once t
 `test_being_prompted_after_resets_costs_no_record_of_a_producer_that_makes_no_retries` failed before. It is also the first test in CI that needs a prompt. The scripts that measure five seconds stay out of CI, where a busy machine would fail them.
 
 **Also left.** A producer with `acks=0` still waited 9.8 s, as before. It is never made to hang up, since that would lose records.
+`test_known_issue_the_pause_of_a_producer_that_wants_no_acks_is_ended_after_a_reset` is expected to fail. It shows that the handle is kept, and so needs no clock.

@@ -26,5 +26,11 @@ Now `safe-to-stop` accepts no excuse. For `status`, the others' long writes must
 Tests: `slow_disks_do_not_excuse_each_other_in_a_flood` and `a_flood_that_is_over_makes_no_node_safe_to_stop_beside_a_slow_disk`. Both fail without that.
 To demand that all its busy partitions be flooded, or to allow only 1 s, had equal disks called slow again.
 
-The cost is that `safe-to-stop` can say no, off and on, while equal disks are overloaded. `status` still counts a slow disk while its fellows are flooded too, and for 3 s more, as it does disks that are all slow.
-So does `safe-to-stop`, at a moment when every node's last write was long.
+**A fourth reading took the excuse away.** Beside one disk of 412 ms and two flooded ones, the cluster was healthy in 17 of 30 looks, and a sound node safe to stop in 19.
+Not knowing is not healthy. So a flood now decides only the words: a node with long writes does not count, and if it cannot be singled out, `status` says that several disks are overloaded, and names none. `safe-to-stop` goes by the same rule, and the rule about easy partitions has gone.
+Test: `a_slow_disk_is_not_called_healthy_while_the_others_are_flooded_too`, which failed before.
+
+The cost is that a cluster of equal disks is not healthy, and may not spare a node, while a flood keeps their writes over 200 ms. If nothing is written afterwards, that lasts up to 6 s longer.
+
+**Open.** Without an overload, a slow disk still counts if every node's last write was long, as with syncs of 412, 110 and 110 ms: `known_issue_a_node_is_safe_to_stop_beside_a_slow_disk_if_every_last_write_was_long`.
+No fix was tried. One would report the time of a single sync, so that a smaller factor than eight would do.

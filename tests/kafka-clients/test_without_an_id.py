@@ -121,6 +121,33 @@ def test_its_pause_before_a_dial_is_ended_after_a_reset_at_no_cost_to_its_record
     assert writer.handles(address) == 2
 
 
+class KeptItsPause(Exception):
+    pass
+
+
+@pytest.mark.xfail(reason="to make it hang up would lose records", raises=KeptItsPause, strict=True)
+def test_known_issue_the_pause_of_a_producer_that_wants_no_acks_is_ended_after_a_reset(site):
+    """While it keeps its handle, each reset doubles the pause, up to 10 s."""
+    writer = Writer(site.settings() | {"acks": 0}, site.create("unanswered", 3), range(3))
+    address = site.nodes.nodes[0]["kafka"]
+
+    def has_changed(change):
+        writer.write(0.1)
+        return writer.said(f"{address}/\\d+: Broker changed state {change}")
+
+    wait_for(lambda: has_changed(r"\w+ -> UP"), lambda: "it has not dialled")
+    writer.write(1)
+    assert writer.producer.flush(60) == 0
+    reset(address)
+    wait_for(lambda: has_changed("UP -> DOWN"), lambda: "it is still up")
+    for _ in range(60):
+        writer.write(0.1)
+        with contextlib.suppress(KafkaException):
+            writer.producer.list_topics(writer.topic, 1)
+    if writer.handles(address) == 1:
+        raise KeptItsPause
+
+
 def test_being_prompted_after_resets_costs_no_record_of_a_producer_that_makes_no_retries(site):
     """librdkafka sends again what a node refuses as no leader, and does not count that."""
     settings = {"retries": 0, "linger.ms": 0, "batch.num.messages": 1, "reconnect.backoff.max.ms": 100}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidelog_protocol::{Instant, LogId, NodeId, PartitionId};
+use tidelog_protocol::{Instant, LogId, NodeId};
 
 use super::liveness::Heard;
 use super::survey::Survey;
@@ -12,6 +12,7 @@ use crate::{Report, Standing};
 const IS_BEHIND: &str = "is behind its leader";
 const IS_CUT_OFF: &str = "is cut off from another replica, or has a stalled disk";
 const HAS_SLOW_DISK: &str = "has a disk that is too slow for a failover";
+const IS_OVERLOADED: &str = "is one of several whose disks are overloaded";
 
 /// A failover that needs a disk takes up to twenty of its writes, if its node's work is being moved away meanwhile.
 pub(super) const SLOW_WRITE: Duration = Duration::from_millis(200);
@@ -55,43 +56,42 @@ impl<'a> Evidence<'_, 'a> {
         let Some(heard @ Heard { report, .. }) = self.heard(id) else { return Some("is down") };
         let is_recovering = report.recovering.contains(&group);
         let own = flaw_of_node(report).or(is_recovering.then_some("is catching up"));
-        own.or_else(|| self.complaint(id, group, members))
-            .or_else(|| self.has_slow_disk(heard).then_some(HAS_SLOW_DISK))
+        own.or_else(|| self.complaint(id, group, members)).or_else(|| self.flaw_of_disk(heard))
     }
 
-    /// Under a light load such a disk keeps up.
-    fn has_slow_disk(&self, Heard { report, slow_since, timed_at, .. }: &Heard) -> bool {
+    /// Under a light load a slow disk keeps up. In a flood it looks like the others, so it is not blamed, but nor does it count.
+    fn flaw_of_disk(&self, Heard { report, slow_since, timed_at, .. }: &Heard) -> Option<&'static str> {
         let Survey { now, map, liveness, .. } = *self.survey;
+        let is_slow = slow_since.is_some_and(|since| self.stop.is_some() || *timed_at - since >= SLOW_FOR)
+            && now - *timed_at < TIMING_LIFE;
+        if !is_slow {
+            return None;
+        }
+        if self.shares_a_flood(report.member.id, *timed_at) {
+            return Some(IS_OVERLOADED);
+        }
         let mut others = map.nodes().filter_map(|node| liveness.latest(now, map, node.member.id));
-        slow_since.is_some_and(|since| self.stop.is_some() || *timed_at - since >= SLOW_FOR)
-            && now - *timed_at < TIMING_LIFE
-            && others.any(|other| other.report.sync_time < report.sync_time / SLOW_FACTOR)
-            && (self.stop.is_some() || !self.shares_a_flood(report.member.id, *timed_at))
+        others.any(|other| other.report.sync_time < report.sync_time / SLOW_FACTOR).then_some(HAS_SLOW_DISK)
     }
 
-    /// Whether its writes seem long because they are large: at about that time every replica of one of its partitions made long ones,
-    /// and producers were held back. Slow disks that share a partition do that too, so no busy one may be easy for its other replicas.
-    /// It is too unsure to let a node be stopped.
+    /// Whether some node's writes are too long for a failover, in a flood in which it cannot be singled out.
+    pub fn has_overloaded_disks(&self) -> bool {
+        let mut heard = self.survey.map.nodes().filter_map(|node| self.heard(node.member.id));
+        heard.any(|it| self.flaw_of_disk(it) == Some(IS_OVERLOADED))
+    }
+
+    /// Whether its writes may be long because they are large: at about that time every replica of one of its partitions made long ones,
+    /// and producers were held back.
     fn shares_a_flood(&self, id: NodeId, timed_at: Instant) -> bool {
-        let Survey { now, map, liveness, loads, .. } = *self.survey;
+        let Survey { now, map, liveness, .. } = *self.survey;
         let was_then = |at: Option<Instant>| at.is_some_and(|at| timed_at < at + SAME_FLOOD);
-        let heard = |partition: PartitionId| {
-            self.members(partition.into()).iter().filter_map(|member| liveness.latest(now, map, *member))
-        };
-        let is_flooded = |partition| {
-            heard(partition).count() > 1
-                && heard(partition).all(|it| was_then(it.long_write_at))
-                && heard(partition).any(|it| was_then(it.overloaded_at))
-        };
-        let rate = |partition| loads.get(partition).map_or(0.0, |load| load.bytes_per_s);
-        let highest_rate = map.placed_on(id).map(rate).fold(0.0, f64::max);
-        let is_easy_for_others = |partition| {
-            let others = || heard(partition).filter(|it| it.report.member.id != id);
-            rate(partition) >= highest_rate / 4.0
-                && others().next().is_some()
-                && others().all(|it| it.long_write_at.is_none_or(|at| now - at >= TIMING_LIFE))
-        };
-        map.placed_on(id).any(is_flooded) && !map.placed_on(id).any(is_easy_for_others)
+        map.placed_on(id).any(|partition| {
+            let members = self.members(partition.into());
+            let heard = || members.iter().filter_map(|member| liveness.latest(now, map, *member));
+            heard().count() > 1
+                && heard().all(|it| was_then(it.long_write_at))
+                && heard().any(|it| was_then(it.overloaded_at))
+        })
     }
 
     /// What the other members say of `id`. A cut between two followers counts, since either may have to lead.
@@ -113,7 +113,7 @@ impl<'a> Evidence<'_, 'a> {
         let (map, mut accused) = (self.survey.map, BTreeSet::new());
         for heard in map.nodes().filter_map(|node| self.heard(node.member.id)) {
             accused.extend(heard.still_lagging.iter().copied());
-            if self.has_slow_disk(heard) {
+            if self.flaw_of_disk(heard) == Some(HAS_SLOW_DISK) {
                 let id = heard.report.member.id;
                 let groups = map.groups().map(|(group, _)| group).chain(map.placed_on(id).map(LogId::from));
                 accused.extend(groups.map(|group| (group, id)));

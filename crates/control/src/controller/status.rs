@@ -115,8 +115,14 @@ pub(super) fn problems(survey: &Survey, census: &Census) -> Vec<String> {
     // These come first, since many nodes may be down, and a status lists only so much.
     let mut problems = heirs::problems(survey);
     problems.extend(needed.filter_map(|node| node_problem(survey, node)));
-    for ((node, flaw), groups) in (Evidence { survey, stop: None }).complaints() {
+    let evidence = Evidence { survey, stop: None };
+    for ((node, flaw), groups) in evidence.complaints() {
         problems.extend(address(map, node).map(|address| format!("{address} {flaw}, in {groups} group(s)")));
+    }
+    if evidence.has_overloaded_disks() {
+        problems.push(
+            "several nodes' disks are overloaded, so a slow one could not be told from the rest".into(),
+        );
     }
     problems.extend(archiving::problems(survey));
     for (group, wanted) in map.groups() {

@@ -337,8 +337,8 @@ fn one_slow_disk_among_quick_ones_is_still_named_in_a_flood() {
         flood.go_on(s, secs(5));
         for _ in 0..10 {
             flood.go_on(s, ms(500));
-            let is_healthy = s.problem() == Ok(None);
-            s.expect(Promise::Majority, !is_healthy, "the cluster calls itself healthy");
+            let problems = format!("{:?}", s.problems());
+            s.expect(Promise::Majority, problems.contains("too slow for a failover"), &problems);
         }
         s.repair_disk(2);
     });
@@ -365,6 +365,49 @@ fn slow_disks_do_not_excuse_each_other_in_a_flood() {
             s.nodes().for_each(|node| s.repair_disk(node));
         });
     }
+}
+
+/// Nothing tells it from the others then, nor just afterwards.
+#[test]
+fn a_slow_disk_is_not_called_healthy_while_the_others_are_flooded_too() {
+    at_full_size(3, 4).play(|s| {
+        let mut flood = Flood::start(s, 4, 24);
+        s.slow_disk(2, ms(412));
+        (0..2).for_each(|node| s.throttle_disk(node, 3000));
+        flood.go_on(s, secs(5));
+        let (mut healthy, mut safe, mut overloaded) = (0, 0, 0);
+        for look in 0..30 {
+            if look == 20 {
+                (0..2).for_each(|node| s.repair_disk(node));
+                flood.records_a_step = 0;
+            }
+            flood.go_on(s, ms(500));
+            healthy += u32::from(s.problem() == Ok(None));
+            safe += u32::from(is_safe_to_stop(s, 0));
+            overloaded += u32::from(format!("{:?}", s.problems()).contains("disks are overloaded"));
+        }
+        let complaint =
+            format_args!("it is called healthy {healthy} times, and n0 safe to stop {safe} times");
+        s.expect(Promise::Majority, healthy + safe == 0, complaint);
+        s.expect(Promise::Overload, overloaded > 0, "the status does not tell of the overload");
+        s.repair_disk(2);
+    });
+}
+
+/// No disk is eight times as quick as the slow one, and none is overloaded.
+#[test]
+#[should_panic(expected = "is called safe to stop beside the slow disk")]
+fn known_issue_a_node_is_safe_to_stop_beside_a_slow_disk_if_every_last_write_was_long() {
+    Scenario::of(3, 2).on_seeds(1).play(|s| {
+        (0..).zip([110, 110, 412]).for_each(|(node, sync_ms)| s.slow_disk(node, ms(sync_ms)));
+        for van in 0..20 {
+            s.send(Van(van));
+            s.wait(ms(500));
+            let is_safe = van >= 10 && is_safe_to_stop(s, 0);
+            s.expect(Promise::Majority, !is_safe, "n0 is called safe to stop beside the slow disk");
+        }
+        s.nodes().for_each(|node| s.repair_disk(node));
+    });
 }
 
 /// It is asked once the sound disks are quick again.

@@ -204,6 +204,39 @@ fn a_group_that_is_deleted_after_a_restore_begins_anew() {
     assert!(numbers.take(100).all(|it| it >= 300), "the group that was deleted has come back");
 }
 
+/// The member sleeps through both the restore and the deletion, and so finds just what a restore that had lost the group would leave.
+#[test]
+#[should_panic(expected = "the group that was deleted has come back")]
+fn known_issue_a_member_that_has_not_seen_its_group_since_a_restore_undoes_its_deletion() {
+    let (mut cluster, store) = archiving(1, "--replicas 1");
+    let join = |cluster: &TestCluster| cluster.tidelog("consume s --json --group g --from latest").spawn();
+    let succeeds =
+        |cluster: &TestCluster, command| (cluster.tidelog(command).run().code == Some(0)).then_some(());
+    let member = join(&cluster);
+    eventually("it reads", || {
+        cluster.save_numbers(0..100);
+        member.printed().any(|(_, line)| line["value"].is_string()).then_some(())
+    });
+    cluster.roll_all();
+    cluster.until_archived();
+    member.signal(Signal::STOP);
+    cluster.kill_all().unwrap();
+    fs::remove_dir_all(&cluster.nodes()[0].dir).unwrap();
+    cluster.up_with(&["--restore".into(), format!("file://{}", store.display())]).unwrap();
+    let other = join(&cluster);
+    eventually("the restored cluster has the group", || succeeds(&cluster, "group describe s g"));
+    drop(other);
+    eventually("it is deleted", || succeeds(&cluster, "group delete s g"));
+
+    cluster.save_numbers(200..300);
+    member.signal(Signal::CONT);
+    eventually("it is made anew", || succeeds(&cluster, "group describe s g"));
+    cluster.save_numbers(300..400);
+    let numbers = std::iter::repeat_with(|| member.next_json());
+    let numbers = numbers.filter_map(|it| it["value"].as_str()?.parse::<u32>().ok()).filter(|it| *it >= 200);
+    assert!(numbers.take(100).all(|it| it >= 300), "the group that was deleted has come back");
+}
+
 #[test]
 fn a_restore_keeps_checkpoints_and_groups_and_fences_the_old_cluster() {
     let (old, store) = archiving(3, "");
