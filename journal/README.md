@@ -336,6 +336,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Nodes were called down because their reports stopped at a cut](bugs/reports-stopped-at-a-cut.md)
   - [Nothing told one cluster from another](bugs/clients-strayed-into-another-cluster.md)
   - [KafkaJS's retries were stored twice under another clock, or after a late request](bugs/a-displaced-batch-was-forgotten.md)
+  - [A late copy of a request passed for KafkaJS's retry](bugs/a-late-copy-passed-for-a-retry.md)
   - [A leader released files to a replica of the bucket](bugs/a-leader-released-files-to-a-replica-of-the-bucket.md)
   - [One stray holder was given every upload](bugs/one-stray-holder-was-given-every-upload.md)
   - [History was never spread over new machines](bugs/history-stayed-on-a-shared-machine.md)

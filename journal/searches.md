@@ -78,6 +78,7 @@ Of 1,000 from 7200000 on `19fd4e2e`, one failed. In 7200971 [a restore's failed 
 Of 11,964 from 7300000 on `c5236875`, one failed. In 7301776 [a reader stayed with a quarantined holder](bugs/a-reader-stayed-with-a-quarantined-holder.md). It passes now.
 Of 10,000 from 7320000 on `d284fc1e`, one failed. In 7328228 [a producer waited for the dead holder of an archived partition](bugs/a-producer-waited-for-an-archived-partitions-holder.md). It passes now.
 None failed of 4,000 from 7400000 on `305ff096`. Nor did any of 1,000 from 7410000, with [two fixes of reads from the store](bugs/an-overwritten-object-gave-anothers-records.md) on top, and upgrades from version 1.
+Seed 770000468 failed on `01cffc5d`: [a late copy of a request passed for KafkaJS's retry](bugs/a-late-copy-passed-for-a-retry.md). It passes there with the fix. Later commits had only moved its timing.
 
 **3010076 could not be traced.** It was once reported to fail, but its commit, its rates and its message were not kept.
 It passes on `c5236875`, and on `2a2d221d` with 60 mixes of the rates above.

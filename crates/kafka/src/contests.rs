@@ -103,7 +103,12 @@ impl Contests {
         } else {
             Times::Unknown
         };
-        Caution { may_be_given_up: !is_listening, times, ..Caution::default() }
+        Caution {
+            may_be_given_up: !is_listening,
+            times,
+            follows_a_contest: is_listening,
+            ..Caution::default()
+        }
     }
 
     /// A request with these batches has failed only because some were contested. All of them will come again.

@@ -11,7 +11,8 @@ use crate::codec::{Malformed, put_varint, take_field, take_varint};
 use crate::net::ConnId;
 use crate::{PartitionId, ProducerId, StreamId, prefetch_room};
 
-/// Comes back with a batch's ack, so that its client can tell what that is for. It means nothing to nodes.
+/// Comes back with a batch's ack, so that its client can tell what that is for. It means nothing to nodes, except that
+/// all copies of a batch that [follows a contest](super::Caution::follows_a_contest) share the second half, and no retry does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tag(pub u32, pub u32);
 

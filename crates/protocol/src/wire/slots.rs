@@ -113,13 +113,22 @@ impl Batch<'_> {
     pub fn caution(&self) -> Caution {
         let bits = (self.producer.0 >> Self::CAUTION_AT) as usize;
         let times = [Times::Afresh, Times::Unknown, Times::Own, Times::Restamped][bits >> 2 & 3];
-        Caution { doubts_new_epochs: bits & 1 != 0, may_be_given_up: bits & 2 != 0, times }
+        Caution {
+            doubts_new_epochs: bits & 1 != 0,
+            may_be_given_up: bits & 2 != 0,
+            times,
+            follows_a_contest: bits & 16 != 0,
+        }
     }
 
     /// The same batch, saying so.
     #[must_use]
-    pub fn with_caution(self, Caution { doubts_new_epochs, may_be_given_up, times }: Caution) -> Self {
-        let bits = u128::from(doubts_new_epochs) | u128::from(may_be_given_up) << 1 | (times as u128) << 2;
+    pub fn with_caution(self, caution: Caution) -> Self {
+        let Caution { doubts_new_epochs, may_be_given_up, times, follows_a_contest } = caution;
+        let bits = u128::from(doubts_new_epochs)
+            | u128::from(may_be_given_up) << 1
+            | (times as u128) << 2
+            | u128::from(follows_a_contest) << 4;
         Self { producer: ProducerId(self.producer.0 | bits << Self::CAUTION_AT), ..self }
     }
 
@@ -160,6 +169,8 @@ pub struct Caution {
     pub may_be_given_up: bool,
     /// What a difference in them means.
     pub times: Times,
+    /// Its producer has just had a batch contested, and is waiting. That holds only for the first copy to arrive.
+    pub follows_a_contest: bool,
 }
 
 /// Where the times of a batch's records come from.

@@ -2,6 +2,7 @@
 //!
 //! - [`row`] is what a slot remembers of one producer, and the rules by which that judges a batch.
 //! - [`checks`] is what it knows beside the numbers.
+//! - [`copies`] tells a late copy of a request from a retry.
 //! - [`doubts`] refuses what may have been read before a loss.
 //! - [`placer`] keeps a key out of a second slot, through a leader's [`claims`] and its [`gathering`].
 //! - [`slot`] is all that is kept for one.
@@ -13,6 +14,7 @@
 
 mod checks;
 mod claims;
+mod copies;
 mod doubts;
 mod gathering;
 mod placer;

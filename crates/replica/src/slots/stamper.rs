@@ -5,6 +5,7 @@ use tidelog_protocol::{FastMap, Record, Records, Slots, Timestamp, marks};
 
 use super::checks::{Check, Contents};
 use super::claims::Claims;
+use super::copies::{Accepted, Request};
 use super::doubts::{Attempt, Doubts};
 use super::row::{Claim, Decision, Placed, Row, RowKey};
 use super::table::{SlotAdvances, SlotChecks, SlotTable};
@@ -25,6 +26,7 @@ pub(crate) struct Stamper {
     checks: SlotChecks,
     pub claims: Claims,
     doubts: Doubts,
+    accepted: Accepted,
     /// When it judged its first batch.
     first_second: Option<u32>,
     /// For each row whose displaced batches it has dated, the date that it takes that second to be.
@@ -120,7 +122,7 @@ impl Stamper {
         let elapsed = drafting.second - *self.first_second.get_or_insert(drafting.second);
         let (draft, second) = (drafting.number, origin.saturating_add(elapsed));
         let (sent_before_as, caution) = (batch.sent_before_as(), batch.caution());
-        let claim = Claim {
+        let mut claim = Claim {
             sequence,
             count,
             follows: batch.unsettled > 0,
@@ -129,6 +131,8 @@ impl Stamper {
             sent_before_as,
             caution,
         };
+        let request = Request::of(row_key, &claim, batch.tag);
+        claim.caution.may_be_given_up |= request.is_some_and(|it| self.accepted.has(it));
         let next = sequence.after(count).first;
         let is_before_a_jump = |row: &Row| table.slot(slot).next.saturating_sub(row.rank().0) >= Jump::LEAST;
         let is_before_a_loss =
@@ -173,6 +177,7 @@ impl Stamper {
             marks::reached("a batch may have been read before a loss");
             return Err(AckStatus::MayBeStored);
         }
+        request.into_iter().for_each(|it| self.accepted.note(it));
         let slot_offset = match decision {
             Decision::Repeat(slot_offset) => return said(committed(slot_offset, next)),
             Decision::OldRepeat if batch.needs_no_offset() => return said(committed(0, sequence.first)),

@@ -22,8 +22,13 @@ async fn a_cautious_batch_is_neither_dropped_nor_doubled_by_a_guess() {
         batch.caution = caution;
         writer.append(&topic, batch, Some(Sequence { producer, epoch, first: 0 }), PATIENCE)
     };
-    let first_try = Caution { doubts_new_epochs: true, may_be_given_up: true, times: Times::Unknown };
-    let second_try = |times| Caution { may_be_given_up: false, times, ..first_try };
+    let first_try = Caution {
+        doubts_new_epochs: true,
+        may_be_given_up: true,
+        times: Times::Unknown,
+        follows_a_contest: false,
+    };
+    let second_try = |times| Caution { may_be_given_up: false, times, follows_a_contest: true, ..first_try };
 
     assert_eq!(send(("parked", 1), 0, first_try).await, Ok(0));
     // The child must know the times too.

@@ -223,4 +223,4 @@ pub(super) const MAY_BE_FORGOTTEN: &str = "a forced seal or a restore may have m
     producer has put this key in another slot: run `tidelog upgrade --to 3`, which reads the topic again";
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

@@ -10,7 +10,7 @@ use crate::state::State;
 use crate::{Heir, Spec};
 
 /// The only partition of a topic. It has a new leader for each entry, which starts from a snapshot.
-struct Partition {
+pub(crate) struct Partition {
     table: SlotTable,
     has_safeguards: bool,
 }
@@ -19,7 +19,7 @@ fn slots() -> Slots {
     Slots::new(Slots::MAX / 4, Partitioner::Murmur2).unwrap()
 }
 
-fn spec() -> Spec {
+pub(crate) fn spec() -> Spec {
     Spec {
         id: PartitionId(1),
         stream: StreamId(1),
@@ -33,7 +33,7 @@ fn spec() -> Spec {
     }
 }
 
-fn batch(records: &[u8]) -> Batch<'_> {
+pub(crate) fn batch(records: &[u8]) -> Batch<'_> {
     Batch {
         tag: Tag(0, 0),
         producer: ProducerId(7),
@@ -52,11 +52,11 @@ fn batch(records: &[u8]) -> Batch<'_> {
 }
 
 /// Keys whose home is slot 0.
-fn vans(count: usize) -> Vec<String> {
+pub(crate) fn vans(count: usize) -> Vec<String> {
     (0..).map(|n| format!("van-{n}")).filter(|it| slots().of_key(it.as_bytes()) == 0).take(count).collect()
 }
 
-fn record_in(slot: u32, key: &str) -> Vec<u8> {
+pub(crate) fn record_in(slot: u32, key: &str) -> Vec<u8> {
     let (mut encoded, key) = (Vec::new(), key.as_bytes());
     Record { explicit_hash: slot != 0, ..Record::new(slots().place(slot, key), key, b"") }
         .encode_into(&mut encoded);
@@ -64,7 +64,7 @@ fn record_in(slot: u32, key: &str) -> Vec<u8> {
 }
 
 impl Partition {
-    fn entry<T>(&mut self, act: impl FnOnce(&mut Stamper, &SlotTable, Drafting<'_>) -> T) -> T {
+    pub fn entry<T>(&mut self, act: impl FnOnce(&mut Stamper, &SlotTable, Drafting<'_>) -> T) -> T {
         let (mut stamper, has_safeguards) = (Stamper::default(), self.has_safeguards);
         let drafting = Drafting {
             number: 0,
@@ -128,7 +128,7 @@ impl Partition {
     }
 }
 
-fn partition(has_safeguards: bool) -> Partition {
+pub(crate) fn partition(has_safeguards: bool) -> Partition {
     Partition { table: SlotTable::new(0..slots().count(), 0), has_safeguards }
 }
 

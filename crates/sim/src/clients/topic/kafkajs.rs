@@ -74,6 +74,7 @@ impl KafkaJs {
         }
         let sequence = Some(self.next[slot as usize]);
         batch.caution.may_be_given_up = !self.is_listening && checker.topic.has_cautious_gateways;
+        batch.caution.follows_a_contest = self.is_listening;
         let timeout = if self.is_listening { secs(3600) } else { self.sending.timeout };
         self.writer.submit((), &self.topic, (batch, sequence), now + timeout);
         self.in_flight = Some(task);

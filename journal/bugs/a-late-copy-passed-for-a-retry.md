@@ -1,0 +1,25 @@
+# A late copy of a request passed for KafkaJS's retry, and its batch was stored twice
+
+**Found by** the random search: seed 770000468 on `01cffc5d`, with no faults. A split came just before, but in another stream. The rule at fault is as old as [contests](kafkajs-reused-its-numbers.md#a-refusal-tells-the-twins-apart).
+
+**Cause.** The request that follows a contest may take a stored batch's numbers, since its producer is waiting for the answer. Every copy of it had that right.
+
+1. Batch A follows a contest and is stored. Its answer is lost.
+2. After another contest, B takes A's numbers, and is acknowledged. Both have as many records.
+3. A second copy of A's request arrives. It looks like A's retry, and takes the numbers back.
+4. The producer goes on from B. The slot takes that to mean that A was acknowledged, and forgets it. A's real retry is stored again.
+
+In the seed the network made the copy. A real node makes one whenever it sends a batch again for want of an answer.
+It is kin to the known issue of a request that is given up after a refusal. But this one had reached the leader in time, so the check was right not to excuse it.
+
+**Fix.** A batch says that it follows a contest. The leader [remembers such requests](../../crates/replica/src/slots/copies.rs) by the serial in their tags, which all copies share and a retry does not.
+A second copy is judged as one that may have been given up: it is a repeat if it still has its numbers, and is contested if not.
+
+**Tests.** `a_late_copy_of_a_request_that_followed_a_contest_does_not_get_its_batch_stored_twice`, and the seed on `01cffc5d` with the fix alone. No check was changed.
+
+**Other ways.** To remember A though it seems acknowledged would drop a new record just like it. To have the leader insist on a contest of its own lets sends to several slots refuse each other.
+
+**Cost.** One more bit in a batch, which older builds ignore. A leader keeps up to 1,024 such requests, or 32 kB. A retry through another node that happens to have the same serial is refused once more.
+
+**What is left.** The leader keeps them in memory alone. So the double is still possible if the late copy reaches a new leader, or comes after 1,024 other such requests:
+`known_issue_a_late_copy_that_reaches_a_new_leader_does_not_get_its_batch_stored_twice`. To put the serial in the log entry and the row should cure that. It changes both formats, and has not been tried.
