@@ -350,6 +350,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [One node without its zone made every partition roll for ever](bugs/a-machine-in-two-zones-rolled-for-ever.md)
   - [One node's fault, or one flipped bit, stopped archiving for good](bugs/one-fault-stopped-archiving-for-good.md)
   - **[An overwritten object gave another cluster's records](bugs/an-overwritten-object-gave-anothers-records.md)**
+  - [A lost object's footer hid its successor](bugs/a-lost-objects-footer-hid-its-successor.md)
   - [A sweep deleted the twin of a missing object](bugs/a-sweep-deleted-the-twin-of-a-missing-object.md)
   - [A restore emptied all that followed a lost partition](bugs/a-restore-emptied-all-that-followed-a-lost-partition.md)
   - [A restore left a gap that nobody had accepted](bugs/a-restore-left-a-gap-that-nobody-had-accepted.md)

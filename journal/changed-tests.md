@@ -23,3 +23,17 @@ No old test's seed has changed.
 | `kafka-clients/test_day.py` | librdkafka's writers on the shared topic now set a partitioner, since its default is refused there. A new writer keeps the default on a topic of its own. |
 | `client/tests/reader/scenarios.rs` | A token may have 51 characters, not 49: it now [names its cluster](bugs/clients-strayed-into-another-cluster.md). |
 | `tests/mutants.toml` | Of 210, two went with the code that they changed, and their tests stay. Eight name another test. |
+
+## The seeds that six new scenarios skip
+
+All six came with [the five seeds that waited](bugs/five-seeds-that-waited.md), and have skipped the same seeds ever since. Five start at the very seed on which they showed their bug as known issues. The sixth starts at one where its open bug showed. No seed was changed to get a pass.
+A second reader ran each skipped seed by itself, at `a5beb17c`. That the chosen seeds fail without their fixes was not checked again.
+
+| scenario | skipped | result |
+|---|---|---|
+| `a_gateway_does_not_go_back_to_the_dead_node_in_a_flood_of_slow_syncs` | 9 | all pass |
+| `a_gateway_stays_with_a_node_whose_leaders_answer_in_a_fleets_flood` | 7 | all pass |
+| `a_quiet_stream_has_as_many_turns_as_a_flooded_one` | 10 | all pass, at both sizes |
+| `a_node_whose_witnesses_are_evenly_divided_asks_more` | 11 | all pass |
+| `a_merge_is_not_rolled_back_while_its_pieces_work_off_a_large_batch` | 1 | it passes |
+| `known_issue_a_merge_under_heavy_writes_can_take_over_fifteen_seconds` | 13 | Twelve pass. 91617484 fails as the test expects, with "it has not resharded", and was not traced. |

@@ -11,4 +11,18 @@ A producer in doubt could be given that cluster's count, and so store a record t
 
 **Cost.** A narrow reader takes three GETs for a chunk, one after another, where it took two. A wide one hashes the chunk once more. No format changes.
 
-**Not covered.** An object that is swapped and swapped back between a narrow reader's three GETs. That would take a checksum of the index in the footer, and of the buckets in the index.
+**Still open.** An object that was overwritten at any time after its footer was read, and is put back between a narrow reader's second GET and its third:
+`known_issue_an_overwritten_object_that_is_put_back_during_a_narrow_read_is_believed`. No fix has been tried.
+One would be a checksum of the index in the footer, and of the buckets in the index, which is a new format. Another would be to make each GET conditional on the footer's ETag.
+
+## A second reading
+
+**Run,** in `reads/tests.rs` and the store's scenarios: wide and narrow readers refuse an overwritten object, and read it once it is put back.
+That found [a footer that outlived its object](a-lost-objects-footer-hid-its-successor.md).
+
+**Only read.** No sound object is refused, and no reader is given its end early:
+
+- Release 0.2 made the footer's checksums in the same way. No object that it wrote was tried.
+- Replicas cut an object's chunks alike, and its size of chunk is no setting. The records in memory are kept by chunk number, so **a release that changes that size must keep them by object too.**
+- A node that serves for a silent holder takes the end from the map, and sends it only after all before it. The footer must have the map's digest.
+- A reader gives up on a bad object only if its partition is released. Otherwise it waits for the holder.

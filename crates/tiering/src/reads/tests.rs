@@ -1,0 +1,145 @@
+//! Objects that change while their footers are in memory.
+
+use std::ops::Range;
+use std::sync::Mutex;
+
+use async_trait::async_trait;
+use futures_util::FutureExt;
+use rand::SeedableRng;
+use tidelog_control::{Attempt, Object};
+use tidelog_protocol::{
+    BlockWriter, Digest, Ending, KeyHash, LogId, LogPosition, Partition, Random, Record, StreamId, Timestamp,
+};
+use tidelog_storage::{Entry, MemoryDisk, Store};
+
+use super::*;
+use crate::Bucket;
+
+const ID: PartitionId = PartitionId(1);
+const RECORDS: u64 = 200;
+const OURS: u8 = 1;
+const THEIRS: u8 = 2;
+
+fn narrow() -> HashRange {
+    HashRange::only(KeyHash(0))
+}
+
+/// The object of a partition in which every value is made of one byte.
+fn object_of(byte: u8) -> (Stored, Bytes) {
+    let (disk, options) = (Arc::new(MemoryDisk::new()), tidelog_storage::Options::TINY);
+    let mut store = Store::open(disk, options, &mut Random::seed_from_u64(0)).unwrap();
+    let settle = |store: &mut Store| {
+        let mut jobs = Vec::new();
+        while store.take_jobs(&mut jobs).map(|()| !jobs.is_empty()).unwrap() {
+            jobs.drain(..).for_each(|job| store.finish(job.run()).unwrap());
+        }
+    };
+    let mut block = BlockWriter::new(0, 0);
+    for number in 0..RECORDS {
+        let mut encoded = Vec::new();
+        Record::new(KeyHash(u64::MAX / RECORDS * number), b"van", &[byte; 100]).encode_into(&mut encoded);
+        block.push(&encoded);
+    }
+    let block = block.finish(Timestamp(1));
+    let (digest, bytes) = (Digest::default().then(&block), block.len() as u64);
+    let log = store.log(LogId::Partition(ID));
+    log.append(vec![Entry { index: 1, term: 1, block, ..Entry::default() }]);
+    log.commit_to(1);
+    settle(&mut store);
+    let position = LogPosition { term: 1, index: 1 };
+    let ending = Some(Ending { offset: RECORDS, position, digest, bytes, last_saved_at: Timestamp(1) });
+    let (stream, range, (parents, children, replicas)) = (StreamId(1), HashRange::ALL, Default::default());
+    let partition = Partition { id: ID, stream, range, parents, children, replicas, start: 0, ending };
+    store.seal(&partition, Vec::new(), Bytes::new());
+    settle(&mut store);
+    let mut export = store.export(ID, 1 << 20).unwrap()().unwrap();
+    let content = export.by_ref().flat_map(Result::unwrap).collect();
+    let (bytes, footer_bytes) = export.sizes();
+    (Stored { id: ID, object: Object { attempt: Attempt(1), bytes, footer_bytes }, digest }, content)
+}
+
+/// It has one object, whose bytes change from one request to the next. The last of them stay.
+struct Changing(String, Mutex<VecDeque<Bytes>>);
+
+#[async_trait]
+impl Bucket for Changing {
+    async fn get(&self, name: &str, span: Option<Range<u64>>) -> Result<Bytes, Error> {
+        let (mut contents, span) = (self.1.lock().unwrap(), span.unwrap());
+        let content = if contents.len() > 1 { contents.pop_front().unwrap() } else { contents[0].clone() };
+        let part = content.slice(span.start as usize..span.end as usize);
+        if name == self.0 { Ok(part) } else { Err(Error::Missing(name.into())) }
+    }
+
+    async fn upload(&self, _: &str, _: crate::Parts<'_>) -> Result<(), Error> {
+        unreachable!()
+    }
+
+    async fn create(&self, _: &str, _: Bytes) -> Result<(), Error> {
+        unreachable!()
+    }
+
+    async fn list(&self, _: &str, _: &str, _: usize) -> Result<Vec<String>, Error> {
+        unreachable!()
+    }
+
+    async fn sizes(&self, _: &str, _: &str, _: usize) -> Result<Vec<(String, u64)>, Error> {
+        unreachable!()
+    }
+
+    async fn delete(&self, _: Vec<String>) -> Result<(), Error> {
+        unreachable!()
+    }
+}
+
+/// The first byte of the first value in `range`, if the GETs find `contents` in turn.
+fn read(reads: &mut Reads, stored: Stored, range: HashRange, contents: &[&Bytes]) -> Result<u8, Error> {
+    let contents = Mutex::new(contents.iter().copied().cloned().collect());
+    let bucket = Arc::new(Changing(stored.name().to_string(), contents));
+    let (now, mut jobs, mut events) = (Instant(0), Jobs::new(Arc::default()), VecDeque::new());
+    reads.ask(0, stored, Ask::Records(range, 0, 1 << 20));
+    for _ in 0..10 {
+        reads.turn(now, &mut jobs, &mut events);
+        for job in jobs.ready.drain(..) {
+            let (_, key, result) = job.run(bucket.clone()).now_or_never().unwrap();
+            reads.finish(now, key, result, &mut events);
+        }
+    }
+    let Some(Event::Read(_, page)) = events.pop_front() else { panic!("it is not answered") };
+    Ok(page?.iter().next().unwrap().unwrap().record.value[0])
+}
+
+/// It has the object's footer in memory, and none of its records.
+fn after_a_read(stored: Stored, content: &Bytes) -> Reads {
+    let mut reads = Reads::new(&Options { small_bytes: 64, ..Options::default() });
+    assert_eq!(read(&mut reads, stored, narrow(), &[content]), Ok(OURS));
+    reads
+}
+
+#[test]
+fn an_overwritten_object_is_refused_until_it_is_put_back() {
+    let ((stored, ours), (_, theirs)) = (object_of(OURS), object_of(THEIRS));
+    for range in [narrow(), HashRange::ALL] {
+        let reads = &mut after_a_read(stored, &ours);
+        assert_eq!(read(reads, stored, range, &[&theirs]), Err(stored.name().damaged()));
+        assert_eq!(read(reads, stored, range, &[&ours]), Ok(OURS));
+    }
+}
+
+#[test]
+#[should_panic(expected = "Missing")]
+fn known_issue_an_object_that_was_uploaded_again_is_sought_under_its_old_name() {
+    let (lost, ours) = object_of(OURS);
+    let again = Stored { object: Object { attempt: Attempt(2), ..lost.object }, ..lost };
+    for range in [narrow(), HashRange::ALL] {
+        assert_eq!(read(&mut after_a_read(lost, &ours), again, range, &[&ours]), Ok(OURS));
+    }
+}
+
+/// The index and the buckets are theirs, and the object's last bytes are ours again.
+#[test]
+#[should_panic(expected = "it is given another cluster's record")]
+fn known_issue_an_overwritten_object_that_is_put_back_during_a_narrow_read_is_believed() {
+    let ((stored, ours), (_, theirs)) = (object_of(OURS), object_of(THEIRS));
+    let found = read(&mut after_a_read(stored, &ours), stored, narrow(), &[&theirs, &theirs, &ours]);
+    assert_ne!(found, Ok(THEIRS), "it is given another cluster's record");
+}
