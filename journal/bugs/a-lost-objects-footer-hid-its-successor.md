@@ -5,4 +5,6 @@ It then tries another node, so it would fail only if all three had the old foote
 
 **Cause.** Footers were kept by partition, and each has its object's name. It matters more now that nodes read objects whose holders are only silent, and can upload them again.
 
-**Still open.** A footer should be used only for the object that the map names. The test is `known_issue_an_object_that_was_uploaded_again_is_sought_under_its_old_name`.
+**Fix.** A footer is used only for the object that the map names. It costs nothing.
+
+**Test.** `an_object_that_was_uploaded_again_is_read_under_its_new_name`, which fails without the fix.

@@ -210,7 +210,9 @@ impl Reads {
         jobs: &mut Jobs<Fetched>,
     ) -> Result<Event, Wait> {
         let Question { ticket, stored: stored @ Stored { id: partition, .. }, .. } = *question;
-        let Some(source) = question.source.clone().or_else(|| self.sources.get(partition)) else {
+        // An object that was lost has been uploaded again under another name.
+        let cached = || self.sources.get(partition).filter(|it| it.stored.object == stored.object);
+        let Some(source) = question.source.clone().or_else(cached) else {
             let (key, small_bytes) = (Key::Footer(partition), self.options.small_bytes);
             // It comes whole, and would stay in memory for as long as the question then waited for room.
             if stored.object.bytes <= small_bytes && !was_blocked && !self.blocked.is_empty() {

@@ -126,8 +126,7 @@ fn an_overwritten_object_is_refused_until_it_is_put_back() {
 }
 
 #[test]
-#[should_panic(expected = "Missing")]
-fn known_issue_an_object_that_was_uploaded_again_is_sought_under_its_old_name() {
+fn an_object_that_was_uploaded_again_is_read_under_its_new_name() {
     let (lost, ours) = object_of(OURS);
     let again = Stored { object: Object { attempt: Attempt(2), ..lost.object }, ..lost };
     for range in [narrow(), HashRange::ALL] {
