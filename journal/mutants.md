@@ -83,6 +83,23 @@ Two scenarios could not play 30 seeds in ten minutes, and now get four. **Seven 
 
 The five that were open [have since been traced](bugs/five-seeds-that-waited.md). Their mutants were not tried in this run.
 
+## The run of 499
+
+All were run in one go on `a5beb17c`, twelve at a time on a busy machine. **487 were killed.** Eleven of the other twelve have been killed since, each by itself. The whole run has not been repeated, and lacked the entries that came later.
+
+| the rule | why it survived | what we did |
+|---|---|---|
+| a cluster that has been replaced writes no catalogue | Its first look came before the order to take over, and another check then made it yield. | A scenario in which the store is out of reach until the order is committed. Without the rule the old cluster takes the store. |
+| a slot hears which batches had no answer | The batch was doubled, but the script ended for want of its mark before the topic was read back. | It reads back first. |
+| a partition that asks little has its turn first | Thirty seeds did not end in ten minutes. And on three, the streams' turns hid it. | A quiet partition in the flooded stream, on three seeds. It waits 2.2 s at most with the rule, and 8.2 s without. |
+| left-over groups do not use up a stream's allowance | The runs that are reserved for open partitions hid it. | A test whose partitions are nearly all sealed. |
+| peers that trickle from one zone do not excuse each other | A node now times its own link, which tells the second such peer from the first. | A scenario with three. Only its seed 22 was seen to need the rule. |
+| a reader leaves a holder that says that it is slow | The script's fault: on seed 6 its trap caught nothing. | It skips such seeds, once the reader's wait has been checked. |
+| a busy node gives way only once; witnesses from every zone; few strangers are checked | Thirty seeds did not end in ten minutes. | They get four, three and three. Each is killed on its first. |
+| writes that outrun a key table's pieces are slowed | **It fails with its rule** on seed 91617484: the known issue of [a merge that takes over 15 s](bugs/five-seeds-that-waited.md). | The mutant gets the three seeds of `scripts/test`. The bug is open. |
+| a leader whose disk is behind waits for its followers' disks | **It fails with its rule** on seed 18: a small write waits 5.14 s after a death. | The mutant gets four seeds. The bug is open, and not traced: `known_issue_a_death_after_a_long_flood_of_unequal_disks_can_hold_a_small_write`. |
+| a relay that has refused is passed over | Probably the scouts, which look for a relay that works. Not traced. | Nothing. **It still survives,** so `scripts/mutants` fails. The rule only shortens a wait. |
+
 ## Assertions
 
 The core had twelve assertions. We added 31, in the replica, consensus, the map, consumer groups and the write-ahead log. A node aborts on a panic, and one

@@ -23,12 +23,19 @@ struct Shard {
     coordinator: Coordinator,
     index: u64,
     now: Instant,
+    partitions: Partitions,
 }
 
 impl Shard {
     fn empty() -> Self {
         let (shard, now) = (CoordinatorShard::default(), Instant(0));
-        Self { coordinator: Coordinator::new(now, &shard, Shards(1)), shard, index: 0, now }
+        Self {
+            coordinator: Coordinator::new(now, &shard, Shards(1)),
+            shard,
+            index: 0,
+            now,
+            partitions: ALL_OPEN,
+        }
     }
 
     fn with_group() -> Self {
@@ -40,7 +47,7 @@ impl Shard {
     /// Lets a tenth of a second pass. Each entry is applied to a shard that has been through a snapshot.
     fn turn(&mut self, mut orders: Vec<Order>) -> Option<Result<GroupResponse, Refusal>> {
         self.now = self.now + Duration::from_millis(100);
-        self.coordinator.turn(self.now, &self.shard, |_| Some(ALL_OPEN), &mut orders);
+        self.coordinator.turn(self.now, &self.shard, |_| Some(self.partitions), &mut orders);
         if let Some(Order::Propose(command)) = orders.last().cloned() {
             self.shard = codec::decode(&codec::encode(&self.shard)).unwrap();
             self.index += 1;
@@ -453,9 +460,20 @@ fn progress_in_each_partition() -> Vec<(HashRange, Offset)> {
 
 #[test]
 fn nor_do_left_over_groups_of_their_own_stream_stop_them_there() {
+    commit_beside_left_over_groups(ALL_OPEN);
+}
+
+/// Runs are reserved only for open partitions.
+#[test]
+fn nor_do_left_over_groups_that_stopped_in_its_history() {
+    commit_beside_left_over_groups(Partitions { open: 1, all: PARTITIONS });
+}
+
+fn commit_beside_left_over_groups(partitions: Partitions) {
     let (progress, mut start) = (progress_in_each_partition(), RangeMap::default());
     progress.iter().for_each(|(range, next)| start.raise(*range, *next));
     let mut shard = full_shard_with_jobs(100, start.clone());
+    shard.partitions = partitions;
     let heartbeat = committing(1, &shard.join(1), 0);
     shard.heartbeat(Heartbeat { progress, ..heartbeat });
     assert_eq!(shard.committed(), start);

@@ -206,6 +206,26 @@ fn no_cluster_takes_the_store_from_one_that_was_restored_from_it() {
     });
 }
 
+/// The store is out of reach until the order is committed, so the first round that sees the heir's catalogue already has it.
+#[test]
+fn no_cluster_takes_the_store_from_its_heir_when_told_to_during_an_outage() {
+    scenario().play(|s| {
+        stop_and_back_up(s);
+        s.restore_beside(3);
+        s.wait(secs(1));
+        s.set_store(Service { failure_share: 1.0, ..Service::GOOD });
+        (0..3).for_each(|node| s.old().start(node).unwrap());
+        s.old().change(AdminChange::TakeOverStore);
+        s.wait(secs(4));
+        let is_told = s.old().map().is_taking_over();
+        s.expect(Promise::Scenario, is_told, "the old cluster has not been told to");
+        s.set_store(Service::GOOD);
+        s.wait(secs(8));
+        let has_yielded = !s.old().map().is_archiving();
+        s.expect(Promise::Saved, has_yielded && s.map().is_archiving(), "the old cluster has the store");
+    });
+}
+
 /// A page is due before the copy has found out what it is. That would use an attempt that names one of the original's objects.
 #[test]
 fn a_takeover_keeps_the_first_object_that_the_other_history_wrote() {

@@ -20,6 +20,7 @@ pub fn at_full_size(nodes: usize, partitions: u32) -> Scenario {
 struct Flood {
     heavy: Vec<Producer>,
     light: Producer,
+    vans: Vec<Van>,
     record_bytes: usize,
     records_a_step: u32,
     steps: u32,
@@ -34,6 +35,7 @@ impl Flood {
         Self {
             heavy,
             light,
+            vans: (0..4000).map(Van).collect(),
             record_bytes: RECORD_BYTES,
             records_a_step: megabytes_per_s * 5 / 4,
             steps: 0,
@@ -56,7 +58,8 @@ impl Flood {
         while s.now() < end {
             self.steps += 1;
             for n in (self.steps * self.records_a_step..).take(self.records_a_step as usize) {
-                let reading = Reading { padding_bytes: self.record_bytes, ..Van(n % 4000).into() };
+                let van = self.vans[n as usize % self.vans.len()];
+                let reading = Reading { padding_bytes: self.record_bytes, ..van.into() };
                 self.writes.extend(s.write(self.heavy[n as usize % self.heavy.len()], reading, None));
             }
             light_writes.extend(s.write(self.light, Van(4000 + self.steps), None));
@@ -160,12 +163,21 @@ fn a_gateway_stays_with_a_node_whose_leaders_answer_in_a_fleets_flood() {
 /// A majority could do without the narrowest, which would then have all that time to make up.
 #[test]
 fn a_node_dies_after_a_long_flood_of_unequal_disks() {
-    at_full_size(4, 16).play(|s| {
-        let mut flood = Flood::start(s, 4, 24);
-        s.nodes().for_each(|node| s.throttle_disk(node, 6000 - 600 * node as u64));
-        flood.go_on(s, secs(20));
-        a_node_dies_in_a_flood(s, flood, 15);
-    });
+    at_full_size(4, 16).play(long_flood_of_unequal_disks);
+}
+
+fn long_flood_of_unequal_disks(s: &mut Stage) {
+    let mut flood = Flood::start(s, 4, 24);
+    s.nodes().for_each(|node| s.throttle_disk(node, 6000 - 600 * node as u64));
+    flood.go_on(s, secs(20));
+    a_node_dies_in_a_flood(s, flood, 15);
+}
+
+/// It begins at a seed that has shown it, and ends at the first that does.
+#[test]
+#[should_panic(expected = "a small write waits")]
+fn known_issue_a_death_after_a_long_flood_of_unequal_disks_can_hold_a_small_write() {
+    at_full_size(4, 16).skipping(18).on_seeds(100).play(long_flood_of_unequal_disks);
 }
 
 #[test]
@@ -302,6 +314,26 @@ fn flood_beside_a_quiet_stream(s: &mut Stage, padding_bytes: usize) {
     let wait = longest_wait(s, &writes);
     s.expect(Promise::Overload, wait <= secs(5), format_args!("a write waits for {wait:?}"));
     s.nodes().for_each(|node| s.repair_disk(node));
+}
+
+/// It is in the flooded stream, so the streams' turns do nothing for it. It writes less than its share of the disk.
+#[test]
+fn a_quiet_partition_does_not_wait_for_an_entry_of_every_flooded_one() {
+    at_full_size(3, 128).play(|s| {
+        let (quiet, van) = (s.add_gateway(&[STREAM], Default::default(), None)[0], s.van_in(P1));
+        let (mut flood, mut writes) = (Flood::start(s, 4, 24), Vec::new());
+        flood.vans = (2..=128).map(|id| s.van_in(tidelog_protocol::PartitionId(id))).collect();
+        s.nodes().for_each(|node| s.throttle_disk(node, 3000));
+        flood.go_on(s, secs(4));
+        for _ in 0..4 {
+            writes.extend(s.write(quiet, Reading { padding_bytes: 20_000, ..van.into() }, None));
+            flood.go_on(s, secs(2));
+        }
+        flood.go_on(s, secs(4));
+        let wait = longest_wait(s, &writes);
+        s.expect(Promise::Overload, wait <= secs(5), format_args!("a write waits for {wait:?}"));
+        s.nodes().for_each(|node| s.repair_disk(node));
+    });
 }
 
 /// It writes more than one partition's share of the disk, and far less than one stream's.

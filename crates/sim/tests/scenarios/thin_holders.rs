@@ -88,6 +88,7 @@ fn a_reader_that_is_behind_leaves_a_holder_which_says_that_it_is_slow() {
         let trap = s.hold(raft(P1).to(slow));
         let has_read = s.comes_true(secs(10), |world| world.consumer_lag().is_none());
         s.expect(Promise::Recovery, has_read, "a reader stays with a slow holder");
+        s.assume(s.has_caught(trap));
         s.release(trap);
         s.slow_sending(slow, ms(0));
     });

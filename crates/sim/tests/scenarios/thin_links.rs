@@ -202,6 +202,21 @@ fn each_leader_in_a_zone_whose_link_trickles_is_replaced() {
     });
 }
 
+/// Timing a node's own link tells the second from the first, but only their zone tells the third.
+#[test]
+fn a_third_leader_in_a_zone_whose_link_trickles_is_replaced() {
+    Scenario::of(9, 64).in_zones(3).play(|s| {
+        let thin = [0, 3, 6];
+        let vans = vans_led_by(s, thin);
+        s.assume(vans.iter().all(|vans| !vans.is_empty()));
+        vans.iter().for_each(|vans| {
+            save_large(s, &vans[..1]);
+            s.wait(secs(1));
+        });
+        widen(s, thin);
+    });
+}
+
 /// The first one's frame is still on its way, as it would be if every link were that thin.
 #[test]
 fn a_second_leader_whose_links_trickle_is_not_excused_by_the_first() {
