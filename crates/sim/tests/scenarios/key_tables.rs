@@ -94,6 +94,15 @@ fn known_issue_a_merge_under_heavy_writes_can_take_over_fifteen_seconds() {
     scenario.skipping(13).on_seeds(200).play(|s| reshard_under_changing_keys(s, true));
 }
 
+/// The same failure, from an earlier seed that has shown it. That it has the same cause is not traced.
+#[test]
+#[should_panic(expected = "it has not resharded")]
+fn known_issue_a_merge_under_heavy_writes_is_late_on_an_earlier_seed_too() {
+    let scenario =
+        Scenario::of(3, 2).with_nodes(|node| node.tuning.piece_bytes = 4096).variant("merge true".into());
+    scenario.skipping(3).on_seeds(200).play(|s| reshard_under_changing_keys(s, true));
+}
+
 /// The heavy producer's own queue is many seconds' worth of what the pieces carry. As on a real node, a full batch has about a piece's rows.
 #[test]
 fn a_light_producer_goes_on_while_a_heavy_one_waits_for_the_pieces() {
