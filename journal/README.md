@@ -393,6 +393,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Cutting a rebuilding short gave up too many keys](bugs/cutting-a-rebuilding-short-gave-up-too-many-keys.md)
   - [A batch from after a gap was told that it had failed](bugs/a-batch-from-after-a-gap-was-told-that-it-had-failed.md)
   - [`status` named an ancestor that its heir had read](bugs/status-named-an-ancestor-that-its-heir-had-read.md)
+  - [A batch was refused as probably stored, for a copy that never committed](bugs/a-batch-was-refused-for-a-copy-that-never-committed.md)
   - [A batch that was given up was acknowledged](bugs/a-batch-that-was-given-up-was-acknowledged.md)
   - [A page hid the ancestor that an heir waited for](bugs/a-page-hid-an-heirs-ancestor.md)
   - [A key was refused after a loss, if an answer was lost too](bugs/a-key-was-refused-after-a-loss.md)

@@ -79,8 +79,7 @@ Of 11,964 from 7300000 on `c5236875`, one failed. In 7301776 [a reader stayed wi
 Of 10,000 from 7320000 on `d284fc1e`, one failed. In 7328228 [a producer waited for the dead holder of an archived partition](bugs/a-producer-waited-for-an-archived-partitions-holder.md). It passes now.
 None failed of 4,000 from 7400000 on `305ff096`. Nor did any of 1,000 from 7410000, with [two fixes of reads from the store](bugs/an-overwritten-object-gave-anothers-records.md) on top, and upgrades from version 1.
 Seed 770000468 failed on `01cffc5d`: [a late copy of a request passed for KafkaJS's retry](bugs/a-late-copy-passed-for-a-retry.md). It passes there with the fix. Later commits had only moved its timing.
-Of 1,200 from 771000000 with that fix, one failed, and **is not yet traced**. It fails without the fix too. In 771000533, soon after a disk is rolled back, a batch times out twice, gets `MayBeStored`, and is not in the log.
-Nobody was told that it was saved. But the simulated producer takes that answer to mean so, where no partition was given up. The leader may have refused it for an entry that never committed.
+Of 1,200 from 771000000 with that fix, one failed. In 771000533 [a batch was refused for a copy that never committed](bugs/a-batch-was-refused-for-a-copy-that-never-committed.md). It passes now.
 
 **3010076 could not be traced.** It was once reported to fail, but its commit, its rates and its message were not kept.
 It passes on `c5236875`, and on `2a2d221d` with 60 mixes of the rates above.

@@ -57,7 +57,7 @@ pub(crate) struct Drafting<'a> {
 pub(crate) struct Placement {
     /// What to say once the draft has committed.
     pub status: AckStatus,
-    /// Whether its records are to be appended. Otherwise they have been.
+    /// Whether its records are to be appended. Otherwise they have been, or it is refused.
     pub is_new: bool,
 }
 
@@ -155,6 +155,8 @@ impl Stamper {
                 marks::reached("a producer jumped over its lost batches");
                 Decision::Append
             }
+            // Its producer fails the batch for good, and the copy that is the cause may be in flight. So this waits, as an ack does.
+            Err(AckStatus::MayBeStored) => return said(AckStatus::MayBeStored),
             decision => decision?,
         };
         let lost_before = *spec.lost_before.get(slots.range(slot).first());

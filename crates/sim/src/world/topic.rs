@@ -47,6 +47,11 @@ impl World {
         Some(ids.start)
     }
 
+    /// From now on, batches ask a slot to refuse them sooner than guess, as the real gateway's do.
+    pub fn make_gateways_cautious(&mut self) {
+        self.checker.topic.has_cautious_gateways = true;
+    }
+
     /// Starts one of Kafka's producers.
     pub fn add_slot_producer(&mut self, sending: Sending) -> Host {
         let (host, endpoints) = (self.next_topic_host(), self.endpoints(None));

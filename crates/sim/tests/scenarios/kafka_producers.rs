@@ -102,6 +102,27 @@ fn a_batch_that_is_in_doubt_when_its_producer_raises_its_epoch_is_stored_once() 
     });
 }
 
+/// A new gateway cannot say that the batch has been sent before, so the slot refuses it as just like one that it has.
+#[test]
+fn a_batch_is_not_refused_for_a_copy_that_never_commits() {
+    let refusal = "a batch that began an epoch was just like an earlier one";
+    Scenario::of(3, 1).with_slots(1).reaches(refusal).play(|s| {
+        s.make_gateways_cautious();
+        let (id, habits) = (s.issue_producer_id(), Habits::LibrdkafkaWithRefusals);
+        let nodes = s.members::<3>(P1);
+        nodes.into_iter().for_each(|node| s.stall_disk(node, ms(400)));
+        let sending = Sending { id, pause: secs(60), timeout: ms(50), habits, ..STEADY };
+        let producer = s.add_slot_producer(sending);
+        // Between its one batch's timeout and the retry.
+        s.wait(ms(60));
+        s.restart_slot_gateway(producer);
+        s.wait(ms(30));
+        nodes.into_iter().for_each(|node| s.cut_power(node));
+        s.wait(ms(400));
+        nodes.into_iter().for_each(|node| s.start(node));
+    });
+}
+
 #[test]
 fn a_batch_that_has_lost_its_numbers_is_known_to_a_leader_with_another_clock() {
     Scenario::of(3, 1).with_slots(1).reaches("slot recognised a batch under other numbers").play(|s| {
