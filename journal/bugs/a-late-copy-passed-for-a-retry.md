@@ -23,3 +23,6 @@ A second copy is judged as one that may have been given up: it is a repeat if it
 
 **What is left.** The leader keeps them in memory alone. So the double is still possible if the late copy reaches a new leader, or comes after 1,024 other such requests:
 `known_issue_a_late_copy_that_reaches_a_new_leader_does_not_get_its_batch_stored_twice`. To put the serial in the log entry and the row should cure that. It changes both formats, and has not been tried.
+
+**A second reader** found no fault. The new bit was spare, a queue's serials go on for as long as it has its topic, and a repeat is noted too. The workspace's tests and `slot_retries` passed, with no real KafkaJS.
+By reading, the child of a split or a merge counts as a new leader in what is left.
