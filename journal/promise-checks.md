@@ -4,6 +4,17 @@
 The numbers are the checklist's. **Held** means only as far as that line is checked: the checklist says what is left out.
 Each run before f03cd7d had nine or ten scenarios at once on eight cores, which that fills, of a machine that was busy building. The programs after 0aab3ce were release builds without LTO.
 
+## 45b5f3dd, seed 380894
+
+All 233 scenarios were run once, 12 at a time on 32 cores, and all passed.
+CI ran beside most of them, and their highest load averages were 24 to 153. The folders were in memory, but for 29 scenarios on syncs, restarts, power and damage. The harness was that commit's, unchanged.
+No check found a saved record lost, doubled or reordered, but for the losses that scenarios bring about, and what a Kafka producer without an id may do at a fault. The longest write that the checks timed took 2.4 s.
+
+All ten scenarios that failed at c5236875 passed. `overload-under-fire` took 81 s, and the backlogs of `delayed-syncs-busy` and `delayed-syncs-large` waited 1.0 and 1.7 s.
+**That does not show them mended:** the machine was far less busy, and most had also passed on a quieter one before the fixes. No known issue is closed by this run.
+
+Not checked: 127, and the workloads, so neither 15 at its count nor the speeds of 16 and 119. The six workloads that failed below have not been run again here. No later commit is covered, such as eb4f9acd, which changes when a Kafka batch is refused.
+
 ## c5236875, seed 108938172
 
 All 228 scenarios were run once, 12 at a time on 32 cores, and 218 passed. **The machine was starved throughout:** seven builds and a soak ran beside it, mostly at load averages of 150 to 305.
