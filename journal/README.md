@@ -323,6 +323,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Full disks stopped a range for good](bugs/full-disks-stopped-a-range-for-good.md)
   - [Groups that nobody used stopped the members of one in use](bugs/leftover-groups-stopped-live-ones.md)
   - [Handshakes and small requests took a node far past `--memory`](bugs/handshakes-and-small-requests-filled-memory.md)
+  - [A long first request was taken for a handshake](bugs/a-long-first-request-was-taken-for-a-handshake.md)
   - [In a large cluster, a cut held clients that cannot change nodes](bugs/relays-went-the-dead-way.md)
   - [Intact folders could not be salvaged without a store](bugs/intact-folders-could-not-be-salvaged-without-a-store.md)
   - [Kafka's consumers never reached the end after a restore](bugs/kafka-consumers-never-reached-the-end-after-a-restore.md)

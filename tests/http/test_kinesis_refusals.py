@@ -148,6 +148,28 @@ def test_other_websites(nodes):
     assert post(nodes, {**LIST_STREAMS, "Host": "evil.example"}) == 403
 
 
+def test_a_long_request_that_comes_with_the_end_of_the_handshake_is_answered(secured):
+    host, port = secured.url().removeprefix("https://").rsplit(":", 1)
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+    context = ssl.create_default_context(cafile=secured.authority)
+    tls = context.wrap_bio(incoming, outgoing, server_hostname=host)
+    with socket.create_connection((host, int(port)), timeout=30) as connection:
+
+        def finish(step):
+            while True:
+                try:
+                    return step()
+                except ssl.SSLWantReadError:
+                    connection.sendall(outgoing.read())
+                    received = connection.recv(65536)
+                    assert received, "the node hung up"
+                    incoming.write(received)
+
+        finish(tls.do_handshake)
+        tls.write(f"GET /?{'a' * 22_000} HTTP/1.1\r\nHost: {host}\r\n\r\n".encode())
+        assert finish(tls.read).startswith(b"HTTP/1.1 ")
+
+
 def test_a_signature_covers_the_whole_request(secured, monkeypatch):
     def signed(headers=LIST_STREAMS, credential=secured.admin, service="kinesis"):
         request = AWSRequest("POST", secured.url() + "/", headers, b"{}")

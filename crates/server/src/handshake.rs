@@ -21,7 +21,7 @@ pub(crate) fn check_length(bytes: usize) -> io::Result<()> {
 
 /// For the HTTP and Kafka ports.
 pub(crate) async fn accept(tls: TlsAcceptor, socket: TcpStream) -> io::Result<TlsStream<Counted>> {
-    let accepting = tls.accept(Counted { socket, handshake_bytes: Some(0) });
+    let accepting = tls.accept(Counted { socket, handshake_bytes: Some(0), has_paused: false });
     let mut stream = Box::pin(timeout(GREETING_TIME, accepting)).await??;
     stream.get_mut().0.handshake_bytes = None;
     Ok(stream)
@@ -31,6 +31,8 @@ pub(crate) struct Counted {
     socket: TcpStream,
     /// Until it is complete.
     handshake_bytes: Option<usize>,
+    /// At the limit, which it does once.
+    has_paused: bool,
 }
 
 impl AsyncRead for Counted {
@@ -39,7 +41,14 @@ impl AsyncRead for Counted {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.handshake_bytes.map(check_length).transpose()?;
+        if let Some(Err(error)) = self.handshake_bytes.map(check_length) {
+            if std::mem::replace(&mut self.has_paused, true) {
+                return Poll::Ready(Err(error));
+            }
+            // The library reads on into the first request, and says that the handshake is complete only once a read must wait.
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
         self.handshake_bytes = self.handshake_bytes.map(|bytes| bytes + buffer.filled().len() - before);
