@@ -59,6 +59,14 @@ def a_planned_stop_reorders_nothing(h):
     return _out_of_order(topic(h), is_once=False) if h.of("only planned stops") else ()
 
 
+@check("KA15")
+def a_stuck_partition_doubles_and_reorders_nothing(h):
+    """For librdkafka without an id, while its own node is well."""
+    if h.of("only stuck partitions"):
+        yield from (f"{value} is stored twice" for value, copies in topic(h).copies.items() if len(copies) > 1)
+        yield from _out_of_order(topic(h), is_once=False)
+
+
 @check("KA2")
 def an_idempotent_producer_keeps_its_order(h):
     return _out_of_order(topic(h), is_once=True)

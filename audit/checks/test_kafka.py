@@ -96,6 +96,14 @@ FLAWS = {
             e.update(planned={"t": 0, "kind": "only planned stops"}),
         )
     ],
+    "a_stuck_partition_doubles_and_reorders_nothing": [
+        lambda e, order=order: (
+            e["once"].update(is_once=False),
+            store_as(*order)(e),
+            e.update(stuck={"t": 0, "kind": "only stuck partitions"}),
+        )
+        for order in ((0, 1, 2, 1), (1, 0, 2))
+    ],
     "an_idempotent_producer_keeps_its_order": [store_as(1, 0, 2), store_as(1, 2)],
     "every_record_is_saved_in_the_end": [drop("acks", 1), change("acks", 1, outcome="unknown")],
     "offsets_are_dense": [

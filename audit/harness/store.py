@@ -1,6 +1,7 @@
 """As much of S3 as a node needs. It is ours so that it can misbehave, and tell the record of every change."""
 
 import contextlib
+import copy
 import hashlib
 import os
 import random
@@ -27,6 +28,7 @@ class Store:
         self._connections = set()
         # `pick_fault` takes a request's host, method and path. `fetched` has the host and name of every GET.
         self.pick_fault, self.fetched = lambda *_: None, set()
+        self.replicas = {}
         os.environ.update(
             AWS_ACCESS_KEY_ID="audit",
             AWS_SECRET_ACCESS_KEY="audit-secret",
@@ -44,6 +46,25 @@ class Store:
         return sorted(name for name in list(self.objects) if name.startswith(prefix))
 
     @contextlib.contextmanager
+    def replicated_for(self, host):
+        """That host finds a replica of the bucket at the URL. It follows the bucket, and what is put in it goes no further."""
+        replica, is_over = copy.copy(self), threading.Event()
+        replica.objects, replica.uploads, replica.record = dict(self.objects), {}, _Unrecorded()
+
+        def follow():
+            while not is_over.wait(0.2):
+                with self.lock:
+                    replica.objects.update(self.objects)
+
+        self.record.add("store fault", what="replica", host=host)
+        self.record.background(follow)
+        self.replicas[host] = replica
+        yield
+        is_over.set()
+        del self.replicas[host]
+        self.record.add("store fault", what=None)
+
+    @contextlib.contextmanager
     def failing(self, fault):
         """`stopped`, or one of those in `_Request.serve`."""
         self.record.add("store fault", what=fault)
@@ -59,6 +80,11 @@ class Store:
         self.fault = None
         if fault == "stopped":
             self._listen()
+
+
+class _Unrecorded:
+    def add(self, *_, **__):
+        """What reaches only a replica is not in the store."""
 
 
 class _Server(ThreadingHTTPServer):
@@ -85,7 +111,6 @@ class _Request(BaseHTTPRequestHandler):
     disable_nagle_algorithm = True
 
     def handle(self):
-        self.store = self.server.store
         self.server.connections.add(self.connection)
         try:
             super().handle()
@@ -96,6 +121,7 @@ class _Request(BaseHTTPRequestHandler):
         pass
 
     def serve(self):
+        self.store = self.server.store.replicas.get(self.client_address[0], self.server.store)
         length = int(self.headers.get("Content-Length", 0))
         body, fault, is_change = (
             self.rfile.read(length),

@@ -26,10 +26,10 @@ def open_kafka_ports(s, nodes=None):
 class Topic:
     """A context: the load runs inside it, and every reader reaches the end as it is left."""
 
-    def __init__(self, s, *flags, assignor="range", settings=(), without_id=()):
+    def __init__(self, s, *flags, assignor="range", settings=(), without_id=(), brokers=None):
         self._settings, self._without_id = dict(settings), dict(without_id)
         self._s, self._cli, self._record = s, s.cli, s.record
-        self._hosts = [node.host for node in s.cluster.nodes]
+        self._hosts = [node.host for node in brokers or s.cluster.nodes]
         self._member_settings = {**SESSION, "partition.assignment.strategy": assignor, "socket.timeout.ms": 2500}
         self._is_writing = self._is_reading = True
         self._ends, self._committed, self._counts = {}, {}, {}

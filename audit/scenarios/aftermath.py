@@ -93,6 +93,8 @@ def _expect_set_aside(s, values):
     missing = [value[-12:] for value in values if value not in kept]
     saw = (len(values), len(missing), missing[:5], [str(file) for file in unchecked_files])
     s.expect("R9", not missing, "once its nodes are back, all that a forced seal lost is set aside", saw)
+    twice = [str(file) for file in files if len(set(lines := file.read_text().splitlines())) < len(lines)]
+    s.expect("R9", not twice, "no restart sets a record aside again", twice)
     if files:
         is_told = within(10, lambda: "set-aside" in str(s.cluster.status()), every_s=1)
         s.expect("R9", is_told, "status warns of what is set aside", s.cluster.status())

@@ -110,3 +110,32 @@ def new_certificates(s):
             s.cluster.await_healthy()
         outdated = s.cli.call("status", "--timeout", 3, "--credentials", s.folder / "old-secrets/admin.toml")
         s.expect("T4", outdated.code == 1, "a client that trusts only the old authority is answered no more", outdated)
+
+
+def _answer_to_a_long_first_request(node):
+    """It is sent in one write with the end of the handshake."""
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+    context = ssl.create_default_context(cafile=node.secrets / "ca.pem")
+    tls = context.wrap_bio(incoming, outgoing, server_hostname=node.host)
+    with socket.create_connection(node.http.split(":"), timeout=10) as connection:
+
+        def finish(step):
+            while True:
+                try:
+                    return step()
+                except ssl.SSLWantReadError:
+                    connection.sendall(outgoing.read())
+                    incoming.write(received) if (received := connection.recv(1 << 16)) else incoming.write_eof()
+
+        try:
+            finish(tls.do_handshake)
+            tls.write(f"GET /healthz?{'a' * 22_000} HTTP/1.1\r\nHost: {node.host}\r\n\r\n".encode())
+            return finish(tls.read)[:20]
+        except OSError as error:
+            return repr(error).encode()
+
+
+@scenario(nodes=3, secured=True)
+def long_first_requests(s):
+    answers = {_answer_to_a_long_first_request(node) for node in s.cluster.nodes * 10}
+    s.expect("T8", all(each.startswith(b"HTTP/1.1 ") for each in answers), "each is answered", answers)

@@ -4,6 +4,7 @@ import time
 
 from harness import disks, syncs
 from harness.record import within
+from harness.resharder import open_partitions
 from harness.stage import scenario
 from harness.topic import TOPIC, Topic, open_kafka_ports
 
@@ -152,6 +153,23 @@ def kafka_reshards_alone(s):
         topic.add_default_producers(4)
         s.record.add("only planned stops")
         time.sleep(30)
+
+
+@scenario(**WITH_KAFKA | {"prepare": lambda s: open_kafka_ports(s, s.cluster.nodes[:1])})
+def kafka_stuck_partitions(s):
+    """One node has the only Kafka port, and stays well. Two others freeze, so batches time out and are sent again."""
+    broker = s.cluster.nodes[0]
+    with Topic(s, brokers=[broker]) as topic:
+        topic.add_default_producers(4)
+        s.record.add("only stuck partitions")
+        for seconds in (12, 22):
+            replicas = s.random.choice(open_partitions(s.cli, TOPIC))["replicas"]
+            frozen = [s.cluster.at(each) for each in replicas if each != broker.address][:2]
+            s.cluster.pause(*frozen)
+            time.sleep(seconds)
+            s.cluster.resume(*frozen)
+            s.cluster.await_healthy()
+            time.sleep(LONG_S)
 
 
 @scenario(**WITH_KAFKA | WITH_A_STORE)

@@ -25,7 +25,9 @@ class StillThere(Exception):
 
 def case(title, issue):
     mark = pytest.mark.xfail(reason=title, raises=StillThere, strict=not issue.get("racy"))
-    return pytest.param(issue, marks=mark, id=issue["script"])
+    is_left_out = "minutes" in issue and not os.environ.get("LONG")
+    long = pytest.mark.skipif(is_left_out, reason="it takes long, or a whole machine: set LONG=1")
+    return pytest.param(issue, marks=[mark, long], id=issue["script"])
 
 
 @pytest.mark.parametrize("issue", [case(title, issue) for title, issue in ISSUES.items()])
@@ -36,7 +38,8 @@ def test_the_bug_is_gone(issue):
     with tempfile.TemporaryDirectory(dir=None if name.startswith("storage/") else "/dev/shm") as scratch:
         env = os.environ | {"TIDELOG": str(program), "TMPDIR": scratch, "PATH": f"{program.parent}:{os.environ['PATH']}"}
         del env["TIDELOG_PROGRAM"]
-        command = ["timeout", "--signal=KILL", str(TIME_LIMIT_S), *ALONE, sys.executable, "-B", HERE / f"{name}.py", *arguments]
+        limit_s = TIME_LIMIT_S + 60 * issue.get("minutes", 0)
+        command = ["timeout", "--signal=KILL", str(limit_s), *ALONE, sys.executable, "-B", HERE / f"{name}.py", *arguments]
         done = subprocess.run(command, env=env, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
     printed = done.stdout.decode(errors="replace")
     verdict = next((line for line in reversed(printed.splitlines()) if line.startswith("BUG")), None)

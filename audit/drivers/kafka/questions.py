@@ -56,6 +56,10 @@ def default_keys():
     return {"saved": send((f"van-{n}", "reading") for n in range(20))}
 
 
+def own_keys():
+    return {"saved": send((f"kafka-{n}", "reading") for n in range(20))}
+
+
 def transaction():
     began = time.monotonic()
     try:
