@@ -4,6 +4,84 @@
 The numbers are the checklist's. **Held** means only as far as that line is checked: the checklist says what is left out.
 Each run before f03cd7d had nine or ten scenarios at once on eight cores, which that fills, of a machine that was busy building. The programs after 0aab3ce were release builds without LTO.
 
+## Where each promise stands
+
+A promise is broken if any [known issue](../README.md#known-issues), or [exception](../audit/CHECKLIST.md#exceptions-that-the-documents-claim) (X), takes something from it, though its scenarios pass.
+The verdicts of older runs below counted only what their scenarios saw. These rest on the last whole run, 45b5f3dd's, and on [the later runs at 4379d870](#4379d870-workloads-and-new-scenarios).
+
+| verdict | promises |
+|---|---|
+| held (69) | 1, 7 to 11, 13 to 15, 17, 23, 25 to 29, 31, 32, 34, 37, 38, 41, 42, 44, 45, 49, 51, 52, 54, 56, 57, 60, 62 to 65, 67 to 69, 71 to 73, 76, 84 to 86, 90, 91, 94 to 97, 102 to 104, 107, 108, 110 to 114, 116 to 118, 122, 125, 127, 128 |
+| broken (56) | 2 to 6, 12, 16, 18 to 22, 24, 30, 33, 35, 36, 39, 40, 43, 46 to 48, 50, 53, 55, 58, 59, 61, 66, 70, 75, 77 to 83, 87, 89, 92, 98 to 101, 105, 106, 109, 115, 119 to 121, 123, 124, 126 |
+| mostly not checked (3) | 74 (the examples and the demo), 88 (that a client cannot speak Raft) and 93. What is checked of them held |
+
+Held in part: 15 at its count was last run at c5236875, and 17 at a tenth of its rate on a quiet machine at 23d386bb. 127 is checked through a model of the KPL. 128 is new, and only `long-first-requests` checks it.
+
+**To confirm this after a run:** every scenario must pass but `kafka-stuck-partitions`, and that must have no finding but `KA1 an ack has an offset`. Any other failure breaks the promises that name it in the checklist.
+A promise becomes held when all that is beside it below has gone, in every row that has it.
+
+| broken | by |
+|---|---|
+| 2, 46, 47 | a snapshot with memory; every copy gone alike; a foreign `wal-N`; and the stubs, replicas of the bucket and clones below. Seen: `documented-loss` |
+| 3, 5 | retries without a Kafka id; Kinesis calls that are made again; KafkaJS's retries. Seen: `kafka-reset-connections` and others, whose checks allow it |
+| 4, 19, 35, 80, 105 | a snapshot with memory; an old folder that is not declared |
+| 6 | X15: through Kinesis it is up to the consumer |
+| 12, 48 | starved nodes; stalled or narrow disks; thin links; a shut window; a backlog; 1,000 nodes; a clean stop or a loss of power beside a dead replica. Seen: `life-after-giving-a-node-up`, which demands that wait |
+| 16, 36, 98 | a changing group beside a thin holder |
+| 18 | X16: `unknown` without a deadline, if keys expire |
+| 19, 87 | the word `unknown` as a sequence number |
+| 20 | a record that was given up, behind the next producer's |
+| 21, 22, 61, 126 | a first reading that failed elsewhere; an ancestor's keys that are given up, or rebuilt by a slow clock |
+| 24, 92 | ways past `--memory`; a flood of new connections; the soak's rise |
+| 30, 101 | a checkpoint or a first contact at another cluster; a Kafka consumer behind retention and a jump; `dump` of an old orphan; X24 |
+| 33 | X26: an `ExplicitHashKey` |
+| 36, 77 | an overwritten object that is put back in mid-read |
+| 39, 43, 79 | a young group, or a deleted one, after a restore |
+| 40 | a pipe that is shared |
+| 50, 66 | `healthy` and `safe-to-stop` beside a slow disk |
+| 53 | a third node that trickles; X11 |
+| 55 | a copy of a sole replica |
+| 58, 59 | stubs in a last copy |
+| 70, 106 | a partition that waits for its ancestors' keys, or for a topic's others; alike batches that fail after a loss |
+| 75, 78, 99 | a replica of the bucket that two voters see; a clone of a stopped cluster |
+| 81 | KafkaJS's records that are taken for retries, and its retries that are not |
+| 82, 115 | an old key in a second slot; the 65,000 keys |
+| 83 | librdkafka's pause; overloaded disks; a frozen node; 120 nodes. Seen: their scripts |
+| 89 | a revoked credential, at a node without a seed or at nodes that are cut off |
+| 100 | changes of settings below version 3 |
+| 109 | a fork that is not noticed; zeros at the end of every log |
+| 119 | a merge that its writes outrun |
+| 120 | new records in a batch with retries. **Seen: `kafka-stuck-partitions` fails** |
+| 121 | a Kafka retry that looks new after a loss |
+| 123 | an SDK's retry after its receipts have gone |
+| 124 | a planned stop of a starved node |
+
+## 4379d870: workloads and new scenarios
+
+Each workload was run once, unchanged and alone, on a quiet machine. **All passed, and none lost, doubled or reordered a record.** The first three had their folders in memory, so their syncs cost nothing.
+
+| workload | load average | what was seen |
+|---|---|---|
+| `cut-at-peak.toml` | to 12 | The longest stall was 1.1 s, for 2, and the longest wait for an ack 1.3 s. |
+| `crash-at-peak.toml` | 10 to 13 | Writes resumed within 0.3 s, for 1. |
+| `pause-at-peak.toml` | 12 to 15 | The longest stall was 1.1 s, for 2. |
+| `overload.toml` | 13 to 17 | The p99 after the flood was 18 ms, for 50, and the largest node took 298 MB. In the flood a range stalled for 4.6 s, and an ack took 7.9 s, which have no bound. |
+| `deep-history.toml` | 10 to 20 | Lineage 505 deep was read in 31 s, for 90. Live delivery had a p99 of 30 ms, for 50. |
+| `gateway-churn.toml` | 7 to 9 | Writes resumed within 0.5 s. It has no bounds but its records'. |
+
+So five of the six that failed on a starved machine pass on a quiet one. That does not say whether [the fix for `cut-at-peak.toml`'s long wait](bugs/a-throttled-producer-was-left-behind.md) works on a starved one. `day.toml` was not run.
+
+[Eleven scenarios](../audit/PROMISES.md#the-kpl-and-the-last-fixes) were added, for 127 and for the bugs that were fixed since c5236875. They ran with seeds 8201 and 8202, at load averages of 84 to 137.
+Nine were also played by 0aab3ce, and each failed there for the bug that it is about. `resends-to-an-older-store` has never been seen to fail so. `life-after-a-forced-seal` now also demands that nothing is set aside twice, and passed.
+
+| failed | promise | what was seen |
+|---|---|---|
+| `kafka-stuck-partitions` | 120 | Of 52,347 acks, 599 had no offset, though their records had not timed out. Each came with the ack of a record that had. Nothing was doubled or reordered. It is [a new known issue](bugs/a-retry-took-new-records-offsets.md). |
+| `long-first-requests` | 128 | Every connection was reset. That is [the bug that 94cb045d fixes](bugs/a-long-first-request-was-taken-for-a-handshake.md). It passed with that commit's debug build. |
+| `resends-to-an-older-store` | none | Its own. It waited for catalogues that an idle cluster of release 0.2 does not write. It now waits 10 s, as do the three that share that step, and all four then passed. |
+
+No scenario has KafkaJS, Java or Sarama, a crash in the middle of setting records aside, a slow clock in a rebuilding of keys, a missing page, or a damaged stub in a last copy. Their fixes have only their own tests.
+
 ## 45b5f3dd, seed 380894
 
 All 233 scenarios were run once, 12 at a time on 32 cores, and all passed.

@@ -78,6 +78,6 @@ What else was tried:
 - **While every ack is late, a pool sends sixteen batches in a round trip.** With more than about 300 queues in line, of many producers or partitions, a lap takes over 5 s:
   `known_issue_many_producers_share_a_window_that_every_ack_keeps_shut`. A stream of over 512 partitions that keep rolling halves that, since a bounce then names only heirs.
   The pool cannot tell whether it is the cause of the lateness, and without the throttle [a starved cluster saves nothing](starved-clusters-stall.md).
-- **`cut-at-peak.toml`'s wait of 35 s** fits the second cause, for one or two of its 500 pools. Its report cannot show that, and it has not been run again.
+- **`cut-at-peak.toml`'s wait of 35 s** fits the second cause, for one or two of its 500 pools. Its report cannot show that, and it has since been run only [on a quiet machine](../promise-checks.md#4379d870-workloads-and-new-scenarios), where it passed.
 - **Slow syncs on an overloaded node** make every ack late too, and shut the window though the disk needs more in flight. That may be why `overload-under-fire` loses a third of its rate on a starved machine. It was not traced, and is unchanged.
 - **The backlog of `delayed-syncs-busy`** is [another matter](five-waits-that-had-no-test.md): its test still fails.

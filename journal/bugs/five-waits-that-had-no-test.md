@@ -1,6 +1,6 @@
 # Five known issues that had no test
 
-Each had been seen only on real processes, on a machine that was overloaded or a cluster that was very large. Two now show in the simulator. None is fixed.
+Each had been seen only on real processes, on a machine that was overloaded or a cluster that was very large. Two now show in the simulator, and two have scripts for real processes. None is fixed.
 
 **A backlog from slow syncs.** With time to spare, nodes saved every backlog that we made within 2.4 s, up to 116,000 records: `a_backlog_from_slow_syncs_is_soon_saved_by_nodes_with_time_to_spare`.
 Nodes that take in 10 MB a second keep up with a load of 4, but 35 s of slow syncs leave 48 MB in the producers, which takes 10.4 s: `known_issue_a_backlog_from_slow_syncs_waits_for_busy_processors`.
@@ -11,10 +11,15 @@ The audit's backlogs too drained steadily, while light writers waited under 3 s.
 The cure would be to keep the first subscription while a second is tried, which doubles what starved holders are asked for. It was not tried.
 
 **A Kafka write among 120 nodes.** We cut off a zone of 40 simulated nodes that took 0, 2 and 10 µs over each byte. No write of clients that keep their node waited over 1.8 s, and every node of the zone sent its clients away.
-The simulator has no librdkafka, whose own pauses may be the rest. There is still no test.
+The simulator has no librdkafka, whose own pauses may be the rest. `tests/known-issues/kafka/a_cut_among_120_nodes_holds_librdkafka.py` has 120 real nodes on four cores.
+In its one run, at 4379d870 on a busy machine, two writes of 2,018 waited over 5 s, the longer 5.2 s. It takes 3 GB and can well pass, so it runs only with `LONG=1`.
 
 **1,000 nodes.** Among 999 simulated nodes with 1,024 partitions, and 60 gateways that keep their nodes, the longest wait after the loss of a zone was 2.5 s, on one seed. Turns take no time there, so that does not
 stand for nearly full machines, and we have no such cluster. `an_entry_node_does_not_dial_the_whole_cluster_when_a_zone_is_lost` holds the likely cause.
+
+We then made those 999 nodes busy, and wrote for 30 s after the loss, on one seed. If they took 2, 3, 4 or 4.5 µs over each byte, no write waited over 2.1 s. At 5 µs they stalled before the loss, as any starved cluster does.
+**So no test shows this bug,** and it may be gone. `a_thousand_busy_nodes_get_over_a_lost_zone` is the run at 4 µs. It takes minutes, so it needs `--ignored`. Its load is light, and its nodes share no cores and have no history to copy.
+1,000 real nodes need more process ids than our machine has. Only `lost-zone-at-peak.toml` on many machines can settle it.
 
 **The soak's rise** is [mostly the allocator's](memory-rose-in-the-soaks.md#both-soaks-profiled), which the simulator does not have, and it takes an hour to show. No test was written.
 

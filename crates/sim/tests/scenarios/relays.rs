@@ -1,6 +1,8 @@
 //! Cuts in a cluster that is large enough for relays, met by clients that cannot leave their node, as Kafka's cannot.
 //! See `journal/bugs/relays-went-the-dead-way.md`.
 
+use std::time::Duration;
+
 use tidelog_protocol::wire::{Request, Response};
 use tidelog_sim::{Producer, WriteId};
 
@@ -164,6 +166,24 @@ fn an_entry_node_does_not_dial_the_whole_cluster_when_a_zone_is_lost() {
         let are_few = first < NODES / 2 && later < NODES;
         s.expect(Promise::Majority, are_few, format_args!("it dials {first} times, and then {later}"));
         expect_no_long_wait(s, &writes);
+    });
+}
+
+/// The nearest that one machine comes to the 1,000 real nodes that took 22 s. At 5 µs a byte these stall with no fault at all.
+/// See `journal/bugs/five-waits-that-had-no-test.md`.
+#[test]
+#[ignore = "it takes minutes"]
+fn a_thousand_busy_nodes_get_over_a_lost_zone() {
+    Scenario::of(999, 1024).in_zones(ZONES).losing_records().on_seeds(1).play(|s| {
+        let (lost, rest) = (zone(s, 2), [zone(s, 0), zone(s, 1)].concat());
+        let entries: Vec<_> = rest.iter().copied().step_by(11).collect();
+        let producers = pinned_to(s, &entries);
+        s.nodes().for_each(|node| s.starve(node, Duration::from_micros(4)));
+        write_for(s, &producers, 2, 14);
+        s.cut(&hosts(&lost), &hosts(&rest));
+        let writes = write_for(s, &producers, 2, 30);
+        expect_no_long_wait(s, &writes);
+        s.nodes().for_each(|node| s.starve(node, Duration::ZERO));
     });
 }
 
