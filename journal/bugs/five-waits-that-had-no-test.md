@@ -21,6 +21,7 @@ We then made those 999 nodes busy, and wrote for 30 s after the loss, on one see
 **So no test shows this bug,** and it may be gone. `a_thousand_busy_nodes_get_over_a_lost_zone` is the run at 4 µs. It takes minutes, so it needs `--ignored`. Its load is light, and its nodes share no cores and have no history to copy.
 1,000 real nodes need more process ids than our machine has. Only `lost-zone-at-peak.toml` on many machines can settle it.
 
-**The soak's rise** is [mostly the allocator's](memory-rose-in-the-soaks.md#both-soaks-profiled), which the simulator does not have, and it takes an hour to show. No test was written.
+**The soak's rise** is [mostly the allocator's](memory-rose-in-the-soaks.md#both-soaks-profiled), which the simulator does not have. `tests/known-issues/memory/rises_in_a_soak.py` plays 24 minutes of `soak.toml`, and so runs only with `LONG=1`.
+In its one run, at 4379d870 on a busy machine, the largest node took 80, 85 and 94 MB in the thirds, while the disks grew by 2%. No record was wrong. So short a run cannot tell a slow warming up from the rise late in the hour. With `20` it plays all of that.
 
 **A second reading** played the two new tests on five other seeds each. They failed in the expected words on all.
