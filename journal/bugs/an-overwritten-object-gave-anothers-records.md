@@ -11,9 +11,7 @@ A producer in doubt could be given that cluster's count, and so store a record t
 
 **Cost.** A narrow reader takes three GETs for a chunk, one after another, where it took two. A wide one hashes the chunk once more. No format changes.
 
-**Still open.** An object that was overwritten at any time after its footer was read, and is put back between a narrow reader's second GET and its third:
-`known_issue_an_overwritten_object_that_is_put_back_during_a_narrow_read_is_believed`. No fix has been tried.
-One would be a checksum of the index in the footer, and of the buckets in the index, which is a new format. Another would be to make each GET conditional on the footer's ETag.
+**That left** an object that is put back between a narrow reader's second GET and its third. [Ties](#ties) have replaced the third.
 
 ## A second reading
 
@@ -26,3 +24,19 @@ That found [a footer that outlived its object](a-lost-objects-footer-hid-its-suc
 - Replicas cut an object's chunks alike, and its size of chunk is no setting. The records in memory are kept by chunk number, so **a release that changes that size must keep them by object too.**
 - A node that serves for a silent holder takes the end from the map, and sends it only after all before it. The footer must have the map's digest.
 - A reader gives up on a bad object only if its partition is released. Otherwise it waits for the holder.
+
+## Ties
+
+No look at the object before or after a GET says what that GET found. So each answer must prove itself.
+
+**Fix** ([`ties.rs`](../../crates/storage/src/object/ties.rs)). From version 3, each chunk of an object ends with a second checksum of its index and of each bucket, seeded with the partition's digest, which the map has.
+A narrow reader fetches the index, the ties and its buckets. Another object's pieces fit neither our ties nor, under our digest, their own. If the index does not fit, as in any older object,
+the node makes room for the whole chunk and checks that against the footer. Ties lie where the entry table may have padding, so release 0.2's decoder passes over them.
+
+**Tests.** `an_object_that_changes_during_a_narrow_read_gives_its_own_records_or_none` replaces the one that was expected to fail. Each of six GETs finds either object, in all 64 orders, in either format,
+and the other's index may also hide the reader's hash. It fails without the check of the index, without that of the buckets, and without the digest.
+
+**Cost.** A new format of object, with 5 KB more in each 16 MiB. A narrow reader still takes three GETs, and fetches half of that 5 KB on average.
+**In an object from before version 3 it now takes five GETs and the whole 16 MiB, where it took about 30 KB,** and damage anywhere in that chunk stops it. Such objects are not rewritten.
+
+**Rejected.** ETags: a folder has only a file's time and size for one, and a sound copy that is put back may get another. Seeding the pieces' own checksums with the digest: `dump` finds an object's records without its footer, and so without the digest.

@@ -54,8 +54,9 @@ fn golden_formats() {
     let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
     let read = |name| disk.read(name, 0, usize::MAX).unwrap();
     let (footer, file) = (seal(&disk), SegmentFile::sealed(&disk, ID));
-    let object: Vec<_> =
-        Export::of_file(file.clone(), 1 << 20, false).unwrap().flat_map(Result::unwrap).collect();
+    let object = |version| {
+        Vec::from_iter(Export::of_file(file.clone(), 1 << 20, version).unwrap().flat_map(Result::unwrap))
+    };
     let location = Location { address: 5 << 32 | 600, bytes: 70 };
     let stub = || Stub::new(&footer.chunks[1], footer.chunks.first(), vec![location]);
 
@@ -90,7 +91,8 @@ fn golden_formats() {
         .bytes("a sealed file", &read(file.name))
         .bytes("a stub", &stub().encode(&file).unwrap())
         .bytes("a stub with contents", &stub().with_contents(&[entry(4)]).encode(&file).unwrap())
-        .bytes("an object", &object)
+        .bytes("an object", &object(Version::FIRST))
+        .bytes("an object with ties and keys", &object(Version::SAFEGUARDS))
         .text("the limits of a chunk", format_args!("{:?}", [chunk_bytes, chunk_entries, large_entry_bytes]))
         .text("the names of files", names.map(|name| name.to_string()).join(" "))
         .check("disk", Versions::OF_THIS_BUILD.newest.0);

@@ -1,8 +1,9 @@
 //! Making an object, a chunk at a time.
 
 use bytes::Bytes;
-use tidelog_protocol::{Block, Ending, Partition, ProducerId};
+use tidelog_protocol::{Block, Ending, Partition, ProducerId, Version};
 
+use super::ties::Ties;
 use crate::segment::{Chunk, Footer, KEY_BYTES_A_PIECE, Pieces, Region, SegmentFile};
 use crate::{Entry, Unavailable, piece};
 
@@ -18,6 +19,7 @@ pub struct Export {
     /// The pieces of the key table.
     keys: Source<Vec<u8>>,
     chunk_bytes: usize,
+    has_ties: bool,
     /// Zero until the footer has been made.
     footer_bytes: u32,
 }
@@ -27,10 +29,10 @@ impl Export {
     pub(crate) fn of_file(
         file: SegmentFile,
         chunk_bytes: usize,
-        keeps_keys: bool,
+        version: Version,
     ) -> Result<Self, Unavailable> {
         let mut footer = Footer::read(&file).or(Err(Unavailable))?;
-        let (tables, key_table) = (file.clone(), file.clone());
+        let (tables, key_table, keeps_keys) = (file.clone(), file.clone(), version >= Version::SAFEGUARDS);
         let keys = std::mem::take(&mut footer.keys).into_iter().filter(move |_| keeps_keys);
         let keys = Box::new(keys.map(move |it| key_table.read_piece(it.at, it.bytes).or(Err(Unavailable))));
         let read_chunk = move |chunk: Chunk| {
@@ -43,7 +45,15 @@ impl Export {
         };
         let entries = Box::new(std::mem::take(&mut footer.chunks).into_iter().map(read_chunk));
         let producers = Box::new(std::mem::take(&mut footer.producers).into_iter().map(read_piece));
-        Ok(Self { footer, entries, producers, keys, chunk_bytes, footer_bytes: 0 })
+        Ok(Self {
+            footer,
+            entries,
+            producers,
+            keys,
+            chunk_bytes,
+            has_ties: version >= Version::SAFEGUARDS,
+            footer_bytes: 0,
+        })
     }
 
     /// The object of a log that was never sealed, up to where it is to end. It has no producer table.
@@ -52,6 +62,7 @@ impl Export {
         ending: Ending,
         (file, chunks, tail): (SegmentFile, Vec<Chunk>, Vec<Entry>),
         chunk_bytes: usize,
+        version: Version,
     ) -> Self {
         let settled = chunks.into_iter().map(move |chunk| chunk.recover_entries(&file).or(Err(Unavailable)));
         let up_to_the_end = move |mut entries: Vec<Entry>| {
@@ -63,7 +74,15 @@ impl Export {
         let (chunks, producers, keys) = Default::default();
         let footer = Footer { id, stream, range, parents, start, ending, chunks, producers, keys };
         let (producers, keys) = (Box::new(std::iter::empty()), Box::new(std::iter::empty()));
-        Self { footer, entries, producers, keys, chunk_bytes, footer_bytes: 0 }
+        Self {
+            footer,
+            entries,
+            producers,
+            keys,
+            chunk_bytes,
+            has_ties: version >= Version::SAFEGUARDS,
+            footer_bytes: 0,
+        }
     }
 
     /// Gives the object this key table.
@@ -94,7 +113,10 @@ impl Export {
             return Ok(None);
         }
         let mut out = Vec::with_capacity(bytes + bytes / 8);
-        let chunk = Chunk::encode(&self.footer.id, previous, &blocks, 1, &mut out);
+        let mut chunk = Chunk::encode(&self.footer.id, previous, &blocks, 1, &mut out);
+        if self.has_ties {
+            Ties::of(&self.footer).add_to(&mut chunk, &mut out);
+        }
         self.footer.chunks.push(chunk);
         Ok(Some(out.into()))
     }

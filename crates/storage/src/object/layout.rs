@@ -7,8 +7,9 @@ use tidelog_protocol::{
     Digest, Ending, HashRange, Offset, Page, PageWriter, PartitionId, ProducerId, prefetch,
 };
 
-use crate::piece;
-use crate::segment::{Footer, Index, Pieces, Region, by_offset};
+use super::ties::Ties;
+use crate::piece::{self, CHECKSUM_BYTES};
+use crate::segment::{Chunk, Footer, Index, Pieces, Region, by_offset};
 use crate::store::count_in;
 
 /// Neighbours by offset lie anywhere in a chunk, so each is asked of memory this many records before it is copied.
@@ -83,6 +84,26 @@ impl Layout {
         let span = at..at + index.bytes(numbers.clone());
         let offsets = chunks[..chunk].last().map_or(*start, |it| it.end_offset)..chunks[chunk].end_offset;
         Ok(Buckets { partition: *id, index, numbers, range, offsets, span })
+    }
+
+    /// Where the ties of the index are, and of a chunk's buckets up to the last of these, if the object has any.
+    pub fn ties_span(&self, chunk: usize, buckets: &Buckets) -> Range<u64> {
+        let all = (buckets.index.ties_bytes() + CHECKSUM_BYTES) as u64;
+        let start = self.chunk_span(chunk).end.saturating_sub(all);
+        start..start + ((1 + buckets.numbers.end) * CHECKSUM_BYTES) as u64
+    }
+
+    /// Whether the bytes of that span show a chunk's index to be of these very records. They never do in an object from
+    /// before version 3.
+    pub fn is_index(&self, chunk: usize, index: &[u8], ties: &[u8]) -> bool {
+        let Chunk { region, index_bytes, .. } = self.0.chunks[chunk];
+        ties.starts_with(&Ties::of(&self.0).make(region.at, [index_bytes], index))
+    }
+
+    /// The same for the bytes of some buckets.
+    pub fn are_buckets(&self, buckets: &Buckets, bytes: &[u8], ties: &[u8]) -> bool {
+        let sizes = buckets.index.buckets[buckets.numbers.clone()].iter().map(|(_, size)| *size);
+        ties.ends_with(&Ties::of(&self.0).make(buckets.span.start, sizes, bytes))
     }
 
     /// Checks every piece of a chunk, and carries the digest on over its blocks.

@@ -8,6 +8,7 @@
 
 mod export;
 mod layout;
+mod ties;
 
 pub use export::Export;
 pub use layout::{Buckets, Layout};

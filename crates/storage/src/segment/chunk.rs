@@ -41,7 +41,7 @@ pub struct Index {
     /// Records give their offsets and times relative to these.
     pub(super) base: (Offset, Timestamp),
     /// Each bucket's first hash and size.
-    pub(super) buckets: Vec<(KeyHash, u32)>,
+    pub(crate) buckets: Vec<(KeyHash, u32)>,
 }
 
 /// A line of the entry table.
@@ -197,6 +197,11 @@ impl Index {
     /// The size of some buckets.
     pub fn bytes(&self, buckets: Range<usize>) -> u64 {
         self.buckets[buckets].iter().map(|(_, bytes)| u64::from(*bytes)).sum()
+    }
+
+    /// What its chunk's ties take, in an object that has them.
+    pub fn ties_bytes(&self) -> usize {
+        (1 + self.buckets.len()) * piece::CHECKSUM_BYTES
     }
 
     /// The records of some buckets, which were read from `at`.

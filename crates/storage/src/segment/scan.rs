@@ -56,7 +56,7 @@ pub fn scan<E>(
                     .extend(index.records(&partition, at, bucket..bucket + 1, piece).into_iter().flatten());
                 at += u64::from(*size);
             }
-            at += table_bytes(left, partition.seed(at)).unwrap_or(0) as u64;
+            at += table_bytes(left, partition.seed(at), &index).unwrap_or(0) as u64;
             take(start..at, Found::Records(by_offset(records)))?;
             taken = at;
         } else {
@@ -129,10 +129,11 @@ fn index_at(head: &[u8], seed: u64) -> Option<(Index, usize)> {
 }
 
 /// The size of the entry table that `bytes` begin with, if it is intact. Its checksum may itself begin with zeros.
-fn table_bytes(bytes: &[u8], seed: u64) -> Option<usize> {
+fn table_bytes(bytes: &[u8], seed: u64, index: &Index) -> Option<usize> {
     let mut rest = bytes;
     codec::take::<Vec<Row>>(&mut rest).ok()?;
     let padded = bytes.len() - rest.len() + rest.iter().take_while(|byte| **byte == 0).count();
     let is_end = |end: &usize| bytes.get(..*end).is_some_and(|table| piece::open(table, seed).is_ok());
-    (padded..=padded + CHECKSUM_BYTES).rev().find(is_end)
+    let with_ties = bytes.len() - rest.len() + index.ties_bytes() + CHECKSUM_BYTES;
+    (padded..=padded + CHECKSUM_BYTES).rev().chain([with_ties]).find(is_end)
 }

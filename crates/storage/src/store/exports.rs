@@ -1,6 +1,6 @@
 //! Handing out a partition as an [object](crate::object), to be made on another thread.
 
-use tidelog_protocol::{Ending, LogId, Partition, PartitionId, Version};
+use tidelog_protocol::{Ending, LogId, Partition, PartitionId};
 
 use super::{Event, Store};
 use crate::error::if_intact;
@@ -17,8 +17,8 @@ impl Store {
         chunk_bytes: usize,
     ) -> Option<impl FnOnce() -> Result<Export, Unavailable> + use<>> {
         let file = SegmentFile::sealed(&self.shared.disk, partition);
-        let keeps_keys = self.version() >= Version::SAFEGUARDS;
-        self.has_sealed(partition).then_some(move || Export::of_file(file, chunk_bytes, keeps_keys))
+        let version = self.version();
+        self.has_sealed(partition).then_some(move || Export::of_file(file, chunk_bytes, version))
     }
 
     /// Reads a few pieces of a sealed file's key table, from the piece `first` on. [`Event::Keys`] answers.
@@ -48,6 +48,6 @@ impl Store {
     pub fn export_log(&self, partition: &Partition, ending: Ending, chunk_bytes: usize) -> Option<Export> {
         let image = self.logs.get(&LogId::Partition(partition.id))?.state().content.image();
         let log = (SegmentFile::open(&self.shared.disk, partition.id), image.outline.chunks, image.entries);
-        Some(Export::of_log(partition, ending, log, chunk_bytes))
+        Some(Export::of_log(partition, ending, log, chunk_bytes, self.version()))
     }
 }

@@ -56,7 +56,8 @@ pub(crate) type Fetched = (Stored, Key, Result<Part, Error>);
 pub(crate) enum Part {
     Footer(Arc<Source>),
     Run(Vec<Page>),
-    /// The run has this many bytes, which is more than there is room for. A busy key may be all of its chunk.
+    /// The run has this many bytes, which is more than there is room for. A busy key may be all of its chunk,
+    /// and any reader needs all of a chunk from before version 3.
     Larger(usize),
     Producers(Bytes),
 }

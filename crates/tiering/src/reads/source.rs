@@ -10,9 +10,6 @@ use tidelog_storage::{Buckets, Layout};
 use super::Part;
 use crate::{Bucket, Error, Name};
 
-/// An object's last bytes, which include its footer's checksum.
-const TAIL_BYTES: usize = 32;
-
 /// A partition's object, as the map has it.
 #[derive(Clone, Copy, Debug)]
 pub struct Stored {
@@ -44,7 +41,6 @@ pub(crate) struct Source {
     small_bytes: u64,
     /// All of it, if it is small.
     whole: Option<Bytes>,
-    tail: [u8; TAIL_BYTES],
 }
 
 impl Source {
@@ -58,16 +54,8 @@ impl Source {
         let end = get(bucket, name, from..object.bytes).await?;
         let layout =
             Layout::parse(id, &end).ok().filter(|it| it.ending().digest == digest).ok_or(name.damaged())?;
-        let tail = *end.last_chunk().ok_or(name.damaged())?;
         // A client's buffer may be far larger than what it has read into it.
-        Ok(Self {
-            name,
-            stored,
-            layout,
-            small_bytes,
-            whole: is_small.then(|| Bytes::copy_from_slice(&end)),
-            tail,
-        })
+        Ok(Self { name, stored, layout, small_bytes, whole: is_small.then(|| Bytes::copy_from_slice(&end)) })
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -92,8 +80,10 @@ impl Source {
         (u128::from(span.end - span.start) * range.width() / self.layout.range().width()) as usize
     }
 
-    /// A chunk's records of `range`. A narrow reader fetches the index, and then only its own buckets. If those
-    /// are larger than `room_bytes`, it gives their size instead.
+    /// A chunk's records of `range`. A narrow reader fetches the index, its ties, and then only its own buckets. If what
+    /// it needs is larger than `room_bytes`, it gives that size instead.
+    ///
+    /// Any request may find another object under the name, so each answer is checked against the footer or its digest.
     pub async fn pages(
         &self,
         bucket: &dyn Bucket,
@@ -101,29 +91,32 @@ impl Source {
         (page_bytes, room_bytes): (usize, usize),
     ) -> Result<Part, Error> {
         let (all, index) = (self.layout.chunk_span(chunk), self.layout.index_span(chunk));
-        let is_wide = all.end - all.start - self.share(chunk, range) as u64 <= self.small_bytes;
-        let first = self.get(bucket, if is_wide { all.clone() } else { index.clone() }).await?;
-        let buckets = self.buckets((chunk, range), &self.cut(&first, all.start, index)?)?;
-        let size = (buckets.span.end - buckets.span.start) as usize;
-        if !is_wide && size > room_bytes {
-            return Ok(Part::Larger(size));
-        }
-        let bytes = match is_wide {
-            true => self.cut(&first, all.start, buckets.span.clone())?,
-            false => self.get(bucket, buckets.span.clone()).await?,
+        let run = |buckets: &Buckets, bytes: &[u8]| {
+            buckets.pages(bytes, page_bytes).map(Part::Run).map_err(|_| self.damaged())
         };
-        // It may have been overwritten since its footer was read, and that has checksums only of whole chunks.
-        let is_ours =
-            if is_wide { self.layout.is_chunk(chunk, &first) } else { self.ends_as_before(bucket).await? };
-        if !is_ours {
+        if all.end - all.start - self.share(chunk, range) as u64 > self.small_bytes {
+            let index = self.get(bucket, index.clone()).await?;
+            let buckets = self.buckets((chunk, range), &index)?;
+            let ties = self.get(bucket, self.layout.ties_span(chunk, &buckets)).await?;
+            // Otherwise only the whole chunk can show whose it is.
+            let is_tied = self.layout.is_index(chunk, &index, &ties);
+            let wanted = if is_tied { buckets.span.clone() } else { all.clone() };
+            let size = (wanted.end - wanted.start) as usize;
+            if size > room_bytes {
+                return Ok(Part::Larger(size));
+            }
+            if is_tied {
+                let bytes = self.get(bucket, wanted).await?;
+                let is_ours = self.layout.are_buckets(&buckets, &bytes, &ties);
+                return if is_ours { run(&buckets, &bytes) } else { Err(self.damaged()) };
+            }
+        }
+        let whole = self.get(bucket, all.clone()).await?;
+        if !self.layout.is_chunk(chunk, &whole) {
             return Err(self.damaged());
         }
-        buckets.pages(&bytes, page_bytes).map(Part::Run).map_err(|_| self.name.damaged())
-    }
-
-    async fn ends_as_before(&self, bucket: &dyn Bucket) -> Result<bool, Error> {
-        let end = self.stored.object.bytes;
-        Ok(self.get(bucket, end - TAIL_BYTES as u64..end).await? == self.tail[..])
+        let buckets = self.buckets((chunk, range), &self.cut(&whole, all.start, index)?)?;
+        run(&buckets, &self.cut(&whole, all.start, buckets.span.clone())?)
     }
 
     /// Pages at once, if the object is in memory and intact.

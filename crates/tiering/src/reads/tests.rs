@@ -9,6 +9,7 @@ use rand::SeedableRng;
 use tidelog_control::{Attempt, Object};
 use tidelog_protocol::{
     BlockWriter, Digest, Ending, KeyHash, LogId, LogPosition, Partition, Random, Record, StreamId, Timestamp,
+    Version,
 };
 use tidelog_storage::{Entry, MemoryDisk, Store};
 
@@ -26,8 +27,14 @@ fn narrow() -> HashRange {
 
 /// The object of a partition in which every value is made of one byte.
 fn object_of(byte: u8) -> (Stored, Bytes) {
+    object_at(Version::SAFEGUARDS, byte, 0)
+}
+
+/// Its records' hashes begin at `first_hash`.
+fn object_at(version: Version, byte: u8, first_hash: u64) -> (Stored, Bytes) {
     let (disk, options) = (Arc::new(MemoryDisk::new()), tidelog_storage::Options::TINY);
     let mut store = Store::open(disk, options, &mut Random::seed_from_u64(0)).unwrap();
+    store.raise_version(version);
     let settle = |store: &mut Store| {
         let mut jobs = Vec::new();
         while store.take_jobs(&mut jobs).map(|()| !jobs.is_empty()).unwrap() {
@@ -37,7 +44,8 @@ fn object_of(byte: u8) -> (Stored, Bytes) {
     let mut block = BlockWriter::new(0, 0);
     for number in 0..RECORDS {
         let mut encoded = Vec::new();
-        Record::new(KeyHash(u64::MAX / RECORDS * number), b"van", &[byte; 100]).encode_into(&mut encoded);
+        let hash = KeyHash(first_hash + u64::MAX / RECORDS * number);
+        Record::new(hash, b"van", &[byte; 100]).encode_into(&mut encoded);
         block.push(&encoded);
     }
     let block = block.finish(Timestamp(1));
@@ -66,7 +74,8 @@ impl Bucket for Changing {
     async fn get(&self, name: &str, span: Option<Range<u64>>) -> Result<Bytes, Error> {
         let (mut contents, span) = (self.1.lock().unwrap(), span.unwrap());
         let content = if contents.len() > 1 { contents.pop_front().unwrap() } else { contents[0].clone() };
-        let part = content.slice(span.start as usize..span.end as usize);
+        let part =
+            content.slice(content.len().min(span.start as usize)..content.len().min(span.end as usize));
         if name == self.0 { Ok(part) } else { Err(Error::Missing(name.into())) }
     }
 
@@ -91,7 +100,7 @@ impl Bucket for Changing {
     }
 }
 
-/// The first byte of the first value in `range`, if the GETs find `contents` in turn.
+/// The first byte of the first value in `range`, or 0 if there is none, if the GETs find `contents` in turn.
 fn read(reads: &mut Reads, stored: Stored, range: HashRange, contents: &[&Bytes]) -> Result<u8, Error> {
     let contents = Mutex::new(contents.iter().copied().cloned().collect());
     let bucket = Arc::new(Changing(stored.name().to_string(), contents));
@@ -105,7 +114,7 @@ fn read(reads: &mut Reads, stored: Stored, range: HashRange, contents: &[&Bytes]
         }
     }
     let Some(Event::Read(_, page)) = events.pop_front() else { panic!("it is not answered") };
-    Ok(page?.iter().next().unwrap().unwrap().record.value[0])
+    Ok(page?.iter().next().map_or(0, |it| it.unwrap().record.value[0]))
 }
 
 /// It has the object's footer in memory, and none of its records.
@@ -134,11 +143,40 @@ fn an_object_that_was_uploaded_again_is_read_under_its_new_name() {
     }
 }
 
-/// The index and the buckets are theirs, and the object's last bytes are ours again.
+/// Each GET finds either object, in every order. Their index may also say that the reader's hash has no records.
 #[test]
-#[should_panic(expected = "it is given another cluster's record")]
-fn known_issue_an_overwritten_object_that_is_put_back_during_a_narrow_read_is_believed() {
-    let ((stored, ours), (_, theirs)) = (object_of(OURS), object_of(THEIRS));
-    let found = read(&mut after_a_read(stored, &ours), stored, narrow(), &[&theirs, &theirs, &ours]);
-    assert_ne!(found, Ok(THEIRS), "it is given another cluster's record");
+fn an_object_that_changes_during_a_narrow_read_gives_its_own_records_or_none() {
+    const GETS: usize = 6;
+    let versions = [Version::FIRST, Version::SAFEGUARDS];
+    for (our_version, their_version) in versions.into_iter().flat_map(|it| versions.map(|other| (it, other)))
+    {
+        let (stored, ours) = object_at(our_version, OURS, 0);
+        for (_, theirs) in [0, 1].map(|first_hash| object_at(their_version, THEIRS, first_hash)) {
+            for order in 0..1 << GETS {
+                let contents: [_; GETS] = std::array::from_fn(|get| [&ours, &theirs][order >> get & 1]);
+                let found = read(&mut after_a_read(stored, &ours), stored, narrow(), &contents);
+                let is_refused = order > 0 && found == Err(stored.name().damaged());
+                assert!(found == Ok(OURS) || is_refused, "{found:?} in order {order:b} at {our_version:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_narrow_reader_needs_no_other_buckets_of_an_object_with_ties() {
+    let (stored, ours) = object_of(OURS);
+    let mut damaged = ours.to_vec();
+    damaged[ours.len() / 2] ^= 1;
+    after_a_read(stored, &damaged.into());
+}
+
+#[test]
+fn the_chunks_of_an_object_with_ties_are_found_without_its_footer() {
+    let (Stored { object, .. }, ours) = object_of(OURS);
+    let size = object.bytes - u64::from(object.footer_bytes);
+    let read = |_, at: u64, bytes: usize| {
+        Ok::<_, ()>(ours[..size as usize].iter().skip(at as usize).take(bytes).copied().collect())
+    };
+    let dumped = tidelog_storage::dump(ID, size, read, |_| Ok(())).unwrap();
+    assert_eq!((dumped.records, dumped.is_damaged()), (RECORDS, false));
 }
