@@ -24,8 +24,7 @@ The leader was still the only witness if no other holder could upload, or if the
 **Cost.** A new message, at version 3. Each other voter makes up to four small reads, or a listing, for each of those steps, and the leader one small read for each round. Nothing is archived or released while
 none of them can use the store. Below version 3, each batch of uploads waits for a listing.
 
-**What is left.** The leader and another voter may see the same replica: `known_issue_a_leader_and_another_voter_release_to_a_replica_of_the_bucket_that_both_see`. Every node then sees just what it would if the third were the stray,
-so the only cure is to release nothing while any one voter disagrees, and let one bad endpoint fill all the disks. `status` now warns. A sole voter with no other node up has nobody to ask, and release 0.2 asks nobody. The search takes a replica away from such leaders.
+**What is left.** The leader and another voter may see the same replica, which is [dealt with below](#two-voters-on-one-replica). A sole voter with no other node up has nobody to ask, and release 0.2 asks nobody. The search takes a replica away from such leaders.
 
 **The second look was read again,** for late and repeated answers, changes of leader, and voters that are dead, hung or on another store. That found [one stall](one-stray-holder-was-given-every-upload.md), and no wrong release.
 The other voter checks only that a name is there. It does not read the object, nor tell two catalogues of one number apart.
@@ -45,3 +44,30 @@ is the one that is connected, so a node that has been rolled back does not get i
 
 **A second reader** found no way for the question to reach release 0.2: nobody relays it, and what waits for a node is dropped when another run of it connects. The audit's `rolling-upgrade`, `upgrade-with-a-store`
 and `restore-of-an-older-cluster` pass with that release's own program.
+
+## Two voters on one replica
+
+The third voter said that it did not find the leader's catalogues, and files were released all the same. Every node sees just what it would if the third were the stray.
+That had been taken as a reason to go on, lest one bad endpoint fill all the disks. But a store that is down fills them too, and a saved record comes first.
+
+**Fix.** While any voter that is up says so, no file is released, no page is made, and a holder that leaves passes its files on. The controller had that rule for a voter that was outvoted as leader, and now has it for all.
+It hears only with that voter's next report, so the leader also checks the answers themselves, at the last step. Uploads and catalogues go on.
+
+**Tests.** `nothing_is_released_to_a_replica_of_the_bucket_that_the_leader_and_another_voter_see` was expected to fail. Without the leader's own check it still fails on some seeds, after an election.
+New are `a_holder_that_leaves_while_a_voter_sees_another_store_passes_its_file_on`, which fails without the controller's rule, and `files_are_released_again_once_the_voter_that_sees_another_store_is_stopped`.
+
+Four tests demanded a release beside one stray follower, which is this bug with the stores' names swapped. They now demand, within the same limits, that the partitions be archived in the real store.
+They demand the release once the endpoints agree, and three forbid it until then. Their variants with release 0.2 are as they were.
+They are `a_holder_that_sees_a_replica_of_the_bucket_is_not_given_every_upload`, `archiving_goes_on_while_the_only_other_holder_sees_a_replica_of_the_bucket`,
+`a_long_lineage_is_archived_past_a_holder_that_sees_a_replica_of_the_bucket`, and the variant `replica` of `one_other_voter_is_enough_for_the_second_look`.
+
+**Cost.** One voter with a wrong endpoint makes all disks fill, until it is mended or stopped. `status` says so from the next catalogue on.
+
+### What has no fix
+
+No voter that sees the real bucket may be heard from: it is down, its store fails or is slow to answer, or there is none, as when the leader is alone.
+Take two histories in which the bucket is copied at one moment, and those nodes are silent from then on. In one the others go on using the bucket, and in the other they are led to the copy, under the same URL.
+Each request gets the same answer in both, and so does each message. So any rule releases in both or in neither. Nothing that was put in the bucket can tell, since the copy has it too.
+
+To release in neither is to release nothing while one voter is down, and nothing ever in a cluster of one node, or indeed of any size, since all may be led to the copy together.
+Test: `known_issue_files_are_released_to_a_replica_of_the_bucket_that_every_voter_which_is_up_sees`. The records are then in the replica, and can be copied back.

@@ -53,7 +53,7 @@ A second reader found no new way to release a file to a store that lacks it, and
 - **`status` blamed the one node that was right,** if the leader was the stray and the third voter was down. Whoever gave that node the leader's endpoint would have had files released to the replica.
   Without a fresh majority it now says that either may be the stray. Test: `status_does_not_blame_the_one_voter_that_is_up_for_its_leaders_replica_of_the_bucket`.
 
-An outvoted voter that is paused or cut off protects no files meanwhile, any more than one that is stopped. That is the [known issue](a-leader-released-files-to-a-replica-of-the-bucket.md) of two voters on one replica.
+An outvoted voter that is paused or cut off protects no files meanwhile, any more than one that is stopped. That is a [known issue](a-leader-released-files-to-a-replica-of-the-bucket.md#what-has-no-fix).
 
 **The changed test was not as strict.** With `down_after` at 8 s it and its twin still fail without the second look. But it had also been the one test of a sweep that meets the real store, and it no longer got there,
 since an outvoted leader begins no upload and so writes few catalogues. `a_sweep_by_a_catalogue_in_a_replica_of_the_bucket_leaves_the_real_store_its_own` now does so on purpose.

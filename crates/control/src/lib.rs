@@ -23,6 +23,6 @@ pub use map::{
 };
 pub use policy::Policy;
 pub use report::{
-    Capacity, Lack, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY, OUTVOTED_ON_THE_STORE, PartitionReport,
-    Remains, Report, Survivor, Wait,
+    AT_ODDS_ON_THE_STORE, Capacity, Lack, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY, OUTVOTED_ON_THE_STORE,
+    PartitionReport, Remains, Report, STRAYS_FROM_THE_STORE, Survivor, Wait,
 };

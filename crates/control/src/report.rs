@@ -13,6 +13,12 @@ use crate::{Attempt, Object};
 /// The [`Report::store_error`] of a voter that has led, and whose catalogues most of the others did not find.
 pub const OUTVOTED_ON_THE_STORE: &str = "most voters do not find the catalogues that it wrote there, so either it or they see a \
     replica of the bucket. Nodes keep their files until you give them all the same endpoint";
+/// That of a node which does not find the catalogues that most voters do.
+pub const STRAYS_FROM_THE_STORE: &str = "it does not find the same catalogues there as the others, so either it or they see a \
+    replica of the bucket. While voters disagree, nodes keep their files. Give every node the endpoint of the real one";
+/// The same, while there is no majority.
+pub const AT_ODDS_ON_THE_STORE: &str = "it does not find the same catalogues there as the metadata leader, and too few voters \
+    have said which they find, so either may see a replica of the bucket. Give every node the endpoint of the real one";
 
 /// The most partitions that [`Report::lacking`] lists.
 pub const MAX_LACKING: usize = 2048;

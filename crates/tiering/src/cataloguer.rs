@@ -213,6 +213,9 @@ impl Cataloguer {
             });
             self.proposals.extend((!ids.is_empty()).then_some(Change::Archive(Archival::Catalogued(ids))));
         }
+        if self.strays.is_disputed(map) {
+            return;
+        }
         let mut ids = Vec::new();
         for (name, is_found) in answers {
             match name {

@@ -2,19 +2,14 @@
 //!
 //! A replica of the bucket lacks the catalogue that the leader has just written to the real one, and the other way round. So
 //! the leader asks the other voters for that catalogue, and the holders of any partition whose object it has missed.
-//! Nothing tells which store is the real one, so the majority's counts.
+//! Nothing tells which store is the real one, so the majority's counts, but nothing is let go while a voter disagrees.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidelog_control::{Map, Standing};
+use tidelog_control::{AT_ODDS_ON_THE_STORE, Map, STRAYS_FROM_THE_STORE, Standing};
 use tidelog_protocol::{NodeId, PartitionId};
 
 use crate::{Bucket, Error, Name, catalogue, record};
-
-const IS_A_STRAY: &str = "it does not find the same catalogues there as the others, so it may see a replica of the bucket. \
-    Give every node the same endpoint";
-const IS_AT_ODDS: &str = "it does not find the same catalogues there as the metadata leader, and too few voters have said \
-    which they find, so either may see a replica of the bucket. Give every node the endpoint of the real one";
 
 #[derive(Default)]
 pub(crate) struct Strays {
@@ -63,10 +58,15 @@ impl Strays {
         self.is_outvoted
     }
 
+    /// Whether a voter that is up sees another store. The controller learns of that only with its next report.
+    pub fn is_disputed(&self, map: &Map) -> bool {
+        map.voters().iter().any(|id| self.answers.get(id) == Some(&false) && !map.silent().contains(id))
+    }
+
     /// What to say of another node, if it does, or may.
     pub fn error_of(&self, node: NodeId) -> Option<&'static str> {
         let has_majority = self.is_outvoted || self.is_backed;
-        let error = if has_majority { IS_A_STRAY } else { IS_AT_ODDS };
+        let error = if has_majority { STRAYS_FROM_THE_STORE } else { AT_ODDS_ON_THE_STORE };
         (self.answers.get(&node) == Some(&self.is_outvoted)).then_some(error)
     }
 

@@ -9,7 +9,10 @@ use super::liveness::Fitness;
 use super::rolls::RETENTION_STEPS;
 use super::survey::Survey;
 use crate::map::{Entry, Lineage};
-use crate::{Archival, Attempt, Change, OUTVOTED_ON_THE_STORE, Object, Report};
+use crate::{
+    AT_ODDS_ON_THE_STORE, Archival, Attempt, Change, OUTVOTED_ON_THE_STORE, Object, Report,
+    STRAYS_FROM_THE_STORE,
+};
 
 /// The most partitions that one tick begins to upload, or releases for one reason.
 const PARTITIONS_PER_TICK: usize = 4096;
@@ -30,11 +33,12 @@ pub(super) fn changes(survey: &Survey) -> Vec<Change> {
     [uploads(survey)].into_iter().chain(letting_go).flatten().map(Change::Archive).collect()
 }
 
-/// Whether a voter has handed over because it saw another store than most, or may be about to say so. Its store may be
-/// the real one, so nothing must come to rest on the other.
+/// Whether a voter sees another store than others, or may be about to say so. Its store may be the real one, so nothing
+/// must come to rest on the other.
 fn is_disputed(survey: &Survey) -> bool {
+    let disputes = [OUTVOTED_ON_THE_STORE, STRAYS_FROM_THE_STORE, AT_ODDS_ON_THE_STORE];
     survey.map.voters().iter().any(|node| match report_of(survey, *node) {
-        Some(report) => report.store_error.as_deref() == Some(OUTVOTED_ON_THE_STORE),
+        Some(report) => report.store_error.as_deref().is_some_and(|it| disputes.contains(&it)),
         None => survey.liveness.downtime(survey.now, survey.map, *node).is_zero(),
     })
 }

@@ -1,5 +1,7 @@
 //! The store is not what a node takes it for, or the cluster is not the one that has the store.
 
+use std::time::Duration;
+
 use tidelog_client::Error;
 use tidelog_protocol::wire::{AdminChange, Bootstrap, Request, StorePlan};
 use tidelog_protocol::{ClusterId, HashRange, PartitionId, Version, Versions};
@@ -22,6 +24,32 @@ fn of_the_last_release(scenario: Scenario) -> Scenario {
 fn expect_in_store(s: &Stage, id: PartitionId) {
     let is_there = s.object_of(id).is_some_and(|name| s.objects_in("data/").contains(&name));
     s.expect(Promise::Saved, is_there, format_args!("p{id} is released, and is not in the store"));
+}
+
+/// Nothing tells which voters see the real store, so these are kept until all do.
+#[track_caller]
+fn expect_kept_until_voters_agree(s: &mut Stage, ids: &[PartitionId]) {
+    let is_released = s.comes_true(secs(10), |world| ids.iter().any(|id| world.is_released(*id)));
+    s.expect(Promise::Saved, !is_released, "it is released while voters see different stores");
+    s.nodes().for_each(|node| s.share_store(node));
+    for id in ids {
+        until_released(s, *id);
+        expect_in_store(s, *id);
+    }
+}
+
+/// While a follower sees a replica of the bucket, these reach the real store within `limit`. Release 0.2 does not notice
+/// that follower, and releases them too.
+#[track_caller]
+fn expect_archived_past_a_stray(s: &mut Stage, ids: &[PartitionId], is_old: bool, limit: Duration) {
+    let is_done =
+        |world: &World, id| if is_old { world.is_released(id) } else { world.map().is_archived(id) };
+    let are_done = s.comes_true(limit, |world| ids.iter().all(|id| is_done(world, *id)));
+    s.expect(Promise::Recovery, are_done, "archiving has stopped");
+    ids.iter().for_each(|id| expect_in_store(s, *id));
+    if !is_old {
+        expect_kept_until_voters_agree(s, ids);
+    }
 }
 
 /// An empty one is a folder that is no longer mounted. A full one is a replica of the bucket.
@@ -621,9 +649,7 @@ fn a_holder_that_sees_a_replica_of_the_bucket_is_not_given_every_upload() {
             s.give_own_store(stray, false);
             s.replace_object("none", None);
             s.rolled(P1);
-            let is_released = s.comes_true(secs(40), |world| world.is_released(P1));
-            s.expect(Promise::Recovery, is_released, "archiving has stopped");
-            expect_in_store(s, P1);
+            expect_archived_past_a_stray(s, &[P1], is_old, secs(40));
             s.share_store(stray);
         });
     }
@@ -640,8 +666,7 @@ fn archiving_goes_on_while_the_only_other_holder_sees_a_replica_of_the_bucket() 
         s.give_own_store(stray, false);
         s.replace_object("none", None);
         s.rolled(P1);
-        let is_released = s.comes_true(secs(40), |world| world.is_released(P1));
-        s.expect(Promise::Recovery, is_released, "archiving has stopped");
+        expect_archived_past_a_stray(s, &[P1], false, secs(40));
         s.share_store(stray);
     });
 }
@@ -683,9 +708,7 @@ fn a_long_lineage_is_archived_past_a_holder_that_sees_a_replica_of_the_bucket() 
                 ids.push(s.rolled(ids[last]));
             }
             ids.pop();
-            let are_released = s.comes_true(secs(60), |world| ids.iter().all(|id| world.is_released(*id)));
-            s.expect(Promise::Recovery, are_released, "archiving has stopped");
-            ids.iter().for_each(|id| expect_in_store(s, *id));
+            expect_archived_past_a_stray(s, &ids, is_old, secs(60));
             s.share_store(stray);
         });
     }
@@ -708,6 +731,11 @@ fn one_other_voter_is_enough_for_the_second_look() {
                 "hung" => s.hang_store_for(other),
                 _ => s.give_own_store(other, fault == "empty"),
             }
+            if fault == "replica" {
+                let is_archived = s.comes_true(secs(60), |world| world.map().is_archived(child));
+                s.expect(Promise::Recovery, is_archived, "archiving has stopped");
+                s.share_store(other);
+            }
             let is_paged = s.comes_true(secs(60), |world| world.map().page_of(P1).is_some());
             s.expect(Promise::Recovery, is_paged, "archiving has stopped");
             let page = Name::Page(s.map().page_of(P1).unwrap()).to_string();
@@ -717,17 +745,82 @@ fn one_other_voter_is_enough_for_the_second_look() {
     }
 }
 
-/// To the nodes this is the same as one follower that sees a replica, which must not stop releases.
+/// Returns the voter that still sees the real one.
+fn give_two_voters_a_replica_of_the_bucket(s: &mut Stage) -> usize {
+    let leader = s.leader(METADATA);
+    s.give_own_store(leader, false);
+    s.give_store_of(leader, (leader + 1) % 3);
+    s.replace_object("none", None);
+    (leader + 2) % 3
+}
+
+/// To the nodes this is the same as one follower that sees a replica.
 #[test]
-#[should_panic(expected = "is released, and is not in the store")]
-fn known_issue_a_leader_and_another_voter_release_to_a_replica_of_the_bucket_that_both_see() {
+fn nothing_is_released_to_a_replica_of_the_bucket_that_the_leader_and_another_voter_see() {
+    for loses_leader in [false, true] {
+        archiving(3, 1).variant(format!("loses its leader: {loses_leader}")).play(|s| {
+            s.save_everywhere();
+            give_two_voters_a_replica_of_the_bucket(s);
+            s.rolled(P1);
+            s.until("they have archived it", |world| world.map().is_archived(P1));
+            if loses_leader {
+                s.wait(secs(3));
+                let leader = s.leader(METADATA);
+                s.kill(leader);
+                s.start(leader);
+            }
+            expect_kept_until_voters_agree(s, &[P1]);
+        });
+    }
+}
+
+#[test]
+fn files_are_released_again_once_the_voter_that_sees_another_store_is_stopped() {
     without_pages(3, 1).play(|s| {
         s.save_everywhere();
-        let leader = s.leader(METADATA);
-        s.give_own_store(leader, false);
-        s.give_store_of(leader, (leader + 1) % 3);
+        let stray = (s.leader(METADATA) + 1) % 3;
+        s.give_own_store(stray, false);
         s.replace_object("none", None);
         s.rolled(P1);
+        s.until("it is archived", |world| world.map().is_archived(P1));
+        s.kill(stray);
+        let is_released = s.comes_true(secs(40), |world| world.is_released(P1));
+        s.expect(Promise::Recovery, is_released, "a dead voter holds releases up");
+        expect_in_store(s, P1);
+        s.share_store(stray);
+    });
+}
+
+/// It would wait for a release that does not come.
+#[test]
+fn a_holder_that_leaves_while_a_voter_sees_another_store_passes_its_file_on() {
+    without_pages(5, 5).play(|s| {
+        s.save_everywhere();
+        let (leader, voters) = (s.leader(METADATA), s.nodes_of(s.map().voters()));
+        let stray = s.cast_one(voters.iter().copied().filter(|it| *it != leader));
+        let leaver = s.cast_one(s.nodes().filter(|it| !voters.contains(it)));
+        let id = (1..=5).map(PartitionId).find(|id| s.members::<3>(*id).contains(&leaver)).unwrap();
+        s.give_own_store(stray, false);
+        s.replace_object("none", None);
+        s.rolled(id);
+        s.until("it is archived", |world| world.map().is_archived(id));
+        let leaver_id = s.id_of(leaver).unwrap();
+        s.administer(AdminChange::Drain(Host::Node(leaver).address()));
+        let has_left = s.comes_true(secs(30), |world| !world.map().should_hold(leaver_id, id));
+        s.expect(Promise::Recovery, has_left, "its drain does not end");
+        expect_kept_until_voters_agree(s, &[id]);
+    });
+}
+
+/// Every node that is up gets just the answers that it would from the real store.
+#[test]
+#[should_panic(expected = "is released, and is not in the store")]
+fn known_issue_files_are_released_to_a_replica_of_the_bucket_that_every_voter_which_is_up_sees() {
+    without_pages(3, 1).play(|s| {
+        s.save_everywhere();
+        let third = give_two_voters_a_replica_of_the_bucket(s);
+        s.rolled(P1);
+        s.kill(third);
         until_released(s, P1);
         expect_in_store(s, P1);
     });
