@@ -80,3 +80,23 @@ A later look changed no code. Take a record whose shard says that it is saved, a
 | none | The client's timeout is that same error |
 
 So the choice is between a wrong number, a double, and a word that an application can see to be no number.
+
+### An attempt to put the place in every ack
+
+The first line of that table was then tried, so that a node would never know that a record is saved without knowing where. It is not kept.
+
+1. The leader answered a repeated record with its receipt's place. A producer whose records had receipts ignored any ack that left a place out, and sent them again.
+2. A sealed partition gives only a count. So such a producer ignored that too, and sent the records to the child, which has the receipts.
+
+In the simulator an ack was lost, and then came one of these. A pass means that the producer's own outcome had the place, with no further question, on three seeds.
+
+| after the lost ack | as it is | with 1 | with 1 and 2 |
+|---|---|---|---|
+| a later batch's ack | no place | passes | passes |
+| a failover | no place | passes | passes |
+| a roll | no place | no place | passes |
+| 33,000 other records | no place | no place | no place |
+| those, and a roll | no place | no place | **stored twice** |
+
+The first three are those in which the receipt is still there, so the node's question finds the place today. If the shard falls silent before that question, the attempt only trades the word for a record in doubt, which its application may store again.
+In the last two nobody has the place any more. A larger table would move that limit, and so would a search of the log, which lasts only until the partition is released, since an object has no commands.
