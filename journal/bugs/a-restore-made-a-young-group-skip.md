@@ -12,8 +12,21 @@ it makes the group there, or at its own later commits. Its own hashes alone woul
 
 **A second reader** found that a group did come back, with all that it had read since, if it was deleted at any time after a restore that a paused member had outlived. That member went by the lowest commit that it knew, which was another's from before the restore.
 Now offsets must have jumped past every commit, and further than the member's fences have: `a_group_that_is_deleted_after_a_restore_begins_anew`. Commits alone were tried first, and failed for a member that had made none since.
-One that has not seen the group since the restore, or joined after it and has no later commit, still takes a deletion for a loss. It then repeats records, and skips none.
-Both are open, and no fix was tried: `known_issue_a_member_that_has_not_seen_its_group_since_a_restore_undoes_its_deletion` and `known_issue_a_member_that_joined_after_a_restore_and_has_committed_nothing_undoes_a_deletion`.
+
+## A deletion was taken for a loss
+
+A member that had not seen the group since the restore, or had joined after it and committed nothing, still brought a deleted group back. Offsets cannot tell it which has happened.
+
+**Fix.** A restored cluster's shard [remembers the groups that it has deleted](../../crates/groups/src/deletions.rs), and says so when it is asked to describe one. A member asks that before it makes a group at its old commits.
+No request is new, so a node of 0.2 answers as before. The next restore does not inherit the list: a group may have been made again since the catalogue, and would then skip.
+
+**Tests.** `a_member_that_has_not_seen_its_group_since_a_restore_does_not_undo_its_deletion` and `a_member_that_joined_after_a_restore_and_has_committed_nothing_does_not_undo_a_deletion`. They replace two that were expected to fail.
+The second of those looked only at the member's offsets, and is now played on real processes.
+
+**Cost.** One more call, for such a member only. From version 3, the snapshot of a restored cluster's shard may end with up to 4,096 names.
+
+**Left.** An older deletion is forgotten: `known_issue_a_member_can_sleep_through_more_deletions_than_a_shard_remembers`. So is one from before the restore, if the member was paused through both.
+If that came after the last catalogue, nothing is left of it. If it came before, the catalogue could tell, in a new format. That was not tried.
 
 ## What has no fix
 

@@ -9,6 +9,7 @@
 mod connections;
 mod coordinator;
 mod crowds;
+mod deletions;
 mod group;
 mod growth;
 mod kafka;
@@ -19,5 +20,6 @@ mod shares;
 
 pub use connections::MemberConnections;
 pub use coordinator::{Coordinator, Order};
+pub use deletions::DeletedGroups;
 pub use growth::Partitions;
 pub use shard::{Command, CoordinatorShard, Effect};

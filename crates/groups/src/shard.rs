@@ -10,6 +10,7 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{MemberId, StreamId};
 
+use crate::deletions::DeletedGroups;
 use crate::group::Group;
 use crate::kafka::{KafkaGroups, Timeout};
 
@@ -93,6 +94,9 @@ pub struct CoordinatorShard {
     left_cleanly: VecDeque<MemberId>,
     done: VecDeque<Nonce>,
     kafka: KafkaGroups,
+    /// A snapshot has these after the rest, if there are any.
+    #[serde(skip)]
+    pub deleted: DeletedGroups,
 }
 
 impl CoordinatorShard {
@@ -190,7 +194,8 @@ impl CoordinatorShard {
                 shards,
             ),
             GroupRequest::Describe(key) => {
-                GroupResponse::Description(self.groups.get(key).ok_or_else(|| no_such(key))?.describe())
+                let missing = || if self.deleted.contains(key) { key.as_deleted() } else { no_such(key) };
+                GroupResponse::Description(self.groups.get(key).ok_or_else(missing)?.describe())
             }
             GroupRequest::Change(key, GroupChange::Heartbeat(heartbeat)) => {
                 self.answer_heartbeat(key, heartbeat)
@@ -301,7 +306,7 @@ impl CoordinatorShard {
 
     fn step(&mut self, step: &Step, rules: Rules) -> Result<(), Refusal> {
         match step {
-            Step::Request(GroupRequest::Change(key, change)) => return self.change(key, change),
+            Step::Request(GroupRequest::Change(key, change)) => return self.change(key, change, rules),
             Step::Request(_) | Step::Safeguards | Step::Room(_) => {}
             Step::TimeOut(name, timeout) => self.kafka.time_out(name, timeout),
             Step::Expire(key, member) => drop(self.groups.get_mut(key).map(|group| group.dismiss(*member))),
@@ -330,12 +335,13 @@ impl CoordinatorShard {
                 self.groups.retain(|key, _| key.stream != *stream);
                 self.sizes.remove(stream);
                 self.kafka.forget(*stream);
+                self.deleted.forget(*stream);
             }
         }
         Ok(())
     }
 
-    fn change(&mut self, key: &GroupKey, change: &GroupChange) -> Result<(), Refusal> {
+    fn change(&mut self, key: &GroupKey, change: &GroupChange, rules: Rules) -> Result<(), Refusal> {
         match change {
             GroupChange::Heartbeat(heartbeat) => self.heartbeat(key, heartbeat)?,
             GroupChange::LifelineClosed { probe, .. } => {
@@ -354,6 +360,9 @@ impl CoordinatorShard {
                 self.insist_on_no_members(key)?;
                 self.groups.remove(key).ok_or_else(|| no_such(key))?;
                 remember(&mut self.done, *nonce);
+                if rules == Rules::Safeguards && self.first_fence > 0 {
+                    self.deleted.insert(key, self.index);
+                }
             }
         }
         Ok(())

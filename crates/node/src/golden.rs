@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tidelog_consensus::Misgivings;
 use tidelog_control::{Change, Map, Safeguards};
 use tidelog_golden::Formats;
-use tidelog_groups::{Command, CoordinatorShard};
+use tidelog_groups::{Command, CoordinatorShard, DeletedGroups};
 use tidelog_protocol::{BootId, NodeId, Versions};
 
 use crate::departure::KeptEndings;
@@ -31,6 +31,7 @@ fn golden_formats_of_metadata() {
         .layout::<Safeguards>("what follows a map, from version 3 on")
         .layout::<Command>("an entry of a coordinator shard")
         .layout::<CoordinatorShard>("a coordinator shard's snapshot")
+        .layout::<DeletedGroups>("what may follow a coordinator shard's snapshot")
         .layout::<BTreeMap<NodeId, Sighting>>("the note of peers' watermarks")
         .layout::<Doubt>("the note of the logs in doubt")
         .layout::<Misgivings>("the note of losses and of nodes that were given up")

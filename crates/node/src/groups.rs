@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tidelog_consensus::{Committed, Group, Replicated, StateMachine, Transition, replay_uncommitted};
 use tidelog_control::{COORDINATOR_SHARDS, Inheritance, Map};
-use tidelog_groups::{Command, Coordinator, CoordinatorShard, Effect, Order, Partitions};
+use tidelog_groups::{Coordinator, Order, Partitions};
 use tidelog_protocol::wire::kafka_group::Action;
 use tidelog_protocol::wire::{Call, Commits, GroupRequest, NodeFrame, Refusal, Response, Shards};
 use tidelog_protocol::{Instant, LogId, NodeId, codec, marks};
@@ -15,26 +14,10 @@ use crate::context::{self, Context};
 
 use crate::membership::GroupMembership;
 use crate::message::{ControllerRequest, MAX_HOPS, PeerMessage};
+use crate::shard_state::ShardState;
 
 /// One of these is each shard's room. Its state is in snapshots and catalogues too, and a node may have all four shards.
 const PARTS_OF_THE_MEMORY: usize = 64;
-
-/// A shard, as the state of a Raft group.
-#[derive(Default, Serialize, Deserialize)]
-struct ShardState(CoordinatorShard);
-
-impl StateMachine for ShardState {
-    type Command = Command;
-    type Effect = Effect;
-
-    fn apply(&mut self, index: u64, command: &Command) -> Effect {
-        self.0.apply(index, command)
-    }
-
-    fn work_of(&self, command: &Command) -> u64 {
-        self.0.work_of(command) as u64
-    }
-}
 
 /// The commits in a stopped node's logs, each with its shard's number and how far that had got. One that was never
 /// acknowledged counts too, since its member had finished with those records.

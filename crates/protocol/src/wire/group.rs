@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Nonce;
 use super::kafka_group::{self, Action, Offsets, Rights};
+use super::{Nonce, Refusal};
 use crate::{HashRange, MemberId, Offset, RangeMap, StreamId, codec};
 
 /// How long after *sending* a heartbeat that was accepted a member may go on delivering.
@@ -55,6 +55,11 @@ impl GroupKey {
     /// Which of `shards` shards has the group.
     pub fn shard(&self, shards: u32) -> u32 {
         shard_of(self, shards)
+    }
+
+    /// How a restored cluster refuses to describe a group that it has deleted. Members compare it, so the words must not change.
+    pub fn as_deleted(&self) -> Refusal {
+        Refusal::NotFound(format!("there is no group `{}`: it has been deleted", self.name))
     }
 }
 

@@ -204,10 +204,9 @@ fn a_group_that_is_deleted_after_a_restore_begins_anew() {
     assert!(numbers.take(100).all(|it| it >= 300), "the group that was deleted has come back");
 }
 
-/// The member sleeps through both the restore and the deletion, and so finds just what a restore that had lost the group would leave.
+/// The member sleeps through both the restore and the deletion, so only the cluster can tell it that the group was not lost.
 #[test]
-#[should_panic(expected = "the group that was deleted has come back")]
-fn known_issue_a_member_that_has_not_seen_its_group_since_a_restore_undoes_its_deletion() {
+fn a_member_that_has_not_seen_its_group_since_a_restore_does_not_undo_its_deletion() {
     let (mut cluster, store) = archiving(1, "--replicas 1");
     let join = |cluster: &TestCluster| cluster.tidelog("consume s --json --group g --from latest").spawn();
     let succeeds =
@@ -226,11 +225,41 @@ fn known_issue_a_member_that_has_not_seen_its_group_since_a_restore_undoes_its_d
     let other = join(&cluster);
     eventually("the restored cluster has the group", || succeeds(&cluster, "group describe s g"));
     drop(other);
-    eventually("it is deleted", || succeeds(&cluster, "group delete s g"));
+    delete_the_group_of_a_paused_member(&cluster, &member);
+}
 
+/// All its fences are from after the restore, and all the commits that it knows from before.
+#[test]
+fn a_member_that_joined_after_a_restore_and_has_committed_nothing_does_not_undo_a_deletion() {
+    let (mut cluster, store) = archiving(1, "--replicas 1");
+    let join = |cluster: &TestCluster| cluster.tidelog("consume s --json --group g --from latest").spawn();
+    cluster.tidelog("group reset s g --from latest").succeeds();
+    eventually("a catalogue has the group", || {
+        cluster.roll_all();
+        cluster.until_archived();
+        let copy = cluster.folder().join("copy");
+        _ = fs::remove_dir_all(&copy);
+        let is_copied =
+            std::process::Command::new("cp").arg("-r").args([&store, &copy]).status().ok()?.success();
+        (is_copied && restored(&copy).0.tidelog("group describe s g").run().code == Some(0)).then_some(())
+    });
+    cluster.kill_all().unwrap();
+    fs::remove_dir_all(&cluster.nodes()[0].dir).unwrap();
+    cluster.up_with(&["--restore".into(), format!("file://{}", store.display())]).unwrap();
+    let member = join(&cluster);
+    eventually("it has joined", || {
+        (cluster.tidelog("group describe s g --json").json()["members"].as_array()?.len() == 1).then_some(())
+    });
+    member.signal(Signal::STOP);
+    delete_the_group_of_a_paused_member(&cluster, &member);
+}
+
+fn delete_the_group_of_a_paused_member(cluster: &TestCluster, member: &Running) {
+    let succeeds = |command| (cluster.tidelog(command).run().code == Some(0)).then_some(());
+    eventually("it is deleted", || succeeds("group delete s g"));
     cluster.save_numbers(200..300);
     member.signal(Signal::CONT);
-    eventually("it is made anew", || succeeds(&cluster, "group describe s g"));
+    eventually("it is made anew", || succeeds("group describe s g"));
     cluster.save_numbers(300..400);
     let numbers = std::iter::repeat_with(|| member.next_json());
     let numbers = numbers.filter_map(|it| it["value"].as_str()?.parse::<u32>().ok()).filter(|it| *it >= 200);

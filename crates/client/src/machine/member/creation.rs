@@ -1,7 +1,7 @@
 //! Making the group, when a member finds that there is none.
 
 use tidelog_protocol::wire::{CallId, GroupChange, GroupKey, GroupRequest, Refusal, Request};
-use tidelog_protocol::{HashRange, Instant};
+use tidelog_protocol::{HashRange, Instant, Offset, RangeMap};
 
 use super::landmark::Former;
 use crate::Error;
@@ -15,7 +15,16 @@ pub(super) struct Creation {
     opening: Opening,
     /// Where the group was, if this member has seen it.
     former: Option<Former>,
+    inquiry: Option<Inquiry>,
     call: Option<CallId>,
+}
+
+/// Asks whether a group that a restore may have lost has been deleted instead.
+#[derive(Debug)]
+struct Inquiry {
+    call: CallId,
+    if_lost: RangeMap<Offset>,
+    if_deleted: RangeMap<Offset>,
 }
 
 impl Creation {
@@ -24,6 +33,7 @@ impl Creation {
             stream: stream.into(),
             opening: Opening::new(stream, HashRange::ALL, Some(start), false),
             former,
+            inquiry: None,
             call: None,
         }
     }
@@ -40,6 +50,17 @@ impl Creation {
                 .take_answer(call)
                 .map_or(Ok(Some(Instant::NEVER)), |answer| Ok(answer.map(|_| None)?));
         }
+        if let Some(inquiry) = self.inquiry.take() {
+            match endpoints.take_answer(inquiry.call).map(|answer| answer.map_err(Error::from)) {
+                None => self.inquiry = Some(inquiry),
+                Some(Err(Error::Refused(missing @ Refusal::NotFound(_)))) => {
+                    let is_deleted = missing == key.as_deleted();
+                    self.create(key, if is_deleted { inquiry.if_deleted } else { inquiry.if_lost }, endpoints)
+                }
+                Some(other) => return other.map(|_| None),
+            }
+            return Ok(Some(Instant::NEVER));
+        }
         let opened = self.opening.advance(now, endpoints).map_err(|error| match error {
             Error::Refused(Refusal::UnknownStream(_)) => Error::StreamDeleted(self.stream.clone()),
             other => other,
@@ -48,13 +69,20 @@ impl Creation {
             if bounds.stream.id != key.stream {
                 return Err(Error::StreamDeleted(self.stream.clone()));
             }
-            let former = self.former.take().filter(|former| former.is_lost(&bounds.start));
-            let create = GroupRequest::Change(
-                key.clone(),
-                GroupChange::Create(former.map_or(bounds.start, |it| it.committed)),
-            );
-            self.call = Some(endpoints.call(Request::Group(create)));
+            match self.former.take().filter(|former| former.is_lost(&bounds.start)) {
+                None => self.create(key, bounds.start, endpoints),
+                Some(former) => {
+                    let call = endpoints.call(Request::Group(GroupRequest::Describe(key.clone())));
+                    self.inquiry =
+                        Some(Inquiry { call, if_lost: former.committed, if_deleted: bounds.start });
+                }
+            }
         }
         Ok(Some(self.opening.due()))
+    }
+
+    fn create(&mut self, key: &GroupKey, start: RangeMap<Offset>, endpoints: &mut Endpoints) {
+        let create = GroupRequest::Change(key.clone(), GroupChange::Create(start));
+        self.call = Some(endpoints.call(Request::Group(create)));
     }
 }

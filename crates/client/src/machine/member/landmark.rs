@@ -60,24 +60,8 @@ pub(super) struct Former {
 }
 
 impl Former {
-    /// Whether a stream that now ends at `end` has been restored since then. Otherwise somebody has deleted the group.
+    /// Whether a stream that now ends at `end` may have been restored since then. Otherwise somebody has deleted the group.
     pub fn is_lost(&self, end: &RangeMap<Offset>) -> bool {
         end.lowest(HashRange::ALL).saturating_sub(self.reached) >= RESTORE_JUMP
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// All its fences are from after the restore, and all the commits that it knows from before.
-    #[test]
-    #[should_panic(expected = "a deletion is taken for a loss")]
-    fn known_issue_a_member_that_joined_after_a_restore_and_has_committed_nothing_undoes_a_deletion() {
-        let (committed, restored) = (RangeMap::filled(100), 2 * RESTORE_JUMP);
-        let mut landmark =
-            Landmark { committed: Some(committed.clone()), call: None, fences: (restored, restored) };
-        let former = landmark.take(&committed).unwrap();
-        assert!(!former.is_lost(&RangeMap::filled(restored + 200)), "a deletion is taken for a loss");
     }
 }

@@ -1,0 +1,77 @@
+//! A shard of the consumer groups, as the state of a Raft group.
+
+use std::fmt;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tidelog_consensus::StateMachine;
+use tidelog_groups::{Command, CoordinatorShard, Effect};
+
+/// Its snapshot is the shard, and then its deleted groups if it has any. It has none below the safeguards.
+#[derive(Default)]
+pub(crate) struct ShardState(pub CoordinatorShard);
+
+impl StateMachine for ShardState {
+    type Command = Command;
+    type Effect = Effect;
+
+    fn apply(&mut self, index: u64, command: &Command) -> Effect {
+        self.0.apply(index, command)
+    }
+
+    fn work_of(&self, command: &Command) -> u64 {
+        self.0.work_of(command) as u64
+    }
+}
+
+impl Serialize for ShardState {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.0.deleted.is_empty() {
+            true => self.0.serialize(serializer),
+            false => (&self.0, &self.0.deleted).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for ShardState {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, Parts)
+    }
+}
+
+struct Parts;
+
+impl<'de> Visitor<'de> for Parts {
+    type Value = ShardState;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a coordinator shard")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<ShardState, A::Error> {
+        let mut shard: CoordinatorShard =
+            parts.next_element()?.ok_or_else(|| Error::invalid_length(0, &self))?;
+        // The codec tells of the end of its bytes only by an error.
+        shard.deleted = parts.next_element().ok().flatten().unwrap_or_default();
+        Ok(ShardState(shard))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::wire::GroupKey;
+    use tidelog_protocol::{StreamId, codec};
+
+    use super::*;
+
+    #[test]
+    fn a_snapshot_keeps_deleted_groups_and_is_as_it_was_without_them() {
+        let again = |state: &ShardState| codec::decode::<ShardState>(&codec::encode(state)).unwrap().0;
+        let mut state = ShardState::default();
+        assert_eq!(codec::encode(&state), codec::encode(&state.0));
+        assert_eq!(again(&state), state.0);
+        let deleted = vec![(GroupKey { stream: StreamId(1), name: "g".into() }, 7_u64)];
+        state.0.deleted = codec::decode(&codec::encode(&deleted)).unwrap();
+        assert_eq!(again(&state), state.0);
+    }
+}
