@@ -12,8 +12,8 @@ A node without a map let `admin.toml` do both, since that is how a cluster begin
 
 Tests: `a_node_whose_seed_is_silent_founds_no_cluster_and_touches_no_store`, `a_node_that_has_only_borrowed_the_clusters_id_is_refused`.
 
-It costs this: to `init` a secured cluster, all of its nodes' seeds must be running, and the error names the one that is not. A node whose only seeds are other new nodes can still be
-founded by the holder, until one of them has joined. It must then be wiped. Give new nodes an old one among their seeds.
+It costs this: to `init` a secured cluster, all of its nodes' seeds must be running, and the error names the one that is not. A node whose seeds lead only to other new nodes can still be
+founded by the holder. It must then be wiped. Give new nodes an old one among their seeds.
 
 **A second reader** used such a node, which has no seed with a cluster. Nothing tells it from the first node of a new cluster, so it can still be founded. But it led to the real cluster's store in two ways:
 
@@ -24,7 +24,7 @@ founded by the holder, until one of them has joined. It must then be wiped. Give
 
 A revocation guards the store only once it is in a catalogue, which takes a few seconds.
 
-**No fix is possible for a node that has no seed with a cluster.** Its disk, its flags and all that it hears are those of a new cluster's first node, which must honour `admin.toml`. It reaches nobody who knows of the revocation.
+**No fix is possible for a node whose seeds lead to no cluster.** Its disk, its flags and all that it hears are those of a new cluster's first node, which must honour `admin.toml`. It reaches nobody who knows of the revocation.
 Only a step at the node itself could tell them apart, and `init` needs none. What is founded there is another cluster, which the real one refuses.
 
 ## Is there really no fix?
@@ -38,5 +38,13 @@ The argument was read again. It holds for a node with no seeds, or whose seeds l
 | An `admin.toml` that expires | A restore needs that file, perhaps years later. |
 | Asking the object store | The node has no URL but the one that the caller gives. |
 
-It does not hold for one narrow case: a node whose seeds are all new, while one of *their* seeds has a cluster and is silent. Those could pass their doubt on. That needs a count of hops in the hello, which is the same in all versions,
-and would have `init` wait for the seeds of seeds. It was not built. What is at stake is a folder that was empty.
+## Seeds of seeds
+
+The argument did not hold for a node whose seeds are all new, while one of *their* seeds has a cluster and is silent. It could be founded.
+
+**Fix.** A node that has no cluster, and is asked whether it has, now gives its own seeds too. The asker then asks those, each once, so rings of seeds do no harm. It asks by addressing its hello to node 0, which no node is, so the hello's format is the same.
+Test: `a_node_whose_seeds_lead_to_a_silent_one_founds_no_cluster`, with a chain of three.
+
+**Cost.** To `init` a secured cluster, the seeds of its nodes' seeds must be running and within reach too.
+
+**Left.** A new node of release 0.2 hangs up without giving its seeds, and counts as having none. So would one that died between the two frames, which it sends together.

@@ -216,9 +216,9 @@ impl Peers {
         self.transport.dial_seed(address, net).into_iter().for_each(|node| self.watch(node));
     }
 
-    /// Dials whoever is at `address`, beside any other dials.
-    pub fn dial_stranger(&mut self, address: &Address, net: &mut dyn Network) -> ConnId {
-        self.transport.open(address, None, net)
+    /// Asks whoever is at `address` whether it has a cluster, or else for its seeds. No link comes of it.
+    pub fn dial_any_seed(&mut self, address: &Address, net: &mut dyn Network) -> ConnId {
+        self.transport.open(address, Some(crate::founding::ANY_SEED), net)
     }
 
     pub fn on_greeted(&mut self, conn: ConnId) {

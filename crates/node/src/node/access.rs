@@ -23,11 +23,11 @@ impl Node {
             let joining = || Refusal::Unavailable(format!("this node is joining cluster {}", ours.cluster));
             return is_founder.then_some(()).ok_or_else(joining);
         }
-        let seeds = self.config.seeds.iter().filter(|seed| **seed != self.config.advertise);
+        let seeds = (&self.config.advertise, &*self.config.seeds);
         match self.seed_check.unanswered(now, seeds, &mut self.cx.peers, net).first() {
             None => Ok(()),
             Some(seed) => Err(Refusal::Unavailable(format!(
-                "this node's seed {seed} has not said whether it has a cluster: start it, or take it out of --seeds"
+                "{seed}, a seed of this node or of its seeds, has not said whether it has a cluster: start it, or take it out of --seeds"
             ))),
         }
     }

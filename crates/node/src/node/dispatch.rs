@@ -17,6 +17,7 @@ use crate::admission::Payer;
 use crate::batching::{Leg, MAX_BACKLOG_BYTES, Traffic};
 use crate::context::Effect;
 use crate::departure::{Departure, KeptEndings};
+use crate::founding::ANY_SEED;
 use crate::message::{Envelope, GIVEN_UP, Hello, PeerMessage};
 use crate::peers::PeerEvent;
 use crate::routing::{Hop, OwnReplica};
@@ -95,6 +96,10 @@ impl Node {
     pub(super) fn on_peer_frame(&mut self, conn: ConnId, body: &[u8], net: &mut dyn Network) {
         let understood = match self.cx.peers.transport().peer_on(conn) {
             Some(from) => self.on_envelope(from, body),
+            None if self.seed_check.awaits_seeds(conn) => codec::decode(body).map(|seeds| {
+                self.seed_check.on_seeds(self.cx.now.instant, conn, seeds);
+                self.cx.peers.close(conn, net)
+            }),
             None => codec::decode(body).map(|hello| self.on_hello(conn, &hello, net)),
         };
         if understood.is_err() {
@@ -108,6 +113,11 @@ impl Node {
         if hello.member.id == cx.me && !cx.peers.transport().was_dialled(conn) {
             let is_checking_identity = !self.identity.has_passed();
             net.send(conn, &Hello { is_checking_identity, ..cx.peers.transport().hello(None) });
+            return cx.peers.close(conn, net);
+        }
+        if hello.to == Some(ANY_SEED) && cx.peers.transport().bootstrap.is_none() {
+            net.send(conn, &cx.peers.transport().hello(Some(hello.member.id)));
+            net.send(conn, &self.config.seeds);
             return cx.peers.close(conn, net);
         }
         // What it remembers is of a history that the others have left.
@@ -137,7 +147,9 @@ impl Node {
             let is_shared = |group: &Group| group.peers().any(|peer| peer == hello.member.id);
             self.demote_groups(|group| exposed == Exposed::AllGroups || is_shared(group));
         }
-        self.seed_check.on_hello(self.cx.now.instant, conn, hello);
+        if self.seed_check.on_hello(self.cx.now.instant, conn, hello) {
+            return;
+        }
         bootstrap::on_hello(conn, hello, &self.config.seeds, self.map.map(), &mut self.cx);
         let clusters = hello.bootstrap.as_ref().zip(self.cx.peers.transport().bootstrap.as_ref());
         if clusters.is_some_and(|(theirs, ours)| theirs.is_of_same_cluster(ours)) {

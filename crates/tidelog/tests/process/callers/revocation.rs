@@ -37,6 +37,46 @@ fn a_node_whose_seed_is_silent_founds_no_cluster_and_touches_no_store() {
     }
 }
 
+/// The last node's seed is new, and so is that one's, whose own is the old node.
+#[test]
+fn a_node_whose_seeds_lead_to_a_silent_one_founds_no_cluster() {
+    let mut cluster = secured(1);
+    issue(&cluster, "ops", "--admin *");
+    cluster.tidelog("credential revoke 0").succeeds();
+    cluster.add_nodes(3).unwrap();
+    cluster.pause(0).unwrap();
+    let _running = [1, 2, 3].map(|node| {
+        cluster.nodes_mut()[node].flags = cluster.nodes()[0].flags.clone();
+        let command = cluster.argv(node)[1..].join(" ");
+        tidelog(&command.replace(&cluster.seeds(), &cluster.nodes()[node - 1].listen)).spawn()
+    });
+    for node in &cluster.nodes()[1..] {
+        eventually("it listens", || std::net::TcpStream::connect(&node.listen).ok());
+    }
+
+    let (new, revoked) =
+        (&cluster.nodes()[3].listen.clone(), Credentials::load(file_of(&cluster, "admin")).unwrap());
+    let Ok(Response::Identify(identity)) = ask(new, &revoked, Request::Identify) else {
+        panic!("it is nobody")
+    };
+    let (voters, silent) = (vec![identity.member], cluster.nodes()[0].listen.clone());
+    let bootstrap = Bootstrap { cluster: ClusterId(7), voters, restore_from: None, version: Version::FIRST };
+    eventually("it names the silent node", || {
+        match ask(new, &revoked, Request::Bootstrap(bootstrap.clone())) {
+            Err(Refusal::Unavailable(why)) => why.contains(&silent).then_some(()),
+            other => panic!("a revoked administrator is answered with {other:?}"),
+        }
+    });
+    cluster.resume(0).unwrap();
+    eventually("it joins the real cluster", || {
+        match ask(new, &revoked, Request::Bootstrap(bootstrap.clone())) {
+            Err(Refusal::Unavailable(why)) if why.contains("--seeds") => None,
+            Err(_) => Some(()),
+            Ok(_) => panic!("a revoked administrator has founded a cluster"),
+        }
+    });
+}
+
 /// Nothing tells such a node from the first of a new cluster.
 #[test]
 #[should_panic(expected = "a revoked administrator has founded a cluster")]
