@@ -13,7 +13,7 @@ The second never forgave a mended disk in an idle cluster, where a node may writ
 
 **Cost.** A cluster of three with such a disk is not healthy, and only that node may be stopped. One long write can put off a stop until the next, or for 6 s.
 
-**Left.** It is noticed only while the disk is written to, and by `status` after up to 4 s. Disks that are all slow still count, or such a cluster could never be upgraded, so there the known issue on failovers stands.
+**Left.** It is noticed only while the disk is written to, and by `status` after up to 4 s.
 
 **A second reading found a flaw.** A write's time was judged without its size, and against another node's last write, however small or old. So in a flood of equal disks one was called slow, off and on:
 in 5 of 40 looks with three nodes at 6 MB/s, and in 20 of 40 with five at 3 MB/s. It errs towards no, and each of six such clusters was healthy again after its flood.
@@ -32,5 +32,13 @@ Test: `a_slow_disk_is_not_called_healthy_while_the_others_are_flooded_too`, whic
 
 The cost is that a cluster of equal disks is not healthy, and may not spare a node, while a flood keeps their writes over 200 ms. If nothing is written afterwards, that lasts up to 6 s longer.
 
-**Open.** Without an overload, a slow disk still counts if every node's last write was long, as with syncs of 412, 110 and 110 ms: `known_issue_a_node_is_safe_to_stop_beside_a_slow_disk_if_every_last_write_was_long`.
-No fix was tried. One would report the time of a single sync, so that a smaller factor than eight would do.
+## Disks that are all slow
+
+Without an overload, a slow disk still counted if every node's last write was long, as with syncs of 412, 110 and 110 ms. That was so that a cluster of slow disks could be upgraded, but the answer was wrong.
+
+**Fix.** A node whose writes take 200 ms never counts, unless it is alone. The comparison with the others now decides only the words. If none is eight times as quick, `status` says that the nodes' disks are slow,
+and `safe-to-stop` gives that as an obstacle of its own, which `--accept-slow-disks` overrules. It overrules nothing else.
+
+**Tests.** `no_node_is_safe_to_stop_beside_a_slow_disk_though_every_last_write_was_long`, which was expected to fail, and `disks_that_are_all_slow_are_the_only_obstacle_to_a_stop`.
+
+**Cost.** Such a cluster is not healthy while it is written to, and its restarts need the flag, which a client of 0.2 lacks. It errs towards no, since a write can be six syncs.

@@ -314,14 +314,34 @@ impl Admin {
     /// Why stopping `node` now would halt writes or reads. If there are no reasons, it is safe to stop, until some other
     /// node is stopped. This `wait`s up to so long for that to be so.
     pub async fn obstacles_to_stopping(&self, node: &Address, wait: Duration) -> Result<Vec<String>, Error> {
+        self.obstacles_other_than(None, node, wait).await
+    }
+
+    /// The same, for a cluster whose disks are all slow: it accepts that writes may wait over 5 s after the stop.
+    pub async fn obstacles_beyond_slow_disks(
+        &self,
+        node: &Address,
+        wait: Duration,
+    ) -> Result<Vec<String>, Error> {
+        self.obstacles_other_than(Some(tidelog_protocol::wire::SLOW_DISKS), node, wait).await
+    }
+
+    async fn obstacles_other_than(
+        &self,
+        accepted: Option<&str>,
+        node: &Address,
+        wait: Duration,
+    ) -> Result<Vec<String>, Error> {
         let began = tokio::time::Instant::now();
         loop {
             // The controller holds back a bad answer for a while, which paces this loop.
             match self.ask(AdminRequest::SafeToStop(node.clone())).await {
-                Ok(AdminResponse::Obstacles(all)) if all.is_empty() || began.elapsed() >= wait => {
-                    return Ok(all);
+                Ok(AdminResponse::Obstacles(mut all)) => {
+                    all.retain(|obstacle| Some(obstacle.as_str()) != accepted);
+                    if all.is_empty() || began.elapsed() >= wait {
+                        return Ok(all);
+                    }
                 }
-                Ok(AdminResponse::Obstacles(_)) => {}
                 Err(Error::TimedOut { .. }) if began.elapsed() < wait => {}
                 Ok(_) => return Err(Error::Protocol),
                 Err(error) => return Err(error),

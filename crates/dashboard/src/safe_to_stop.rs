@@ -18,14 +18,20 @@ pub(crate) struct Question {
     /// How many seconds to wait for it to become safe.
     #[serde(default)]
     wait: u64,
+    #[serde(default)]
+    accept_slow_disks: bool,
 }
 
 pub(crate) async fn serve(
     viewer: Viewer,
-    Query(Question { node, wait }): Query<Question>,
+    Query(Question { node, wait, accept_slow_disks }): Query<Question>,
 ) -> Result<(StatusCode, String), Trouble> {
     let wait = Duration::from_secs(wait).min(LONGEST_WAIT);
-    let obstacles = viewer.session.admin.obstacles_to_stopping(&node.as_str().into(), wait).await?;
+    let (admin, node) = (&viewer.session.admin, node.as_str().into());
+    let obstacles = match accept_slow_disks {
+        true => admin.obstacles_beyond_slow_disks(&node, wait).await?,
+        false => admin.obstacles_to_stopping(&node, wait).await?,
+    };
     Ok(match obstacles.is_empty() {
         true => (StatusCode::OK, "ok\n".into()),
         false => (StatusCode::SERVICE_UNAVAILABLE, obstacles.join("\n") + "\n"),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tidelog_protocol::wire::SLOW_DISKS;
 use tidelog_protocol::{Instant, LogId, NodeId};
 
 use super::liveness::Heard;
@@ -13,6 +14,8 @@ const IS_BEHIND: &str = "is behind its leader";
 const IS_CUT_OFF: &str = "is cut off from another replica, or has a stalled disk";
 const HAS_SLOW_DISK: &str = "has a disk that is too slow for a failover";
 const IS_OVERLOADED: &str = "is one of several whose disks are overloaded";
+/// An operator may overrule this one, or a cluster of slow disks could never be upgraded.
+pub(super) const IS_AMONG_SLOW_DISKS: &str = "is one of several whose disks are slow";
 
 /// A failover that needs a disk takes up to twenty of its writes, if its node's work is being moved away meanwhile.
 pub(super) const SLOW_WRITE: Duration = Duration::from_millis(200);
@@ -70,14 +73,22 @@ impl<'a> Evidence<'_, 'a> {
         if self.shares_a_flood(report.member.id, *timed_at) {
             return Some(IS_OVERLOADED);
         }
-        let mut others = map.nodes().filter_map(|node| liveness.latest(now, map, node.member.id));
-        others.any(|other| other.report.sync_time < report.sync_time / SLOW_FACTOR).then_some(HAS_SLOW_DISK)
+        let others = map.nodes().filter(|node| node.member.id != report.member.id);
+        let others = others.filter_map(|node| liveness.latest(now, map, node.member.id));
+        let quickest = others.map(|other| other.report.sync_time).min()?;
+        Some(if quickest < report.sync_time / SLOW_FACTOR { HAS_SLOW_DISK } else { IS_AMONG_SLOW_DISKS })
     }
 
-    /// Whether some node's writes are too long for a failover, in a flood in which it cannot be singled out.
-    pub fn has_overloaded_disks(&self) -> bool {
-        let mut heard = self.survey.map.nodes().filter_map(|node| self.heard(node.member.id));
-        heard.any(|it| self.flaw_of_disk(it) == Some(IS_OVERLOADED))
+    /// What to say if some node's writes are too long for a failover, and it cannot be singled out.
+    pub fn problem_of_several_disks(&self) -> Option<&'static str> {
+        let heard = self.survey.map.nodes().filter_map(|node| self.heard(node.member.id));
+        let flaws: BTreeSet<_> = heard.filter_map(|it| self.flaw_of_disk(it)).collect();
+        if flaws.contains(IS_OVERLOADED) {
+            return Some(
+                "several nodes' disks are overloaded, so a slow one could not be told from the rest",
+            );
+        }
+        flaws.contains(IS_AMONG_SLOW_DISKS).then_some(SLOW_DISKS)
     }
 
     /// Whether its writes may be long because they are large: at about that time every replica of one of its partitions made long ones,

@@ -119,11 +119,7 @@ pub(super) fn problems(survey: &Survey, census: &Census) -> Vec<String> {
     for ((node, flaw), groups) in evidence.complaints() {
         problems.extend(address(map, node).map(|address| format!("{address} {flaw}, in {groups} group(s)")));
     }
-    if evidence.has_overloaded_disks() {
-        problems.push(
-            "several nodes' disks are overloaded, so a slow one could not be told from the rest".into(),
-        );
-    }
+    problems.extend(evidence.problem_of_several_disks().map(String::from));
     problems.extend(archiving::problems(survey));
     for (group, wanted) in map.groups() {
         let name = name_of(group);

@@ -4,10 +4,10 @@
 
 use std::collections::BTreeSet;
 
-use tidelog_protocol::wire::Refusal;
+use tidelog_protocol::wire::{Refusal, SLOW_DISKS};
 use tidelog_protocol::{Address, Instant, LogId, NodeId};
 
-use super::soundness::{Evidence, Stop};
+use super::soundness::{Evidence, IS_AMONG_SLOW_DISKS, Stop};
 use super::survey::Survey;
 use super::{edits, status};
 use crate::{Report, Standing};
@@ -23,8 +23,11 @@ pub(super) fn obstacles(
         Err(refusal) => return Some(Err(refusal)),
     };
     let evidence = Evidence { survey, stop: Some(Stop { node, asked_at }) };
-    let mut outlook = Outlook { survey, node, evidence, consulted: BTreeSet::new() };
-    let obstacles = outlook.obstacles();
+    let mut outlook = Outlook { survey, node, evidence, consulted: BTreeSet::new(), needs_slow_disks: false };
+    let mut obstacles = outlook.obstacles();
+    if outlook.needs_slow_disks {
+        obstacles.push(SLOW_DISKS.into());
+    }
     // A follower may only seem to keep up because its leader has yet to report.
     let is_awaited = |id: &NodeId| survey.is_up(*id) && outlook.evidence.heard(*id).is_none();
     let is_settled = obstacles.is_empty() && !outlook.consulted.iter().any(is_awaited);
@@ -39,6 +42,8 @@ struct Outlook<'a> {
     evidence: Evidence<'a, 'a>,
     /// The members of its groups.
     consulted: BTreeSet<NodeId>,
+    /// Some group would have a majority only with a disk that is slow, though no other is much quicker.
+    needs_slow_disks: bool,
 }
 
 impl<'a> Outlook<'a> {
@@ -76,7 +81,9 @@ impl<'a> Outlook<'a> {
         let others = members.iter().filter(|member| **member != self.node);
         let flaws: Vec<_> =
             others.filter_map(|id| Some((*id, self.evidence.flaw(*id, group, members)?))).collect();
-        if 2 * (members.len() - 1 - flaws.len()) > members.len() {
+        let is_majority_without = |flawed: usize| 2 * (members.len() - 1 - flawed) > members.len();
+        if is_majority_without(flaws.iter().filter(|(_, flaw)| *flaw != IS_AMONG_SLOW_DISKS).count()) {
+            self.needs_slow_disks |= !is_majority_without(flaws.len());
             return None;
         }
         let describe = |(id, flaw)| Some(format!("{} {flaw}", self.survey.map.member(id)?.address));

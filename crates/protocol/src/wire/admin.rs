@@ -10,6 +10,9 @@ use crate::{Credential, CredentialId, Hidden, KinesisChange, Stream, StreamSetti
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Nonce(pub u64);
 
+/// The one obstacle to a stop that an operator may overrule. Clients compare it, so the words must not change.
+pub const SLOW_DISKS: &str = "the nodes' disks are slow, so writes may wait over 5 s for a failover";
+
 /// Something to ask of the controller.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdminRequest {

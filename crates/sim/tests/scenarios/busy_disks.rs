@@ -428,9 +428,8 @@ fn a_slow_disk_is_not_called_healthy_while_the_others_are_flooded_too() {
 
 /// No disk is eight times as quick as the slow one, and none is overloaded.
 #[test]
-#[should_panic(expected = "is called safe to stop beside the slow disk")]
-fn known_issue_a_node_is_safe_to_stop_beside_a_slow_disk_if_every_last_write_was_long() {
-    Scenario::of(3, 2).on_seeds(1).play(|s| {
+fn no_node_is_safe_to_stop_beside_a_slow_disk_though_every_last_write_was_long() {
+    Scenario::of(3, 2).play(|s| {
         (0..).zip([110, 110, 412]).for_each(|(node, sync_ms)| s.slow_disk(node, ms(sync_ms)));
         for van in 0..20 {
             s.send(Van(van));

@@ -1,7 +1,7 @@
 //! `healthy` and `safe-to-stop` beside a replica that is up, and of no use: `journal/bugs/healthy-beside-a-useless-replica.md`.
 
 use tidelog_protocol::LogId;
-use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Request, Response};
+use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Request, Response, SLOW_DISKS};
 
 use crate::script::*;
 
@@ -54,6 +54,40 @@ fn one_disk_of_three_is_slow_in_a_quiet_cluster() {
             s.until_healthy();
         });
     }
+}
+
+/// An operator who accepts that can still restart them in turn, and is still told of a node that is down.
+#[test]
+fn disks_that_are_all_slow_are_the_only_obstacle_to_a_stop() {
+    Scenario::of(3, 2).play(|s| {
+        let obstacles = |s: &mut Stage, node| match s
+            .ask(Request::Admin(AdminRequest::SafeToStop(Host::Node(node).address())))
+        {
+            Ok(Ok(Response::Admin(AdminResponse::Obstacles(obstacles)))) => obstacles,
+            other => vec![format!("{other:?}")],
+        };
+        s.slow_all_disks(ms(250));
+        let mut may_be_overruled = false;
+        for van in 0..20 {
+            s.send(Van(van));
+            s.wait(ms(500));
+            if van >= 10 {
+                let is_healthy = s.problem() == Ok(None);
+                s.expect(Promise::Majority, !is_healthy, "the cluster calls itself healthy");
+                let all = obstacles(s, van as usize % 3);
+                s.expect(Promise::Majority, !all.is_empty(), "a node is called safe to stop");
+                may_be_overruled |= all == [SLOW_DISKS];
+            }
+        }
+        s.expect(Promise::Recovery, may_be_overruled, "a cluster of slow disks cannot be upgraded");
+        s.kill(2);
+        s.send(Van(0));
+        let has_another = obstacles(s, 0).iter().any(|it| it != SLOW_DISKS);
+        s.expect(Promise::Majority, has_another, "slow disks hide a node that is down");
+        s.start(2);
+        s.slow_all_disks(ms(1));
+        s.until_healthy();
+    });
 }
 
 /// Its peers have too few timings to find it slow.

@@ -163,11 +163,13 @@ fn a_node_is_safe_to_stop_only_while_the_others_are_up() {
 
     cluster.stop(1).unwrap();
     cluster.tidelog(&command).fails(1, "is not safe to stop");
+    cluster.tidelog(&format!("{command} --accept-slow-disks")).fails(1, "is not safe to stop");
     let answer = http_get(&http, &path);
     assert!(answer.contains(" 503 ") && answer.contains("would lose its majority"), "{answer}");
     assert!(http_get(&http, "/safe-to-stop?node=nowhere:1").contains(" 404 "));
 
     cluster.start(1).unwrap();
     assert!(http_get(&http, &format!("{path}&wait=60")).contains(" 200 "));
+    assert!(http_get(&http, &format!("{path}&wait=60&accept_slow_disks=true")).contains(" 200 "));
     cluster.tidelog("upgrade --to 999").fails(1, "restart it with a newer build");
 }

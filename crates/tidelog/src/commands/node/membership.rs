@@ -21,6 +21,9 @@ pub enum Action {
         /// Wait up to this long for it to become safe
         #[arg(long, value_name = "TIME", value_parser = units::duration)]
         wait: Option<Duration>,
+        /// Succeed although all the disks are slow. Writes may then wait over 5 s after the stop
+        #[arg(long)]
+        accept_slow_disks: bool,
     },
     /// Move everything off a node, and return when it is safe to stop
     Drain {
@@ -60,9 +63,12 @@ pub struct Target {
 
 pub async fn run(action: Action) -> Result<()> {
     match action {
-        Action::SafeToStop { target: Target { address, session }, wait } => {
-            let obstacles =
-                session.admin()?.obstacles_to_stopping(&address, wait.unwrap_or_default()).await?;
+        Action::SafeToStop { target: Target { address, session }, wait, accept_slow_disks } => {
+            let (admin, wait) = (session.admin()?, wait.unwrap_or_default());
+            let obstacles = match accept_slow_disks {
+                true => admin.obstacles_beyond_slow_disks(&address, wait).await?,
+                false => admin.obstacles_to_stopping(&address, wait).await?,
+            };
             let lines = obstacles.iter().map(|obstacle| format!("  - {obstacle}")).collect::<Vec<_>>();
             let text =
                 if lines.is_empty() { format!("{address} is safe to stop.") } else { lines.join("\n") };
