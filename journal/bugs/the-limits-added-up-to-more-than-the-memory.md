@@ -29,7 +29,7 @@ of many slots could never commit, and each port kept a sixteenth of its places. 
 - Large calls are held to a megabyte a second while the heap is overdrawn, whatever has filled it.
 
 Tests: `a_node_whose_keys_fill_its_memory_shuts_nobody_out`, `large_calls_are_slowed_while_the_memory_is_overdrawn_but_go_on`, `what_a_node_must_keep_does_not_shut_callers_out`.
-The cost is that a flood of connections can take a node further, by what its tables and map have beyond that third.
+The cost was that a flood of connections could take a node further, by what its tables and map have beyond that third. [That is now narrower](#the-other-ways-past---memory).
 
 The flood's test failed once in eight runs on busy cores. It asked for the attackers' shard iterators after the flood had begun, and a full port rightly gave no answer that it could parse. It now asks first, and checks
 that it got one. The flood and its limits are the same.
@@ -48,4 +48,27 @@ Test: `a_flooder_does_not_take_all_the_large_calls_of_a_node_that_is_overdrawn`,
 
 **What is left.** A flooder that opens a new connection for each call looks like many honest newcomers, unless it has a credential of its own: `known_issue_without_credentials_ever_new_connections_take_all_the_large_calls`.
 
-**The other ways past `--memory`** were looked at again, and nothing was changed. In each, what fills the memory is keys, producers or history that must not be forgotten, so staying within the limit means refusing writes or shutting callers out.
+## The other ways past `--memory`
+
+**A flood of connections at a node that is full of keys.** Tables counted as a third of the memory, so callers were closed only once they had a third more, however much the tables really had.
+Now they are also closed once the whole heap is overdrawn and all but the tables and the map has a sixth of the memory, or 32 MiB if that is more. That reserve is what keeps the second reader's node open.
+Test: `callers_are_closed_before_they_take_a_node_that_is_full_of_keys_past_its_memory`.
+That is a test of the rule. On a real node of 512 MiB with 230 MB of keys, about 13,800 idle TLS connections each sent most of a record at once. It peaked at 440 MiB with the fix and at 443 without, and only with the fix did it then fall, to 405.
+So neither passed the limit, and a burst still outruns the closing. A larger flood needed more descriptors than the machine allows.
+It costs such a node some connections sooner. Beside tables and a map of over two thirds, the reserve itself does not fit.
+
+**Producers that are alive, or that come while nothing rolls.** Their tables grew without end. A leader now answers a new producer with `Busy` if its table would have to double, and that would take the node's tables past twice their share.
+Known producers go on, and so do tables of under 16 KiB. Test: `new_producers_wait_for_a_roll_once_their_table_has_no_room_to_grow`.
+The limit is not the share itself, because tables of one age double together, and newcomers would then wait for dozens of rolls in a sound cluster.
+It costs those newcomers a wait: as long as the metadata group is down, and then 32 s in the test, whose producers are over four times too many
+(`known_issue_producers_that_need_several_rolls_to_fit_wait_for_them_all`). A leader goes by its own node, so a follower with less room is not protected.
+
+No code was written for the rest:
+
+| way | why not |
+|---|---|
+| More keys than a node's share, after a restart with less memory or another's death | No caller causes it. The keys are committed, and a replica that forgot one would store a resend twice. To refuse the replica would leave saved records short of copies. |
+| History with neither a store nor a retention | Each sealed partition must be found for ever, and there is nowhere else to list it. Rolls are already only those that shed producers. Without them every new producer would wait for good. |
+| A node with much less than the metadata leader | No caller causes it. Every node needs the whole map to route. |
+| Full key tables that all reshard at once | It takes an administrator, and lasts a second or two. Keys' share is already halved for that copy. A queue of reshards could bound it, and would hold up repairs behind them. |
+| Hundreds of groups of a stream that then splits | It is bounded, at 16 MB in each shard. To refuse their commits would have running groups repeat records. |

@@ -7,6 +7,8 @@
 const STEPS: usize = 16;
 /// The program, its stacks and the disk's buffers.
 const OUTSIDE_THE_HEAP_BYTES: usize = 32 << 20;
+/// A node needs most of this beside its tables, with no callers at all.
+const LEAST_RESERVE_BYTES: usize = 32 << 20;
 
 /// How much of its limit each user of a node's memory may have just now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,8 +40,13 @@ impl Headroom {
     }
 
     /// What limits that shut callers out go by, where the others only slow them. The node must hold `kept_bytes` of its
-    /// heap whoever leaves, so those count for no more than a third of the memory.
+    /// heap whoever leaves, so those count for no more than a third of the memory. But once the heap is overdrawn with them,
+    /// all else may have only a sixth.
     pub fn for_callers(heap_bytes: usize, kept_bytes: usize, memory_bytes: usize) -> Self {
+        let reserve_bytes = LEAST_RESERVE_BYTES.max(memory_bytes / 6);
+        if heap_bytes > kept_bytes + reserve_bytes && Self::of(heap_bytes, memory_bytes) == Self::OVERDRAWN {
+            return Self::OVERDRAWN;
+        }
         Self::of(heap_bytes.saturating_sub(kept_bytes.saturating_sub(memory_bytes / 3)), memory_bytes)
     }
 
@@ -72,5 +79,18 @@ mod tests {
             |kept: usize, mib: usize| Headroom::for_callers((kept + mib) << 20, kept << 20, 512 << 20);
         assert_eq!([200, 999].map(|kept| beside(kept, 60).of_limit(16)), [9, 9]);
         assert_eq!([beside(999, 200), beside(0, 361)], [Headroom::OVERDRAWN; 2]);
+    }
+
+    /// Keys may have half of a node, and the allocator keeps a third more than callers use.
+    #[test]
+    fn callers_are_closed_before_they_take_a_node_that_is_full_of_keys_past_its_memory() {
+        for (memory, kept) in [(512, 300), (2048, 1024), (2048, 1400), (16_384, 12_000)] {
+            let is_closed = |mib: &usize| {
+                Headroom::for_callers((kept + mib) << 20, kept << 20, memory << 20) == Headroom::OVERDRAWN
+            };
+            let most = (0..memory).find(is_closed).unwrap();
+            assert!(most >= memory / 6, "callers have only {most} MiB of {memory}");
+            assert!(kept + most / 3 * 4 + 32 < memory, "callers take {most} MiB beside {kept}, of {memory}");
+        }
     }
 }

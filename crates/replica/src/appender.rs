@@ -64,6 +64,7 @@ pub(crate) struct Draft {
     advances: Advances,
     has_key_seqs: bool,
     refuses_new_keys: bool,
+    room_for_producers: usize,
     may_forget_keys: bool,
     lossy_hashes: Option<RangeMap<bool>>,
     forgotten_writers: Writers,
@@ -111,6 +112,7 @@ impl Appender {
             advances: Advances::default(),
             has_key_seqs: false,
             refuses_new_keys: outlook.refuses_new_keys,
+            room_for_producers: outlook.room_for_producers.unwrap_or(usize::MAX),
             // The map may be older than the table.
             may_forget_keys: outlook.key_expiry.is_some()
                 || outlook.had_key_expiry
@@ -168,6 +170,10 @@ impl Appender {
             return Err(AckStatus::Invalid("a batch's numbers are too high".into()));
         }
         check(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
+        if known.is_none() && state.producers.would_outgrow(self.ahead.len(), draft.room_for_producers) {
+            marks::reached("new producer waited for a roll");
+            return Err(AckStatus::Busy);
+        }
         if let Some(slots) = spec.hash.slots() {
             let has_key = |key: &[u8]| self.keys_ahead.contains_key(key) || state.keys.get(key).is_some();
             let drafting = draft.drafting(self.drafts, &has_key, around);

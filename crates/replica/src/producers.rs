@@ -8,6 +8,9 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{KeyedHasher, ProducerId, prefetch};
 
+/// A table of this size may always grow, so a quiet partition and a new one never keep a producer waiting.
+const SMALL_BYTES: usize = 16 << 10;
+
 /// Nothing is ever removed, so a row keeps its place: the partition rolls instead.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ProducerTable(IndexMap<ProducerId, u64, KeyedHasher>);
@@ -57,6 +60,11 @@ impl ProducerTable {
 
     pub fn iter(&self) -> impl Iterator<Item = (ProducerId, u64)> {
         self.0.iter().map(|(producer, next_seq)| (*producer, *next_seq))
+    }
+
+    /// Whether a newcomer, after so many others, would make it grow by more than `room_bytes`. It grows by doubling.
+    pub fn would_outgrow(&self, others: usize, room_bytes: usize) -> bool {
+        self.0.len() + others >= self.0.capacity() && self.memory_bytes() > room_bytes.max(SMALL_BYTES)
     }
 
     /// Each row holds its hash too. The index has a byte beside each place, and keeps an eighth of them free.

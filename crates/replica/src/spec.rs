@@ -103,6 +103,8 @@ pub struct Outlook<'a> {
     pub time: Option<TimeOfDay>,
     /// One of its replicas has no memory for more keys, or its key table is full.
     pub refuses_new_keys: bool,
+    /// By how many bytes its table of producers may grow, once the node has added them up.
+    pub room_for_producers: Option<usize>,
     /// How many bytes its table of receipts may hold, once the node has shared them out.
     pub room_for_receipts: Option<usize>,
     /// How much the node's disk has room for. An entry may be larger, if there is any.

@@ -22,6 +22,8 @@ pub(crate) struct Tables {
     pub receipt_bytes: usize,
     /// How much of that each may hold.
     pub room_for_receipts: Option<usize>,
+    /// What is left of twice the producers' share. Rolls keep them within that, unless there can be none.
+    pub room_for_producers: Option<usize>,
     /// One has grown or shrunk since they were added up.
     pub have_changed: bool,
     /// Of this node and its peers, and when each was last heard of. Each is told again every second, so it needs no
@@ -64,7 +66,9 @@ impl Tables {
         self.have_changed = false;
         self.shortages.retain(|_, (heard_at, _)| cx.now.instant - *heard_at < RECENT);
 
-        let is_crowded = self.producer_bytes > budget.for_producers(self.key_bytes);
+        let share_bytes = budget.for_producers(self.key_bytes);
+        self.room_for_producers = Some((2 * share_bytes).saturating_sub(self.producer_bytes));
+        let is_crowded = self.producer_bytes > share_bytes;
         let shortage = Shortage {
             refuses_new_keys: self.key_bytes >= budget.for_keys(),
             too_many_producers: open().map(Replica::producers).max().filter(|_| is_crowded),

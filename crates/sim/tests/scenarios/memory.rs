@@ -159,6 +159,44 @@ fn a_follower_has_no_memory_for_more_producers() {
 }
 
 #[test]
+fn new_producers_wait_for_a_roll_once_their_table_has_no_room_to_grow() {
+    too_many_producers_come_while_nothing_rolls(secs(60));
+}
+
+#[test]
+#[should_panic(expected = "new producers still wait")]
+fn known_issue_producers_that_need_several_rolls_to_fit_wait_for_them_all() {
+    too_many_producers_come_while_nothing_rolls(secs(5));
+}
+
+/// Each roll makes room for about 1,800 of them.
+fn too_many_producers_come_while_nothing_rolls(patience: std::time::Duration) {
+    let scenario = Scenario::of(3, 1).with_nodes(|node| node.memory_bytes = LITTLE_MEMORY_BYTES);
+    scenario.play(|s| {
+        let known = s.write_through(0);
+        s.save(Van(0));
+        let trap = s.hold(appends(tidelog_protocol::LogId::Metadata));
+        let mut writes = Vec::new();
+        for first in (1..8000).step_by(200) {
+            let producers = s.add_gateway(&[STREAM; 200], PoolOptions::default(), None);
+            writes.extend((first..).zip(producers).flat_map(|(van, it)| s.write(it, Van(van), None)));
+            s.wait(ms(100));
+        }
+        let most = s.nodes().filter_map(|node| Some(s.node(node)?.metrics().producer_table_bytes)).max();
+        s.expect(
+            Promise::Overload,
+            most < Some(LITTLE_MEMORY_BYTES),
+            format_args!("producers take {most:?} bytes"),
+        );
+        s.write(known, Van(0), None).into_iter().for_each(|write| _ = s.saved(write));
+        s.lift(trap);
+        let are_answered = s.comes_true(patience, |world| world.unanswered().next().is_none());
+        s.expect(Promise::Majority, are_answered, "new producers still wait");
+        writes.into_iter().for_each(|write| _ = s.saved(write));
+    });
+}
+
+#[test]
 fn many_idle_partitions_are_each_sent_a_batch_that_gets_stuck() {
     Scenario::of(3, 32).with_nodes(|node| node.memory_bytes = LITTLE_MEMORY_BYTES).play(|s| {
         s.save_everywhere();
