@@ -36,9 +36,8 @@ A promise becomes held when all that is beside it below has gone, in every row t
 | 30, 101 | a checkpoint or a first contact at another cluster; a Kafka consumer behind retention and a jump; `dump` of an old orphan; X24 |
 | 33 | X26: an `ExplicitHashKey` |
 | 36, 77 | an overwritten object that is put back in mid-read |
-| 39, 43, 79 | a young group, or a deleted one, after a restore |
+| 39, 43, 79 | a young group after a restore, or one that was deleted before it |
 | 40 | a pipe that is shared |
-| 50, 66 | `healthy` and `safe-to-stop` beside a slow disk |
 | 53 | a third node that trickles; X11 |
 | 55 | a copy of a sole replica |
 | 58, 59 | stubs in a last copy |
