@@ -21,8 +21,17 @@ A second copy is judged as one that may have been given up: it is a repeat if it
 
 **Cost.** One more bit in a batch, which older builds ignore. A leader keeps up to 1,024 such requests, or 32 kB. A retry through another node that happens to have the same serial is refused once more.
 
-**What is left.** The leader keeps them in memory alone. So the double is still possible if the late copy reaches a new leader, or comes after 1,024 other such requests:
-`known_issue_a_late_copy_that_reaches_a_new_leader_does_not_get_its_batch_stored_twice`. To put the serial in the log entry and the row should cure that. It changes both formats, and has not been tried.
+**What was left.** The leader kept them in memory alone, so the double was still possible at a new leader.
 
 **A second reader** found no fault. The new bit was spare, a queue's serials go on for as long as it has its topic, and a repeat is noted too. The workspace's tests and `slot_retries` passed, with no real KafkaJS.
 By reading, the child of a split or a merge counts as a new leader in what is left.
+
+## The log now notes them
+
+The leader's list is gone. An entry notes each accepted request that followed a contest, and the producer's row keeps the note, so later leaders, snapshots and children have it.
+A repeat is noted too, in an entry of its own if need be, and its ack waits for that. A note raises the row's rank, so a child keeps it whichever piece comes last.
+Only the latest batch's numbers can be taken, so a row drops its notes when its producer goes on to a later number.
+
+**Tests.** `nor_does_a_late_copy_that_reaches_a_new_leader` was expected to fail before. `nor_does_a_late_copy_of_a_retry_that_was_a_repeat_and_so_stored_nothing` and `nor_does_one_that_reaches_a_child_whichever_piece_came_last` fail too without the notes.
+
+**Cost.** Version 3 has one more kind of change in an entry, and one more field in the rows that have one. A note is 16 bytes. A row keeps 256, each of which takes a contest, a backoff and a lost answer under one number.

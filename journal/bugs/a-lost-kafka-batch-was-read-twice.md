@@ -69,3 +69,14 @@ And once a topic has had a loss, a later salvage that loses nothing costs the Ka
 
 **Fourth fix,** for the contested batch. Its gateway now says that a contest has shown its times to be set at each try, and the slot doubts it as it does KafkaJS's others. That takes the unused value of two bits that a batch already had.
 `a_batch_that_was_contested_and_read_and_then_lost_is_not_stored_again` fails if the slot takes that mark as it did the old one, and a test in `contests.rs` demands it of the gateway. No real KafkaJS was run through a contest and a loss.
+
+**Fifth fix,** for [the salvage that lost nothing](a-salvage-that-lost-nothing-failed-kafkajs.md).
+
+## Batches that are all alike have no fix
+
+Take a producer whose batches are all the same bytes but for their numbers. In one history its five batches in flight were stored and read, and then lost. In the other they never reached a node.
+The loss leaves the same cluster in both, and the producer sends the same requests. To store one doubles it for a reader in the first, and to acknowledge it without that loses it in the second. So five must fail, though in the second all are new.
+After each failure the producer raises its epoch and numbers the rest from zero, so nothing in a later try says which of its batches it is. Only a count of the refusals that it has heard can end the doubt.
+
+The other eleven are slack, and were kept: one refusal too many is an error that its caller sees, and one too few is a double that nobody does. With KafkaJS no node can tell that a refusal was heard, so no count is exact.
+`known_issue_a_new_batch_that_is_just_like_a_lost_one_is_stored` is expected to fail.

@@ -39,3 +39,16 @@ They now get the refusal of the batch that they wait for, and prompts end once t
 
 **Also left.** A producer with `acks=0` still waited 9.8 s, as before. It is never made to hang up, since that would lose records.
 `test_known_issue_the_pause_of_a_producer_that_wants_no_acks_is_ended_after_a_reset` is expected to fail. It shows that the handle is kept, and so needs no clock.
+
+## The five records that were doubled
+
+It was the lost answer. That run had no record out of order, so each double was next to its original, as when a slot's first record after a reset is sent twice. Half of its resets were followed by a write at once.
+Its reset shuts only the reading side, so a client that has not yet noticed still sends, and the node stores that. The same was played 300 times in each of two ways, on one node, with 58,000 records and about 2,300 refusals from prompts each:
+
+| after the reset the application writes | doubled | failed in flight, by the client's log |
+|---|---|---|
+| at once | 29, in 6 resets, all from the first or second write after it | 33 |
+| when the client has noticed | 0 | 0 |
+
+**That has no fix.** A node cannot tell whether an answer was read before its connection ended. In one history it was not, and the batch comes again. In the other it was, and a producer with the same address and `client.id` sends the same reading in the same millisecond.
+The node sees the same bytes in both, so to drop the retry would lose that record. `test_a_producer_without_an_id_is_stored_once_though_its_answer_is_lost` is expected to fail.

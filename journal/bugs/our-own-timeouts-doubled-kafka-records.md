@@ -5,7 +5,7 @@ With a partition frozen for 20 s, librdkafka's 56th record came behind nearly tw
 
 **Cause.** To answer with a timeout, we gave the batch up. If it was stored, the retry doubled it, and if not, later batches went ahead. A refusal for want of room let them ahead too.
 
-**Fix.** The answer and the batch now part ways. The batch [stays in its queue](../../crates/kafka/src/keeping.rs) while its connection goes on writing to that slot. One connection's records first arrive in the right order,
+**Fix.** The answer and the batch now part ways. The batch [stays in its queue](../../crates/kafka/src/keeping/mod.rs) while its connection goes on writing to that slot. One connection's records first arrive in the right order,
 so that order is kept. The node [remembers a checksum of each record](../../crates/kafka/src/retries.rs) that it has failed, time included. When one comes again it is not queued, and gets the first one's answer.
 That goes by records, since librdkafka cuts its retries into other batches. Behind a refused batch all are refused, until the refused records are back in their order.
 
@@ -38,8 +38,9 @@ No way was found to have a record acknowledged and dropped: each one that is rec
 - **Java was given an offset of -4611686018427387904** for records that are stored apart. It takes only -1 for none. `test_java_is_given_no_made_up_offset`.
 - **A `client.id` with `rdkafka` in it made any client librdkafka,** whose every try would then be kept. Found by reading: `a_client_is_known_by_its_library_and_not_by_its_id`.
 
-Two more were mended from reading, with no test of their own. A connection that fell silent never gave back its memory for retries. And batches that were forgotten for want of memory were kept again if another came at once.
+Two more were mended from reading. A connection that fell silent never gave back its memory for retries. And batches that were forgotten for want of memory were kept again if another came at once.
+Their tests came later: `a_connection_that_has_fallen_silent_gives_its_memory_back` and `a_batch_that_is_forgotten_for_want_of_memory_is_not_kept_with_the_next`.
 
 **What the fix still costs.** A kept batch is stored when its partition returns, though its retry may come where we cannot know it: 22 doubled when a slot moved at that moment, where before they were reordered, and the 200 above.
-`test_a_batch_that_timed_out_is_not_stored_beside_a_retry_that_the_node_cannot_know` is expected to fail. To hold such a batch until its retry comes was thought through and not built: the queue would follow the retries at the pace of the timeouts, and might never catch up.
+`test_a_batch_that_timed_out_is_not_stored_beside_a_retry_that_the_node_cannot_know` is expected to fail. One that has never been sent is [now held until its retry comes](a-moved-slot-doubled-a-batch-that-had-timed-out.md).
 Another client's batch that was sent with a kept one stays as long, too. The fix stays, since without it a producer on its defaults is wrong at every long outage.

@@ -1,5 +1,6 @@
 """Wrong answers that are left, sent by hand so that they happen every time."""
 
+import socket
 import time
 
 import pytest
@@ -43,6 +44,17 @@ def test_a_producer_without_an_id_keeps_its_order_when_its_slot_moves_to_another
         wait_for(lambda: new.produce(topic, batch("second"))[0] == 0, lambda: "no write is taken")
     wait_for(lambda: site.nodes.json("status")[0]["healthy"], lambda: site.nodes.json("status"))
     expect(site, topic, ["first", "second"])
+
+
+@known_issue("the node sees the same when the answer was read, and another producer sends the same record")
+def test_a_producer_without_an_id_is_stored_once_though_its_answer_is_lost(site):
+    topic, reading = site.create("answer-lost", 1), batch("reading")
+    old, new = (Connection(site.nodes).name_library("librdkafka") for _ in range(2))
+    old.begin_produce(topic, reading)
+    wait_for(lambda: values(site, topic), lambda: "it is not stored")
+    old.socket.shutdown(socket.SHUT_RDWR)
+    wait_for(lambda: new.produce(topic, reading)[0] == 0, lambda: "no write is taken")
+    expect(site, topic, ["reading"])
 
 
 @known_issue("a client that does not name itself may set new times, so its retry could not be known")

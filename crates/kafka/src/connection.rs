@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use futures_util::FutureExt;
+use tidelog_protocol::timing::IDLE_TIMEOUT;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite};
 use tokio::sync::mpsc;
 
@@ -36,7 +37,7 @@ pub(crate) async fn serve(
         ending = answer(pending, output, &session.rooms) => ending,
         ending = read(&connection, session.clone(), input, begun) => ending,
         never = connection.readers.close_unused() => match never {},
-        never = keep_sweeping(&connection.keeper) => match never {},
+        never = keep_sweeping(&connection.keeper, IDLE_TIMEOUT) => match never {},
     };
     ending.inspect_err(|_| redials::on_reset(&connection, &session.resets))
 }

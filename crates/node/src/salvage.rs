@@ -250,19 +250,10 @@ impl Salvage {
         }
         let log = store.has_log(LogId::Partition(id)).then(|| store.log(LogId::Partition(id)))?;
         let Partition { stream, range, .. } = partition;
-        let (hash, (replicas, forgotten_producers, lost_before)) =
+        let (hash, (replicas, forgotten_producers, last_loss)) =
             (map.stream(stream)?.hash, Default::default());
-        let spec = Spec {
-            id,
-            stream,
-            range,
-            hash,
-            replicas,
-            opens_at,
-            forgotten_producers,
-            lost_before,
-            heir: None,
-        };
+        let spec =
+            Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers, last_loss, heir: None };
         let survivor = SurvivingLog::read(&spec, u64::MAX, store);
         let mut remains = remains_of(id, &survivor);
         if last_index < log.last_index() {

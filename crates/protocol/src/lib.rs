@@ -52,7 +52,7 @@ pub use prefetch::{prefetch, prefetch_room, warm};
 pub use range_map::RangeMap;
 pub use rate_limit::RateLimit;
 pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, Records};
-pub use slots::{Partitioner, Slots};
+pub use slots::{LastLoss, Partitioner, Slots};
 pub use stream::{Autoscale, Retention, Stream, StreamSettings};
 pub use time::{Instant, Now, TimeOfDay, Timestamp};
 pub use version::{UnsupportedVersion, Version, Versions};

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HashRange, KeyHash};
+use crate::{HashRange, KeyHash, Offset};
 
 /// How a key chooses its slot. Native producers follow it, and so should a topic's Kafka producers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +25,26 @@ pub enum Partitioner {
 pub struct Slots {
     count: u32,
     partitioner: Partitioner,
+}
+
+/// How things stood when writes last went on after records may have been lost. It is all zeros if none ever were.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastLoss {
+    /// As a timestamp.
+    pub before: u64,
+    /// The highest producer id that had been issued.
+    pub last_producer: u64,
+    /// Where the offsets went on, the slots' too.
+    pub start: Offset,
+}
+
+impl LastLoss {
+    /// Takes in another loss. Its clock may have been behind this one's.
+    pub fn raise(&mut self, other: Self) {
+        self.before = self.before.max(other.before);
+        self.last_producer = self.last_producer.max(other.last_producer);
+        self.start = self.start.max(other.start);
+    }
 }
 
 impl Slots {

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tidelog_protocol::wire::Writers;
 use tidelog_protocol::{
-    HashFunction, HashRange, Intent, IntentId, NodeId, Offset, PartitionId, RangeMap, StreamId, TimeOfDay,
+    HashFunction, HashRange, Intent, IntentId, LastLoss, NodeId, Offset, PartitionId, RangeMap, StreamId,
+    TimeOfDay,
 };
 
 /// What never changes about a partition.
@@ -27,8 +28,8 @@ pub struct Spec {
     /// In a topic, the highest producer id whose rows were lost with some ancestor. Only a leader heeds it, so
     /// replicas need not agree on it.
     pub forgotten_producers: RangeMap<u64>,
-    /// When writes last went on after records may have been lost, as a timestamp. The same holds of this.
-    pub lost_before: RangeMap<u64>,
+    /// When writes last went on after records may have been lost. The same holds of this.
+    pub last_loss: RangeMap<LastLoss>,
     /// Set if it must be [given](crate::Replica::adopt) its ancestors' tables. Only a leader heeds this too.
     pub heir: Option<Heir>,
 }

@@ -223,7 +223,7 @@ impl Map {
         lineage.pages.iter().for_each(|page| self.forcing.forget_page(page));
         self.safeguards.kept_endings.retain(|_, (stream, _)| *stream != id);
         self.safeguards.heirs.lossy.remove(&id);
-        self.safeguards.heirs.lost_before.remove(&id);
+        self.safeguards.heirs.last_loss.remove(&id);
         self.safeguards.heirs.gaps.remove(&id);
         self.safeguards.old_topics.remove(&id);
         for id in lineage.all() {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{HashRange, Partition, PartitionId, RangeMap, StreamId, Timestamp};
+use tidelog_protocol::{HashRange, LastLoss, Partition, PartitionId, RangeMap, StreamId, Timestamp};
 
 use super::{Entry, Map, Standing};
 use crate::{Applied, Lack, Wait};
@@ -21,8 +21,8 @@ pub(super) struct Heirs {
     pub lossless: BTreeSet<PartitionId>,
     /// The hashes over which any other has ever opened.
     pub lossy: BTreeMap<StreamId, RangeMap<bool>>,
-    /// When one last did, as a timestamp.
-    pub lost_before: BTreeMap<StreamId, RangeMap<u64>>,
+    /// When one last did.
+    pub last_loss: BTreeMap<StreamId, RangeMap<LastLoss>>,
     /// Where a sealed partition has been given up, the highest id that there was by then.
     pub gaps: BTreeMap<StreamId, RangeMap<u64>>,
     /// What an operator has let each go on without, and at which ancestor.
@@ -63,11 +63,11 @@ impl Map {
         self.safeguards.heirs.lossy.get(&stream)
     }
 
-    /// For each of these hashes, the timestamp at which writes last went on after a loss, or zero.
-    pub fn lost_before(&self, stream: StreamId, range: HashRange) -> RangeMap<u64> {
-        let mut times = RangeMap::default();
-        self.safeguards.heirs.lost_before.get(&stream).into_iter().for_each(|all| times.copy(range, all));
-        times
+    /// For each of these hashes, how things stood when writes last went on after a loss.
+    pub fn last_loss(&self, stream: StreamId, range: HashRange) -> RangeMap<LastLoss> {
+        let mut losses = RangeMap::default();
+        self.safeguards.heirs.last_loss.get(&stream).into_iter().for_each(|all| losses.copy(range, all));
+        losses
     }
 
     /// Call this once an heir has opened, and it is known whether it is lossless.
@@ -76,8 +76,9 @@ impl Map {
             && self.may_follow_a_loss(heir)
             && let Some(entry) = self.entry(heir)
         {
-            let Entry { partition: Partition { stream, range, .. }, opened_at, epoch, .. } = *entry;
-            self.safeguards.heirs.lost_before.entry(stream).or_default().raise(range, opened_at.0);
+            let Entry { partition: Partition { stream, range, start, .. }, opened_at, epoch, .. } = *entry;
+            let loss = LastLoss { before: opened_at.0, last_producer: self.last_producer, start };
+            self.safeguards.heirs.last_loss.entry(stream).or_default().update(range, |it| it.raise(loss));
             self.safeguards.heirs.lossy.entry(stream).or_default().set(range, true);
             self.doubt_old_keys(stream, epoch);
         }

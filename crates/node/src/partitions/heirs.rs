@@ -65,7 +65,7 @@ pub(super) fn as_heir(id: PartitionId, map: &Map) -> Option<Heir> {
 pub(super) fn heed_waivers(replica: &mut Replica, map: &Map) {
     let (id, stream, range) = (replica.spec().id, replica.spec().stream, replica.spec().range);
     if map.waivers(id).next().is_some() {
-        replica.follow_a_loss(map.lost_before(stream, range));
+        replica.follow_a_loss(map.last_loss(stream, range));
     }
 }
 

@@ -118,9 +118,9 @@ impl Partitions {
         let trust = cx.suspicion.trust(LogId::Partition(id), planned_at, map, &mut cx.store);
         let (hash, forgotten_producers) = (map.stream(stream)?.hash, map.forgotten_producers(stream, range));
         let heir = as_heir(id, map);
-        let lost_before = map.lost_before(stream, range);
+        let last_loss = map.last_loss(stream, range);
         Some((
-            Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers, lost_before, heir },
+            Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers, last_loss, heir },
             trust,
         ))
     }

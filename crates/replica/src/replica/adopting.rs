@@ -1,7 +1,7 @@
 //! An heir's first duty: taking in the tables of its ancestors.
 
 use bytes::Bytes;
-use tidelog_protocol::{RangeMap, codec};
+use tidelog_protocol::{LastLoss, RangeMap, codec};
 
 use super::Replica;
 use crate::gap::Gap;
@@ -24,9 +24,9 @@ impl Replica {
     }
 
     /// It is an heir that may go on without some tables.
-    pub fn follow_a_loss(&mut self, lost_before: RangeMap<u64>) {
+    pub fn follow_a_loss(&mut self, last_loss: RangeMap<LastLoss>) {
         self.spec.heir.iter_mut().for_each(|heir| heir.may_follow_a_loss = true);
-        self.spec.lost_before = lost_before;
+        self.spec.last_loss = last_loss;
     }
 
     /// Nothing else is proposed meanwhile, so the log soon drains.

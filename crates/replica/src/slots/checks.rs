@@ -9,9 +9,13 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::REMEMBERED_BATCHES;
 use tidelog_protocol::{Record, codec};
 
+use super::copies::Request;
+
 /// KafkaJS waits at most half a minute between tries. The same records, any later, are meant as new ones.
 const DISPLACED_SECONDS: u32 = 120;
 const MAX_DISPLACED: usize = 64;
+/// Under one number. A producer makes another only after a backoff, and only if it had no answer to the last.
+pub(super) const MAX_REQUESTS: usize = 256;
 
 /// Checksums of a batch's records, and apart from those of their times, which some clients set afresh at each try. Zero is unknown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,7 +70,7 @@ pub(crate) struct Checks {
     pub(super) reuse: Option<Box<Reuse>>,
 }
 
-/// Kept only for a producer that has lately used numbers twice.
+/// Kept only for a producer that has lately used numbers twice, or had a contest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Reuse {
     /// The row's rank, which must rise even when its latest batch is an old one with new numbers.
@@ -74,6 +78,8 @@ pub(super) struct Reuse {
     pub displaced: Vec<Displaced>,
     /// The date of the row's latest batch.
     pub second: u32,
+    /// Those that followed a contest, and were accepted under the latest batch's first number. The latest is first.
+    pub requests: Vec<Request>,
 }
 
 /// A batch that is stored, though its producer cannot have heard so.
@@ -95,12 +101,18 @@ impl Checks {
         newest.iter().filter(move |it| it.second.abs_diff(second) <= DISPLACED_SECONDS)
     }
 
+    pub(super) fn requests(&self) -> &[Request] {
+        self.reuse.as_ref().map_or(&[], |reuse| &reuse.requests)
+    }
+
     /// How far the row's time has got, if it remembers a displaced batch.
     pub(super) fn last_date(&self) -> Option<u32> {
         self.reuse.as_ref().filter(|it| !it.displaced.is_empty()).map(|it| it.second)
     }
 
     pub(super) fn extra_bytes(&self) -> usize {
-        self.reuse.as_ref().map_or(0, |reuse| size_of::<Reuse>() + size_of_val(&reuse.displaced[..]))
+        let bytes =
+            |it: &Reuse| size_of::<Reuse>() + size_of_val(&it.displaced[..]) + size_of_val(&it.requests[..]);
+        self.reuse.as_deref().map_or(0, bytes)
     }
 }

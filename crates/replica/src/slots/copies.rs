@@ -2,41 +2,28 @@
 //!
 //! A batch that follows a contest may take another's numbers, since its producer is waiting for the answer. But a node
 //! sends a batch again when it hears nothing, so a second copy may arrive once that producer has gone on.
+//! So the log notes each such request that is accepted. Its row keeps the note for as long as a copy could displace anything.
 
-use std::collections::VecDeque;
-
+use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Tag;
 
-use super::row::{Claim, RowKey};
+use super::row::Claim;
 
-/// For all of a partition's producers. Each has one for every backoff at most, and only while its requests fail.
-const MAX_REMEMBERED: usize = 1024;
-
-/// A batch's row, first number and checksum, and the half of its tag that all its copies share.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Request(RowKey, u32, u32, u32);
+/// What a request's copies share, and its retry does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Request {
+    pub epoch: u16,
+    pub first: u32,
+    sum: u32,
+    /// The half of its tag that stays the same.
+    serial: u32,
+}
 
 impl Request {
     /// If it follows a contest.
-    pub fn of(row: RowKey, claim: &Claim, Tag(_, serial): Tag) -> Option<Self> {
-        claim.caution.follows_a_contest.then_some(Self(row, claim.sequence.first, claim.contents.all, serial))
-    }
-}
-
-/// The latest such requests that a leader has accepted.
-#[derive(Default)]
-pub(super) struct Accepted(VecDeque<Request>);
-
-impl Accepted {
-    pub fn has(&self, request: Request) -> bool {
-        self.0.contains(&request)
-    }
-
-    pub fn note(&mut self, request: Request) {
-        if !self.has(request) {
-            self.0.push_front(request);
-            self.0.truncate(MAX_REMEMBERED);
-        }
+    pub fn of(Claim { sequence, contents, caution, .. }: &Claim, Tag(_, serial): Tag) -> Option<Self> {
+        let request = Self { epoch: sequence.epoch, first: sequence.first, sum: contents.all, serial };
+        caution.follows_a_contest.then_some(request)
     }
 }
 
@@ -75,21 +62,39 @@ mod tests {
     const WITH_A_LATE_COPY: [Sent; 5] = [(1, 0, 0), (2, 0, 1), (1, 0, 0), (3, 1, 2), (4, 2, 0)];
 
     #[test]
-    fn a_late_copy_of_a_request_that_followed_a_contest_does_not_get_its_batch_stored_twice() {
-        assert_eq!(lead(&mut partition(true), &WITH_A_LATE_COPY), [Ok(0), Ok(1), CONTESTED, Ok(2), Ok(0)]);
-    }
-
-    #[test]
     fn a_copy_that_comes_in_time_is_a_repeat_and_a_retry_takes_its_numbers_back() {
         let requests = [(1, 0, 0), (1, 0, 0), (2, 0, 1), (3, 0, 0), (4, 1, 1)];
         assert_eq!(lead(&mut partition(true), &requests), [0, 0, 1, 0, 1].map(Ok));
     }
 
     #[test]
-    #[should_panic(expected = "it is stored twice")]
-    fn known_issue_a_late_copy_that_reaches_a_new_leader_does_not_get_its_batch_stored_twice() {
+    fn a_late_copy_of_a_request_that_followed_a_contest_does_not_get_its_batch_stored_twice() {
+        assert_eq!(lead(&mut partition(true), &WITH_A_LATE_COPY), [Ok(0), Ok(1), CONTESTED, Ok(2), Ok(0)]);
+    }
+
+    #[test]
+    fn nor_does_a_late_copy_that_reaches_a_new_leader() {
         let mut partition = partition(true);
-        assert_eq!(lead(&mut partition, &WITH_A_LATE_COPY[..2]), [Ok(0), Ok(1)]);
-        assert_eq!(lead(&mut partition, &WITH_A_LATE_COPY[2..])[2], Ok(0), "it is stored twice");
+        let answers = WITH_A_LATE_COPY.map(|request| lead(&mut partition, &[request]).remove(0));
+        assert_eq!(answers, [Ok(0), Ok(1), CONTESTED, Ok(2), Ok(0)]);
+    }
+
+    #[test]
+    fn nor_does_a_late_copy_of_a_retry_that_was_a_repeat_and_so_stored_nothing() {
+        let mut partition = partition(true);
+        let requests = [(0, 0, 0)].into_iter().chain(WITH_A_LATE_COPY);
+        let answers = Vec::from_iter(requests.map(|request| lead(&mut partition, &[request]).remove(0)));
+        assert_eq!(answers, [Ok(0), Ok(0), Ok(1), CONTESTED, Ok(2), Ok(0)]);
+    }
+
+    #[test]
+    fn nor_does_one_that_reaches_a_child_whichever_piece_came_last() {
+        let (mut parent, mut child) = (partition(true), partition(true));
+        let pieces = [(0, 0, 0), (1, 0, 0)].map(|request| {
+            lead(&mut parent, &[request]);
+            parent.table.rows_for(0..1, 0..1)
+        });
+        [0, 1, 0].into_iter().for_each(|piece| child.table.inherit(&pieces[piece]));
+        assert_eq!(lead(&mut child, &WITH_A_LATE_COPY[1..]), [Ok(1), CONTESTED, Ok(2), Ok(0)]);
     }
 }

@@ -5,8 +5,9 @@ use tidelog_protocol::{FastMap, Record, Records, Slots, Timestamp, marks};
 
 use super::checks::{Check, Contents};
 use super::claims::Claims;
-use super::copies::{Accepted, Request};
+use super::copies::Request;
 use super::doubts::{Attempt, Doubts};
+use super::placer::Change;
 use super::row::{Claim, Decision, Placed, Row, RowKey};
 use super::table::{SlotAdvances, SlotChecks, SlotTable};
 use crate::Spec;
@@ -26,7 +27,6 @@ pub(crate) struct Stamper {
     checks: SlotChecks,
     pub claims: Claims,
     doubts: Doubts,
-    accepted: Accepted,
     /// When it judged its first batch.
     first_second: Option<u32>,
     /// For each row whose displaced batches it has dated, the date that it takes that second to be.
@@ -131,8 +131,9 @@ impl Stamper {
             sent_before_as,
             caution,
         };
-        let request = Request::of(row_key, &claim, batch.tag);
-        claim.caution.may_be_given_up |= request.is_some_and(|it| self.accepted.has(it));
+        let request = Request::of(&claim, batch.tag);
+        let accepted = known.as_ref().map_or(&[][..], |row| row.checks.requests());
+        claim.caution.may_be_given_up |= request.is_some_and(|it| accepted.contains(&it));
         let next = sequence.after(count).first;
         let is_before_a_jump = |row: &Row| table.slot(slot).next.saturating_sub(row.rank().0) >= Jump::LEAST;
         let is_before_a_loss =
@@ -159,8 +160,11 @@ impl Stamper {
             Err(AckStatus::MayBeStored) => return said(AckStatus::MayBeStored),
             decision => decision?,
         };
-        let lost_before = *spec.lost_before.get(slots.range(slot).first());
-        let is_later = |at: Timestamp| (lost_before..=drafting.wall.0 + MAX_AHEAD_MS).contains(&at.0);
+        let loss = spec.last_loss.get(slots.range(slot).first());
+        // A restore that loses nothing also makes offsets jump, and says that producers may be forgotten.
+        let is_from_before = sequence.producer <= loss.last_producer
+            && known.as_ref().is_none_or(|row| row.rank().0 < loss.start);
+        let is_later = |at: Timestamp| (loss.before..=drafting.wall.0 + MAX_AHEAD_MS).contains(&at.0);
         let may_be_older = |(record, _): (Record<'_>, _)| record.created_at.is_some_and(|at| !is_later(at));
         // KafkaJS sets them at each try. So they say neither when a batch was made, nor that it differs from another.
         let has_own_times = !matches!(caution.times, Times::Unknown | Times::Restamped);
@@ -169,9 +173,9 @@ impl Stamper {
         let (has_heard, keeps_its_epoch) = (!caution.doubts_new_epochs, !has_own_times);
         let attempt = Attempt { contents: doubted, epoch, has_heard, keeps_its_epoch };
         if decision == Decision::Append
-            && known.as_ref().is_none_or(is_before_a_jump)
+            && loss.before > 0
+            && is_from_before
             && sequence.producer <= spec.forgotten_producers.lowest(slots.range(slot))
-            && lost_before > 0
             && (!has_own_times || Records(batch.records).flatten().all(may_be_older))
             && self.doubts.refuses(row_key, attempt, (slots, &table.slot(slot).refused))
         {
@@ -179,9 +183,13 @@ impl Stamper {
             marks::reached("a batch may have been read before a loss");
             return Err(AckStatus::MayBeStored);
         }
-        request.into_iter().for_each(|it| self.accepted.note(it));
         let slot_offset = match decision {
-            Decision::Repeat(slot_offset) => return said(committed(slot_offset, next)),
+            Decision::Repeat(slot_offset) => {
+                if let Some(row) = known.and_then(|it| self.note(&it, row_key, request)) {
+                    self.ahead.insert(row.key(), (row, draft));
+                }
+                return said(committed(slot_offset, next));
+            }
             Decision::OldRepeat if batch.needs_no_offset() => return said(committed(0, sequence.first)),
             Decision::OldRepeat => return Err(AckStatus::Behind),
             Decision::Renumber(slot_offset) => slot_offset,
@@ -203,6 +211,7 @@ impl Stamper {
         let key = (slot as u16, sequence.producer);
         let placed = Placed { key, epoch: sequence.epoch, first: sequence.first, next, slot_offset };
         let row = Row::with(known.as_ref(), placed, check);
+        let row = self.note(&row, row_key, request).unwrap_or(row);
         match row.checks.last_date() {
             Some(_) => self.origins.insert(row.key(), origin),
             None => self.origins.remove(&row.key()),
@@ -211,6 +220,13 @@ impl Stamper {
         self.draft.batches.push(placed);
         self.checks.batches.push(check);
         Ok(Placement { status: committed(slot_offset, next), is_new })
+    }
+
+    /// Has the draft note an accepted request, if its row needs to. Gives the row as it will then be.
+    fn note(&mut self, row: &Row, key: RowKey, request: Option<Request>) -> Option<Row> {
+        let row = row.noting(request?)?;
+        self.checks.placers.push(Change::Accept(key, request?));
+        Some(row)
     }
 
     /// Ends the draft, and says what it does to the table.

@@ -138,6 +138,15 @@ impl SlotTable {
             let place = self.rows.update(key, |_| row);
             self.changes.iter_mut().for_each(|changes| changes.push(place));
         }
+        for change in checks.placers {
+            if let Change::Accept(key @ (slot, producer, _), request) = change
+                && let Some(known) = self.row(key).or_else(|| self.row((slot, producer, 0)))
+                && let Some(row) = known.noting(request)
+            {
+                let place = self.rows.update(row.key(), |_| row);
+                self.changes.iter_mut().for_each(|changes| changes.push(place));
+            }
+        }
     }
 
     /// The part of the table that a child with these `slots` needs, with only the rows at these `places`.

@@ -6,7 +6,7 @@ use tidelog_client::{AppendError, Client, Sequence, SlotBatch};
 use tidelog_protocol::wire::{Caution, Times};
 use tidelog_protocol::{KeyHash, Record, Timestamp};
 
-use crate::support::{PATIENCE, TestCluster, eventually};
+use crate::support::{PATIENCE, TestCluster, eventually, tidelog};
 
 #[tokio::test]
 async fn a_cautious_batch_is_neither_dropped_nor_doubled_by_a_guess() {
@@ -136,6 +136,36 @@ async fn a_batch_or_a_producer_from_after_a_loss_is_not_doubted() {
 }
 
 #[tokio::test]
+async fn a_salvage_that_loses_nothing_raises_no_new_doubt_of_an_older_loss() {
+    let Survivor { id, mut new, old } = Survivor::whose_clock_says(LONG_AGO).await;
+    let writer = Client::new(&new.addresses()).unwrap().slot_writer();
+    let (newcomer, idler) = (writer.producer_id().await.unwrap(), writer.producer_id().await.unwrap());
+    send(&new, (id, 0, 2), (2, now())).await.unwrap();
+    send(&new, (newcomer, 0, 0), (0, now())).await.unwrap();
+    let third = salvaged(&mut new, &old);
+    for sequence in [(id, 0, 3), (newcomer, 0, 1), (idler, 0, 0)] {
+        send_with(Times::Unknown, &third, sequence, (3, now())).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_salvage_that_loses_nothing_ends_no_doubt_of_an_older_loss() {
+    let Survivor { id, mut new, old } = Survivor::whose_clock_says(LONG_AGO).await;
+    let newcomer = Client::new(&new.addresses()).unwrap().slot_writer().producer_id().await.unwrap();
+    send(&new, (newcomer, 0, 0), (0, now())).await.unwrap();
+    let third = salvaged(&mut new, &old);
+    assert_eq!(send(&third, (id, 0, 1), (1, LONG_AGO)).await, Err(AppendError::MayBeStored));
+}
+
+fn salvaged(cluster: &mut TestCluster, with_the_store: &TestCluster) -> TestCluster {
+    cluster.kill_all().unwrap();
+    tidelog(&format!("salvage {}", cluster.nodes()[0].dir.display())).succeeds();
+    let (mut next, store) = (TestCluster::planned(1), with_the_store.folder().join("store"));
+    next.up_with(&["--restore".into(), format!("file://{}", store.display())]).unwrap();
+    next
+}
+
+#[tokio::test]
 async fn a_producer_of_old_records_gets_past_a_loss_while_its_partition_rolls() {
     let Survivor { id, new, old: _store } = Survivor::whose_clock_says(LONG_AGO).await;
     for n in 1..=5 {
@@ -214,4 +244,12 @@ async fn a_batch_that_was_contested_and_read_and_then_lost_is_not_stored_again()
 async fn known_issue_a_batch_that_was_read_and_then_lost_is_not_stored_again_whatever_its_times() {
     let Survivor { id, new, old: _store } = Survivor::whose_clock_says(now()).await;
     assert!(send(&new, (id, 0, 1), (1, now())).await.is_err(), "a reader gets it twice");
+}
+
+/// Its second reading was stored, read and acknowledged before the loss. The third is just like it, and is new.
+#[tokio::test]
+#[should_panic(expected = "a new batch fails")]
+async fn known_issue_a_new_batch_that_is_just_like_a_lost_one_is_stored() {
+    let Survivor { id, new, old: _store } = Survivor::whose_clock_says(LONG_AGO).await;
+    assert!(send(&new, (id, 0, 2), (1, LONG_AGO)).await.is_ok(), "a new batch fails");
 }

@@ -79,6 +79,8 @@ pub(super) struct Queue<T> {
     overtime: Overtime,
     /// Until when each keeper wants its batches.
     kept: FastMap<u64, Instant>,
+    /// Those of them whose batches are given no sequence for now, and so are not sent.
+    held: Vec<u64>,
     /// It is on the writer's list of those with something to send.
     pub is_listed: bool,
 }
@@ -102,6 +104,10 @@ impl<T> Pending<T> {
 
     fn kept_until(&self, kept: &FastMap<u64, Instant>) -> Instant {
         self.keepers.iter().filter_map(|(it, _)| kept.get(it).copied()).max().unwrap_or_default()
+    }
+
+    fn is_of_any(&self, keepers: &[u64]) -> bool {
+        self.keepers.iter().any(|(it, _)| keepers.contains(it))
     }
 
     fn bytes(&self) -> usize {
@@ -148,6 +154,7 @@ impl<T> Queue<T> {
             backoff,
             overtime: Overtime::default(),
             kept: FastMap::default(),
+            held: Vec::new(),
             is_listed,
         }
     }
@@ -193,11 +200,12 @@ impl<T> Queue<T> {
 
     /// Makes one batch of the first few that have no sequence, if the slot could remember another.
     fn number(&mut self) {
-        let Some(mut batch) = self.unnumbered.pop_front_if(|_| self.own.1 < REMEMBERED_BATCHES) else {
+        let Some(mut batch) = self.next_to_number().and_then(|place| self.unnumbered.remove(place)) else {
             return;
         };
-        while let Some(next) =
-            self.unnumbered.pop_front_if(|it| batch.records.len() + it.records.len() <= JOINED_BYTES)
+        while let Some(place) = self.next_to_number()
+            && batch.records.len() + self.unnumbered[place].records.len() <= JOINED_BYTES
+            && let Some(next) = self.unnumbered.remove(place)
         {
             batch.joined.push((next.token, batch.count));
             batch.records.extend(next.records);
@@ -211,9 +219,13 @@ impl<T> Queue<T> {
         self.enqueue(batch);
     }
 
+    fn next_to_number(&self) -> Option<usize> {
+        (self.own.1 < REMEMBERED_BATCHES).then_some(())?;
+        self.unnumbered.iter().position(|it| !it.is_of_any(&self.held))
+    }
+
     pub fn has_batches_to_send(&self) -> bool {
-        let may_number = !self.unnumbered.is_empty() && self.own.1 < REMEMBERED_BATCHES;
-        self.trouble.is_none() && (self.sent < self.pending.len() || may_number)
+        self.trouble.is_none() && (self.sent < self.pending.len() || self.next_to_number().is_some())
     }
 
     /// Takes up the latest route, unless that could let a batch overtake another.
@@ -329,15 +341,46 @@ impl<T> Queue<T> {
     }
 
     /// None of this keeper's batches is given up before `until`. Returns whether that is sooner than it was.
-    pub fn keep(&mut self, keeper: u64, until: Option<Instant>) -> bool {
-        match until {
-            Some(until) => self.kept.insert(keeper, until).is_some_and(|before| until < before),
-            None => self.kept.remove(&keeper).is_some(),
+    pub fn keep(&mut self, keeper: u64, until: Instant) -> bool {
+        self.kept.insert(keeper, until).is_some_and(|before| until < before)
+    }
+
+    /// Whether this keeper's batches that have never been sent must wait. Others' pass them.
+    pub fn hold(&mut self, keeper: u64, is_held: bool) {
+        self.held.retain(|it| *it != keeper);
+        self.held.extend((is_held && self.kept.contains_key(&keeper)).then_some(keeper));
+    }
+
+    /// Whether this keeper's batches wait for nothing but that.
+    pub fn only_holds(&self, keeper: u64) -> bool {
+        let is_any_sent = || self.pending.iter().flatten().any(|it| it.is_of_any(&[keeper]));
+        self.held.contains(&keeper) && self.trouble.is_none() && !is_any_sent()
+    }
+
+    /// A batch that is held is given up as soon as it is no longer kept, whatever its deadline.
+    fn give_up_held(&mut self, is_over: impl Fn(&(u64, u64)) -> bool, outcomes: &mut Outcomes<T>) {
+        if self.held.is_empty() {
+            return;
+        }
+        for batch in std::mem::take(&mut self.unnumbered) {
+            if batch.is_of_any(&self.held) && batch.keepers.iter().all(&is_over) {
+                outcomes.give(self.place, batch, Err(AppendError::TimedOut));
+            } else {
+                self.unnumbered.push_back(batch);
+            }
         }
     }
 
+    /// Forgets this keeper.
+    pub fn keep_no_more(&mut self, keeper: u64, outcomes: &mut Outcomes<T>) {
+        self.give_up_held(|it| it.0 == keeper, outcomes);
+        self.kept.remove(&keeper);
+        self.hold(keeper, false);
+    }
+
     /// This keeper's batches up to its number `last` are not kept again.
-    pub fn release(&mut self, keeper: u64, last: u64) {
+    pub fn release(&mut self, keeper: u64, last: u64, outcomes: &mut Outcomes<T>) {
+        self.give_up_held(|it| it.0 == keeper && it.1 <= last, outcomes);
         for batch in self.pending.iter_mut().flatten().chain(&mut self.unnumbered) {
             batch.keepers.retain(|it| it.0 != keeper || it.1 > last);
         }
@@ -385,7 +428,8 @@ impl<T> Queue<T> {
     /// producer's earlier ones, however late their deadlines are.
     pub fn expire(&mut self, now: Instant, outcomes: &mut Outcomes<T>) -> Instant {
         let overtime = self.overtime;
-        self.kept.retain(|_, until| *until > now);
+        let lapsed = Vec::from_iter(self.kept.iter().filter(|(_, until)| **until <= now).map(|(it, _)| *it));
+        lapsed.into_iter().for_each(|keeper| self.keep_no_more(keeper, outcomes));
         let mut next = Instant::NEVER;
         for batch in std::mem::take(&mut self.unnumbered) {
             let due_at = batch.due_at(overtime).max(batch.kept_until(&self.kept));
@@ -526,11 +570,11 @@ mod tests {
             }
             queue.push("another's", (with_overtime(0), None), at(8), &mut outcomes);
             for second in 0..100 {
-                queue.keep(1, Some(at(second + 16)));
+                queue.keep(1, at(second + 16));
                 assert!(queue.expire(at(second), &mut outcomes) > at(second));
             }
             assert_eq!(outcomes.answers, [("another's", Err(AppendError::TimedOut))]);
-            assert!(queue.keep(1, None));
+            queue.keep_no_more(1, &mut outcomes);
             queue.expire(at(100), &mut outcomes);
             assert_eq!(outcomes.answers.len(), 2);
         }
@@ -546,10 +590,39 @@ mod tests {
             batch.keeper = Some(keeper);
             queue.push(keeper, (batch, None), at(8), &mut outcomes);
         }
-        queue.release(1, 0);
-        [1, 2].into_iter().for_each(|keeper| _ = queue.keep(keeper, Some(at(30))));
+        queue.release(1, 0, &mut outcomes);
+        [1, 2].into_iter().for_each(|keeper| _ = queue.keep(keeper, at(30)));
         queue.expire(at(9), &mut outcomes);
         assert_eq!(outcomes.answers, [((1, 0), Err(AppendError::TimedOut))]);
+    }
+
+    #[test]
+    fn a_batch_that_is_held_lets_others_pass_and_is_sent_only_if_its_hold_is_lifted() {
+        let at = |second| Instant(0) + Duration::from_secs(second);
+        for ending in ["lifted", "released", "hung up", "lapsed"] {
+            let mut queue = Queue::new(StreamId(1), Place::new("readings", 0), KeyHash(0), 7);
+            let mut outcomes = Outcomes { answers: VecDeque::new(), held_bytes: 0, holes: Holes::default() };
+            for keeper in [1, 2] {
+                let mut batch = with_overtime(0);
+                batch.keeper = Some((keeper, 0));
+                queue.push(keeper, (batch, None), at(60), &mut outcomes);
+                queue.keep(keeper, at(30));
+            }
+            queue.hold(1, true);
+            let next =
+                |queue: &mut Queue<_>| queue.next_to_send(at(0)).map(|(it, ..)| (it.token, it.joined.len()));
+            assert_eq!([next(&mut queue), next(&mut queue)], [Some((2, 0)), None]);
+            assert!(queue.only_holds(1) && !queue.has_batches_to_send());
+            match ending {
+                "lifted" => queue.hold(1, false),
+                "released" => queue.release(1, 0, &mut outcomes),
+                "hung up" => queue.keep_no_more(1, &mut outcomes),
+                _ => _ = queue.expire(at(30), &mut outcomes),
+            }
+            let is_lifted = ending == "lifted";
+            assert_eq!(next(&mut queue), is_lifted.then_some((1, 0)));
+            assert_eq!(outcomes.answers.pop_front(), (!is_lifted).then_some((1, Err(AppendError::TimedOut))));
+        }
     }
 
     #[test]

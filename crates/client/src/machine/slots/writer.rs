@@ -178,23 +178,40 @@ impl<T> SlotWriter<T> {
     /// None of this [keeper](SlotBatch::keeper)'s batches for the slot is given up before `until`, whatever its deadline.
     pub fn keep(&mut self, keeper: u64, (topic, slot): (StreamId, u32), until: Instant) {
         let id = self.topics.get(&topic).and_then(|topic| topic.queues.get(&slot));
-        if id.and_then(|id| self.queues.get_mut(id)).is_some_and(|it| it.keep(keeper, Some(until))) {
+        if id.and_then(|id| self.queues.get_mut(id)).is_some_and(|it| it.keep(keeper, until)) {
             self.expire_at = self.expire_at.min(until);
         }
+    }
+
+    /// Whether this keeper's batches for the slot must wait, if they have never been sent. Once one that waits so is no
+    /// longer kept, it is given up.
+    pub fn hold(&mut self, keeper: u64, (topic, slot): (StreamId, u32), is_held: bool) {
+        if let Some(&id) = self.topics.get(&topic).and_then(|topic| topic.queues.get(&slot))
+            && let Some(queue) = self.queues.get_mut(&id)
+        {
+            queue.hold(keeper, is_held);
+            list(&mut self.listed, id, queue);
+        }
+    }
+
+    /// Whether this keeper's batches for the slot wait only because they are [held](Self::hold).
+    pub fn only_holds(&self, keeper: u64, (topic, slot): (StreamId, u32)) -> bool {
+        let id = self.topics.get(&topic).and_then(|topic| topic.queues.get(&slot));
+        id.and_then(|id| self.queues.get(id)).is_some_and(|it| it.only_holds(keeper))
     }
 
     /// This keeper's batches for the slot, up to its number `last`, have their own deadlines for good.
     pub fn release(&mut self, (keeper, last): (u64, u64), (topic, slot): (StreamId, u32), now: Instant) {
         let id = self.topics.get(&topic).and_then(|topic| topic.queues.get(&slot));
         if let Some(queue) = id.and_then(|id| self.queues.get_mut(id)) {
-            queue.release(keeper, last);
+            queue.release(keeper, last, &mut self.outcomes);
             self.expire_at = self.expire_at.min(now);
         }
     }
 
     /// This keeper's batches have their own deadlines again. It must be called for each that has kept any.
     pub fn keep_no_more(&mut self, keeper: u64, now: Instant) {
-        self.queues.values_mut().for_each(|queue| _ = queue.keep(keeper, None));
+        self.queues.values_mut().for_each(|queue| queue.keep_no_more(keeper, &mut self.outcomes));
         if self.outcomes.held_bytes > 0 {
             self.expire_at = self.expire_at.min(now);
         }

@@ -25,7 +25,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{HashRange, KeyHash, Slots};
 
+use super::copies::Request;
 use super::doubts::Refusal;
+use super::row::RowKey;
 
 /// How far a slot has got. It only rises, until something is lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -74,6 +76,8 @@ pub(super) enum Change {
     Ended(u32, u64),
     /// A slot has native keys that only the key table has.
     Spill(u32),
+    /// A row notes a request, once it has had the entry's batches. That is nothing to a placer either.
+    Accept(RowKey, Request),
 }
 
 /// One slot's part.
@@ -103,6 +107,7 @@ impl Change {
     pub fn slot(self) -> Option<u32> {
         match self {
             Self::Reach(_) | Self::Gathered | Self::Loss(_) => None,
+            Self::Accept((slot, ..), _) => Some(slot.into()),
             Self::Refuse(refusal) => Some(refusal.key.0.into()),
             Self::List(slot, ..)
             | Self::GiveRest(slot, _)
@@ -131,7 +136,7 @@ impl Placer {
             Change::Overflow(_) => (self.landed, self.has_overflowed) = (BTreeSet::new(), true),
             Change::Spill(_) => self.has_spilled = true,
             Change::Loss(epoch) => self.last_loss = self.last_loss.max(epoch),
-            Change::Refuse(_) | Change::Ended(..) => {}
+            Change::Refuse(_) | Change::Ended(..) | Change::Accept(..) => {}
         }
     }
 

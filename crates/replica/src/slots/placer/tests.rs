@@ -11,7 +11,7 @@ use crate::{Heir, Spec};
 
 /// The only partition of a topic. It has a new leader for each entry, which starts from a snapshot.
 pub(crate) struct Partition {
-    table: SlotTable,
+    pub table: SlotTable,
     has_safeguards: bool,
 }
 
@@ -28,7 +28,7 @@ pub(crate) fn spec() -> Spec {
         replicas: Vec::new(),
         opens_at: Some(0),
         forgotten_producers: RangeMap::filled(0),
-        lost_before: RangeMap::default(),
+        last_loss: RangeMap::default(),
         heir: None,
     }
 }

@@ -9,7 +9,8 @@ use tidelog_protocol::marks;
 use tidelog_protocol::wire::{AckStatus, Caution, REMEMBERED_BATCHES, Sequence, Times};
 
 pub(super) use self::stored::take;
-use super::checks::{Check, Checks, Contents, Displaced, Reuse};
+use super::checks::{Check, Checks, Contents, Displaced, MAX_REQUESTS, Reuse};
+use super::copies::Request;
 
 /// A slot, a producer id, and the owner of the row.
 pub(super) type RowKey = (u16, u64, u32);
@@ -122,8 +123,22 @@ impl Row {
         };
         displaced.retain(|it| it.slot_offset != batch.slot_offset);
         let rank = (self.rank().0, self.rank().1 + 1);
-        (check.is_renumbered || !displaced.is_empty())
-            .then(|| Box::new(Reuse { rank, displaced, second: check.second }))
+        let mut requests = self.checks.requests().to_vec();
+        requests.retain(|it| (it.epoch, it.first) == (batch.epoch, batch.first));
+        (check.is_renumbered || !displaced.is_empty() || !requests.is_empty())
+            .then(|| Box::new(Reuse { rank, displaced, second: check.second, requests }))
+    }
+
+    /// The row once it has noted an accepted request, if it needs to. Only the latest batch's numbers can be taken.
+    pub fn noting(&self, request: Request) -> Option<Self> {
+        let is_latest = (request.epoch, request.first) == (self.epoch, self.firsts[0]);
+        (is_latest && self.checks.run > 0 && !self.checks.requests().contains(&request)).then_some(())?;
+        let mut row = self.clone();
+        let reuse = row.checks.reuse.get_or_insert_default();
+        reuse.rank = (self.rank().0, self.rank().1 + 1);
+        reuse.requests.insert(0, request);
+        reuse.requests.truncate(MAX_REQUESTS);
+        Some(row)
     }
 
     /// The batches that it remembers, the latest first, as they would be if they were displaced now.

@@ -2,6 +2,9 @@
 //!
 //! A request must be answered before its client hangs up, and must not hold other slots' answers for long. But a timeout
 //! need not end the batch. [`Retries`] has the rules. Here are its memory, its clock and its waits.
+//!
+//! A producer's slot may move before it retries, and no other node would know the retry. So once it is told of a timeout, what
+//! has never been sent is *held* until it shows that it still writes here.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -12,7 +15,7 @@ use futures_util::FutureExt;
 use futures_util::future::Shared;
 use kafka_protocol::ResponseError;
 use tidelog_client::{AppendError, Appending, SlotBatch, SlotWriter};
-use tidelog_protocol::timing::{BACKOFF, IDLE_TIMEOUT, REQUEST_TIMEOUT};
+use tidelog_protocol::timing::{BACKOFF, REQUEST_TIMEOUT};
 use tidelog_protocol::{Record, Stream, StreamId};
 use twox_hash::XxHash3_64;
 
@@ -25,6 +28,10 @@ use crate::{PATIENCE, lock};
 const RECORD_BYTES: usize = 80;
 /// And a slot.
 const SLOT_BYTES: usize = 1 << 10;
+/// A batch that comes this long after a timeout was sent after that timeout's retry would have been.
+const HELD_FOR: Duration = Duration::from_secs(2);
+/// A client that has sent nothing by now has moved, or has no room for another request. Either way it needs its answers.
+const HOLD_FAILS_AFTER: Duration = Duration::from_secs(3);
 
 /// A batch that was queued: its number on this connection, and what will become of it.
 type Fate = (u64, Shared<Appending>);
@@ -51,6 +58,8 @@ struct Account {
     reason: ResponseError,
     spaces: Vec<Space>,
     paid_bytes: usize,
+    /// While its batches are held, the last timeout for want of a leader.
+    held_at: Option<Instant>,
 }
 
 /// A batch that is on its way.
@@ -121,6 +130,10 @@ impl Keeper {
             return true;
         };
         self.has_retried = true;
+        if has_failed(&old) {
+            batch.new.push(sum);
+            return true;
+        }
         batch.is_mixed |= !batch.new.is_empty();
         batch.old.push(old);
         false
@@ -134,11 +147,27 @@ impl Keeper {
     /// The whole batch has been looked at. What its producer has given up is stored no more, if that can be helped.
     pub fn on_seen(&mut self, Kept { slot, new, .. }: &Kept) {
         let now = self.now();
-        let Some(account) = self.slots.get_mut(slot).filter(|_| !new.is_empty()) else { return };
-        let given_up = std::iter::from_fn(|| account.retries.take_given_up(now));
-        if let Some(last) = given_up.map(|(number, _)| number).max() {
+        let Some(account) = self.slots.get_mut(slot) else { return };
+        let given_up =
+            std::iter::from_fn(|| (!new.is_empty()).then(|| account.retries.take_given_up(now))?);
+        let last = given_up.map(|(number, _)| number).max();
+        let is_lifted =
+            account.held_at.is_some_and(|at| at.elapsed() >= HELD_FOR || !account.retries.awaits_any());
+        if let Some(last) = last {
             self.has_given_up = true;
-            self.writer.release(self.id, slot.0, slot.1, if self.may_retry() { last } else { self.count });
+            self.writer.release(self.id, slot.0, slot.1, last);
+        }
+        if is_lifted || !self.may_retry() {
+            self.lift_hold(*slot);
+        }
+        if last.is_some() && !self.may_retry() {
+            self.writer.release(self.id, slot.0, slot.1, self.count);
+        }
+    }
+
+    fn lift_hold(&mut self, slot: Slot) {
+        if self.slots.get_mut(&slot).and_then(|it| it.held_at.take()).is_some() {
+            self.writer.hold(self.id, slot.0, slot.1, false);
         }
     }
 
@@ -168,11 +197,32 @@ impl Keeper {
         let queued =
             |batch: Fate| (0..).zip(new).map(move |(index, sum)| Queued { sum, batch: batch.clone(), index });
         let all = old.into_iter().chain(fate.map(queued).into_iter().flatten());
-        let alive = all.filter(|it| !matches!(it.batch.1.clone().now_or_never(), Some(Err(_))));
+        let alive = all.filter(|it| !has_failed(it));
         self.note(slot, room, |retries, now| {
             refusal.into_iter().for_each(|it| retries.on_told(now, it));
             retries.expect(now, alive);
         });
+        // Behind a leader that is only busy, timeouts never end, and the queue would go no faster than their retries.
+        let (id, writer, may_retry) = (self.id, &self.writer, self.may_retry());
+        if let Some(account) = self.slots.get_mut(&slot).filter(|it| may_retry && it.retries.awaits_any())
+            && !writer.hears_from_leader(slot.0, slot.1)
+            && !writer.only_holds(id, slot.0, slot.1)
+        {
+            account.held_at = Some(Instant::now());
+            writer.hold(id, slot.0, slot.1, true);
+        }
+    }
+
+    /// Whether to answer at once with a timeout. Not if requests wait to be read, since the retries may be among them.
+    fn is_held_in_vain(&mut self, slot: Slot) -> bool {
+        let held_at = self.slots.get(&slot).and_then(|it| it.held_at);
+        if held_at.is_none_or(|at| at.elapsed() < HOLD_FAILS_AFTER) {
+            return false;
+        }
+        if self.hearing.is_stopped() {
+            self.lift_hold(slot);
+        }
+        self.writer.only_holds(self.id, slot.0, slot.1)
     }
 
     /// Without the memory for it, the slot's batches are given up as any other client's are.
@@ -184,13 +234,20 @@ impl Keeper {
     ) -> Option<T> {
         let now = self.now();
         let reason = ResponseError::NotEnoughReplicas;
-        let new = || Account { retries: Retries::new(now), reason, spaces: Vec::new(), paid_bytes: 0 };
+        let new = || Account {
+            retries: Retries::new(now),
+            reason,
+            spaces: Vec::new(),
+            paid_bytes: 0,
+            held_at: None,
+        };
         let account = self.slots.entry(slot).or_insert_with(new);
         let result = change(&mut account.retries, now);
         let owed = (SLOT_BYTES + account.retries.len() * RECORD_BYTES).saturating_sub(account.paid_bytes);
         if owed > 0 {
             let bytes = owed.max(SLOT_BYTES);
             let Some(space) = room.try_reserve(bytes).filter(|_| bytes <= room.bytes() / 2) else {
+                self.lift_hold(slot);
                 self.slots.remove(&slot);
                 self.writer.release(self.id, slot.0, slot.1, self.count);
                 return None;
@@ -200,6 +257,10 @@ impl Keeper {
         }
         Some(result)
     }
+}
+
+fn has_failed(record: &Queued<Fate>) -> bool {
+    matches!(record.batch.1.clone().now_or_never(), Some(Err(_)))
 }
 
 /// Does something during which the connection is not read.
@@ -213,9 +274,9 @@ pub(crate) async fn unheard<T>(keeper: &Mutex<Keeper>, work: impl Future<Output 
 }
 
 /// A connection that has fallen silent must give its memory back too.
-pub(crate) async fn keep_sweeping(keeper: &Mutex<Keeper>) -> Infallible {
+pub(crate) async fn keep_sweeping(keeper: &Mutex<Keeper>, every: Duration) -> Infallible {
     loop {
-        tokio::time::sleep(IDLE_TIMEOUT).await;
+        tokio::time::sleep(every).await;
         lock(keeper).sweep();
     }
 }
@@ -231,10 +292,10 @@ impl Drop for Keeper {
 
 impl Kept {
     /// Its first record's offset, unless they are stored apart.
-    /// It waits for [`PATIENCE`] `since` it came, and for `overtime` more while its leader answers.
+    /// It waits for [`PATIENCE`] `since` it came, and for `overtime` more while its leader answers, unless it is held in vain.
     pub async fn outcome(
         &self,
-        writer: &SlotWriter,
+        (writer, keeper): (&SlotWriter, &Mutex<Keeper>),
         since: Instant,
         overtime: Duration,
     ) -> Result<Option<u64>, AppendError> {
@@ -244,10 +305,16 @@ impl Kept {
                 tokio::time::sleep(BACKOFF).await;
             }
         };
+        let held_in_vain = async {
+            while !lock(keeper).is_held_in_vain(self.slot) {
+                tokio::time::sleep(BACKOFF).await;
+            }
+        };
         tokio::select! {
             biased;
             outcome = self.offset() => outcome,
             _ = tokio::time::timeout_at((since + PATIENCE + overtime).into(), giving_up) => Err(AppendError::TimedOut),
+            () = held_in_vain => Err(AppendError::TimedOut),
         }
     }
 
@@ -263,3 +330,6 @@ impl Kept {
         Ok(first.filter(|_| are_together))
     }
 }
+
+#[cfg(test)]
+mod tests;

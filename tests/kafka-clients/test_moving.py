@@ -1,0 +1,57 @@
+"""A producer without an id whose slot moves to another node while its batches wait for a partition."""
+
+import socket
+import time
+
+from by_hand import Connection, batch
+from programs import wait_for
+from test_failover import is_open
+from test_giving_up import JAVA, holders, site, stored  # noqa: F401
+
+
+def outage(site, topic):  # noqa: F811
+    """Another producer has found the partition gone, so these two are never sent. The first times out."""
+    (holder,) = holders(site, topic)
+    other, old = (Connection(site.nodes, (holder + 1) % 3).name_library(JAVA) for _ in range(2))
+    site.nodes.kill(holder)
+    wait_for(lambda: not is_open(site.nodes.nodes[holder]["kafka"]), lambda: "it is still running")
+    for _ in range(5):
+        other.begin_produce(topic, batch("x"))
+        time.sleep(0.2)
+    first, second = batch("first"), batch("second")
+    old.begin_produce(topic, first)
+    time.sleep(5)
+    old.begin_produce(topic, second)
+    assert old.produced()[0] != 0
+    site.nodes.up()
+    return holder, (old, other), (first, second)
+
+
+def save(connection, topic, records):
+    wait_for(lambda: connection.produce(topic, records)[0] == 0, lambda: "no write is taken")
+
+
+def test_a_batch_that_timed_out_unsent_is_not_stored_beside_its_retry_at_another_node(site):  # noqa: F811
+    topic = site.create("moved", 1, "--replicas", 1)
+    holder, (old, other), (first, second) = outage(site, topic)
+    new = Connection(site.nodes, holder).name_library(JAVA)
+    save(new, topic, first)
+    if old.produced()[0] != 0:
+        save(new, topic, second)
+    # Behind whatever the first node would send, while that connection is open and once it has gone.
+    third = Connection(site.nodes, (holder + 1) % 3)
+    save(third, topic, batch("x"))
+    old.socket.shutdown(socket.SHUT_RDWR)
+    time.sleep(1)
+    save(third, topic, batch("x"))
+    assert [it for it in stored(site, topic) if it != "x"] == ["first", "second"]
+
+
+def test_a_producer_that_retries_only_once_it_has_all_its_answers_keeps_its_order(site):  # noqa: F811
+    """As when it has no room for another request. Java then sends the last first."""
+    topic = site.create("stayed", 1, "--replicas", 1)
+    _, (old, other), (first, second) = outage(site, topic)
+    if old.produced()[0] != 0:
+        save(old, topic, second)
+    save(old, topic, first)
+    assert [it for it in stored(site, topic) if it != "x"] == ["first", "second"]
