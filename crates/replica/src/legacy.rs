@@ -31,6 +31,14 @@ pub struct Tables {
     pub bytes: Bytes,
 }
 
+impl Tables {
+    /// With no keys.
+    pub(crate) fn of_slots(range: HashRange, slots: &SlotRows) -> Self {
+        let bytes = SLOTS_FOLLOW.into_iter().chain(codec::encode(slots)).collect();
+        Self { range, overcounted: RangeMap::default(), bytes }
+    }
+}
+
 /// What a leader has yet to put in its log.
 pub(crate) struct Legacy {
     keys: VecDeque<(Bytes, RangeMap<bool>)>,

@@ -2,15 +2,23 @@
 //!
 //! A partition's table counts its ancestors' records too. So they are read from the newest back, until one has a table.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use tidelog_protocol::{HashFunction, Page, RangeMap, Timestamp};
+use tidelog_protocol::{HashFunction, HashRange, Page, RangeMap, Slots, Timestamp};
 
 use crate::keys::{KeyTable, Span};
 use crate::legacy::{Tables, key_rows};
+use crate::slots::SlotRows;
 
-/// The latest run of numbers that each key has in some partitions. Any lower number may be stored too.
+/// What the records of some partitions say.
 #[derive(Default)]
-pub struct Rebuilt(KeyTable);
+pub struct Rebuilt {
+    /// The latest run of numbers that each key has. Any lower number may be stored too.
+    keys: KeyTable,
+    /// In a topic, the offset that follows each slot's last record.
+    ends: BTreeMap<u32, u64>,
+}
 
 impl Rebuilt {
     /// Takes in the next records of one partition, as far as they are of these `hashes` and their dates are recent.
@@ -18,16 +26,28 @@ impl Rebuilt {
         let records =
             page.iter().flatten().filter(|it| is_recent(it.saved_at) && *hashes.get(it.record.hash));
         for (key, key_seq) in records.filter_map(|it| Some((it.record.key, it.record.key_seq?))) {
-            let run = self.0.get(key).filter(|it| it.last.checked_add(1) == Some(key_seq));
+            let run = self.keys.get(key).filter(|it| it.last.checked_add(1) == Some(key_seq));
             let first = run.map_or(key_seq, |it| it.first);
-            self.0.replace(key, Span { has_jumped: true, ..Span::from(first..=key_seq) }, 0);
+            self.keys.replace(key, Span { has_jumped: true, ..Span::from(first..=key_seq) }, 0);
         }
+    }
+
+    /// The same for where a topic's slots ended.
+    pub fn add_ends(&mut self, page: &Page, hashes: &RangeMap<bool>, slots: Slots) {
+        let records = page.iter().flatten().map(|it| it.record).filter(|it| *hashes.get(it.hash));
+        self.ends.extend(records.filter_map(|it| Some((slots.of_hash(it.hash), it.slot_offset? + 1))));
+    }
+
+    /// Those ends, for an heir with these hashes, if there are any.
+    pub fn ends(&self, range: HashRange) -> Option<Tables> {
+        (!self.ends.is_empty()).then(|| Tables::of_slots(range, &SlotRows::of_ends(&self.ends)))
     }
 
     /// Takes in the whole of a partition that is older than all before it.
     pub fn add_older(&mut self, older: &Self) {
-        for row in key_rows(older.0.encoded()) {
-            self.0.replace(row.key, self.0.get(row.key).map_or(row.span, |it| joined(row.span, it)), 0);
+        older.ends.iter().for_each(|(slot, end)| _ = self.ends.entry(*slot).or_insert(*end));
+        for row in key_rows(older.keys.encoded()) {
+            self.keys.replace(row.key, self.keys.get(row.key).map_or(row.span, |it| joined(row.span, it)), 0);
         }
     }
 
@@ -35,14 +55,14 @@ impl Rebuilt {
     pub fn finish(mut self, older: &[Tables], hash: HashFunction) -> Bytes {
         for Tables { overcounted, bytes, .. } in older {
             for row in key_rows(bytes) {
-                if let Some(span) = self.0.get(row.key) {
+                if let Some(span) = self.keys.get(row.key) {
                     let span =
                         if *overcounted.get(hash.hash(row.key)) { span } else { joined(row.span, span) };
-                    self.0.replace(row.key, span, row.saved_in_second.saturating_add(1));
+                    self.keys.replace(row.key, span, row.saved_in_second.saturating_add(1));
                 }
             }
         }
-        self.0.into_encoded()
+        self.keys.into_encoded()
     }
 }
 
@@ -54,7 +74,7 @@ fn joined(older: Span, newer: Span) -> Span {
 #[cfg(test)]
 mod tests {
     use tidelog_protocol::wire::Skip;
-    use tidelog_protocol::{HashRange, KeyHash, PageWriter, Record};
+    use tidelog_protocol::{KeyHash, PageWriter, Record};
 
     use super::*;
 

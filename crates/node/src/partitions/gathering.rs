@@ -161,9 +161,11 @@ impl Gathering {
 
     fn is_done_with(&mut self, now: Instant, it: &Testator, ancestors: &mut Ancestors, map: &Map) -> bool {
         let (partition, since) = (&it.partition, map.keys_silent_since(self.heir).unwrap_or_default());
-        // A record's date is from its leader's clock, which was wrong if that is before its partition opened.
-        let is_recent = |at: Timestamp| since <= if at < it.life.start { it.life.end } else { at };
-        let is_topic = map.stream(partition.stream).is_some_and(|it| it.hash.slots().is_some());
+        // A record's date is from its leader's clock. If that was slow, it may have been saved just before the seal.
+        let is_recent = |at: Timestamp| since <= at.max(it.life.end);
+        let slots = map.stream(partition.stream).and_then(|it| it.hash.slots());
+        let is_named = map.waivers(self.heir).any(|it| it == (Lack::Object, partition.id));
+        let may_pass = is_named || self.may_pass_what_is_bad(map) && holders(partition, map).is_empty();
         let has_own_table = match self.reading.fetched.take() {
             _ if self.reading.is_whole => true,
             // Before version 3 an object had none, which looks the same as an empty one.
@@ -172,7 +174,7 @@ impl Gathering {
                 true
             }
             // Records do not tell of Kafka's producers, or of who places which keys.
-            Some(Keys::DamagedTable) if is_topic => {
+            Some(Keys::DamagedTable) if slots.is_some() && !may_pass => {
                 (self.reading.is_bad, self.reading.fetch_at) = (true, now + RETRY * 4);
                 false
             }
@@ -183,14 +185,19 @@ impl Gathering {
             }
             Some(Keys::Records(pages, next)) => {
                 let (_, mut keys) = self.reading.records.take().unwrap_or_default();
-                pages.iter().for_each(|page| keys.add(page, &it.hashes, is_recent));
+                for page in &pages {
+                    keys.add(page, &it.hashes, is_recent);
+                    slots.into_iter().for_each(|slots| keys.add_ends(page, &it.hashes, slots));
+                }
                 self.advanced_at = now;
                 let Some(next) = next else {
                     marks::reached("an heir rebuilt an ancestor's keys from its records");
                     self.rebuilt.add_older(&keys);
                     // Before version 3, a partition that followed a loss began with no keys.
                     let began_empty = map.was_born_open(partition) && map.may_lack_tables(partition.id);
-                    match began_empty || it.life.end < since {
+                    // However old a slot's last record is, only that says where the slot ended.
+                    let is_old = slots.is_none() && !is_recent(partition.ending.map_or(since, |it| it.last_saved_at));
+                    match began_empty || is_old {
                         true => ancestors.stop_at(it),
                         false => ancestors.pass(it),
                     }
@@ -202,8 +209,6 @@ impl Gathering {
             None => false,
         };
         let has_no_source = partition.replicas.is_empty() && it.object.and(map.store_url()).is_none();
-        let is_named = map.waivers(self.heir).any(|it| it == (Lack::Object, partition.id));
-        let may_pass = is_named || self.may_pass_what_is_bad(map) && holders(partition, map).is_empty();
         if has_own_table {
             self.tables.push((partition.clone(), std::mem::take(&mut self.reading.bytes).into()));
             ancestors.on_tables(it, map);
@@ -274,8 +279,10 @@ impl Gathering {
             |(it, bytes): (Partition, _)| Tables { range: it.range, overcounted: overcounted(&it), bytes };
         let mut tables = Vec::from_iter(self.tables.drain(..).map(table));
         if self.is_pieced_together {
+            let ends = self.rebuilt.ends(heir.range);
             let bytes = std::mem::take(&mut self.rebuilt).finish(&tables, stream.hash);
             tables.push(Tables { range: heir.range, overcounted: RangeMap::filled(may_be_stale), bytes });
+            tables.extend(ends);
         }
         // Only a table knows which keys have yet to jump over an earlier loss.
         let has_had_a_loss = map.lossy_hashes(heir.stream).is_some() || map.gaps(heir.stream).is_some();

@@ -52,9 +52,9 @@ impl Slot {
         self.jumps.drain(..self.jumps.len().saturating_sub(MAX_JUMPS));
     }
 
-    /// The place of the jump that follows the offset `end`, if nothing has said where that began.
+    /// The place of the jump that follows the offset `end`, if that is taken to begin any earlier.
     pub fn vague_jump_after(&self, end: u64) -> Option<usize> {
-        self.jumps.iter().position(|it| end < it.to).filter(|place| self.jumps[*place].from == 0)
+        self.jumps.iter().position(|it| end < it.to).filter(|place| self.jumps[*place].from < end)
     }
 
     /// A read has found no record from `end` up to the next jump.

@@ -1,6 +1,7 @@
 //! The replicated state of a partition's slots. In a stream that is not a topic it stays empty.
 
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -63,6 +64,12 @@ pub(crate) struct SlotRows {
 }
 
 impl SlotRows {
+    /// They say only where these slots ended.
+    pub fn of_ends(ends: &BTreeMap<u32, u64>) -> Self {
+        let slots = ends.iter().map(|(slot, end)| (*slot, Slot { next: *end, ..Slot::default() }));
+        Self { slots: slots.collect(), rows: Vec::new() }
+    }
+
     /// Whether the partition that they are from has noted a gap in this slot.
     pub fn has_noted_a_gap(&self, slot: u32) -> bool {
         self.slots.binary_search_by_key(&slot, |it| it.0).is_ok_and(|at| self.slots[at].1.has_noted_a_gap)

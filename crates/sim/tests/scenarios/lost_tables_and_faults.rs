@@ -196,8 +196,7 @@ fn a_rebuilt_key_does_not_expire_because_its_records_are_dated_before_their_part
 }
 
 #[test]
-#[should_panic(expected = "is stored, and not unknown")]
-fn known_issue_a_rebuilt_key_expires_early_if_its_leaders_clock_was_a_little_slow() {
+fn a_rebuilt_key_does_not_expire_because_its_leaders_clock_was_a_little_slow() {
     rebuild_from_a_slow_clock(100, 80_000);
 }
 
@@ -221,22 +220,27 @@ fn a_rebuilt_key_does_not_expire_because_one_clock_of_the_restored_cluster_is_fa
     }
 }
 
+/// Only the seal of its partition can show that it had.
 #[test]
 fn a_key_that_had_expired_is_not_rebuilt() {
     for is_old in [false, true] {
         let scenario = if is_old { of_the_last_release() } else { archiving(3, 1) };
         let scenario = without_pages(scenario).with_stream(|it| it.key_expiry = Some(secs(20)));
         scenario.variant(format!("old: {is_old}")).play(|s| {
-            s.save(numbered(0, 0));
+            let second = archive(s, P1, 0..1, 0);
             s.wait(secs(40));
-            archive(s, P1, 1..VANS, 0);
+            archive(s, second, 1..VANS, 0);
             if is_old {
                 restore(s);
             } else {
-                let (name, whole, damaged) = damage_table(s, P1);
-                restore_with(s, &name, Some(damaged));
+                let objects = [P1, second].map(|id| damage_table(s, id));
+                s.nodes().for_each(|node| s.cut_power(node));
+                s.restore_beside_with(3, |new| {
+                    objects.iter().for_each(|(name, _, bad)| _ = new.replace_object(name, Some(bad.clone())));
+                });
+                s.write_through(0);
                 s.wait(secs(3));
-                s.replace_object(&name, Some(whole));
+                objects.into_iter().for_each(|(name, whole, _)| _ = s.replace_object(&name, Some(whole)));
             }
             expect_outcome(s, numbered(1, 0), "unknown");
             expect_outcome(s, numbered(0, 0), "stored");

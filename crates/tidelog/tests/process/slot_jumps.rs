@@ -1,5 +1,8 @@
 //! A slot's offsets jump at a restore or a forced seal. Retention then deletes the records before the jump, and it is still no gap.
 
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
 use tidelog_client::{Client, Fetch, FetchError, ReaderMemory};
 use tidelog_protocol::{Partitioner, Slots};
 
@@ -119,18 +122,92 @@ async fn a_consumer_behind_retention_is_told_so_after_a_restore_from_version_2()
     }
 }
 
-/// The restore is interrupted before its read. Then nothing is left that says where the slot ended.
+/// As a command does that is interrupted before its read.
+async fn restore_without_a_read(url: &str) -> TestCluster {
+    let mut new = TestCluster::planned(1);
+    new.start(0).unwrap();
+    Client::new(&new.addresses()).unwrap().admin().restore(url).await.unwrap();
+    Client::new(&new.addresses()).unwrap().admin().stream_afresh("s").await.unwrap();
+    new
+}
+
+/// Slot 0 had ten records before the jump.
+async fn expect_only_those_behind_to_be_told(cluster: &TestCluster) {
+    expire_all(cluster);
+    save(cluster, 1);
+    assert_eq!(fetch(cluster, 9).await, Err(FetchError::OutOfRange), "it is not told");
+    assert!(fetch(cluster, 10).await.unwrap() > 10);
+}
+
+#[tokio::test]
+async fn a_consumer_is_told_of_old_records_that_expired_before_the_topic_was_read() {
+    let (_old, url) = store_of_version_2(2).await;
+    let new = restore_without_a_read(&url).await;
+    assert_eq!(fetch(&new, 5).await, Ok(5));
+    expect_only_those_behind_to_be_told(&new).await;
+}
+
+/// The slot's last record is not in the newest object, and is older than keys get.
+#[tokio::test]
+async fn an_heir_finds_where_a_quiet_slot_ended_though_its_keys_have_expired() {
+    let (mut old, url) = store_of_version_2(2).await;
+    old.up().unwrap();
+    old.tidelog("stream configure s --key-expiry 1s").succeeds();
+    roll(&old);
+    old.until_archived();
+    old.kill_all().unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let new = restore_without_a_read(&url).await;
+    assert_eq!(fetch(&new, 5).await, Ok(5));
+    expect_only_those_behind_to_be_told(&new).await;
+}
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+}
+
+#[tokio::test]
+async fn a_consumer_is_told_of_missed_records_whose_object_had_a_damaged_table() {
+    let mut old = TestCluster::planned(1);
+    let store = old.folder().join("store");
+    let url = format!("file://{}", store.display());
+    old.up_with(&["--object-store".into(), url.clone()]).unwrap();
+    old.tidelog("stream create s --slots 2 --partitions 1 --replicas 1").succeeds();
+    save(&old, 10);
+    let id = old.open()[0]["id"].clone();
+    roll(&old);
+    old.until_archived();
+    old.kill_all().unwrap();
+    for path in files_in(&store) {
+        let mut bytes = std::fs::read(&path).unwrap();
+        if bytes.ends_with(b"tidelog\n") {
+            // The table is just before the footer.
+            let trailer = bytes.len() - 16;
+            let footer_bytes = u32::from_le_bytes(bytes[trailer..][..4].try_into().unwrap());
+            bytes[trailer - footer_bytes as usize - 10] ^= 1;
+            std::fs::write(&path, bytes).unwrap();
+        }
+    }
+
+    let new = restore_without_a_read(&url).await;
+    let advice = format!("partition force-seal s {id}");
+    eventually("it waits", || new.tidelog("status").run().stdout.contains(&advice).then_some(()));
+    new.tidelog(&format!("{advice} --accept-loss")).succeeds();
+    assert_eq!(fetch(&new, 5).await, Ok(5));
+    expect_only_those_behind_to_be_told(&new).await;
+}
+
+/// Nothing in the store says where the slot ended.
 #[tokio::test]
 #[should_panic(expected = "it is not told")]
-async fn known_issue_a_consumer_is_not_told_of_old_records_that_expired_before_the_topic_was_read() {
-    let ((_old, url), mut new) = (store_of_version_2(2).await, TestCluster::planned(1));
-    new.start(0).unwrap();
-    Client::new(&new.addresses()).unwrap().admin().restore(&url).await.unwrap();
-    Client::new(&new.addresses()).unwrap().admin().stream_afresh("s").await.unwrap();
-    assert_eq!(fetch(&new, 5).await, Ok(5));
-
-    expire_all(&new);
-    new.tidelog("upgrade --to 3").succeeds();
-    save(&new, 1);
-    assert!(fetch(&new, 5).await.is_err(), "it is not told that it has missed five records");
+async fn known_issue_a_consumer_is_not_told_of_records_that_expired_before_a_restore_from_version_2() {
+    let ((mut old, url), mut new) = (store_of_version_2(2).await, TestCluster::planned(1));
+    old.up().unwrap();
+    expire_all(&old);
+    roll(&old);
+    old.until_archived();
+    old.kill_all().unwrap();
+    new.up_with(&["--restore".into(), url]).unwrap();
+    expect_only_those_behind_to_be_told(&new).await;
 }
