@@ -4,10 +4,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidelog_protocol::wire::{AdminChange, ClaimStep, Jump, Refusal, Writers};
-use tidelog_protocol::{KeyHash, RangeMap, Slots};
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tidelog_protocol::wire::{AdminChange, ClaimStep, Jump, Refusal, Reshard, ReshardOutcome, Writers};
+use tidelog_protocol::{KeyHash, PartitionId, RangeMap, Record, Slots, Stream};
 
-use crate::{AppendError, Client, Error, ReaderOptions, SlotClaim, SlotWriter};
+use crate::{AppendError, Client, Error, Reader, ReaderOptions, SlotClaim, SlotWriter};
+
+/// So many rolls may fail before the read does. A partition may be in another reshard.
+const MAX_FAILED_ROLLS: usize = 10;
 
 /// Keys of one side, by their homes.
 #[derive(Default)]
@@ -21,6 +25,15 @@ impl Keys {
         if keys.len() <= slots.listed_keys() {
             keys.entry(slots.place(home, key)).or_insert_with(|| key.into());
         }
+    }
+
+    fn remove(&mut self, slots: Slots, key: &[u8]) {
+        let home = slots.of_key(key);
+        self.0.entry(home).and_modify(|keys| _ = keys.remove(&slots.place(home, key)));
+    }
+
+    fn all(&self) -> impl Iterator<Item = &[u8]> {
+        self.0.values().flat_map(|keys| keys.values().map(|key| &key[..]))
     }
 }
 
@@ -36,6 +49,28 @@ impl Ends {
     }
 }
 
+/// What the homes have said to some claims.
+#[derive(Default)]
+struct Answers {
+    refused: Keys,
+    /// The hashes of those in which native keys may have been taken back from Kafka's producers.
+    taken_back: RangeMap<bool>,
+}
+
+/// The part of a read that talks to a topic's slots.
+struct Claimer<'a> {
+    client: &'a Client,
+    writer: SlotWriter,
+    topic: Stream,
+    slots: Slots,
+    /// Those from when the read began.
+    homes: RangeMap<PartitionId>,
+}
+
+fn is_native(record: &Record<'_>) -> bool {
+    !record.null_key && !record.explicit_hash && record.created_at.is_none()
+}
+
 impl Client {
     /// Reads a topic to its end, and claims each key for the kind of producer that has placed it, so that the other is
     /// refused it. One that both have written is left to native producers. Returns how many such keys it has found.
@@ -46,7 +81,7 @@ impl Client {
         let (_, routes) = self.admin().routes_afresh(topic).await?;
         let mut homes = RangeMap::default();
         routes.partitions.iter().for_each(|(range, id)| homes.raise(*range, *id));
-        let mut reader = self.reader(topic, ReaderOptions { until_end: true, ..Default::default() }).await?;
+        let mut reader = self.reader_of_all(topic).await?;
         let (topic, mut native, mut strays) = (reader.stream().clone(), Keys::default(), Keys::default());
         let Some(slots) = topic.hash.slots() else { return Ok(0) };
         let mut ends = Ends::default();
@@ -56,7 +91,7 @@ impl Client {
                 if record.null_key || slots.count() == 1 {
                     continue;
                 }
-                if !record.explicit_hash && record.created_at.is_none() {
+                if is_native(&record) {
                     native.add(slots, record.key);
                 } else if record.explicit_hash
                     && record.hash == slots.place(slots.of_hash(record.hash), record.key)
@@ -65,51 +100,113 @@ impl Client {
                 }
             }
         }
-        let (writer, timeout) = (self.slot_writer(), self.options().call_timeout);
         let writers = Writers { has_native: !native.0.is_empty(), has_strays: !strays.0.is_empty() };
-        let mut claims: Vec<_> = [(ClaimStep::Leave, &native), (ClaimStep::Recall, &strays)]
-            .into_iter()
-            .flat_map(|(step, keys)| {
-                keys.0.iter().map(move |(home, keys)| {
-                    (step, *home, Vec::from_iter(keys.iter().map(|(hash, key)| (*hash, &key[..]))))
-                })
-            })
-            .collect();
+        let claimer = Claimer { client: self, writer: self.slot_writer(), topic, slots, homes };
+        let answers = claimer.claim(&[(ClaimStep::Leave, &native), (ClaimStep::Recall, &strays)]).await?;
+        claimer.tell(ClaimStep::NoteEnds, &ends.0).await?;
+        claimer.revoke_claims(answers.taken_back).await?;
+        let refused = answers.refused.all().count();
+        let shared = refused - claimer.reclaim(answers.refused, &native).await?;
+        self.admin().change(AdminChange::OldKeysClaimed(claimer.topic.id, routes.epoch, writers)).await?;
+        Ok(shared)
+    }
+
+    async fn reader_of_all(&self, topic: &str) -> Result<Reader, Error> {
+        self.reader(topic, ReaderOptions { until_end: true, ..Default::default() }).await
+    }
+}
+
+impl Claimer<'_> {
+    async fn claim(&self, sides: &[(ClaimStep, &Keys)]) -> Result<Answers, Error> {
+        let (slots, timeout) = (self.slots, self.client.options().call_timeout);
+        let mut claims = Vec::new();
+        for (step, keys) in sides {
+            claims.extend(keys.0.iter().map(|(home, keys)| {
+                (*step, *home, Vec::from_iter(keys.iter().map(|(hash, key)| (*hash, &key[..]))))
+            }));
+        }
         // A side that has too many to list goes last, since it gets all the rest.
         claims.sort_by_key(|(_, _, keys)| keys.len() > slots.listed_keys());
         let begin = |step, home, keys| {
-            let partition = *homes.get(slots.range(home).first());
-            (step, home, keys, writer.claim_from(partition, &topic, (home, keys), step, timeout))
+            let partition = *self.homes.get(slots.range(home).first());
+            (step, home, keys, self.writer.claim_from(partition, &self.topic, (home, keys), step, timeout))
         };
-        let mut calls = VecDeque::new();
+        let (mut calls, mut answers) = (VecDeque::new(), Answers::default());
         for (step, home, keys) in &claims {
             calls.extend(keys.chunks(SlotWriter::MAX_CLAIMED_KEYS).map(|keys| begin(*step, *home, keys)));
         }
-        let unfinished =
-            |why: &str| Err(Refusal::Unavailable(format!("topic `{}`: {why}", topic.name)).into());
-        let mut shared = 0;
         while let Some((step, home, keys, answer)) = calls.pop_front() {
-            match answer.await {
-                Ok(SlotClaim::Refused) if keys.len() == 1 => shared += 1,
-                Ok(SlotClaim::Refused) => {
-                    calls.extend(keys.chunks(keys.len() / 2).map(|it| begin(step, home, it)))
+            match answer.await.map_err(|error| self.failure(error))? {
+                SlotClaim::Refused if keys.len() == 1 => answers.refused.add(slots, keys[0].1),
+                SlotClaim::Refused => calls.extend(keys.chunks(keys.len() / 2).map(|it| begin(step, home, it))),
+                SlotClaim::NotKept => return Err(self.failure(AppendError::AlreadyStored)),
+                SlotClaim::GrantedEverywhere => answers.taken_back.set(slots.range(home), true),
+                SlotClaim::Granted | SlotClaim::Free => {}
+            }
+        }
+        Ok(answers)
+    }
+
+    /// A stray may have been refused only because native producers have filled their list. The read has kept no more of
+    /// their keys than that, so it takes a second to tell. Returns how many it has taken back.
+    async fn reclaim(&self, mut refused: Keys, native: &Keys) -> Result<usize, Error> {
+        native.all().for_each(|key| refused.remove(self.slots, key));
+        if refused.all().next().is_none() {
+            return Ok(0);
+        }
+        let mut reader = self.client.reader_of_all(&self.topic.name).await?;
+        while let Some(records) = reader.next().await? {
+            let native = records.iter().map(|it| it.record).filter(is_native);
+            native.for_each(|it| refused.remove(self.slots, it.key));
+        }
+        let answers = self.claim(&[(ClaimStep::Reclaim, &refused)]).await?;
+        Ok(refused.all().count() - answers.refused.all().count())
+    }
+
+    /// A gateway remembers a claim while the partition that granted it is open. So those of these `homes` are rolled, and
+    /// every slot then refuses the batches of a gateway that has not heard so.
+    async fn revoke_claims(&self, mut homes: RangeMap<bool>) -> Result<(), Error> {
+        if homes.ranges().next().is_none() {
+            return Ok(());
+        }
+        let (admin, name, mut failures) = (self.client.admin(), &self.topic.name, 0);
+        let epoch = loop {
+            let (_, routes) = admin.routes_afresh(name).await?;
+            let next = routes.partitions.iter().find(|(range, _)| homes.ranges_within(*range).next().is_some());
+            let Some(&(range, id)) = next else { break routes.epoch };
+            // Another's reshard will not do, since its children may have opened before the keys were taken back.
+            match admin.reshard(name, Reshard::Roll(id)).await {
+                Ok(ReshardOutcome::Done(_)) => homes.set(range, false),
+                outcome if failures == MAX_FAILED_ROLLS => {
+                    return Err(outcome.err().unwrap_or_else(|| self.unfinished("a roll is rolled back")));
                 }
-                Ok(SlotClaim::NotKept) => return unfinished("a leader keeps no claims yet"),
-                Ok(_) => {}
-                Err(AppendError::StreamDeleted) => return Err(Error::StreamDeleted(topic.name.clone())),
-                Err(error) => return unfinished(&error.to_string()),
+                _ => {
+                    failures += 1;
+                    tokio::time::sleep(REQUEST_TIMEOUT).await;
+                }
             }
+        };
+        self.tell(ClaimStep::Revoke, &(0..self.slots.count()).map(|slot| (slot, vec![epoch])).collect()).await
+    }
+
+    async fn tell(&self, step: ClaimStep, numbers: &BTreeMap<u32, Vec<u64>>) -> Result<(), Error> {
+        let timeout = self.client.options().call_timeout;
+        let calls = numbers.iter().map(|(slot, it)| self.writer.tell(&self.topic, (*slot, it, step), timeout));
+        for call in Vec::from_iter(calls) {
+            call.await.map_err(|error| self.failure(error))?;
         }
-        let notes = ends.0.iter().map(|(slot, ends)| writer.note_ends(&topic, (*slot, ends), timeout));
-        for note in Vec::from_iter(notes) {
-            match note.await {
-                Ok(_) => {}
-                Err(AppendError::AlreadyStored) => return unfinished("a leader keeps no claims yet"),
-                Err(AppendError::StreamDeleted) => return Err(Error::StreamDeleted(topic.name.clone())),
-                Err(error) => return unfinished(&error.to_string()),
-            }
+        Ok(())
+    }
+
+    fn failure(&self, error: AppendError) -> Error {
+        match error {
+            AppendError::AlreadyStored => self.unfinished("a leader keeps no claims yet"),
+            AppendError::StreamDeleted => Error::StreamDeleted(self.topic.name.clone()),
+            error => self.unfinished(&error.to_string()),
         }
-        self.admin().change(AdminChange::OldKeysClaimed(topic.id, routes.epoch, writers)).await?;
-        Ok(shared)
+    }
+
+    fn unfinished(&self, why: &str) -> Error {
+        Refusal::Unavailable(format!("topic `{}`: {why}", self.topic.name)).into()
     }
 }

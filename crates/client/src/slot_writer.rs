@@ -208,11 +208,11 @@ impl SlotWriter {
         }
     }
 
-    /// Tells a slot where it ended before each of its jumps, in order. It goes ahead whether or not this is polled.
-    pub(crate) fn note_ends(&self, topic: &Stream, ends: (u32, &[u64]), timeout: Duration) -> Appending {
+    /// Makes a claim whose step takes numbers, and not keys. It goes ahead whether or not this is polled.
+    pub(crate) fn tell(&self, topic: &Stream, what: (u32, &[u64], ClaimStep), timeout: Duration) -> Appending {
         let (sender, receiver) = oneshot::channel();
         self.driver
-            .with(|Dispatcher(it), now| it.note_ends((sender, None), topic, ends, now.instant + timeout));
+            .with(|Dispatcher(it), now| it.tell((sender, None), topic, what, now.instant + timeout));
         Appending(receiver)
     }
 

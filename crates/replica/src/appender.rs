@@ -69,6 +69,7 @@ pub(crate) struct Draft {
     lossy_hashes: Option<RangeMap<bool>>,
     forgotten_writers: Writers,
     is_unread: bool,
+    epoch: u64,
     /// Written rows.
     receipts: Vec<u8>,
     acks: Vec<(Caller, WriteAcks)>,
@@ -89,6 +90,7 @@ impl Draft {
             has_safeguards: around.store.version() >= Version::SAFEGUARDS,
             forgotten_writers: self.forgotten_writers,
             is_unread: self.is_unread,
+            epoch: self.epoch,
             second: (around.now.instant - Instant(0)).as_secs() as u32,
             wall: around.now.wall,
         }
@@ -120,6 +122,7 @@ impl Appender {
             lossy_hashes: outlook.lossy_hashes.cloned(),
             forgotten_writers: outlook.forgotten_writers,
             is_unread: outlook.is_unread,
+            epoch: outlook.epoch,
             receipts: Vec::new(),
             acks: Vec::new(),
         }

@@ -100,6 +100,8 @@ pub struct Outlook<'a> {
     pub forgotten_writers: Writers,
     /// It is of a topic that may be from before there were claims, and has never been read.
     pub is_unread: bool,
+    /// That of its stream's routes.
+    pub epoch: u64,
     /// The cluster's time, if this node has heard it.
     pub time: Option<TimeOfDay>,
     /// One of its replicas has no memory for more keys, or its key table is full.

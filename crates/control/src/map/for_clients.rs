@@ -19,6 +19,11 @@ impl Map {
         Some(self.streams.get(&stream)?.routes(since_epoch))
     }
 
+    /// That of a stream's routes, or zero.
+    pub fn epoch(&self, stream: StreamId) -> u64 {
+        self.streams.get(&stream).map_or(0, |it| it.epoch)
+    }
+
     /// What to tell a producer that has written to the partition `ended`: every route that it has not heard
     /// of, so that one redirect catches it up entirely. If there may be very many, it would use few of them
     /// before they were stale again, and gets those that it needs now. Either way the cost is that of the

@@ -203,6 +203,10 @@ pub enum ClaimStep {
     /// That the slot note where it ended before each [`Jump`] that does not say. Its records' values are such offsets,
     /// highest first.
     NoteEnds,
+    /// That the keys be Kafka's though native producers have all the rest, since a read has found that they never wrote them.
+    Reclaim,
+    /// That its partition honour no claim from before an epoch, which is its record's value.
+    Revoke,
 }
 
 /// The kinds of producer whose keys a read of a topic has found.
@@ -219,12 +223,13 @@ impl ClaimStep {
     pub const TAKEN: u64 = 0;
     /// For one that nobody has yet.
     pub const FREE: u64 = 1;
-    /// For one that knows that they have the whole topic.
+    /// For one that knows that they have the whole topic. To [`Leave`](Self::Leave) it says that they have all the slot's
+    /// other keys, so a gateway may remember a claim to one of these.
     pub const ALL_TAKEN: u64 = 2;
 
     /// That of a claim.
     pub fn of(batch: &Batch<'_>) -> Self {
-        [Self::Take, Self::Confirm, Self::Leave, Self::Recall, Self::NoteEnds]
+        [Self::Take, Self::Confirm, Self::Leave, Self::Recall, Self::NoteEnds, Self::Reclaim, Self::Revoke]
             .into_iter()
             .find(|it| *it as u64 == batch.first_seq)
             .unwrap_or(Self::Ask)

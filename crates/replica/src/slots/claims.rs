@@ -50,10 +50,23 @@ impl Claims {
             return Ok(None);
         }
         let step = ClaimStep::of(batch);
+        let records = || Records(batch.records).flatten().map(|(record, _)| record);
+        let mut numbers = records().filter_map(|it| codec::decode::<u64>(it.value).ok());
+        if step == ClaimStep::Revoke {
+            let epoch = numbers.next().filter(|it| *it <= drafting.epoch).ok_or(AckStatus::Busy)?;
+            self.refuse_claims_before(epoch);
+            return Ok(Some(ClaimStep::TAKEN));
+        }
+        if step == ClaimStep::Reclaim {
+            let may_lack_strays = drafting.is_unread || drafting.forgotten_writers.has_strays;
+            let is_free = |it: &Record<'_>| may_lack_strays && !(drafting.has_key)(it.key);
+            records().filter(is_free).for_each(|it| self.take_back((slots, slot), Side::Kafka, it.hash));
+            let placer = self.placer(slot);
+            let is_theirs = |it: Record<'_>| is_free(&it) && placer.has(Side::Kafka, it.hash);
+            return records().all(is_theirs).then_some(Some(ClaimStep::TAKEN)).ok_or(AckStatus::Behind);
+        }
         if step == ClaimStep::NoteEnds {
-            let ends =
-                Records(batch.records).flatten().filter_map(|(record, _)| codec::decode(record.value).ok());
-            let ends = ends.filter(|end| table.slot(slot).vague_jump_after(*end).is_some());
+            let ends = numbers.filter(|end| table.slot(slot).vague_jump_after(*end).is_some());
             ends.take(MAX_JUMPS).for_each(|end| self.change(Change::Ended(slot, end)));
             return Ok(Some(ClaimStep::TAKEN));
         }
@@ -64,7 +77,12 @@ impl Claims {
             let keys = Records(batch.records)
                 .flatten()
                 .map(|(it, _)| (it.hash, may_spill && (drafting.has_key)(it.key)));
-            return self.take_native(keys, slots, drafting).map(|()| Some(ClaimStep::TAKEN));
+            self.take_native(keys, slots, drafting)?;
+            if knows_all || !self.placer(slot).gives_rest_to(Side::Kafka) {
+                return Ok(Some(ClaimStep::TAKEN));
+            }
+            records().for_each(|it| self.take_back((slots, slot), Side::Native, it.hash));
+            return Ok(Some(ClaimStep::ALL_TAKEN));
         }
         if !batch.is_probe() {
             let placer = self.placer(slot);
@@ -218,8 +236,12 @@ impl Claims {
         if self.begin(table, true) && self.placers.iter().any(|it| it.stage < Stage::Fenced) {
             self.change(Change::Reach(Stage::Fenced));
         }
-        if self.placers.iter().any(|it| it.last_loss < loss) {
-            self.change(Change::Loss(loss));
+        self.refuse_claims_before(loss);
+    }
+
+    fn refuse_claims_before(&mut self, epoch: u64) {
+        if self.placers.iter().any(|it| it.last_loss < epoch) {
+            self.change(Change::Loss(epoch));
         }
     }
 
@@ -252,6 +274,12 @@ impl Claims {
 
     fn give(&mut self, place: (Slots, u32), side: Side, key: KeyHash, is_short: bool) {
         self.placer(place.1).giving(place, side, key, is_short).into_iter().for_each(|it| self.change(it));
+    }
+
+    fn take_back(&mut self, (slots, slot): (Slots, u32), side: Side, key: KeyHash) {
+        if !self.placer(slot).has(side, key) && self.placer(slot).may_take_back(side, key, slots) {
+            self.change(Change::List(slot, side, key));
+        }
     }
 
     fn change(&mut self, change: Change) {

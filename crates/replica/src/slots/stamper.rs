@@ -44,6 +44,8 @@ pub(crate) struct Drafting<'a> {
     pub forgotten_writers: Writers,
     /// The topic may have keys from before there were claims, and has never been read.
     pub is_unread: bool,
+    /// That of the topic's routes, as far as this node has heard.
+    pub epoch: u64,
     /// Whether the key table has a key, or will once the entries in flight are applied.
     pub has_key: &'a dyn Fn(&[u8]) -> bool,
     /// That table has lost keys, or may yet.

@@ -275,8 +275,7 @@ async fn an_old_van_keeps_its_slot_if_kafkas_producers_fill_a_list_before_the_re
 }
 
 #[tokio::test]
-#[should_panic(expected = "a key is in two slots")]
-async fn known_issue_an_old_key_without_a_number_keeps_its_slot_if_kafkas_producers_fill_a_list_first() {
+async fn an_old_key_without_a_number_keeps_its_slot_if_kafkas_producers_fill_a_list_first() {
     let (cluster, topic, [ours, theirs @ ..]) = old_topic_with_short_lists().await;
     assert!(topic.takes_native(&ours).await);
     topic.switch_version_on().await;
@@ -286,11 +285,63 @@ async fn known_issue_an_old_key_without_a_number_keeps_its_slot_if_kafkas_produc
     cluster.tidelog("upgrade --to 3").succeeds();
     let claim = topic.claim(0, Some(&ours), ClaimStep::Take).await;
     assert_eq!(claim, SlotClaim::Refused, "a key is in two slots");
+    assert!(topic.takes_native(&ours).await && !topic.takes_native(&theirs[22]).await);
+}
+
+/// The gateway was granted the key as one of the rest, and has yet to use it.
+#[tokio::test]
+async fn a_claim_to_a_key_that_the_read_has_taken_back_is_not_honoured() {
+    for is_interrupted in [false, true] {
+        let (cluster, topic, [ours, theirs @ ..]) = old_topic_with_short_lists().await;
+        assert!(topic.takes_native(&ours).await);
+        topic.switch_version_on().await;
+        for key in &theirs {
+            assert_eq!(topic.claim(0, Some(key), ClaimStep::Take).await, SlotClaim::Granted);
+        }
+        let (batch, home) = (topic.claimed_batch(&ours).await, cluster.open()[0]["id"].clone());
+        if is_interrupted {
+            assert_eq!(topic.claim(0, Some(&ours), ClaimStep::Leave).await, SlotClaim::GrantedEverywhere);
+        }
+        cluster.tidelog("upgrade --to 3").succeeds();
+        let put = async |batch| topic.writer.append(&topic.stream, batch, None, PATIENCE).await;
+        assert_eq!(put(batch).await, Err(AppendError::Unclaimed), "a key is in two slots");
+        assert_ne!(cluster.open()[0]["id"], home, "the gateway would not claim it again");
+        assert_eq!(put(topic.claimed_batch(&theirs[0]).await).await, Ok(0));
+    }
+}
+
+/// So many strays land that the first native write cannot gather them.
+#[tokio::test]
+async fn an_old_native_key_keeps_its_slot_if_kafkas_producers_overflow_a_list_before_the_read() {
+    let (cluster, topic, [ours, theirs @ ..]) = old_topic_with_short_lists().await;
+    assert!(topic.takes_native(&ours).await);
+    topic.switch_version_on().await;
+    for key in &theirs {
+        topic.put_in_slot_1(key, true).await.unwrap();
+    }
+    cluster.tidelog("upgrade --to 3").succeeds();
+    assert_eq!(topic.claim(0, Some(&ours), ClaimStep::Take).await, SlotClaim::Refused, "a key is in two slots");
+    assert!(topic.takes_native(&ours).await && !topic.takes_native(&theirs[22]).await);
+}
+
+/// The read keeps only the first nine native keys, and this is the last.
+#[tokio::test]
+async fn an_old_stray_that_native_producers_have_written_too_is_not_taken_from_them() {
+    let (cluster, topic, ours) = old_topic_with_short_lists().await;
+    topic.put_in_slot_1(&ours[23], false).await.unwrap();
+    topic.switch_version_on().await;
+    for key in &ours {
+        assert!(topic.takes_native(key).await);
+    }
+    assert_eq!(topic.client.claim_old_keys("s").await.unwrap(), 1);
+    assert!(topic.takes_native(&ours[23]).await, "a native producer is refused its key");
+    // Nor can anybody take one, now that the topic has been read.
+    cluster.expect_healthy();
+    assert_eq!(topic.claim(0, Some(&ours[0]), ClaimStep::Reclaim).await, SlotClaim::Refused);
 }
 
 #[tokio::test]
-#[should_panic(expected = "a key is in two slots")]
-async fn known_issue_an_old_stray_keeps_its_slot_if_native_producers_fill_a_list_before_the_read() {
+async fn an_old_stray_keeps_its_slot_if_native_producers_fill_a_list_before_the_read() {
     let (cluster, topic, [theirs, ours @ ..]) = old_topic_with_short_lists().await;
     topic.put_in_slot_1(&theirs, false).await.unwrap();
     topic.switch_version_on().await;
@@ -299,6 +350,8 @@ async fn known_issue_an_old_stray_keeps_its_slot_if_native_producers_fill_a_list
     }
     cluster.tidelog("upgrade --to 3").succeeds();
     assert!(!topic.takes_native(&theirs).await, "a key is in two slots");
+    assert_eq!(topic.claim(0, Some(&theirs), ClaimStep::Take).await, SlotClaim::Granted);
+    assert!(topic.takes_native(&ours[22]).await);
 }
 
 #[tokio::test]

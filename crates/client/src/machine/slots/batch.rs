@@ -155,11 +155,11 @@ impl SlotBatch {
         self
     }
 
-    /// The same for the offsets at which its slot has ended, which rise.
-    pub(super) fn naming_ends(mut self, ends: &[u64]) -> Self {
+    /// The same for some numbers, last first.
+    pub(super) fn naming_numbers(mut self, numbers: &[u64]) -> Self {
         let hash = self.slots.range(self.slot).first();
-        for end in ends.iter().rev().map(codec::encode) {
-            Record { explicit_hash: true, ..Record::new(hash, &[], &end) }.encode_into(&mut self.encoded);
+        for value in numbers.iter().rev().map(codec::encode) {
+            Record { explicit_hash: true, ..Record::new(hash, &[], &value) }.encode_into(&mut self.encoded);
         }
         self
     }

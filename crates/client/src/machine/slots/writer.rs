@@ -162,8 +162,8 @@ impl<T> SlotWriter<T> {
         self.enqueue(token, (stream, slots), (empty.naming(keys, home), Some(nobodys)), deadline);
     }
 
-    /// Tells `slot` where it ended before its jumps. It is answered as a claim is.
-    pub fn note_ends(&mut self, token: T, stream: &Stream, (slot, ends): (u32, &[u64]), deadline: Instant) {
+    /// Makes a claim whose step takes numbers, and not keys.
+    pub fn tell(&mut self, token: T, stream: &Stream, (slot, numbers, step): (u32, &[u64], ClaimStep), deadline: Instant) {
         let Some((slots, empty)) = stream.hash.slots().and_then(|it| Some((it, SlotBatch::new(it, slot)?)))
         else {
             return self
@@ -171,8 +171,8 @@ impl<T> SlotWriter<T> {
                 .answers
                 .push_back((token, Err(AppendError::Invalid("no such slot".into()))));
         };
-        let nobodys = Sequence { producer: 0, epoch: 0, first: ClaimStep::NoteEnds as u32 };
-        self.enqueue(token, (stream, slots), (empty.naming_ends(ends), Some(nobodys)), deadline);
+        let nobodys = Sequence { producer: 0, epoch: 0, first: step as u32 };
+        self.enqueue(token, (stream, slots), (empty.naming_numbers(numbers), Some(nobodys)), deadline);
     }
 
     /// None of this [keeper](SlotBatch::keeper)'s batches for the slot is given up before `until`, whatever its deadline.

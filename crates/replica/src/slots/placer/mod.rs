@@ -19,6 +19,7 @@
 //! Lists are bounded. The side that fills one gets all the slot's keys that the other has not listed. But the
 //! key table has each native key that came with a `key_seq`, even from before there were claims. Those stay native
 //! unless they are listed as Kafka's, so a slot lets its list *spill* over into that table.
+//! And the read takes old keys back from a side that has got the rest meanwhile.
 
 use std::collections::BTreeSet;
 
@@ -178,6 +179,15 @@ impl Placer {
     ) -> bool {
         let new = keys.filter(|key| !self.has(Side::Kafka, *key)).count();
         new == 0 || !is_short && self.list(Side::Kafka).len() + new <= slots.listed_keys()
+    }
+
+    pub(super) fn gives_rest_to(&self, side: Side) -> bool {
+        self.rest == Some(side)
+    }
+
+    /// Whether the read may list an old key as that side's. New keys may have filled its list, so it has as much room again.
+    pub(super) fn may_take_back(&self, side: Side, key: KeyHash, slots: Slots) -> bool {
+        !self.list(side.other()).contains(&key) && self.list(side).len() < 2 * slots.listed_keys()
     }
 
     /// What gives `key` to `side` in this slot, if anything is needed.

@@ -74,6 +74,7 @@ impl Partition {
             may_forget_keys: false,
             forgotten_writers: Default::default(),
             is_unread: false,
+            epoch: 5,
             second: 0,
             wall: Default::default(),
         };
@@ -267,6 +268,20 @@ fn a_slot_that_has_heard_of_a_loss_refuses_older_claims_and_so_do_its_children()
         // A repeat is still answered.
         assert_eq!(partition.put_claimed(van, 4), Ok(Some(0)));
     }
+}
+
+/// Or else any writer could shut out all strays for good.
+#[test]
+fn claims_are_revoked_only_up_to_an_epoch_that_has_come() {
+    let (mut partition, van) = (partition(true), &vans(1)[0]);
+    for (epoch, answer) in [(6u64, Err(AckStatus::Busy)), (5, Ok(Some(ClaimStep::TAKEN)))] {
+        let mut record = Vec::new();
+        Record::new(slots().range(0).first(), b"", &codec::encode(&epoch)).encode_into(&mut record);
+        let revoke = Batch { first_seq: ClaimStep::Revoke as u64, ..batch(&record).claiming(0) };
+        assert_eq!(partition.place(revoke), answer);
+    }
+    assert_eq!(partition.put_claimed(van, 4), Err(AckStatus::Unclaimed));
+    assert_eq!(partition.put_claimed(van, 5), Ok(Some(0)));
 }
 
 /// Its ancestor may have promised that to the heir of another partition, in an entry that is lost.
