@@ -138,7 +138,9 @@ impl Claimer<'_> {
         while let Some((step, home, keys, answer)) = calls.pop_front() {
             match answer.await.map_err(|error| self.failure(error))? {
                 SlotClaim::Refused if keys.len() == 1 => answers.refused.add(slots, keys[0].1),
-                SlotClaim::Refused => calls.extend(keys.chunks(keys.len() / 2).map(|it| begin(step, home, it))),
+                SlotClaim::Refused => {
+                    calls.extend(keys.chunks(keys.len() / 2).map(|it| begin(step, home, it)))
+                }
                 SlotClaim::NotKept => return Err(self.failure(AppendError::AlreadyStored)),
                 SlotClaim::GrantedEverywhere => answers.taken_back.set(slots.range(home), true),
                 SlotClaim::Granted | SlotClaim::Free => {}
@@ -172,7 +174,8 @@ impl Claimer<'_> {
         let (admin, name, mut failures) = (self.client.admin(), &self.topic.name, 0);
         let epoch = loop {
             let (_, routes) = admin.routes_afresh(name).await?;
-            let next = routes.partitions.iter().find(|(range, _)| homes.ranges_within(*range).next().is_some());
+            let next =
+                routes.partitions.iter().find(|(range, _)| homes.ranges_within(*range).next().is_some());
             let Some(&(range, id)) = next else { break routes.epoch };
             // Another's reshard will not do, since its children may have opened before the keys were taken back.
             match admin.reshard(name, Reshard::Roll(id)).await {
@@ -191,7 +194,8 @@ impl Claimer<'_> {
 
     async fn tell(&self, step: ClaimStep, numbers: &BTreeMap<u32, Vec<u64>>) -> Result<(), Error> {
         let timeout = self.client.options().call_timeout;
-        let calls = numbers.iter().map(|(slot, it)| self.writer.tell(&self.topic, (*slot, it, step), timeout));
+        let calls =
+            numbers.iter().map(|(slot, it)| self.writer.tell(&self.topic, (*slot, it, step), timeout));
         for call in Vec::from_iter(calls) {
             call.await.map_err(|error| self.failure(error))?;
         }

@@ -209,10 +209,14 @@ impl SlotWriter {
     }
 
     /// Makes a claim whose step takes numbers, and not keys. It goes ahead whether or not this is polled.
-    pub(crate) fn tell(&self, topic: &Stream, what: (u32, &[u64], ClaimStep), timeout: Duration) -> Appending {
+    pub(crate) fn tell(
+        &self,
+        topic: &Stream,
+        what: (u32, &[u64], ClaimStep),
+        timeout: Duration,
+    ) -> Appending {
         let (sender, receiver) = oneshot::channel();
-        self.driver
-            .with(|Dispatcher(it), now| it.tell((sender, None), topic, what, now.instant + timeout));
+        self.driver.with(|Dispatcher(it), now| it.tell((sender, None), topic, what, now.instant + timeout));
         Appending(receiver)
     }
 

@@ -174,7 +174,13 @@ pub(super) async fn list(
         .describe_despite_bad_page(stream, wanted != Wanted::Open, window, |it| wanted.includes(it))
         .await?;
     let Some((last, refusal)) = cut else { return Ok((description, false)) };
-    let is_cut_short = wanted.cut(&mut description.partitions, last).ok_or(refusal)?;
+    let is_past_pages = match wanted {
+        Wanted::OpenAt(time) | Wanted::OpenAtOrAfter(time) => {
+            admin.are_pages_before(&description.stream, time).await.unwrap_or(false)
+        }
+        Wanted::All | Wanted::Open => false,
+    };
+    let is_cut_short = wanted.cut(&mut description.partitions, last, is_past_pages).ok_or(refusal)?;
     Ok((description, is_cut_short))
 }
 
@@ -208,10 +214,14 @@ impl ShardFilter {
 impl Wanted {
     /// Some shards above `last` may be lacking from `found`, which is in id order. Leaves what may be listed, and says
     /// whether that is less than all. A list with a filter is seldom long, so its caller may not look for a token.
-    fn cut(self, found: &mut Vec<PartitionStatus>, last: PartitionId) -> Option<bool> {
+    ///
+    /// Clocks can go back, so a shard's ancestor may be open at the same time as it. One that may be lacking must be
+    /// known to have closed by then, as it is if the time `is_past_pages`.
+    fn cut(self, found: &mut Vec<PartitionStatus>, last: PartitionId, is_past_pages: bool) -> Option<bool> {
         let is_found = |id: &PartitionId| found.binary_search_by_key(id, |it| it.partition.id).is_ok();
         let cover_all = |time| {
             let open = found.iter().filter(|it| Self::OpenAt(time).includes(it));
+            let open = open.filter(|it| is_past_pages || it.is_oldest || it.partition.id <= last);
             RangeMap::from_iter(open.map(|it| it.partition.range)).lowest(HashRange::ALL)
         };
         match self {
@@ -274,7 +284,9 @@ mod tests {
     fn listed(wanted: Wanted, after: u64) -> Option<(Vec<u64>, bool)> {
         let found = [1, 2, 5, 6].into_iter().filter(|id| *id > after).map(rolled);
         let mut found = Vec::from_iter(found.filter(|it| wanted.includes(it)));
-        let is_cut_short = wanted.cut(&mut found, PartitionId(2))?;
+        let is_past_pages =
+            matches!(wanted, Wanted::OpenAt(time) | Wanted::OpenAtOrAfter(time) if time.0 > 50);
+        let is_cut_short = wanted.cut(&mut found, PartitionId(2), is_past_pages)?;
         Some((found.iter().map(|it| it.partition.id.0).collect(), is_cut_short))
     }
 
@@ -289,5 +301,16 @@ mod tests {
         assert_eq!(at, [Some((vec![1], false)), None, Some((vec![5], false))]);
         let from = [15, 35, 55].map(|time| listed(Wanted::OpenAtOrAfter(Timestamp(time)), 0));
         assert_eq!(from, [None, None, Some((vec![5, 6], false))]);
+    }
+
+    /// The third was open from 30 to 40, and the clock went back to 25 while the fourth was.
+    #[test]
+    fn a_list_by_time_fails_if_a_shard_in_a_missing_page_may_have_been_open_then_too() {
+        for wanted in [Wanted::OpenAt(Timestamp(35)), Wanted::OpenAtOrAfter(Timestamp(35))] {
+            let fifth = PartitionStatus { opened_at: Timestamp(25), ..rolled(5) };
+            let found = [rolled(1), rolled(2), fifth, rolled(6)];
+            let mut found = Vec::from_iter(found.into_iter().filter(|it| wanted.includes(it)));
+            assert_eq!(wanted.cut(&mut found, PartitionId(2), false), None, "the third is left out");
+        }
     }
 }

@@ -196,7 +196,8 @@ impl Gathering {
                     // Before version 3, a partition that followed a loss began with no keys.
                     let began_empty = map.was_born_open(partition) && map.may_lack_tables(partition.id);
                     // However old a slot's last record is, only that says where the slot ended.
-                    let is_old = slots.is_none() && !is_recent(partition.ending.map_or(since, |it| it.last_saved_at));
+                    let is_old =
+                        slots.is_none() && !is_recent(partition.ending.map_or(since, |it| it.last_saved_at));
                     match began_empty || is_old {
                         true => ancestors.stop_at(it),
                         false => ancestors.pass(it),

@@ -320,7 +320,11 @@ async fn an_old_native_key_keeps_its_slot_if_kafkas_producers_overflow_a_list_be
         topic.put_in_slot_1(key, true).await.unwrap();
     }
     cluster.tidelog("upgrade --to 3").succeeds();
-    assert_eq!(topic.claim(0, Some(&ours), ClaimStep::Take).await, SlotClaim::Refused, "a key is in two slots");
+    assert_eq!(
+        topic.claim(0, Some(&ours), ClaimStep::Take).await,
+        SlotClaim::Refused,
+        "a key is in two slots"
+    );
     assert!(topic.takes_native(&ours).await && !topic.takes_native(&theirs[22]).await);
 }
 

@@ -163,7 +163,13 @@ impl<T> SlotWriter<T> {
     }
 
     /// Makes a claim whose step takes numbers, and not keys.
-    pub fn tell(&mut self, token: T, stream: &Stream, (slot, numbers, step): (u32, &[u64], ClaimStep), deadline: Instant) {
+    pub fn tell(
+        &mut self,
+        token: T,
+        stream: &Stream,
+        (slot, numbers, step): (u32, &[u64], ClaimStep),
+        deadline: Instant,
+    ) {
         let Some((slots, empty)) = stream.hash.slots().and_then(|it| Some((it, SlotBatch::new(it, slot)?)))
         else {
             return self
