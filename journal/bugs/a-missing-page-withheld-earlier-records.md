@@ -38,3 +38,14 @@ It kept the first refusal while it read the other hashes, however long that took
 where the second reader's question had joined a fetch from just before the page was put back. A reader now asks once more before it stops, which costs two calls.
 Test: `a_reader_does_not_stop_for_a_page_that_has_been_put_back`, which fails without it.
 Another reader found no wrong answer in that, by reading only. A page that comes back after the second refusal still stops the reader, with an error.
+
+## A list by time, beside clocks that went back
+
+**Found by** reading. Seals are dated by the clocks of the day, so after those go back a shard and its ancestor can both be open at one time. If the ancestor was in a missing page, the later shard covered every hash, and the list looked whole.
+A consumer that began `AT_TIMESTAMP` or `FROM_TIMESTAMP` would skip the ancestor's records.
+
+**Fix.** A shard counts towards that cover only if none of its ancestors can be lacking, or if the map's dates show that all pages are from before the time. Those are each page's latest, whatever their order.
+
+**Test.** `a_list_by_time_fails_if_a_shard_in_a_missing_page_may_have_been_open_then_too`. `a_list_with_a_filter_is_whole_or_fails` has the same cases, and now says which times are past the pages. The question to the map has no test with a node.
+
+**Cost.** A few more calls while a page is bad. A list for a later time then fails if the caller may not consume, or no page is of version 3. A page of release 0.2 is judged by its last seal, as in any search by time.

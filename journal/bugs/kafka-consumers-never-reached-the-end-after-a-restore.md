@@ -31,7 +31,27 @@ A file of version 2 has no table of slots, so after a restore from release 0.2 e
 
 **Cost.** A new step of a claim and a new change in an entry, in version 3. One more batch for each slot in that read. An upgrade now reads topics of one slot as well.
 
-**What is left.** If a slot's last record before the jump expires before the read, or cannot be read, nothing says where it ended. To answer "out of range" then would make every consumer that had read it all
-skip to the end: `known_issue_a_consumer_is_not_told_of_old_records_that_expired_before_the_topic_was_read`. After a later loss that goes back to a file of version 2, the read waits for an operator, whom `status` tells unless the topic has only one slot.
+**What that left.** If a slot's last record before the jump expires before the read, or cannot be read, nothing says where it ended. To answer "out of range" then would make every consumer that had read it all
+skip to the end. After a later loss that goes back to a file of version 2, the read waits for an operator, whom `status` tells unless the topic has only one slot.
 
 **A second reader** read this fix, reran the first reproductions, and restored the store of a real release 0.2, with topics of one slot and of 1,024. Nothing broke.
+
+## The read came too late, or the table was damaged
+
+If the restore was interrupted before its read, retention could delete the records first. And an heir that went on without a damaged table took its slots' ends from an older one, or from none.
+
+**Fix.** An heir reads the records of an object without a table anyway, for their keys. It now [notes each slot's last offset](../../crates/replica/src/rebuilt.rs) too, and commits those before its first record. In a topic it reads on past `--key-expiry`,
+and reads the records of an object whose damaged table has been given up. The later read may now raise any jump's start, and not only fill in a zero, since an operator can cut the heir's short.
+
+**Tests.** `a_consumer_is_told_of_old_records_that_expired_before_the_topic_was_read` was expected to fail. It now leaves out the late read, and checks both sides of the slot's end.
+Also `an_heir_finds_where_a_quiet_slot_ended_though_its_keys_have_expired` and `a_consumer_is_told_of_missed_records_whose_object_had_a_damaged_table`.
+
+**Cost.** No format. After a restore from release 0.2, a topic with `--key-expiry` takes no writes until all its history has been read, like one without. To give up a topic's damaged table takes a read of that object.
+
+## What has no fix
+
+A slot's last record may have expired before a restore from release 0.2, or be unreadable. Take two clusters in which it had five records and ten. Their stores can be the same, since the other slots can make up the difference.
+A consumer that asks for offset 5 has read everything in the first, and missed five in the second. To say "out of range" to both makes the first skip, by default, what has been written since the restore, and that is every consumer of a quiet slot.
+So it is served from the jump, and misses only what no longer exists: `known_issue_a_consumer_is_not_told_of_records_that_expired_before_a_restore_from_version_2`.
+
+The same is left, by reading, where the record expires before the heir or the topic's read gets to it. The heir does not read records that only holders have, nor past a loss under release 0.2. No fix was tried for those.

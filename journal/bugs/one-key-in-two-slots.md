@@ -199,9 +199,26 @@ A key in that table is now native in every slot, unless it is listed as Kafka's.
 **To run `upgrade --to 3` again undid the spill,** in every topic, and librdkafka was refused all new keys for good. A slot that has spilled now lets the read's keys spill too, unless it may lack old native ones, since the read names only a list's worth.
 The tests are `to_read_a_large_fleet_again_takes_no_key_from_kafkas_producers` and `an_old_key_without_a_number_keeps_its_slot_if_its_list_has_spilled_before_the_read`.
 
-**Left,** for keys that no table has: `known_issue_an_old_key_without_a_number_keeps_its_slot_if_kafkas_producers_fill_a_list_first`, `known_issue_an_old_stray_keeps_its_slot_if_native_producers_fill_a_list_before_the_read`,
-and one that is newly found, `known_issue_old_strays_keep_their_slots_if_both_kinds_had_too_many_keys_to_list`. The second has a fix that nobody has tried: the read could take strays back from the rest, after a second pass to leave out those that both have written.
-The first needs a way to revoke the claims that gateways remember, and the third lists without a bound.
+**That left** the keys that no table has, if either kind filled a list before the read, or both had too many. [The last section](#the-read-takes-old-keys-back) closes the first two.
 
 **The changed tests** are as strict as before, or more. The two with librdkafka were also run with their first partition moved on purpose, so that they began again. They now wait for a lineage that shows the seal, since a node without a metadata leader answers from an older map.
 `test_librdkafka_places_new_keys_beside_a_fleet_that_is_too_large_to_list` fails if lists do not spill.
+
+## The read takes old keys back
+
+A kind that filled a slot's list before the read kept the other's old keys for good. One busy librdkafka producer was enough, in the seconds after the switch.
+
+**Fix.** While a topic is unread, or in doubt after a loss, [the read](../../crates/client/src/old_keys.rs) may list a key though the other kind has the rest.
+- *An old stray* that is refused may be a native key too, since the read keeps only a list's worth of those. So it reads the topic again, and reclaims the strays that no native record has.
+- *An old native key* is listed at once, as one that both have written always was. But a gateway may remember a claim to it, for as long as its home is open. So the read rolls that home, and then has every slot refuse claims from before that epoch, as after a loss.
+  A slot asks for that whenever Kafka's producers have its rest, and the topic counts as read only afterwards. So a command that is run again does it too.
+
+**Tests.** `an_old_stray_keeps_its_slot_if_native_producers_fill_a_list_before_the_read` and `an_old_key_without_a_number_keeps_its_slot_if_kafkas_producers_fill_a_list_first` were expected to fail.
+New are `an_old_native_key_keeps_its_slot_if_kafkas_producers_overflow_a_list_before_the_read`, `a_claim_to_a_key_that_the_read_has_taken_back_is_not_honoured`, `an_old_stray_that_native_producers_have_written_too_is_not_taken_from_them`
+and `claims_are_revoked_only_up_to_an_epoch_that_has_come`. They play the gateway themselves.
+
+**Cost.** Two new steps of a claim in version 3. A list may grow to twice its size. Where a list has filled, the command reads the topic twice, or rolls partitions. Kafka's batches with strays are then refused once, which can reorder a producer without an id.
+
+**What is left.** A key that the other kind writes before the command has ended is in two slots, [as any may be](#what-has-no-fix). If that is a native write without a `key_seq` just after the second read, Kafka's producers get the key, and it is not counted.
+And where both kinds have more keys than a slot lists, `known_issue_old_strays_keep_their_slots_if_both_kinds_had_too_many_keys_to_list` still fails. A slot of bounded size has the same state after two histories that give some key to different kinds.
+So it must let one kind into a second slot, or refuse that key to its owner too, which would stop both kinds' old keys for good.

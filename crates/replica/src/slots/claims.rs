@@ -54,7 +54,9 @@ impl Claims {
         let mut numbers = records().filter_map(|it| codec::decode::<u64>(it.value).ok());
         if step == ClaimStep::Revoke {
             let epoch = numbers.next().filter(|it| *it <= drafting.epoch).ok_or(AckStatus::Busy)?;
-            self.refuse_claims_before(epoch);
+            if self.placer(slot).last_loss < epoch {
+                self.change(Change::Loss(epoch));
+            }
             return Ok(Some(ClaimStep::TAKEN));
         }
         if step == ClaimStep::Reclaim {
@@ -236,12 +238,8 @@ impl Claims {
         if self.begin(table, true) && self.placers.iter().any(|it| it.stage < Stage::Fenced) {
             self.change(Change::Reach(Stage::Fenced));
         }
-        self.refuse_claims_before(loss);
-    }
-
-    fn refuse_claims_before(&mut self, epoch: u64) {
-        if self.placers.iter().any(|it| it.last_loss < epoch) {
-            self.change(Change::Loss(epoch));
+        if self.placers.iter().any(|it| it.last_loss < loss) {
+            self.change(Change::Loss(loss));
         }
     }
 

@@ -69,7 +69,7 @@ pub(super) enum Change {
     Land(u32, KeyHash),
     /// More have landed there than it can list.
     Overflow(u32),
-    /// They hear that claims from before this epoch may be lost.
+    /// They hear that claims from before this epoch may be lost, or are revoked.
     Loss(u64),
     /// A slot notes a batch that may have been read before a loss. That is nothing to its placer.
     Refuse(Refusal),
