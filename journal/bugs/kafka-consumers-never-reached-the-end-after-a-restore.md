@@ -43,7 +43,7 @@ If the restore was interrupted before its read, retention could delete the recor
 **Fix.** An heir reads the records of an object without a table anyway, for their keys. It now [notes each slot's last offset](../../crates/replica/src/rebuilt.rs) too, and commits those before its first record. In a topic it reads on past `--key-expiry`,
 and reads the records of an object whose damaged table has been given up. The later read may now raise any jump's start, and not only fill in a zero, since an operator can cut the heir's short.
 
-**Tests.** `a_consumer_is_told_of_old_records_that_expired_before_the_topic_was_read` was expected to fail. It now leaves out the late read, and checks both sides of the slot's end.
+**Tests.** `a_consumer_is_told_of_old_records_that_expired_before_the_topic_was_read` was expected to fail. It now leaves out the late read, checks both sides of the slot's end, and lets the heir finish before anything expires. Without that wait, the next test's retention came first.
 Also `an_heir_finds_where_a_quiet_slot_ended_though_its_keys_have_expired` and `a_consumer_is_told_of_missed_records_whose_object_had_a_damaged_table`.
 
 **Cost.** No format. After a restore from release 0.2, a topic with `--key-expiry` takes no writes until all its history has been read, like one without. To give up a topic's damaged table takes a read of that object.

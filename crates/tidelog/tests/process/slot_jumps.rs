@@ -133,6 +133,8 @@ async fn restore_without_a_read(url: &str) -> TestCluster {
 
 /// Slot 0 had ten records before the jump.
 async fn expect_only_those_behind_to_be_told(cluster: &TestCluster) {
+    // This waits until the heir has read its ancestors. Retention does not.
+    Client::new(&cluster.addresses()).unwrap().admin().last_key_seq("s", "van-0").await.unwrap();
     expire_all(cluster);
     save(cluster, 1);
     assert_eq!(fetch(cluster, 9).await, Err(FetchError::OutOfRange), "it is not told");
@@ -181,18 +183,16 @@ async fn a_consumer_is_told_of_missed_records_whose_object_had_a_damaged_table()
     old.kill_all().unwrap();
     for path in files_in(&store) {
         let mut bytes = std::fs::read(&path).unwrap();
-        if bytes.ends_with(b"tidelog\n") {
-            // The table is just before the footer.
-            let trailer = bytes.len() - 16;
-            let footer_bytes = u32::from_le_bytes(bytes[trailer..][..4].try_into().unwrap());
-            bytes[trailer - footer_bytes as usize - 10] ^= 1;
+        // The table of slots begins with these.
+        if let Some(place) = bytes.windows(22).position(|it| it == [0xff; 22]) {
+            bytes[place] ^= 1;
             std::fs::write(&path, bytes).unwrap();
         }
     }
 
     let new = restore_without_a_read(&url).await;
     let advice = format!("partition force-seal s {id}");
-    eventually("it waits", || new.tidelog("status").run().stdout.contains(&advice).then_some(()));
+    eventually("it waits", || new.tidelog("status").succeeds().contains(&advice).then_some(()));
     new.tidelog(&format!("{advice} --accept-loss")).succeeds();
     assert_eq!(fetch(&new, 5).await, Ok(5));
     expect_only_those_behind_to_be_told(&new).await;
