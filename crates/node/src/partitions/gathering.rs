@@ -42,6 +42,8 @@ struct Reading {
     page: Option<Attempt>,
     /// The last read of that, or of its object, has found it missing or damaged.
     is_bad: bool,
+    /// It is a topic's, and only its table is.
+    waits_for_table: bool,
     /// The piece that holders are asked for, and all that comes before it.
     piece: usize,
     bytes: Vec<u8>,
@@ -166,7 +168,8 @@ impl Gathering {
         let slots = map.stream(partition.stream).and_then(|it| it.hash.slots());
         let is_named = map.waivers(self.heir).any(|it| it == (Lack::Object, partition.id));
         let may_pass = is_named || self.may_pass_what_is_bad(map) && holders(partition, map).is_empty();
-        let has_own_table = match self.reading.fetched.take() {
+        let given_up = (may_pass && self.reading.waits_for_table).then_some(Keys::DamagedTable);
+        let has_own_table = match self.reading.fetched.take().or(given_up) {
             _ if self.reading.is_whole => true,
             // Before version 3 an object had none, which looks the same as an empty one.
             Some(Keys::Table(bytes)) if !bytes.is_empty() || !map.may_lack_tables(partition.id) => {
@@ -176,9 +179,11 @@ impl Gathering {
             // Records do not tell of Kafka's producers, or of who places which keys.
             Some(Keys::DamagedTable) if slots.is_some() && !may_pass => {
                 (self.reading.is_bad, self.reading.fetch_at) = (true, now + RETRY * 4);
+                self.reading.waits_for_table = true;
                 false
             }
             Some(Keys::Table(_) | Keys::DamagedTable) => {
+                (self.reading.is_bad, self.reading.waits_for_table) = (false, false);
                 self.rebuilding_since.get_or_insert((partition.id, now));
                 (self.reading.records, self.is_pieced_together) = (Some(Default::default()), true);
                 false
