@@ -31,7 +31,7 @@ A promise becomes held when all that is beside it below has gone, in every row t
 | 18 | X16: `unknown` without a deadline, if keys expire |
 | 19, 87 | the word `unknown` as a sequence number |
 | 20 | a record that was given up, behind the next producer's |
-| 21, 22, 61, 126 | a first reading that failed elsewhere; an ancestor's keys that are given up, or rebuilt by a slow clock |
+| 21, 22, 61, 126 | a first reading that failed elsewhere; an ancestor's keys that are given up |
 | 24, 92 | ways past `--memory`; a flood of new connections; the soak's rise |
 | 30, 101 | a checkpoint or a first contact at another cluster; a Kafka consumer behind retention and a jump; `dump` of an old orphan; X24 |
 | 33 | X26: an `ExplicitHashKey` |
