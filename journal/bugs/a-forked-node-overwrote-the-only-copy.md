@@ -86,8 +86,7 @@ A node that was given up is sent them with the endings. Any other node uses them
 
 **Cost.** A new entry of the metadata log, and new fields in the map and two messages, all from version 3 on. The map has a few bytes for each term of a forced partition, for as long as it has its ending.
 
-**Left.** The map has no terms of a partition that rolled, or is still open, and the node is not told of those. Their records stay in its folder:
-`known_issue_a_node_that_was_given_up_does_not_set_aside_a_fork_of_a_partition_that_rolled`. That would take terms in every ending, or a client in the departing node that reads from any holder. Neither was tried.
+The map has no terms of a partition that rolled, or is still open. Those [come from its holders](a-given-up-node-kept-a-fork-to-itself.md).
 
 **A second reader** found no fault in the terms. By reading, they leave the map with their ending, and are neither sent nor kept below version 3.
 But they hid a rule from its test: the scenario of a fork before a forced seal now passed without any comparison, which a map without terms still needs. `a_log_is_compared_with_what_a_forced_seal_has_kept` fails without it.

@@ -12,9 +12,9 @@
 
 **A damaged stub that began less than a page after another** still gave nothing, since a stub did not say where its chunk ends. From version 3 on it does: `a_damaged_stub_is_found_less_than_a_page_after_another`. Only tests make such small stubs.
 
-**What is left.** A stub that has lost its whole page gives nothing, like a chunk whose index is damaged: `known_issue_a_stub_that_has_lost_its_whole_page_gives_no_records`. Another replica repairs it, so it matters only in the last copy.
+**A stub that had lost its whole page** still gave nothing. Another replica repairs it, so that matters only in the last copy.
 Copies in a second page were built, and passed that test. But a flood's chunks can have only a few entries, so 4 KiB more for each is felt on narrow disks.
-`a_node_dies_while_a_fleet_floods_a_few_partitions` then failed at its first seed, with a wait of 5.04 s, and it was undone. A copy in the next stub's page would cost no write, and has not been tried.
+`a_node_dies_while_a_fleet_floods_a_few_partitions` then failed at its first seed, with a wait of 5.04 s, and it was undone. Its entries are now [found without it](a-lost-stub-lost-its-chunk.md).
 
 **A second reader** found no fault. `any_sectors_lost_with_the_footer_cost_no_chunk_that_has_a_copy_of_its_stub` takes 40 files with chunks of uneven sizes, and puts zeros or noise over the first one to six sectors of every stub.
 All records are set aside and no others, and none is if the file is the kept one.

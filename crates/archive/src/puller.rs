@@ -207,10 +207,14 @@ impl Puller {
                 continue;
             }
             let repair = (is_copy || self.damaged.contains(&id)).then(|| store.plan_repair(id, ending));
-            let Some(repair) = repair.flatten() else {
+            let Some(mut repair) = repair.flatten() else {
                 self.forget(id);
                 continue;
             };
+            // The search is long, so it waits for the holders to fail, and is repeated ever more rarely.
+            if wish.failures > 0 && wish.failures.saturating_add(1).is_power_of_two() {
+                repair.try_everything();
+            }
             let mut sources = wish.sources.clone();
             sources.shuffle(&mut self.random);
             sources.sort_by_key(|source| self.quarantined.get(source).is_some_and(|until| *until > now));

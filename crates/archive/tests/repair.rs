@@ -127,6 +127,7 @@ impl Cluster {
                 | Event::Keys { .. }
                 | Event::Fetched(_)
                 | Event::Disowned(_)
+                | Event::History { .. }
                 | Event::Compared(..)
                 | Event::SetAside(_) => {
                     unreachable!("nobody has asked")

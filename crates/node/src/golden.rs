@@ -8,7 +8,7 @@ use tidelog_golden::Formats;
 use tidelog_groups::{Command, CoordinatorShard, DeletedGroups};
 use tidelog_protocol::{BootId, NodeId, Versions};
 
-use crate::departure::KeptEndings;
+use crate::departure::{KeptEndings, OtherLogs, Told};
 use crate::doubt::Doubt;
 use crate::message::{Envelope, Hello, PeerMessage, Sighting};
 use crate::witness::{Named, SavedWords, Unmet};
@@ -20,6 +20,8 @@ fn golden_formats_between_nodes() {
         .layout::<Envelope>("an envelope")
         .layout::<PeerMessage>("a message")
         .layout::<KeptEndings>("what follows the hello to a node that was given up, from version 3 on")
+        .layout::<OtherLogs>("that node's answer")
+        .layout::<Told>("what it is then told of each of those")
         .check("nodes", Versions::OF_THIS_BUILD.newest.0);
 }
 

@@ -49,6 +49,7 @@ mod reporting;
 mod routing;
 mod salvage;
 mod salvage_marker;
+mod send_off;
 mod shard_state;
 mod signals;
 mod suspicion;

@@ -147,6 +147,10 @@ pub(crate) enum PeerMessage {
     PaddingArrived,
     /// From the controller, which cannot fetch the pages of the map that this call needs. Since [`Version::SAFEGUARDS`].
     Listing(Call, Box<Request>),
+    /// On behalf of a node that was given up. Since [`Version::SAFEGUARDS`].
+    WantHistory(PartitionId),
+    /// The answer, from a holder that has one.
+    History(PartitionId, tidelog_storage::History),
 }
 
 impl PeerMessage {

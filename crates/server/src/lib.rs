@@ -95,4 +95,4 @@ impl Security {
         if let Self::Tls(file) = self { Some(file) } else { None }
     }
 }
-pub use tidelog_storage::{Dumped, dump};
+pub use tidelog_storage::{Dumped, FileName, dump};

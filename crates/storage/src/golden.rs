@@ -55,7 +55,11 @@ fn golden_formats() {
     let read = |name| disk.read(name, 0, usize::MAX).unwrap();
     let (footer, file) = (seal(&disk), SegmentFile::sealed(&disk, ID));
     let object = |version| {
-        Vec::from_iter(Export::of_file(file.clone(), 1 << 20, version).unwrap().flat_map(Result::unwrap))
+        Vec::from_iter(
+            Export::of_file(file.clone(), Default::default(), 1 << 20, version)
+                .unwrap()
+                .flat_map(Result::unwrap),
+        )
     };
     let location = Location { address: 5 << 32 | 600, bytes: 70 };
     let stub = || Stub::new(&footer.chunks[1], footer.chunks.first(), vec![location]);

@@ -61,7 +61,8 @@ fn dump(disk: &MemoryDisk) -> (Vec<u64>, Dumped) {
         text += str::from_utf8(lines).unwrap();
         Ok(())
     };
-    let dumped = tidelog_storage::dump(ID, disk.size(orphan).unwrap(), read, print).unwrap();
+    let dumped =
+        tidelog_storage::dump(ID, disk.size(orphan).unwrap(), &disk.list().unwrap(), read, print).unwrap();
     let offset = |line: &str| line.split([':', ',']).nth(3).unwrap().parse().unwrap();
     (text.lines().map(offset).collect(), dumped)
 }
@@ -151,7 +152,10 @@ fn a_segment_that_has_lost_its_last_records_does_not_pass_for_whole() {
         let size = disk.size(orphan).unwrap() as usize;
         disk.tamper(orphan, |file| file[size - 100_000..].fill(0));
         let (left, dumped) = dump(&disk);
-        assert!(left.last() < whole.last() && dumped.lacks_end && !dumped.is_whole());
+        assert!(dumped.lacks_end && !dumped.is_whole());
+        // Those that were left in shared files are found there, but nothing shows that they are all.
+        let is_shared = options.least_shared_percent == SHARING.least_shared_percent;
+        assert!(if is_shared { left.starts_with(&whole) } else { left.last() < whole.last() });
         disk.tamper(orphan, Vec::clear);
         assert!(!dump(&disk).1.is_whole());
     }

@@ -418,7 +418,8 @@ fn dump(disk: &MemoryDisk, file: FileName) -> (BTreeSet<String>, bool) {
         all.extend(str::from_utf8(lines).unwrap().lines().map(String::from));
         Ok(())
     };
-    let dumped = tidelog_storage::dump(ID, disk.size(file).unwrap(), read, print).unwrap();
+    let dumped =
+        tidelog_storage::dump(ID, disk.size(file).unwrap(), &disk.list().unwrap(), read, print).unwrap();
     (all, dumped.is_whole())
 }
 
@@ -531,11 +532,12 @@ fn expect_all_set_aside(entries: &[Entry], options: Options, lost_bytes: usize, 
     }
 }
 
-/// Its entries are intact in the shared files, but nothing says which they are.
+/// Its entries are intact in the shared files, and only the chunks beside it say which they are.
 #[test]
-#[should_panic(expected = "records are missing")]
-fn known_issue_a_stub_that_has_lost_its_whole_page_gives_no_records() {
-    expect_all_set_aside(&log_entries(), SHARING, 4096, 2000);
+fn a_stub_that_has_lost_its_whole_page_is_set_aside_from_a_file_without_its_footer() {
+    for options in [SHARING, BEFORE_THE_UPGRADE] {
+        expect_all_set_aside(&log_entries(), options, 4096, 2000);
+    }
 }
 
 #[test]
@@ -550,7 +552,8 @@ fn a_dump_of_an_undamaged_segment_shows_no_damage() {
         let ((disk, _), file) = (store_with(&log_entries(), options), FileName::Segment(ID));
         let dump = || {
             let read = |beside: Option<FileName>, at, bytes| disk.read(beside.unwrap_or(file), at, bytes);
-            tidelog_storage::dump(ID, disk.size(file).unwrap(), read, |_| Ok(())).unwrap()
+            tidelog_storage::dump(ID, disk.size(file).unwrap(), &disk.list().unwrap(), read, |_| Ok(()))
+                .unwrap()
         };
         assert!(dump().records > 0 && !dump().is_damaged() && !dump().is_whole());
         disk.tamper(file, |bytes| bytes[..8192].fill(1));

@@ -16,7 +16,7 @@ use super::scouting::is_scout;
 use crate::admission::Payer;
 use crate::batching::{Leg, MAX_BACKLOG_BYTES, Traffic};
 use crate::context::Effect;
-use crate::departure::{Departure, KeptEndings};
+use crate::departure::Departure;
 use crate::founding::ANY_SEED;
 use crate::message::{Envelope, GIVEN_UP, Hello, PeerMessage};
 use crate::peers::PeerEvent;
@@ -126,11 +126,11 @@ impl Node {
                 net.send(conn, &cx.peers.transport().hello(Some(hello.member.id)));
             }
             let map = self.map.map();
-            if map.has_safeguards() {
-                let kept = map.forced_endings().map(|(id, ending)| (id, ending, map.kept_terms(id).to_vec()));
-                net.send(conn, &kept.collect::<KeptEndings>());
+            match map.has_safeguards() {
+                true => self.send_offs.begin(cx.now.instant, conn, map, net),
+                false => net.close(conn),
             }
-            return cx.peers.close(conn, net);
+            return cx.peers.on_closed(conn);
         }
         let seen = hello.watermark.as_ref().filter(|_| hello.to == Some(cx.me));
         if seen.is_some_and(|seen| seen.watermark == GIVEN_UP) {
@@ -252,6 +252,8 @@ impl Node {
             PeerMessage::Witness(message) => self.on_witness_message(from, message),
             PeerMessage::GivenUp(nodes) => self.cx.suspicion.said_to_be_given_up.extend(nodes),
             PeerMessage::Listing(call, request) => self.clients.on_listing_passed_on(call, *request),
+            PeerMessage::WantHistory(id) => self.cx.store.read_history(from, id),
+            PeerMessage::History(id, history) => self.send_offs.on_history((id, history)),
             PeerMessage::Look(look) => self.cx.tiering.on_look(from, look, self.map.map()),
             PeerMessage::Padding(_) => self.cx.peers.post(from, PeerMessage::PaddingArrived),
             PeerMessage::PaddingArrived => self.cx.peers.on_padding_answered(from),

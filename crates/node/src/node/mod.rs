@@ -35,6 +35,7 @@ use crate::partitions::{Files, Partitions};
 use crate::peers::Peers;
 use crate::reporting::Reporter;
 use crate::routing::{Cells, Parking, Router};
+use crate::send_off::SendOffs;
 use crate::suspicion::Suspicion;
 use crate::version::VersionCheck;
 use crate::witness::{Claims, Farewell, LastWords};
@@ -53,6 +54,7 @@ pub struct Node {
     farewell: Farewell,
     /// Present once it knows that it has been given up.
     departure: Option<Departure>,
+    send_offs: SendOffs,
     load: Load,
     admission: Admission,
     batcher: Batcher,
@@ -101,6 +103,7 @@ impl Node {
             last_words: LastWords::load(&mut store),
             farewell: Farewell::default(),
             departure: None,
+            send_offs: SendOffs::default(),
             load: Load::default(),
             admission: Admission::new(budget, (&store).into()),
             batcher: Batcher::new(schedule),
@@ -191,11 +194,13 @@ impl Node {
     ) {
         self.set_time(now);
         if let Some(departure) = &mut self.departure {
-            departure.on_frame(conn, body, &mut self.cx.store);
+            departure.on_frame(now.instant, conn, body, &mut self.cx.store, net);
         } else if self.clients.contains(conn) {
             self.on_client_frame(payer, body, net);
         } else if self.cx.peers.transport().owns(conn) {
             self.on_peer_frame(conn, body, net);
+        } else if self.send_offs.owns(conn) {
+            self.send_offs.on_frame(body, self.map.map(), &mut self.cx);
         } else if self.identity.owns(conn) {
             self.identity.on_frame(conn, body, &self.cx.store, net);
         } else {
@@ -410,6 +415,7 @@ impl Endpoint for Node {
         self.clients.on_lost(conn, &mut self.cx);
         self.forget_client(conn);
         self.identity.on_closed(conn);
+        self.send_offs.on_closed(conn);
         self.departure.iter_mut().for_each(|it| it.on_closed(conn));
         self.cx.peers.on_closed(conn);
     }
@@ -429,6 +435,7 @@ impl Endpoint for Node {
         let hosts_at = self.advance_hosts(net);
         self.mind_doubt();
         self.mind_farewell();
+        self.send_offs.flush(now.instant, net);
         self.flush(net);
 
         // An overloaded node goes on ticking, or it would be slow to notice that it no longer is.
@@ -461,6 +468,7 @@ impl Endpoint for Node {
             frame::MAX_REQUEST_BYTES
         } else if self.cx.peers.transport().peer_on(conn).is_some()
             || self.departure.as_ref().is_some_and(|it| it.awaits(conn))
+            || self.send_offs.owns(conn)
         {
             frame::MAX_BYTES
         } else {

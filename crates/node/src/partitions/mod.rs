@@ -163,6 +163,9 @@ impl Partitions {
                     self.reconcile(id, map, cx);
                 }
                 Event::Compared(comparison, how) => self.on_compared(comparison, how, map, cx),
+                Event::History { asker, partition, history } => {
+                    cx.peers.post(asker, crate::message::PeerMessage::History(partition, history))
+                }
                 Event::SetAside(id) => self.on_set_aside(id, map, cx),
                 Event::Disowned(id) => self.on_disowned(id, map, cx),
                 Event::Damaged(id) => self.files.archive.on_damaged(id),

@@ -261,3 +261,32 @@ fn a_partition_that_has_lost_saved_records_everywhere_takes_no_writes() {
         s.save(Van(1));
     });
 }
+
+#[test]
+fn a_sole_replica_finds_the_chunks_whose_stubs_it_has_lost() {
+    let scenario = Scenario::of(1, 1).bootstrapped_by(1).with_stream(|stream| stream.replicas = 1);
+    let scenario = scenario.with_nodes(|node| {
+        (node.storage.shared_entry_bytes, node.storage.least_shared_percent) = (4, 0);
+        (node.storage.chunk_bytes, node.storage.large_entry_bytes) = (4 << 10, 2 << 10);
+    });
+    scenario.reaches("storage: a chunk was found without its stub").play(|s| {
+        (0..150).for_each(|_| _ = s.save(Reading { padding_bytes: 500, ..Van(1).into() }));
+        s.rolled(P1);
+        s.finalized(P1);
+        s.stop(0);
+        let (folder, file) = (std::sync::Arc::new(s.back_up(0)), FileName::Sealed(P1));
+        let whole = folder.sealed_file(P1).unwrap();
+        s.assume(whole != folder.read(file, 0, usize::MAX).unwrap());
+        folder.tamper(file, |ours| {
+            ours.iter_mut()
+                .zip(&whole)
+                .filter(|(ours, whole)| *ours != *whole)
+                .for_each(|(ours, _)| *ours = 0)
+        });
+        s.plant(0, file, &folder);
+        s.start(0);
+        s.wait(secs(3));
+        let is_whole = std::sync::Arc::new(s.back_up(0)).sealed_file(P1).unwrap() == whole;
+        s.expect(Promise::Saved, is_whole, "its chunks are lost");
+    });
+}

@@ -1,5 +1,6 @@
 //! A disk has gone back together with its machine's memory, and the others have gone on without the node that knew.
 
+use tidelog_control::Standing;
 use tidelog_protocol::NodeId;
 use tidelog_sim::Service;
 use tidelog_storage::{Disk, FileName};
@@ -269,20 +270,68 @@ fn a_node_that_was_given_up_sets_an_earlier_fork_aside() {
     });
 }
 
-/// It is told only of the partitions whose seal was forced, and no peer serves it.
+/// Has `a` given up, and starts it.
+fn give_up_and_start(s: &mut Stage, a: usize) {
+    let others = Vec::from_iter(s.nodes().filter(|it| *it != a));
+    others.iter().for_each(|node| s.cut_power(*node));
+    others.iter().for_each(|node| s.start(*node));
+    waits_for(s, a);
+    s.give_up_and_save(a);
+    s.start(a);
+    s.wait(secs(6));
+    s.expect(Promise::Agreement, !s.is_running(a), "it takes part again");
+}
+
+#[track_caller]
+fn expect_unchecked(s: &Stage, node: usize, records: usize) {
+    let file = s.back_up(node).read(FileName::Unchecked(P1), 0, usize::MAX).unwrap();
+    let lines = file.iter().filter(|byte| **byte == b'\n').count();
+    s.expect(Promise::Saved, lines == records, format_args!("n{node} has {lines} unchecked records"));
+}
+
 #[test]
-#[should_panic(expected = "has set aside 0 records")]
-fn known_issue_a_node_that_was_given_up_does_not_set_aside_a_fork_of_a_partition_that_rolled() {
-    Scenario::of(3, 1).losing_records().play(|s| {
-        let (a, [b, c]) = fork(s, 5);
+fn a_node_that_was_given_up_sets_aside_a_fork_of_a_partition_that_rolled() {
+    for chunk_entries in [1, 100] {
+        let scenario = Scenario::of(3, 1).variant(format!("{chunk_entries}")).losing_records();
+        scenario.with_nodes(|node| node.storage.chunk_entries = chunk_entries).play(|s| {
+            let a = seal_a_fork(s, 5);
+            give_up_and_start(s, a);
+            expect_set_aside(s, a, P1, 2);
+            expect_unchecked(s, a, 0);
+        });
+    }
+}
+
+#[test]
+fn a_node_that_was_given_up_keeps_nothing_apart_of_a_log_that_merely_fell_behind() {
+    Scenario::of(3, 1).play(|s| {
+        let a = s.leader(P1);
+        (0..3).for_each(|_| _ = s.save(Van(1)));
+        s.wait(secs(2));
+        s.kill(a);
+        s.save(Van(1));
         s.rolled(P1);
         s.wait(secs(3));
-        [b, c].into_iter().for_each(|node| s.cut_power(node));
-        [b, c].into_iter().for_each(|node| s.start(node));
-        waits_for(s, a);
-        s.give_up_and_save(a);
-        s.start(a);
-        s.wait(secs(6));
-        expect_set_aside(s, a, P1, 2);
+        give_up_and_start(s, a);
+        expect_set_aside(s, a, P1, 0);
+        expect_unchecked(s, a, 0);
+        s.wipe(a);
+    });
+}
+
+/// An object has no terms.
+#[test]
+fn a_node_that_was_given_up_leaves_as_unchecked_what_no_holder_vouches_for() {
+    Place::Object.scenario().losing_records().play(|s| {
+        s.set_store(Service::DOWN);
+        let a = seal_a_fork(s, 5);
+        s.set_store(Service::GOOD);
+        s.until(
+            "no node is to hold it",
+            |world| matches!(world.map().standing(P1), Standing::Sealed(it) if it.replicas.is_empty()),
+        );
+        give_up_and_start(s, a);
+        expect_set_aside(s, a, P1, 0);
+        expect_unchecked(s, a, 3);
     });
 }

@@ -86,7 +86,12 @@ impl State {
     /// The entries of the chunk that has `index`. It blocks.
     pub fn read_chunk(&mut self, index: u64, shared: &Shared) -> Result<Rc<[Entry]>, Unavailable> {
         let fetch = self.plan_fetch(index, 0)?;
-        let read = fetch.read(&SegmentFile::open(&shared.disk, fetch.partition));
+        let (file, chunk) = (SegmentFile::open(&shared.disk, fetch.partition), &fetch.chunks[0]);
+        let previous = || self.content.outline.chunks.iter().rfind(|it| it.last_index < chunk.last_index);
+        let read = match &mut self.last_resort {
+            Some(reader) => reader.entries(&file, previous(), chunk).map(Option::unwrap_or_default),
+            None => fetch.read(&file),
+        };
         let entries: Rc<[Entry]> = shared.unless_failed(read)?.into();
         self.on_read_back(&fetch, entries.clone(), shared);
         if entries.is_empty() { Err(Unavailable) } else { Ok(entries) }

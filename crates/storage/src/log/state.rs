@@ -11,7 +11,7 @@ use super::Cutter;
 use super::damage::Damage;
 use super::read_back::ReadBack;
 use crate::content::{Content, StoredSnapshot};
-use crate::segment::{Chunk, Closing};
+use crate::segment::{Chunk, Closing, LastResort};
 use crate::wal::{Hold, Op, Queue};
 use crate::{Disk, Fatal, FileName, Lane, Options, Snapshot, Unavailable};
 
@@ -109,6 +109,8 @@ pub struct State {
     pub wants_sync: bool,
     /// Where the chunks are that could not be read back when last tried.
     pub unreadable: BTreeSet<u64>,
+    /// What reads its chunks, if nothing else could repair them.
+    pub last_resort: Option<LastResort>,
     /// A log has one job at a time.
     pub job: Option<Lane>,
     pub removed: bool,
@@ -141,6 +143,7 @@ impl State {
             sealing: None,
             wants_sync: false,
             unreadable: BTreeSet::new(),
+            last_resort: None,
             job: None,
             removed: false,
             accounted: Usage::default(),

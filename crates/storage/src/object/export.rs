@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidelog_protocol::{Block, Ending, Partition, ProducerId, Version};
 
 use super::ties::Ties;
-use crate::segment::{Chunk, Footer, KEY_BYTES_A_PIECE, Pieces, Region, SegmentFile};
+use crate::segment::{Chunk, Footer, KEY_BYTES_A_PIECE, LastResort, Pieces, Region, SegmentFile};
 use crate::{Entry, Unavailable, piece};
 
 type Source<T> = Box<dyn Iterator<Item = Result<T, Unavailable>> + Send>;
@@ -28,6 +28,7 @@ impl Export {
     /// A failure of the disk passes for damage here. The repair that follows meets it again, and stops the node.
     pub(crate) fn of_file(
         file: SegmentFile,
+        mut reader: LastResort,
         chunk_bytes: usize,
         version: Version,
     ) -> Result<Self, Unavailable> {
@@ -35,8 +36,10 @@ impl Export {
         let (tables, key_table, keeps_keys) = (file.clone(), file.clone(), version >= Version::SAFEGUARDS);
         let keys = std::mem::take(&mut footer.keys).into_iter().filter(move |_| keeps_keys);
         let keys = Box::new(keys.map(move |it| key_table.read_piece(it.at, it.bytes).or(Err(Unavailable))));
+        let mut previous = None;
         let read_chunk = move |chunk: Chunk| {
-            let entries = chunk.recover_entries(&file).or(Err(Unavailable));
+            let entries = reader.entries(&file, previous.replace(chunk).as_ref(), &chunk);
+            let entries = entries.ok().flatten().ok_or(Unavailable);
             file.disk.evict(file.name, chunk.region.at..chunk.region.end());
             entries
         };
@@ -61,10 +64,14 @@ impl Export {
         partition: &Partition,
         ending: Ending,
         (file, chunks, tail): (SegmentFile, Vec<Chunk>, Vec<Entry>),
+        mut reader: LastResort,
         chunk_bytes: usize,
         version: Version,
     ) -> Self {
-        let settled = chunks.into_iter().map(move |chunk| chunk.recover_entries(&file).or(Err(Unavailable)));
+        let mut previous = None;
+        let settled = chunks.into_iter().map(move |chunk| {
+            reader.entries(&file, previous.replace(chunk).as_ref(), &chunk).ok().flatten().ok_or(Unavailable)
+        });
         let up_to_the_end = move |mut entries: Vec<Entry>| {
             entries.retain(|entry| entry.index <= ending.position.index);
             entries

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{Digest, Ending, PartitionId, Version, codec, marks};
 
+use super::finder::{Finder, is_unrecognizable};
 use super::majority::DamagedCopies;
 use super::patchwork::{Patchwork, remaining_entries};
 use super::splice::splice;
@@ -74,6 +75,12 @@ pub struct Repair {
     copies: DamagedCopies,
     /// Of the first of those, if it is a stub that has lost some entries.
     patchwork: Option<Patchwork>,
+    /// The oldest shared file that its stubs may refer to.
+    pub(crate) first_shared: Option<u64>,
+    /// Whether it looks there for chunks whose stubs are lost.
+    is_last_resort: bool,
+    finder: Option<Finder>,
+    chunks: Vec<Chunk>,
     /// The cluster's, which says what may be asked for.
     pub(crate) version: Version,
     digest: Digest,
@@ -156,6 +163,10 @@ impl Repair {
             draft,
             copies,
             patchwork: None,
+            first_shared: None,
+            is_last_resort: false,
+            finder: None,
+            chunks: Vec::new(),
             fork_check: ForkCheck::default(),
             forked_after: None,
             version: Version::NONE,
@@ -175,12 +186,18 @@ impl Repair {
         self.checked_bytes
     }
 
+    /// Has it search the shared files for any chunk whose stub is lost. That can take far longer than to ask for it.
+    pub fn try_everything(&mut self) {
+        self.is_last_resort = true;
+    }
+
     pub(crate) fn is_copy(&self) -> bool {
         matches!(self.file.name, FileName::Incoming(_))
     }
 
     /// Says what the file should hold.
     pub(crate) fn expect(&mut self, chunks: &[Chunk], tables: impl Iterator<Item = Region>) {
+        self.chunks = chunks.to_vec();
         let chunks = chunks.iter().map(|chunk| (chunk.region, Some(*chunk)));
         let mut unchecked: VecDeque<_> = chunks.chain(tables.map(|region| (region, None))).collect();
         unchecked.rotate_left(unchecked.partition_point(|(region, _)| region.at < self.start_at));
@@ -290,6 +307,9 @@ impl Repair {
             let Some(ours) = draft.get_mut(within.clone()) else { return Ok(Progress::Failed) };
             if !self.make_good(region, chunk, ours, answer.and_then(|theirs| theirs.get(within.clone())))? {
                 self.file.disk.unstamp(self.file.name);
+                if chunk.map_or(Ok(false), |chunk| self.search_for(&chunk))? {
+                    return Ok(Progress::Paused);
+                }
                 if let Some(stub) = Stub::read(&self.file, region, Effort::Read)? {
                     stub.files().into_iter().for_each(|it| self.file.disk.unstamp(FileName::Shared(it)));
                     if let Some(chunk) = chunk.filter(|_| self.version >= Version::SAFEGUARDS) {
@@ -312,6 +332,26 @@ impl Repair {
             self.copies.clear();
         }
         if unchecked.is_empty() { self.finish() } else { Ok(Progress::Paused) }
+    }
+
+    /// Writes the chunk if it has been found in the shared files, or else reads one more. Says whether it did either.
+    fn search_for(&mut self, chunk: &Chunk) -> Result<bool, WriteError> {
+        let (file, first) = (&self.file, self.first_shared.filter(|_| self.is_last_resort));
+        let Some(first) = first else { return Ok(false) };
+        if !is_unrecognizable(file, chunk)? {
+            return Ok(false);
+        }
+        let finder = match &mut self.finder {
+            Some(finder) => finder,
+            none => none.insert(Finder::beside(file, first)?),
+        };
+        let previous = self.chunks.iter().rfind(|it| it.region.at < chunk.region.at);
+        let read = |name, at, bytes| file.disk.read(name, at, bytes);
+        if let Some(rebuilt) = finder.rebuild(previous, chunk, read)? {
+            stub::replace(file, &[(chunk.region, rebuilt.bytes)])?;
+            return Ok(true);
+        }
+        Ok(finder.read_on(read)?.inspect(|bytes| self.checked_bytes += bytes).is_some())
     }
 
     fn make_good(

@@ -1,7 +1,8 @@
 //! Going through a file and writing out the chunks that are stubs.
 
 use super::stub::{self, Effort, Stub};
-use super::{Chunk, SegmentFile};
+use super::{Chunk, Finder, SegmentFile};
+use crate::Fatal;
 use crate::error::{WriteError, if_intact};
 
 /// Bounds the time that a step takes where there are few stubs.
@@ -20,14 +21,17 @@ pub struct Rewritten {
     pub damaged_at: Option<u64>,
 }
 
-/// Goes through the first few of `chunks`, which begin at `from`, and writes out at most `most` of them.
+/// Goes through the first few of `chunks`, which begin at `from`, and writes out at most `most` of them. If shared
+/// files will be let go for that, `first_shared` is the oldest.
 pub fn rewrite(
     file: &SegmentFile,
-    chunks: &[Chunk],
+    (mut previous, chunks): (Option<Chunk>, &[Chunk]),
     from: u64,
     most: usize,
+    first_shared: Option<u64>,
 ) -> Result<Rewritten, WriteError> {
     let (mut done, mut stubs) = (Rewritten { end: from, ..Rewritten::default() }, Vec::new());
+    let (mut rebuilt, mut finder, is_there) = (Vec::new(), None, file.disk.size(file.name)? > 0);
     for chunk in chunks.iter().take(MAX_CHUNKS_A_REWRITE) {
         // A record could be made to look like the copy of a stub, so a chunk that is there is not searched for one.
         let is_written = if_intact(chunk.read_index(file))?.is_some();
@@ -39,10 +43,15 @@ pub fn rewrite(
             }
             stub.prefetch(&*file.disk);
             stubs.push((chunk.region, stub));
+        } else if let Some(first) = first_shared.filter(|_| !is_written && is_there) {
+            let finder = match &mut finder {
+                Some(finder) => finder,
+                none => none.insert(Finder::beside(file, first)?),
+            };
+            rebuilt.extend(find(file, finder, previous.as_ref(), chunk)?.map(|bytes| (chunk.region, bytes)));
         }
-        done.end = chunk.region.end();
+        (done.end, previous) = (chunk.region.end(), Some(*chunk));
     }
-    let mut rebuilt = Vec::new();
     for (region, stub) in stubs {
         let read = if_intact(stub.rebuild(file, Effort::Read))?;
         match read.map_or_else(|| if_intact(stub.rebuild(file, Effort::Recover)), |it| Ok(Some(it)))? {
@@ -57,4 +66,16 @@ pub fn rewrite(
     }
     done.bytes = rebuilt.iter().map(|(region, _)| u64::from(region.bytes)).sum();
     Ok(done)
+}
+
+/// The bytes of a chunk whose stub may have been lost. This is the last chance to find them.
+fn find(
+    file: &SegmentFile,
+    finder: &mut Finder,
+    previous: Option<&Chunk>,
+    chunk: &Chunk,
+) -> Result<Option<Vec<u8>>, Fatal> {
+    let read = |name, at, bytes| file.disk.read(name, at, bytes);
+    while !finder.has_passed(chunk) && finder.read_on(read)?.is_some() {}
+    Ok(finder.rebuild(previous, chunk, read)?.map(|it| it.bytes))
 }

@@ -27,7 +27,7 @@ use crate::wal::{Location, OwnEntries};
 use crate::{Disk, Entry, Fatal, FileName, piece};
 
 /// A stub and its copies fill a page.
-const STUB_BYTES: u32 = 4096;
+pub const STUB_BYTES: u32 = 4096;
 
 #[derive(Debug)]
 pub struct Stub {

@@ -85,17 +85,18 @@ impl Store {
         let (serial, first_unretired) = (self.serial_of(partition), self.sharing.first_unretired);
         // One more than a step takes, to tell whether it got to the end.
         let next = move |chunks: &[Chunk]| {
-            let rest = &chunks[chunks.partition_point(|chunk| chunk.region.at < from)..];
-            rest[..rest.len().min(MAX_CHUNKS_A_REWRITE + 1)].to_vec()
+            let (before, rest) = chunks.split_at(chunks.partition_point(|chunk| chunk.region.at < from));
+            (before.last().copied(), rest[..rest.len().min(MAX_CHUNKS_A_REWRITE + 1)].to_vec())
         };
+        let first_shared = self.references(partition).filter(|_| reason == Reason::Room).map(|it| it.first);
         let open_chunks = log.map(|log| next(&log.state().content.outline.chunks));
         let footer = self.shelf.footer_of(&file);
         let work = move || -> Result<_, WriteError> {
             let sealed = if open_chunks.is_none() { if_intact(footer())? } else { None };
-            let Some(chunks) = open_chunks.or(sealed.map(|footer| next(&footer.chunks))) else {
+            let Some((previous, chunks)) = open_chunks.or(sealed.map(|footer| next(&footer.chunks))) else {
                 return Ok(None);
             };
-            let done = segment::rewrite(&file, &chunks, from, most)?;
+            let done = segment::rewrite(&file, (previous, &chunks), from, most, first_shared)?;
             let is_last = chunks.last().is_none_or(|last| last.region.end() == done.end);
             Ok(Some(Rewritten { next_file: done.next_file.or(is_last.then_some(first_unretired)), ..done }))
         };

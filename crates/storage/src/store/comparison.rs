@@ -10,8 +10,7 @@ use tidelog_protocol::{Block, Ending, LogId, LogPosition, Offset, PartitionId, m
 
 use super::setting_aside::last_shared_index;
 use super::{Event, Store};
-use crate::error::if_intact;
-use crate::segment::{Chunk, Footer, Part, SegmentFile, intact_blocks};
+use crate::segment::{Chunk, Footer, LastResort, Part, SegmentFile, contains, intact_blocks};
 use crate::{Entry, Fatal, Lane};
 
 /// How one step of a comparison ended.
@@ -38,6 +37,7 @@ pub struct Comparison {
     /// The end of the last record that has been found in the partition.
     shared_offset: Offset,
     footer: Option<Footer>,
+    reader: LastResort,
 }
 
 impl std::fmt::Debug for Comparison {
@@ -75,6 +75,7 @@ impl Store {
             has_forked,
             shared_offset,
             footer,
+            reader: self.last_resort(partition),
         }))
     }
 
@@ -154,7 +155,7 @@ impl Comparison {
                     None => _ = entries.pop(),
                 }
             } else if let Some(chunk) = chunks.pop() {
-                let intact = if_intact(chunk.recover_entries(&self.file))?;
+                let intact = self.reader.entries(&self.file, chunks.last(), &chunk)?;
                 self.is_damaged = intact.is_none();
                 let stand_in = |block| Entry { index: chunk.last_index, block, ..Entry::default() };
                 *entries = match intact {
@@ -166,15 +167,4 @@ impl Comparison {
             }
         }
     }
-}
-
-/// Whether a block has all the records of `part`, at the same offsets and time.
-fn contains(block: &[u8], part: &[u8]) -> bool {
-    let (Ok(block), Ok(part)) = (Block::parse(block), Block::parse(part)) else { return false };
-    let records =
-        block.iter().skip_while(|(offset, ..)| *offset < part.first_offset).take(part.count as usize);
-    block.saved_at == part.saved_at
-        && records
-            .map(|(offset, _, bytes)| (offset, bytes))
-            .eq(part.iter().map(|(offset, _, bytes)| (offset, bytes)))
 }

@@ -17,8 +17,8 @@ impl Store {
         chunk_bytes: usize,
     ) -> Option<impl FnOnce() -> Result<Export, Unavailable> + use<>> {
         let file = SegmentFile::sealed(&self.shared.disk, partition);
-        let version = self.version();
-        self.has_sealed(partition).then_some(move || Export::of_file(file, chunk_bytes, version))
+        let (reader, version) = (self.last_resort(partition), self.version());
+        self.has_sealed(partition).then_some(move || Export::of_file(file, reader, chunk_bytes, version))
     }
 
     /// Reads a few pieces of a sealed file's key table, from the piece `first` on. [`Event::Keys`] answers.
@@ -48,6 +48,13 @@ impl Store {
     pub fn export_log(&self, partition: &Partition, ending: Ending, chunk_bytes: usize) -> Option<Export> {
         let image = self.logs.get(&LogId::Partition(partition.id))?.state().content.image();
         let log = (SegmentFile::open(&self.shared.disk, partition.id), image.outline.chunks, image.entries);
-        Some(Export::of_log(partition, ending, log, chunk_bytes, self.version()))
+        Some(Export::of_log(
+            partition,
+            ending,
+            log,
+            self.last_resort(partition.id),
+            chunk_bytes,
+            self.version(),
+        ))
     }
 }

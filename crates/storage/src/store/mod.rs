@@ -7,6 +7,7 @@ mod endings;
 mod exports;
 mod fetches;
 mod flush;
+mod histories;
 mod job;
 mod merging;
 mod missing;
@@ -40,6 +41,7 @@ pub use self::comparison::{Compared, Comparison};
 use self::dropped_tails::DroppedTails;
 use self::endings::Endings;
 pub use self::flush::Step;
+pub use self::histories::{History, Verdict};
 pub use self::job::{Done, Job};
 use self::missing::Watch;
 pub use self::open::COPIED_NOTE;
@@ -88,6 +90,15 @@ pub enum Event {
     Sealed(PartitionId),
     /// The answer to [`Store::compare`].
     Compared(Box<Comparison>, Compared),
+    /// The answer to [`Store::read_history`].
+    History {
+        /// As given.
+        asker: NodeId,
+        /// As given.
+        partition: PartitionId,
+        /// What it has committed, as far as is known here.
+        history: History,
+    },
     /// The answer to [`Store::set_aside`].
     SetAside(PartitionId),
     /// The partition's sealed file was not this cluster's, and is now an orphan.

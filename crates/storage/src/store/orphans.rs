@@ -2,6 +2,7 @@
 //! and only [`dump`](crate::dump()) reads their records.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidelog_protocol::PartitionId;
@@ -50,8 +51,14 @@ pub fn shared_files(disk: &dyn Disk) -> Result<BTreeSet<u64>, Fatal> {
     let all = BTreeSet::from_iter(files.iter().filter_map(number));
     for file in files.into_iter().filter(|_| !all.is_empty()) {
         let FileName::Orphan(Orphaned::Sealed | Orphaned::Segment, partition, _) = file else { continue };
-        let note = |_, found: Found<'_>| {
+        let (mut end, mut last_file) = (0, None);
+        let note = |place: Range<u64>, found: Found<'_>| {
+            let follows_a_gap = place.start > std::mem::replace(&mut end, place.end);
             if let Found::Stub(stub) = found {
+                // A stub may be lost there, and its entries lie between those of its neighbours.
+                let (first, earlier) = (stub.first_file(), last_file.replace(stub.first_file()));
+                let from = earlier.unwrap_or(first.saturating_sub(1)).min(first);
+                numbers.extend(all.range(from..first).filter(|_| follows_a_gap));
                 numbers.extend(stub.files());
             }
             Ok(())

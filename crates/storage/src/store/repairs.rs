@@ -76,6 +76,7 @@ impl Store {
             return Some(copy);
         }
         let mut repair = Box::new(Repair::new(self.file_of(id)?, ending, damaged_at, window_bytes));
+        repair.first_shared = self.references(id).map(|it| it.first);
         if !self.has_sealed(id) {
             repair
                 .expect(&self.logs[&LogId::Partition(id)].state().content.outline.chunks, std::iter::empty());

@@ -7,11 +7,11 @@ use bytes::Bytes;
 use tidelog_protocol::{Ending, LogId, LogPosition, Offset, PartitionId, marks};
 
 use super::merging::{Merging, READ_BYTES};
-use super::{Event, Store};
+use super::{Event, Store, Verdict};
 use crate::content::Content;
 use crate::error::if_intact;
 use crate::lines::{append_lines, offset_of};
-use crate::segment::{Chunk, Footer, SegmentFile, digest_without_footer, intact_blocks};
+use crate::segment::{Chunk, Footer, LastResort, SegmentFile, digest_without_footer, intact_blocks};
 use crate::{Disk, Entry, Fatal, FileName, Lane, WriteError, dump};
 
 /// What a partition has kept.
@@ -37,10 +37,16 @@ impl Kept {
         if terms.last().is_none_or(|last| last.term != end.term) {
             return last_shared_index(content, end);
         }
-        let ends = terms[1..].iter().map(|next| next.index - 1).chain([end.index]);
-        let lasts = terms.iter().zip(ends).map(|(first, index)| LogPosition { index, ..*first });
-        lasts.filter_map(|last| shared_up_to(content, last)).max().unwrap_or(0)
+        last_index_in(content, terms, end)
     }
+}
+
+/// The index of the last entry that is also in the log that has these `terms`, up to its `end`.
+pub(super) fn last_index_in(content: &Content, terms: &[LogPosition], end: LogPosition) -> u64 {
+    let terms = &terms[..terms.partition_point(|first| first.index <= end.index)];
+    let ends = terms.iter().skip(1).map(|next| next.index - 1).chain([end.index]);
+    let lasts = terms.iter().zip(ends).map(|(first, index)| LogPosition { index, ..*first });
+    lasts.filter_map(|last| shared_up_to(content, last)).max().unwrap_or(0)
 }
 
 /// What this node has of a partition, beyond what is kept.
@@ -88,7 +94,27 @@ impl Store {
                 Remainder::of_log(content, index, if index == position.index { offset } else { 0 }..offset)?
             }
         };
-        Some(move || remainder.write(&file))
+        let reader = self.last_resort(partition);
+        Some(move || remainder.write(&file, reader, false))
+    }
+
+    /// Copies what a log has beyond its `verdict` to the `set-aside` file, or to the `unchecked` one if the partition may
+    /// have it. Returns whether there may be any. [`Event::SetAside`] then follows, even if there is no room.
+    pub fn act_on(&mut self, partition: PartitionId, verdict: Verdict) -> bool {
+        let (Verdict::ForkedAfter(index) | Verdict::UnknownAfter(index)) = verdict else { return false };
+        let log = self.logs.get(&LogId::Partition(partition));
+        let remainder = log.and_then(|log| Remainder::of_log(&log.state().content, index, 0..Offset::MAX));
+        let Some((remainder, file)) = remainder.zip(self.file_of(partition)) else { return false };
+        let (reader, is_unsure) = (self.last_resort(partition), verdict == Verdict::UnknownAfter(index));
+        let work = move || remainder.write(&file, reader, is_unsure);
+        self.spawn(Lane::Write, work, move |store, result| {
+            if store.unless_full(result)?.is_none() {
+                tracing::warn!(%partition, "there is no room to set its records aside: make some, and start it again");
+            }
+            store.events.push_back(Event::SetAside(partition));
+            Ok(())
+        });
+        true
     }
 
     /// The same, for a log that has been found to part from the partition's sealed file after that index.
@@ -101,8 +127,8 @@ impl Store {
         tracing::error!(%partition, index, "its log has forked from the sealed file: another node's disk went back in time");
         let state = self.logs.get(&LogId::Partition(partition))?.state();
         let remainder = Remainder::of_log(&state.content, index, 0..Offset::MAX)?;
-        let file = self.file_of(partition)?;
-        Some(move || remainder.write(&file).map(drop))
+        let (file, reader) = (self.file_of(partition)?, self.last_resort(partition));
+        Some(move || remainder.write(&file, reader, false).map(drop))
     }
 
     /// The `set-aside` and `unchecked` files that were lately in the folder, and how many records each has.
@@ -170,21 +196,23 @@ pub(super) fn count_records(disk: &dyn Disk, files: &[FileName], earlier: &Count
 impl Remainder {
     fn of_log(content: &Content, after_index: u64, unsure: Range<Offset>) -> Option<Self> {
         let image = content.image();
-        let mut chunks = image.outline.chunks;
+        let chunks = image.outline.chunks;
         // Only a chunk that begins before the place where the two part can have records of both kinds.
         let is_between_chunks = after_index == 0 || chunks.iter().any(|it| it.last_index == after_index);
         let unsure = if is_between_chunks { unsure.start..unsure.start } else { unsure };
-        chunks.retain(|chunk| chunk.last_index > after_index);
         let has_records = |entry: &Entry| entry.index > after_index && !entry.block.is_empty();
-        let may_have_records = !chunks.is_empty() || image.entries.iter().any(has_records);
+        let may_have_records = chunks.last().is_some_and(|it| it.last_index > after_index)
+            || image.entries.iter().any(has_records);
         may_have_records.then_some(Self::Log { chunks, tail: image.entries, after_index, unsure })
     }
 
-    fn write(self, file: &SegmentFile) -> Result<u64, WriteError> {
+    /// If it `is_unsure`, the partition may have any of the records.
+    fn write(self, file: &SegmentFile, reader: LastResort, is_unsure: bool) -> Result<u64, WriteError> {
         // Each start asks again, for as long as the log or the sealed file is here.
         let mut set_aside = Merging::set_aside(file.disk.clone(), file.partition)?;
         let mut unchecked = Merging::unchecked(file.disk.clone(), file.partition)?;
-        let written = self.give_lines(file, |lines, unsure| {
+        let written = self.give_lines(file, reader, |lines, unsure| {
+            let unsure = if is_unsure { 0..Offset::MAX } else { unsure };
             let before = |end: Offset| {
                 let lines = lines.split_inclusive(|byte| *byte == b'\n');
                 lines
@@ -209,7 +237,7 @@ impl Remainder {
         }
         if let records @ 1.. = unsure? {
             let file = FileName::Unchecked(file.partition);
-            tracing::warn!(%file, records, "damage hides whether the partition has kept the records in this file");
+            tracing::warn!(%file, records, "it is not known whether the partition has kept the records in this file");
         }
         finish_setting_aside(file.partition, set_aside)
     }
@@ -219,6 +247,7 @@ impl Remainder {
     fn give_lines(
         self,
         file: &SegmentFile,
+        mut reader: LastResort,
         mut add: impl FnMut(&[u8], Range<Offset>) -> Result<(), WriteError>,
     ) -> Result<bool, WriteError> {
         let (chunks, tail, after_index, mut unsure) = match self {
@@ -232,7 +261,7 @@ impl Remainder {
                         Some(FileName::Orphan(..)) => Ok(Vec::new()),
                         _ => Ok(file.disk.read(beside.unwrap_or(file.name), at, bytes)?),
                     };
-                    dump(file.partition, file.disk.size(file.name)?, read, |lines| {
+                    dump(file.partition, file.disk.size(file.name)?, &file.disk.list()?, read, |lines| {
                         add(lines, 0..kept.offset)
                     })?;
                     return Ok(true);
@@ -247,8 +276,8 @@ impl Remainder {
             lines
         };
         let mut is_damaged = false;
-        for chunk in &chunks {
-            match if_intact(chunk.recover_entries(file))? {
+        for (number, chunk) in chunks.iter().enumerate().filter(|(_, it)| it.last_index > after_index) {
+            match reader.entries(file, chunks[..number].last(), chunk)? {
                 Some(entries) => add(&lines_of(later(entries).collect()), 0..0)?,
                 None => {
                     is_damaged = true;

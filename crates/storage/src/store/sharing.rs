@@ -12,7 +12,7 @@ use super::Store;
 use super::segments::end_of;
 use crate::basics::{Basics, References};
 use crate::log::State;
-use crate::segment::Appending;
+use crate::segment::{Appending, LastResort};
 use crate::wal::{Location, Manifest, Op, WalFile};
 use crate::{Disk, Entry, Fatal, FileName, Lane};
 
@@ -140,6 +140,17 @@ impl Store {
 
     pub(super) fn references(&self, partition: PartitionId) -> Option<References> {
         self.basics.references.get(&partition).copied()
+    }
+
+    pub(super) fn last_resort(&self, partition: PartitionId) -> LastResort {
+        LastResort::new(self.references(partition).map(|it| it.first))
+    }
+
+    /// Has [`Log::entries`](crate::Log::entries) search the shared files for any chunk whose stub is lost, however long
+    /// that blocks. It is for a log that no other can repair.
+    pub fn try_everything(&mut self, partition: PartitionId) {
+        let reader = self.last_resort(partition);
+        self.log(LogId::Partition(partition)).change(|state, _| _ = state.last_resort.get_or_insert(reader));
     }
 
     /// Changes the partition's references, if it has any.

@@ -8,6 +8,7 @@
 //! earlier ones, and each write names the oldest write that is still needed. Files older than that are
 //! written over, or retired and kept for the sake of the entries in them.
 
+mod directory;
 mod files;
 mod growth;
 mod location;
@@ -19,6 +20,7 @@ mod scan;
 pub mod sectors;
 mod writer;
 
+pub use directory::Directory;
 pub use growth::Growth;
 pub use location::{Location, Scraps};
 pub use manifest::{Manifest, WalFile};

@@ -138,7 +138,7 @@ fn disk_bytes(batch: &Batch, disk: &dyn Disk) -> u64 {
 }
 
 /// Encodes the batch after room for the prefix, and says where its partitions' new entries are.
-fn encode(batch: &Batch, out: &mut Vec<u8>) -> Vec<(LogId, LogPosition, Range<usize>)> {
+pub(super) fn encode(batch: &Batch, out: &mut Vec<u8>) -> Vec<(LogId, LogPosition, Range<usize>)> {
     out.clear();
     out.resize(sectors::PREFIX_BYTES, 0);
     codec::encode_into(&(batch.oldest_needed, batch.ops.len()), out);

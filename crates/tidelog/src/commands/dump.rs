@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tidelog_protocol::PartitionId;
-use tidelog_server::{Dumped, dump};
+use tidelog_server::{Dumped, FileName, dump};
 
 use crate::output;
 
@@ -39,7 +39,7 @@ pub fn run(Args { files }: Args) -> Result<()> {
             let path = beside.map_or(file.clone(), |it| file.with_file_name(format!("{it}")));
             read(&path, at, bytes).with_context(|| format!("cannot read {}", path.display()))
         };
-        let dumped = dump(partition, size, read, |lines| Ok(io::stdout().write_all(lines)?))?;
+        let dumped = dump(partition, size, &beside(&file), read, |lines| Ok(io::stdout().write_all(lines)?))?;
         output::note(format_args!("{name} has {}.", output::count(dumped.records, "record")));
         let is_segment = file.file_name().is_some_and(|it| it.to_string_lossy().contains("segment"));
         doubts(&dumped, is_segment).iter().for_each(|doubt| output::note(format_args!("{doubt}")));
@@ -49,6 +49,13 @@ pub fn run(Args { files }: Args) -> Result<()> {
     ensure!(!is_damaged, "these may not be all the records: keep the files, and look at other nodes' copies");
     ensure!(is_whole, OpenEnded);
     Ok(())
+}
+
+/// The files of a node that are in the same folder.
+fn beside(file: &Path) -> Vec<FileName> {
+    let folder = file.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
+    let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.filter_map(|it| FileName::parse(it.file_name().to_str()?)).collect()
 }
 
 /// Why the records may not be all.

@@ -177,6 +177,6 @@ fn the_chunks_of_an_object_with_ties_are_found_without_its_footer() {
     let read = |_, at: u64, bytes: usize| {
         Ok::<_, ()>(ours[..size as usize].iter().skip(at as usize).take(bytes).copied().collect())
     };
-    let dumped = tidelog_storage::dump(ID, size, read, |_| Ok(())).unwrap();
+    let dumped = tidelog_storage::dump(ID, size, &[], read, |_| Ok(())).unwrap();
     assert_eq!((dumped.records, dumped.is_damaged()), (RECORDS, false));
 }

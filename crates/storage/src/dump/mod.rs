@@ -1,15 +1,20 @@
 //! Reading the records out of a file that no node serves: an orphan, or an object that no map names.
 
+mod gaps;
+
 use std::ops::Range;
 
 use tidelog_protocol::{Block, Offset, PartitionId};
 
+use self::gaps::Gaps;
+use crate::disk::SECTOR_BYTES;
 use crate::lines::append_lines;
-use crate::segment::{Footer, Found, Region, Stub, scan};
+use crate::segment::{Footer, Found, Region, STUB_BYTES, Stub, scan};
 use crate::{Entry, FileName, Orphaned};
 
 /// Far more than any footer.
 const END_BYTES: usize = 16 << 20;
+const STUB_AND_HOLE_BYTES: usize = 64 << 10;
 
 /// What a file turned out to have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,46 +36,53 @@ pub struct Dumped {
 }
 
 /// Hands `print` the lines that `tidelog produce` reads, in order, for all that is intact in a partition's file or object.
-/// `read` is of that file, which has `size` bytes, or else of the one beside it that it names, and a missing one is empty.
+/// `read` is of that file, which has `size` bytes, or else of the one in its `folder` that it names, and a missing one is empty.
 pub fn dump<E>(
     partition: PartitionId,
     size: u64,
+    folder: &[FileName],
     read: impl Fn(Option<FileName>, u64, usize) -> Result<Vec<u8>, E>,
     mut print: impl FnMut(&[u8]) -> Result<(), E>,
 ) -> Result<Dumped, E> {
     let footer =
         Footer::parse(&partition, &read(None, size.saturating_sub(END_BYTES as u64), END_BYTES)?).ok();
+    let read_shared = |name, at, bytes| read(Some(name), at, bytes);
+    let mut gaps = Gaps::new(partition, folder, footer.as_ref());
     let (mut dumped, mut end) = (Dumped::default(), 0);
+    let mut give = |dumped: &mut Dumped, block: &[u8]| {
+        let mut lines = Vec::new();
+        dumped.add(partition, block, &mut lines);
+        print(&lines)
+    };
     let take = |place: Range<u64>, found: Found<'_>| {
         dumped.lacks_start |= dumped.records + dumped.missing_entries == 0 && place.start > end;
-        end = place.end;
-        let mut lines = Vec::new();
-        match found {
-            Found::Records(records) => {
-                records.iter().for_each(|it| dumped.add(partition, &it.block(), &mut lines))
-            }
+        let blocks = match found {
+            Found::Records(records) => Vec::from_iter(records.iter().map(|it| it.block())),
             Found::Stub(stub) => {
                 let chunks = footer.iter().flat_map(|footer| &footer.chunks);
                 let region = chunks.map(|chunk| chunk.region).find(|region| region.at == place.start);
-                let choices = stub.choices(
-                    partition,
-                    |it| names(it, &read),
-                    |it, at, bytes| read(Some(it), at, bytes),
-                )?;
-                for entry in choose(partition, stub, region, &choices) {
-                    match entry {
-                        Some(entry) => dumped.add(partition, &entry.block, &mut lines),
-                        None => dumped.missing_entries += 1,
-                    }
-                }
+                let choices = stub.choices(partition, |it| names(it, &read), read_shared)?;
+                let entries = choose(partition, stub, region, &choices);
+                dumped.missing_entries += entries.iter().filter(|it| it.is_none()).count() as u64;
+                entries.into_iter().flatten().map(|it| it.block).collect()
             }
-        }
-        print(&lines)
+        };
+        gaps.fill(end..place.start, &blocks, read_shared, |it| give(&mut dumped, it))?;
+        end = place.end;
+        blocks.iter().try_for_each(|it| give(&mut dumped, it))
     };
     scan(partition, 0, |at, bytes| read(None, at, bytes), take)?;
-    dumped.expected_records = footer.map(|footer| footer.ending.offset.saturating_sub(footer.start));
+    if footer.is_some() || may_begin_with_a_stub(&read(None, end, STUB_AND_HOLE_BYTES)?) {
+        gaps.fill_last(end..size, read_shared, |it| give(&mut dumped, it))?;
+    }
+    dumped.expected_records = footer.as_ref().map(|footer| footer.ending.offset.saturating_sub(footer.start));
     dumped.lacks_end = dumped.expected_records.is_none() && end < size;
     Ok(dumped)
+}
+
+/// A stub is followed by a hole, or else ends a segment. What follows a sealed file's chunks looks like neither.
+fn may_begin_with_a_stub(rest: &[u8]) -> bool {
+    rest.len() == STUB_BYTES as usize || rest.chunks_exact(SECTOR_BYTES).any(|it| it == [0; SECTOR_BYTES])
 }
 
 /// The files that may be a shared one. A folder that has lost its id numbers them afresh.

@@ -1,0 +1,97 @@
+//! Where a partition's entries are in the shared files, by those files alone. Each write names the logs that it adds to.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use tidelog_protocol::{Block, LogId, NodeId, Offset, PartitionId, codec};
+
+use super::sectors::{self, Sector};
+use super::{Batch, Location, Op, writer};
+use crate::disk::SECTOR_BYTES;
+use crate::{Entry, FileName};
+
+const READ_BYTES: usize = 4 << 20;
+
+/// The last entry that was written at some index.
+pub struct Listed {
+    name: FileName,
+    location: Location,
+    term: u64,
+    previous_term: u64,
+    /// Whose write it is in, if that says.
+    owner: Option<NodeId>,
+    /// Those of its records, if it has any.
+    pub offsets: Option<Range<Offset>>,
+}
+
+#[derive(Default)]
+pub struct Directory {
+    pub entries: BTreeMap<u64, Listed>,
+    /// The highest commit index in any of the writes.
+    pub committed: u64,
+}
+
+impl Listed {
+    /// Whether it was appended to a log that ended with `previous`.
+    pub fn follows(&self, previous: &Self) -> bool {
+        let is_anothers = self.owner.zip(previous.owner).is_some_and(|(ours, theirs)| ours != theirs);
+        self.previous_term == previous.term && !is_anothers
+    }
+
+    pub fn read<E>(
+        &self,
+        read: impl Fn(FileName, u64, usize) -> Result<Vec<u8>, E>,
+    ) -> Result<Option<Entry>, E> {
+        self.location.recover_from(|at, bytes| read(self.name, at, bytes))
+    }
+}
+
+impl Directory {
+    /// Takes in a file that is later than all before it, and says how large it is.
+    pub fn add<E>(
+        &mut self,
+        partition: PartitionId,
+        name: FileName,
+        read: impl Fn(FileName, u64, usize) -> Result<Vec<u8>, E>,
+    ) -> Result<u64, E> {
+        let mut file = Vec::new();
+        while let Some(more) = Some(read(name, file.len() as u64, READ_BYTES)?).filter(|it| !it.is_empty()) {
+            file.extend(more);
+        }
+        let mut at = 0;
+        while let Some(sector) = file.get(at..).and_then(<[u8]>::first_chunk) {
+            let here = at;
+            at += SECTOR_BYTES;
+            let Sector::Written(label) = sectors::classify(sector) else { continue };
+            let Some(start) = here.checked_sub(label.place as usize * SECTOR_BYTES) else { continue };
+            let end = file.len().min(start + label.sectors as usize * SECTOR_BYTES);
+            let payload = sectors::recover(label.write, label.sectors, &mut file[start..end]);
+            if let Some(batch) = payload.and_then(|it| codec::decode(&it).ok()) {
+                self.add_write(LogId::Partition(partition), name, start as u64, &batch);
+            }
+            at = at.max(end);
+        }
+        Ok(file.len() as u64)
+    }
+
+    fn add_write(&mut self, ours: LogId, name: FileName, at: u64, batch: &Batch) {
+        let places = writer::encode(batch, &mut Vec::new()).into_iter().filter(|(log, ..)| *log == ours);
+        let places = BTreeMap::from_iter(places.map(|(_, it, within)| ((it.index, it.term), within)));
+        let owner = batch.ops.iter().rev().find_map(Op::owner);
+        for op in &batch.ops {
+            let Op::Append { log, previous_term, committed, entries } = op else { continue };
+            if *log != ours {
+                continue;
+            }
+            self.committed = self.committed.max(*committed);
+            let previous_terms = std::iter::once(*previous_term).chain(entries.iter().map(|it| it.term));
+            for (Entry { index, term, block, .. }, previous_term) in entries.iter().zip(previous_terms) {
+                let location = places.get(&(*index, *term)).and_then(|it| Location::new(0, at, it.clone()));
+                let Some(location) = location else { continue };
+                let offsets = Block::parse(block).ok().map(|it| it.first_offset..it.end_offset());
+                let listed = Listed { name, location, term: *term, previous_term, owner, offsets };
+                self.entries.insert(*index, listed);
+            }
+        }
+    }
+}

@@ -1,0 +1,16 @@
+# A node that was given up kept a fork to itself
+
+**How it showed.** A node had two saved records that the others had [lost to a fork](a-forked-node-overwrote-the-only-copy.md). Their partition rolled, and the node was given up. When it came back it stopped, and set nothing aside.
+The records were still in its log, but nothing said so.
+
+**Cause.** It was told only of the partitions whose seal was forced. The map has no terms of any other, and no node links with one that was given up.
+
+**Fix.** It names its other logs to the peer that it has met. That one [asks their holders](../../crates/node/src/send_off.rs) for the first entry of each term in what they have committed, and passes the answers on.
+A holder of a sealed file [finds those by bisection](../../crates/storage/src/store/histories.rs). If the node has committed another entry than a holder, it sets aside all from there on.
+Whatever nobody vouches for goes to `unchecked-P`, so silence, a lagging holder or a broken connection errs towards keeping records.
+
+**Tests.** `a_node_that_was_given_up_sets_aside_a_fork_of_a_partition_that_rolled`, which was expected to fail, `a_node_that_was_given_up_leaves_as_unchecked_what_no_holder_vouches_for`,
+`a_node_that_was_given_up_keeps_nothing_apart_of_a_log_that_merely_fell_behind`, and [`histories.rs`](../../crates/storage/tests/histories.rs).
+
+**Cost.** Two new messages between nodes and two on that connection, from version 3 on. The node stops up to two seconds after the last answer. An object has no terms, so a log whose partition changed leaders and is now only in the
+store is written to `unchecked-P` whole. So is one that has expired, and every log below version 3. If there is no room the node says so, and its logs stay as they are.
