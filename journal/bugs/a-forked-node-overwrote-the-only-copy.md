@@ -72,8 +72,15 @@ The files are not emptied by retention or by a stream's deletion, which the limi
 and copying them. To wait for the copy would add two syncs to a failover.
 
 No rule can warn of just these. Take a leader A that sends an entry to B and is killed. Either B never got it, or B saved it, A answered the producer, and B went back with its memory. Every disk and every memory is then the same in both,
-and only the producer knows. The one way out is to answer only once a majority has the commit index on disk. That doubles every write's wait, and would save no record: it buys a warning. It was not built.
-Nor was a warning for when A's watermark shows that B went back. That takes a write of B's that A has noted, while no committed entry has forked, and while all others that noted one are away too.
+and only the producer knows. The one way out is to answer only once a majority has the commit index on disk. That doubles every write's wait, and would save no record: it buys a warning.
+Nor can every tail be kept. Any of them may be the saved one, and failovers leave them without end, so a disk must drop one or stop taking writes.
+
+**The second round was then tried,** as a prototype. Each replica wrote its commit index before it answered, and the leader applied an entry only once a majority had reported that. It worked: the node of that test stopped with `has forked`.
+But of the first 530 scenarios, 12 others failed, besides the three that expect the tail to be dropped. The run was ended there. In `a_node_dies_while_disks_with_slow_syncs_are_flooded`, `votes_take_half_a_second_to_come_back` and two more a write waited over 5 s,
+and three reshards missed their limits. Not all were traced, and some may be the prototype's own faults. It was undone: it would break the five seconds at failovers under load, for a warning after a snapshot with memory.
+
+Two partial rules were not built. One is to keep, and warn of, only the dropped records that their producer never sends again. That would also warn whenever a producer dies with its leader.
+The other is a warning for when A's watermark shows that B went back. That takes a write of B's that A has noted, while no committed entry has forked, and while all others that noted one are away too.
 
 ## The same, at a node that was given up
 

@@ -23,3 +23,5 @@ If no such entry is there, it goes on from the last record before the gap. Those
 
 **Limits.** Each takes further damage. A write that its parity cannot put right gives none of its entries. Without a footer, a file whose every chunk is lost gives nothing, since no record shows which entries are its own.
 For an orphan, the shared files between those of its intact stubs are kept, but not those that only a lost last stub needs.
+
+**A changed test.** `a_segment_that_has_lost_its_last_records_does_not_pass_for_whole` demanded that the records were missing from the dump. With shared files it now demands that they are there, and still that the segment is called damaged.
