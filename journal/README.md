@@ -59,6 +59,8 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [Five seeds on which a write, a client or a merge waited](bugs/five-seeds-that-waited.md)
   - [A death after a long flood of unequal disks held a small write](bugs/a-death-after-a-long-flood-held-a-write.md)
   - [New records that went with a retry were acknowledged without their offsets](bugs/a-retry-took-new-records-offsets.md)
+  - [A merge waited for one large batch after another](bugs/a-merge-waited-for-batch-after-batch.md)
+  - [A light write was refused for the company that it kept](bugs/a-light-write-was-refused-for-its-company.md)
   - [Five known issues that had no test](bugs/five-waits-that-had-no-test.md)
   - [A throttled producer was left behind](bugs/a-throttled-producer-was-left-behind.md)
   - [One cut link could leave a range dead](bugs/one-cut-link-stopped-a-reshard.md)

@@ -96,8 +96,8 @@ All were run in one go on `a5beb17c`, twelve at a time on a busy machine. **487 
 | peers that trickle from one zone do not excuse each other | A node now times its own link, which tells the second such peer from the first. | A scenario with three. Only its seed 22 was seen to need the rule. |
 | a reader leaves a holder that says that it is slow | The script's fault: on seed 6 its trap caught nothing. | It skips such seeds, once the reader's wait has been checked. |
 | a busy node gives way only once; witnesses from every zone; few strangers are checked | Thirty seeds did not end in ten minutes. | They get four, three and three. Each is killed on its first. |
-| writes that outrun a key table's pieces are slowed | **It fails with its rule** on seed 91617484: the known issue of [a merge that takes over 15 s](bugs/five-seeds-that-waited.md). | The mutant gets three seeds. The bug is open, and a `known_issue` test begins at that seed. |
-| a leader whose disk is behind waits for its followers' disks | **It fails with its rule** on seed 18: a small write waits 5.14 s after a death. | The mutant gets four seeds. The bug is open, and not traced: `known_issue_a_death_after_a_long_flood_of_unequal_disks_can_hold_a_small_write`. |
+| writes that outrun a key table's pieces are slowed | **It fails with its rule** on seed 91617484: the known issue of [a merge that takes over 15 s](bugs/five-seeds-that-waited.md). | The mutant gets three seeds. The bug has [since been fixed](bugs/a-merge-waited-for-batch-after-batch.md). |
+| a leader whose disk is behind waits for its followers' disks | **It fails with its rule** on seed 18: a small write waits 5.14 s after a death. | The mutant gets four seeds. The bug has [since been fixed](bugs/a-death-after-a-long-flood-held-a-write.md). |
 | a relay that has refused is passed over | Probably the scouts, which look for a relay that works. Not traced. | Nothing. **It still survives,** so `scripts/mutants` fails. The rule only shortens a wait. |
 
 ## Assertions

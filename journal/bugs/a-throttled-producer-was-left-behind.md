@@ -70,8 +70,30 @@ What else was tried:
 
 - **Order, repeats and deadlines held.** `a_shut_window_changes_no_outcome_order_or_deadline` plays 1,000 storms with a shut window, splits, merges, loss and deadlines. The older storms never shut it with late acks.
 - **Thin links are unchanged.** On ten seeds `overload_on_thin_links_only_slows_the_flood_down` fails on the ninth, at the same microsecond with and without the fix. That is the known issue of a light writer's 5 s.
-- **A light producer that shares a throttled pool with a large backlog** waited 20 to 29 s while 64 or 200 partitions rolled. It waited longer before the fix.
+- **A light producer that shares a throttled pool with a large backlog** waited 20 to 29 s while 64 or 200 partitions rolled. It waited longer before the fix, and [no longer does](#a-light-producer-beside-a-backlog).
 - **Larger crowds stall with or without the fix:** 200 gateways of 32 producers on those nodes, or 20 with records of 1 kB at 1 µs a byte. That is [the limit of any least window](starved-clusters-stall.md#what-is-left).
+
+## A light producer beside a backlog
+
+A backlog's batch fills a narrow window by itself, so the line moved by one queue in each round trip, and a light producer's queue waited for a batch of every partition.
+Now queues with up to 1 kB to send go ahead of a larger one, as long as they leave the window open for it to follow. Only the order has changed, and only while the window is smaller than a frame. No limit has.
+
+`a_light_producer_does_not_wait_for_a_large_batch_of_each_partition` has these cases. The longest wait, in seconds:
+
+| | 64 partitions | rolling | 200 partitions | rolling |
+|---|---|---|---|---|
+| before | 15.9 | 29.7 | 24.0 | 26.0 |
+| tried: batches of a sixteenth of the window, or 2 kB | 1.9 | 21.9 | 5.3 | 20.5 |
+| tried: small queues have only half of the window | 0.7 | 9.1 | 1.4 | 16.3 |
+| now | 0.6 | 1.1 | 1.2 | 2.1 |
+
+**The cost:** a throttled pool looks through up to 1,024 queues for each batch, and its window is full more often, since small batches now fill what a large one would have passed over.
+
+## Hundreds of gateways: four attempts
+
+With 200 gateways of 32 producers, the starved nodes save 441 records in ten seconds, and none in the next ten: `known_issue_hundreds_of_throttled_gateways_stall_a_starved_cluster`.
+We tried batches of a sixteenth of the window (441 records), one batch in flight until the first ack and while acks are very late (665), a round trip between sends with longer patience for acks (461), and all of those together (682).
+With each, nothing at all was saved in the second ten seconds. None was kept. The cure would have to hold back pools that have had no answer, and their probes and dials too, which is also what finds a dead node.
 
 ## What is left
 

@@ -15,7 +15,7 @@ While most voters are out of reach, a node pings more witnesses.
 
 **What failed.** To have acks say that a node is overloaded while its disk is behind makes clients three times as patient. It also shrinks their windows: a flood saved too little on one seed, and a write still waited 5.4 s on another.
 
-**Left.** The fleet's flood still failed on a later seed, after ten minutes of seeds that passed. With 128 gateways it fails on the third, and with 256 on the second: `known_issue_a_death_in_a_large_fleets_flood_can_hold_a_small_write`.
+**Left,** and since traced: [the fleet](a-light-write-was-refused-for-its-company.md) and [the merge](a-merge-waited-for-batch-after-batch.md). The fleet's flood still failed on a later seed, after ten minutes of seeds that passed. With 128 gateways it fails on the third, and with 256 on the second: `known_issue_a_death_in_a_large_fleets_flood_can_hold_a_small_write`.
 Those were not traced. After the election the light caller has a backlog, and may no longer be the lightest, or lie beyond the 1,024 batches that a leader looks through. The cure would be a fair queue of callers in each partition.
 With syncs of 300 ms there is little to spare: on 15 seeds a write from before the death waited up to 4.1 s after it.
 The merge takes about 12 s with the test's small pieces, and on one seed of fourteen over 15: `known_issue_a_merge_under_heavy_writes_can_take_over_fifteen_seconds`.

@@ -45,6 +45,10 @@ We first allowed a full link 2.1 s. That was worse than 0.7 s, since a leader wi
 **Left.** With 5 MB/s offered to links of 4 Mbit/s, a light writer still waits over 5 s in some runs (two of sixty, with the change that was undone). Each frame of 256 kB takes half a second, and an election needs many in a row.
 Only frames that can be interleaved would cure that. `known_issue_a_flood_of_thin_links_can_hold_a_light_writer_for_over_five_seconds` shows it.
 
+We traced seed 8, which waits 5.4 s. As the flood begins, the light write is at a leader whose links are full of large frames. That leader is found slow and deposed after 3.3 s, and the election and the resend take two more.
+Three seeds of the first twenty fail. To cut a producer's batches to a sixteenth of its window left three of twenty. With batches, requests, entries and appends all cut from 256 kB to 64, none of forty failed.
+But a partition has only so many entries in flight, so `a_node_dies_while_a_few_partitions_on_slow_syncs_are_flooded` then saved 23 MiB where it had saved 53, and failed. Neither was kept.
+
 If a second node's links began to trickle later than a first's, the first excused it, and its large record took as long as it needed to cross. Frames alone do not tell that from links that are all thin,
 where deposing each leader in turn would save nothing at all.
 

@@ -25,7 +25,11 @@ struct Load {
 
 impl Load {
     fn new(producers: usize) -> Self {
-        let mut world = World::new(1, PARTITIONS, PoolOptions::default());
+        Self::over(PARTITIONS, producers)
+    }
+
+    fn over(partitions: u32, producers: usize) -> Self {
+        let mut world = World::new(1, partitions, PoolOptions::default());
         let producers = (0..producers).map(|_| world.pool.open(STREAM)).collect();
         world.run_ms(10);
         Self { world, producers, now_ms: 0, unanswered: VecDeque::new(), longest_wait_ms: 0, rolls: 0 }
@@ -36,25 +40,31 @@ impl Load {
         for _ in 0..seconds * 1000 / STEP_MS {
             for _ in 0..records {
                 let van = self.world.random.random_range(0..10_000);
-                let producer = self.producers[van % self.producers.len()];
-                let (key, value) = (van.to_string(), format!("{:060}", self.now_ms));
-                let token = self.world.submit(producer, Write::new(&key, &value)).unwrap();
-                self.unanswered.push_back((token, self.now_ms));
+                self.submit(self.producers[van % self.producers.len()], van);
             }
-            for _ in 0..rolls {
-                // In no order that the pool's line could fall in with.
-                let (range, id) = self.world.model.open()[self.rolls * 77 % PARTITIONS as usize];
-                self.world.model.reshard(&[id], vec![range]);
-                self.rolls += 1;
-            }
-            self.world.run_ms(STEP_MS);
-            self.now_ms += STEP_MS;
-            while self.unanswered.pop_front_if(|(token, _)| self.world.outcomes.contains_key(token)).is_some()
-            {
-            }
-            let wait_ms = self.unanswered.front().map_or(0, |(_, since)| self.now_ms - since);
-            self.longest_wait_ms = self.longest_wait_ms.max(wait_ms);
+            self.step(rolls);
         }
+    }
+
+    fn submit(&mut self, producer: ProducerHandle, van: usize) {
+        let (key, value) = (van.to_string(), format!("{:060}", self.now_ms));
+        let token = self.world.submit(producer, Write::new(&key, &value)).unwrap();
+        self.unanswered.push_back((token, self.now_ms));
+    }
+
+    fn step(&mut self, rolls: usize) {
+        for _ in 0..rolls {
+            // In no order that the pool's line could fall in with.
+            let open = self.world.model.open();
+            let (range, id) = open[self.rolls * 77 % open.len()];
+            self.world.model.reshard(&[id], vec![range]);
+            self.rolls += 1;
+        }
+        self.world.run_ms(STEP_MS);
+        self.now_ms += STEP_MS;
+        while self.unanswered.pop_front_if(|(token, _)| self.world.outcomes.contains_key(token)).is_some() {}
+        let wait_ms = self.unanswered.front().map_or(0, |(_, since)| self.now_ms - since);
+        self.longest_wait_ms = self.longest_wait_ms.max(wait_ms);
     }
 
     /// Lets the overload end, checks the log, and says how long a record had waited at most until then.
@@ -131,4 +141,28 @@ fn known_issue_acks_that_all_take_over_half_a_second_leave_one_partition_served_
     load.run(20, 2, 0);
     let wait_ms = load.finish();
     assert!(wait_ms < 10_000, "a record waits {wait_ms} ms");
+}
+
+/// The longest wait of a producer with ten records a second, in a pool whose other producer has a growing backlog.
+fn wait_beside_a_backlog(partitions: u32, rolls: usize) -> u64 {
+    let mut load = Load::over(partitions, 2);
+    let (light, heavy) = (load.producers[0], load.producers[1]);
+    load.world.overload_ms = Some(LATE_MS);
+    for step in 0..300 {
+        for van in (step * 100..).take(100) {
+            let (key, value) = (format!("heavy-{}", van % 10_000), format!("{step:0200}"));
+            load.world.submit(heavy, Write::new(&key, &value)).unwrap();
+        }
+        load.submit(light, step);
+        (0..10).for_each(|_| load.step(rolls));
+    }
+    load.finish()
+}
+
+#[test]
+fn a_light_producer_does_not_wait_for_a_large_batch_of_each_partition() {
+    for (partitions, rolls) in [(64, 0), (64, 1), (200, 0), (200, 1)] {
+        let wait_ms = wait_beside_a_backlog(partitions, rolls);
+        assert!(wait_ms < 5000, "a record waits {wait_ms} ms among {partitions} partitions");
+    }
 }

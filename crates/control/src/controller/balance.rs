@@ -122,10 +122,18 @@ fn move_leader(
         .min_by_key(|to| to.leads)?;
     let is_worthwhile = from.fitness != Fitness::Fit
         || (is_cheap_to_move(survey, partition)
+            && !may_be_slow_to_elect(survey, partition)
             && !survey.agenda.has_failed_leader_transfer(survey.now, partition.id));
     let (from, to) = (from.id, to.id);
     (is_worthwhile && survey.is_free(partition)).then(|| {
         placer.move_lead(from, to);
         (partition.id, from, to)
     })
+}
+
+/// With a replica away, an election needs the vote of one that is overloaded, and that waits behind all its records.
+fn may_be_slow_to_elect(survey: &Survey, partition: &Partition) -> bool {
+    let mut heard = partition.replicas.iter().map(|id| survey.liveness.latest(survey.now, survey.map, *id));
+    heard.any(|it| it.is_some_and(|it| it.report.overloaded))
+        && partition.replicas.iter().any(|id| !survey.is_steady(*id))
 }

@@ -226,6 +226,11 @@ impl Pace {
         !self.is_behind(now) || batch_bytes <= self.light_bytes() || waiting_bytes < self.allowance_bytes
     }
 
+    /// Of a request that may not wait, so much from its lightest callers still may. It is less than could come alone.
+    pub fn spared_bytes(&self) -> usize {
+        self.light_bytes() / 4
+    }
+
     /// A leader has proposed so many `bytes`, up to the entry at `index`.
     pub fn on_proposed(&mut self, now: Instant, (partition, index): (PartitionId, u64), bytes: usize) {
         self.proposed_bytes += bytes;

@@ -516,6 +516,7 @@ impl Node {
             cx.peers
                 .post(caller.relay.unwrap_or(caller.node), PeerMessage::Leader(LogId::Partition(id), cx.me));
         }
+        let mut may_wait = true;
         let has_room = match &request.task {
             // Left in silence for as long as slow disks take, the producer would move to another node, and miss its acks.
             Task::Write(writes)
@@ -525,17 +526,20 @@ impl Node {
                 true
             }
             Task::Write(writes) if !request.is_probe() => {
-                self.admission.may_lead(
-                    writes.encoded.len(),
-                    replica.backlog(writes.encoded.len()),
-                    self.partitions.waiting_bytes(),
-                    (&cx.store).into(),
-                ) && cx.pace.may_wait(cx.now.instant, writes.encoded.len(), replica.waiting_bytes())
+                let (bytes, waiting_bytes) = (writes.encoded.len(), self.partitions.waiting_bytes());
+                may_wait = cx.pace.may_wait(cx.now.instant, bytes, replica.waiting_bytes());
+                self.admission.may_lead(bytes, replica.backlog(bytes), waiting_bytes, (&cx.store).into())
             }
             _ => true,
         };
-        let refused = if has_room { self.partitions.submit(cx.now.instant, request) } else { Some(request) };
-        refused.iter().for_each(|request| self.push_back_on(request));
+        let (taken, refused) = match (has_room, may_wait) {
+            (true, true) => (Some(request), None),
+            // Its entry node has joined many callers' batches, and a light one must not be refused for its company.
+            (true, false) => request.light_and_heavy(cx.pace.spared_bytes()),
+            (false, _) => (None, Some(request)),
+        };
+        let overflow = taken.and_then(|request| self.partitions.submit(cx.now.instant, request));
+        overflow.iter().chain(&refused).for_each(|request| self.push_back_on(request));
     }
 
     fn push_back_on(&mut self, request: &PartitionRequest) {

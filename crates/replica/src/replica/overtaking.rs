@@ -42,6 +42,16 @@ pub(super) fn bring_light_forward(waiting: &mut Queue, most_bytes: usize) -> (us
     (count, has_seen_all)
 }
 
+impl PartitionRequest {
+    /// Divides it into the batches of its lightest callers, with up to `most_bytes` of records, and the rest.
+    pub fn light_and_heavy(self, most_bytes: usize) -> (Option<Self>, Option<Self>) {
+        let mut parts = Queue::from([(Instant(0), self)]);
+        let (count, _) = bring_light_forward(&mut parts, most_bytes);
+        let mut parts = parts.into_iter().map(|(_, request)| request);
+        (if count > 0 { parts.next() } else { None }, parts.next())
+    }
+}
+
 /// Those callers, and how many requests it has looked at.
 fn lightest_callers(waiting: &Queue, most_bytes: usize) -> (BTreeSet<(NodeId, ConnId)>, usize) {
     let (mut weights, mut batches, mut seen) = (BTreeMap::<_, usize>::new(), 0, 0);
@@ -92,6 +102,11 @@ mod tests {
         let (bytes, writes) = (encoded.len(), Writes { partition: PartitionId(1), encoded: encoded.into() });
         let caller = Caller { node: NodeId(1), boot: BootId(1), conn: ConnId::SEVERAL, relay: None };
         let request = PartitionRequest { caller, hops: 0, task: Task::Write(writes) };
+        let batches = |most_bytes| {
+            let (light, heavy) = request.clone().light_and_heavy(most_bytes);
+            [light, heavy].map(|part| part.map(|it| it.batches()))
+        };
+        assert_eq!([5, 50, 500].map(batches), [[None, Some(4)], [Some(2), Some(2)], [Some(4), None]]);
         let mut waiting = Queue::from([(Instant(0), request)]);
         assert_eq!(bring_light_forward(&mut waiting, 50), (1, true));
         let parts = waiting.iter().filter_map(|(_, request)| match &request.task {

@@ -33,6 +33,8 @@ const MANY_PIECES: usize = 8;
 const LEAST_BRAKED_BYTES: usize = 2 << 10;
 /// No piece is more than this many times the usual size.
 const LARGEST_PIECE: usize = 4;
+/// A child that has had nearly all so often is not what its reshard waits for, and to work off more is no progress.
+const MOST_LOWS: u8 = 4;
 /// What a changed row is reckoned to weigh.
 const ROW_BYTES: usize = 32;
 
@@ -88,8 +90,10 @@ struct Recipient {
 
 #[derive(Clone, Copy)]
 struct Brake {
-    /// Writes wait while the child lacks more than this. Each piece that gets below it lowers it.
+    /// Writes wait while the child lacks more than this. Each piece lowers it by half of what it has carried.
     most_left_bytes: usize,
+    /// How many pieces have left it lacking next to nothing.
+    lows: u8,
     /// A child that has stopped answering holds nothing up.
     until: Instant,
 }
@@ -161,27 +165,27 @@ impl StateTransfer {
         let left_bytes = self.left_bytes(recipient, turn);
         let is_outrun = left_bytes + half_a_piece / 2 > recipient.left_before_bytes
             && left_bytes > turn.tuning.piece_bytes;
-        let most_left_bytes = match recipient.brake {
-            Some(brake) if left_bytes > brake.most_left_bytes => {
+        let (most_left_bytes, lows) = match recipient.brake {
+            Some(Brake { most_left_bytes, lows, .. }) => {
                 // One large batch can put it far beyond its last low. Writes wait while that is worked off.
-                if left_bytes < recipient.left_before_bytes && brake.most_left_bytes > half_a_piece {
+                let is_working_off = left_bytes > most_left_bytes && left_bytes < recipient.left_before_bytes;
+                if is_working_off && lows < MOST_LOWS {
                     self.least_left_bytes = usize::MAX;
                 }
-                brake.most_left_bytes
-            }
-            Some(brake) => {
-                let carried_bytes = lacked_bytes.min(brake.most_left_bytes).saturating_sub(left_bytes);
-                brake.most_left_bytes.saturating_sub(carried_bytes / 2).max(half_a_piece)
+                let carried_bytes = lacked_bytes.saturating_sub(left_bytes);
+                let lows = lows.saturating_add(u8::from(left_bytes <= half_a_piece));
+                (most_left_bytes.saturating_sub(carried_bytes / 2).max(half_a_piece), lows)
             }
             None if is_outrun && half_a_piece >= LEAST_BRAKED_BYTES => {
                 marks::reached("writes outran a key table's pieces");
                 // Progress counts from here.
                 self.least_left_bytes = usize::MAX;
-                left_bytes
+                (left_bytes, 0)
             }
             None => return,
         };
-        self.recipients[place].brake = Some(Brake { most_left_bytes, until: turn.now + *PATIENCE.end() });
+        self.recipients[place].brake =
+            Some(Brake { most_left_bytes, lows, until: turn.now + *PATIENCE.end() });
     }
 
     /// How many entries of records may be in flight, if they have outrun the pieces.

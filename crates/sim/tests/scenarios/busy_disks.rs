@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_node::Purpose;
-use tidelog_protocol::Autoscale;
+use tidelog_protocol::{Autoscale, PartitionId};
 use tidelog_sim::{Producer, WriteId};
 
 use crate::health::is_safe_to_stop;
@@ -173,11 +173,10 @@ fn long_flood_of_unequal_disks(s: &mut Stage) {
     a_node_dies_in_a_flood(s, flood, 15);
 }
 
-/// It begins at a seed that has shown it, and ends at the first that does.
+/// After the death the others' shares of leaders are uneven, and an election to even them out took over 3 s.
 #[test]
-#[should_panic(expected = "a small write waits")]
-fn known_issue_a_death_after_a_long_flood_of_unequal_disks_can_hold_a_small_write() {
-    at_full_size(4, 16).skipping(18).on_seeds(100).play(long_flood_of_unequal_disks);
+fn a_small_write_does_not_wait_for_leaders_to_be_evened_out_after_a_death() {
+    at_full_size(4, 16).skipping(18).play(long_flood_of_unequal_disks);
 }
 
 #[test]
@@ -322,7 +321,7 @@ fn a_quiet_partition_does_not_wait_for_an_entry_of_every_flooded_one() {
     at_full_size(3, 128).play(|s| {
         let (quiet, van) = (s.add_gateway(&[STREAM], Default::default(), None)[0], s.van_in(P1));
         let (mut flood, mut writes) = (Flood::start(s, 4, 24), Vec::new());
-        flood.vans = (2..=128).map(|id| s.van_in(tidelog_protocol::PartitionId(id))).collect();
+        flood.vans = (2..=128).map(|id| s.van_in(PartitionId(id))).collect();
         s.nodes().for_each(|node| s.throttle_disk(node, 3000));
         flood.go_on(s, secs(4));
         for _ in 0..4 {
@@ -498,13 +497,21 @@ fn known_issue_a_backlog_from_slow_syncs_waits_for_busy_processors() {
     a_backlog_is_saved_once_syncs_are_quick(Duration::from_nanos(100));
 }
 
-/// With 32 gateways it takes very many seeds to show. This ends at the first that does.
+/// With so many clients, an entry node joins their batches into one request.
+#[test]
+fn a_small_write_is_not_refused_with_a_large_fleets_batches() {
+    at_full_size(3, 4).on_seeds(2).play(|s| flood_from_a_large_fleet(s, 256));
+}
+
+fn flood_from_a_large_fleet(s: &mut Stage, gateways: usize) {
+    let flood = Flood::start(s, gateways, 8).divided_by(16);
+    s.nodes().for_each(|node| s.throttle_disk(node, 3000));
+    a_node_dies_in_a_flood(s, flood, 8);
+}
+
+/// Each of the others is given only about twice what it asks, so it is hardly the lightest. This ends at the first seed that shows it.
 #[test]
 #[should_panic(expected = "a small write waits")]
 fn known_issue_a_death_in_a_large_fleets_flood_can_hold_a_small_write() {
-    at_full_size(3, 4).on_seeds(30).play(|s| {
-        let flood = Flood::start(s, 256, 8).divided_by(16);
-        s.nodes().for_each(|node| s.throttle_disk(node, 3000));
-        a_node_dies_in_a_flood(s, flood, 8);
-    });
+    at_full_size(3, 4).on_seeds(30).play(|s| flood_from_a_large_fleet(s, 1024));
 }

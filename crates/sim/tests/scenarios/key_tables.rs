@@ -85,22 +85,29 @@ fn a_merge_is_not_rolled_back_while_its_pieces_work_off_a_large_batch() {
     });
 }
 
-/// It takes about 12 s on most seeds. This ends at the first on which it outlasts the 15 s of writes.
+/// A producer that has been refused comes back with one large batch after another.
 #[test]
-#[should_panic(expected = "it has not resharded")]
-fn known_issue_a_merge_under_heavy_writes_can_take_over_fifteen_seconds() {
-    let scenario =
-        Scenario::of(3, 2).with_nodes(|node| node.tuning.piece_bytes = 4096).variant("merge true".into());
-    scenario.skipping(13).on_seeds(200).play(|s| reshard_under_changing_keys(s, true));
+fn the_pieces_that_work_off_a_large_batch_bring_a_merge_nearer_its_end() {
+    for seed in [3, 13] {
+        let scenario =
+            Scenario::of(3, 2).with_nodes(|node| node.tuning.piece_bytes = 4096).variant("merge true".into());
+        scenario.skipping(seed).play(|s| reshard_under_changing_keys(s, true));
+    }
 }
 
-/// The same failure, from an earlier seed that has shown it. That it has the same cause is not traced.
+/// It offers several times what the pieces carry, and waits behind its own records.
 #[test]
-#[should_panic(expected = "it has not resharded")]
-fn known_issue_a_merge_under_heavy_writes_is_late_on_an_earlier_seed_too() {
-    let scenario =
-        Scenario::of(3, 2).with_nodes(|node| node.tuning.piece_bytes = 4096).variant("merge true".into());
-    scenario.skipping(3).on_seeds(200).play(|s| reshard_under_changing_keys(s, true));
+#[should_panic(expected = "a write waits")]
+fn known_issue_a_producer_that_outruns_a_merges_pieces_waits_for_over_five_seconds() {
+    Scenario::of(3, 2).with_nodes(|node| node.tuning.piece_bytes = 4096).on_seeds(10).play(|s| {
+        save_keys(s, 1000, 0);
+        s.slow_all_disks(ms(50));
+        let merge = s.merge(P1, P2);
+        let writes = outrun_the_pieces(s, |world| merge.has_reached(Step::Published, world));
+        hands_every_row_on(s, &merge, writes.clone());
+        let wait = writes.iter().filter_map(|write| s.wait_of(*write)).max().unwrap_or_default();
+        s.expect(Promise::Overload, wait <= secs(5), format_args!("a write waits for {wait:?}"));
+    });
 }
 
 /// The heavy producer's own queue is many seconds' worth of what the pieces carry. As on a real node, a full batch has about a piece's rows.

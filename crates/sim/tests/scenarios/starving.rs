@@ -213,23 +213,33 @@ fn a_producer_keeps_up_with_many_rolling_partitions_on_nodes_that_run_in_snatche
 /// The same entry. Each has a backlog for every partition, and its batches grow with that.
 #[test]
 fn a_crowd_of_throttled_gateways_with_backlogs_does_not_stall_a_starved_cluster() {
-    Scenario::of(3, 32).reaches("pool throttled itself").play(|s| {
-        let producers: Vec<_> =
-            (0..20).flat_map(|_| s.add_gateway(&[STREAM], Default::default(), None)).collect();
-        s.wait(secs(5));
-        s.nodes().for_each(|node| s.starve(node, Duration::from_micros(20)));
-        let (mut turns, mut writes) = ((0..).zip(producers.iter().cycle().step_by(7)), Vec::<WriteId>::new());
-        let mut saved = [0; 2];
-        for saved in &mut saved {
-            for _ in 0..1000 {
-                writes.extend(turns.by_ref().take(20).flat_map(|(van, it)| s.write(*it, Van(van), None)));
-                s.wait(ms(10));
-            }
-            *saved = writes.iter().filter(|write| s.answer(**write).is_some()).count();
+    Scenario::of(3, 32).reaches("pool throttled itself").play(|s| starve_under_a_crowd(s, 20, 1));
+}
+
+/// Their least windows together hold more than the nodes work off before a request's timeout.
+#[test]
+#[should_panic(expected = "it saves")]
+fn known_issue_hundreds_of_throttled_gateways_stall_a_starved_cluster() {
+    Scenario::of(3, 32).play(|s| starve_under_a_crowd(s, 200, 32));
+}
+
+fn starve_under_a_crowd(s: &mut Stage, gateways: usize, producers_each: usize) {
+    let streams = vec![STREAM; producers_each];
+    let producers: Vec<_> =
+        (0..gateways).flat_map(|_| s.add_gateway(&streams, Default::default(), None)).collect();
+    s.wait(secs(5));
+    s.nodes().for_each(|node| s.starve(node, Duration::from_micros(20)));
+    let (mut turns, mut writes) = ((0..).zip(producers.iter().cycle().step_by(7)), Vec::<WriteId>::new());
+    let mut saved = [0; 2];
+    for saved in &mut saved {
+        for _ in 0..1000 {
+            writes.extend(turns.by_ref().take(20).flat_map(|(van, it)| s.write(*it, Van(van), None)));
+            s.wait(ms(10));
         }
-        let rate = (saved[1] - saved[0]) / 10;
-        s.expect(Promise::Overload, rate >= 700, format_args!("it saves {rate} a second"));
-    });
+        *saved = writes.iter().filter(|write| s.answer(**write).is_some()).count();
+    }
+    let rate = (saved[1] - saved[0]) / 10;
+    s.expect(Promise::Overload, rate >= 700, format_args!("it saves {rate} a second"));
 }
 
 #[test]

@@ -64,6 +64,12 @@ impl Flow {
         self.window_bytes.max(least_bytes.min(self.max_window_bytes))
     }
 
+    /// If one batch can fill the window: how much may join so many `bytes` of so many `queues`, and leave it open for that.
+    pub fn room_for_small(&self, bytes: usize, queues: usize) -> Option<usize> {
+        let applies = self.window_bytes < MAX_FRAME_BYTES && queues + 1 < MIN_QUEUES_IN_FLIGHT;
+        self.window_beside(queues).checked_sub(bytes + 1).filter(|_| applies)
+    }
+
     pub fn window_bytes(&self) -> usize {
         self.window_bytes
     }

@@ -242,6 +242,11 @@ impl<T> Queue<T> {
         }
     }
 
+    /// Whether it has no more than this to send.
+    pub fn has_at_most(&self, bytes: usize) -> bool {
+        self.records.range(self.cursor..).try_fold(bytes, |left, it| left.checked_sub(it.weight)).is_some()
+    }
+
     /// The next batch, which is a probe if one is owed. Its records are appended to `records`, up to about so many bytes.
     pub fn next_batch(
         &mut self,

@@ -15,6 +15,9 @@ use super::pending::Pending;
 use super::queue::{Queue, Slot};
 
 const PLACES_A_STAGE: usize = 4;
+/// A queue with no more than this to send may pass a backlog, if it is no further back in the line than that.
+const SMALL_BATCH_BYTES: usize = 1 << 10;
+const MOST_PASSED: usize = 1024;
 
 #[derive(Debug)]
 pub(super) struct Queues<T> {
@@ -218,6 +221,12 @@ impl<T> Queues<T> {
             if self.flowing_bytes >= window_bytes {
                 return None;
             }
+            if let Some(small) = self.take_small_before(slot, flow) {
+                if self.may_send(small) {
+                    return Some(small);
+                }
+                continue;
+            }
             self.end_reroute(slot);
             if self.ready.pop_front_if(|first| *first == slot).is_some() {
                 self.prefetch_line();
@@ -227,6 +236,23 @@ impl<T> Queues<T> {
                 return Some(slot);
             }
         }
+    }
+
+    /// In a narrow window a backlog sends one large batch in each round trip, and a light producer would wait for one of every
+    /// partition. So queues that have little go ahead of such a batch, as long as they leave it room to follow.
+    fn take_small_before(&mut self, first: Slot, flow: &Flow) -> Option<Slot> {
+        let room_bytes = flow.room_for_small(self.flowing_bytes, self.flowing_queues)?;
+        let fits = |slot: Slot, bytes| {
+            self.entries[slot as usize].queue.as_ref().is_none_or(|it| it.has_at_most(bytes))
+        };
+        if fits(first, SMALL_BATCH_BYTES) {
+            return None;
+        }
+        let is_small = |slot: &Slot| fits(*slot, room_bytes.min(SMALL_BATCH_BYTES));
+        let slot = self.ready.remove(self.ready.iter().take(MOST_PASSED).position(is_small)?)?;
+        self.end_reroute(slot);
+        self.entries[slot as usize].is_ready = false;
+        Some(slot)
     }
 
     /// Every rerouted queue is in the line too, so it can only gain by that.
