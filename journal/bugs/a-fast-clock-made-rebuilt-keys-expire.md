@@ -12,3 +12,6 @@ A resend of a reading that was seconds old was stored again. A store of release 
 
 **Cost.** The steady time falls behind at each outage and election. So a key that had expired by less than all of those together is brought back, and its van cannot begin again for one more expiry.
 After a restore from release 0.2, a stream with `--key-expiry` takes no writes until the nodes have compared their clocks.
+
+**A second reader** tried a store of release 0.2 with one clock fast and another node dead, so that two clocks must begin the steady time. It takes the earlier, and no key was lost: `a_fast_clock_and_a_dead_node_cost_no_key_after_a_restore_from_the_last_release`.
+The same reading found that [a rebuilding missed keys if its object was uploaded again](a-lost-objects-footer-hid-its-successor.md#a-second-reader-records-were-skipped).

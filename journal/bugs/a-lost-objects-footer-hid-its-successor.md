@@ -1,10 +1,19 @@
 # A lost object's footer hid its successor
 
 **Found by** a second reader, in a unit test. A node had read an object. That was lost, and was uploaded again under a new name. The node's next reader was told that the old name was missing.
-It then tries another node, so it would fail only if all three had the old footer. No wrong record was given.
+It then tries another node, so it would fail only if all three had the old footer.
 
 **Cause.** Footers were kept by partition, and each has its object's name. It matters more now that nodes read objects whose holders are only silent, and can upload them again.
 
 **Fix.** A footer is used only for the object that the map names. It costs nothing.
 
 **Test.** `an_object_that_was_uploaded_again_is_read_under_its_new_name`, which fails without the fix.
+
+## A second reader: records were skipped
+
+**Records were kept by partition too,** and by the number of their chunk. An object's chunks end where those of its holder's file do, so another upload can have other ones.
+A node that still had a chunk of the lost object took it for the new one's. If it began later, **the reader skipped records and was not told.** If it ended sooner, **the node panicked.** And a reader of the new object could join a fetch of the old footer, and hear that it was missing.
+All that a node keeps or fetches is now known by its upload. The tests are `no_record_is_skipped_if_an_object_is_uploaded_again_in_smaller_chunks` and the two after it. All three failed before.
+
+**An heir that rebuilds its keys from records had the same mistake.** It went on at the same chunk of the new object, missed keys, and stored a resend again. It now begins that ancestor anew: `a_rebuilding_begins_again_if_its_object_is_uploaded_again`, which failed before.
+The tests get their different chunks from a setting, and not from two holders. The cost is to read again what was read of the lost object.

@@ -325,7 +325,8 @@ impl Tiering {
                 let Some(cataloguer) = cataloguer else { return };
                 let finish = |jobs: &mut _| cataloguer.finish(now, outcome, jobs);
                 for stored in self.jobs.lend(move |it| Outcome::Led(term, it), finish) {
-                    self.bad_objects.note(Failed::Part(stored, Key::Footer(stored.id)), now + self.period);
+                    self.bad_objects
+                        .note(Failed::Part(stored, Key::Footer(stored.upload())), now + self.period);
                 }
                 self.events.extend(cataloguer.proposals.drain(..).map(Event::Propose));
             }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_control::{Ancestors, Attempt, Lack, Map, Standing, Testator, Wait};
+use tidelog_control::{Ancestors, Attempt, Lack, Map, Object, Standing, Testator, Wait};
 use tidelog_protocol::timing::{REQUEST_TIMEOUT, RETRY};
 use tidelog_protocol::{HashRange, Instant, NodeId, Partition, PartitionId, RangeMap, Timestamp, marks};
 use tidelog_replica::{Rebuilt, Tables};
@@ -40,6 +40,8 @@ struct Reading {
     ancestor: PartitionId,
     /// The page that it waits for.
     page: Option<Attempt>,
+    /// If it is uploaded again, its chunks may end elsewhere.
+    object: Option<Object>,
     /// The last read of that, or of its object, has found it missing or damaged.
     is_bad: bool,
     /// It is a topic's, and only its table is.
@@ -138,13 +140,13 @@ impl Gathering {
         let mut ancestors = self.ancestors.take().unwrap_or_else(|| Ancestors::of(heir));
         loop {
             let newest = ancestors.newest(map, &mut cx.tiering.pages());
-            let (ancestor, page) = match &newest {
-                Ok(Some(testator)) => (testator.partition.id, None),
+            let (ancestor, page, object) = match &newest {
+                Ok(Some(testator)) => (testator.partition.id, None, testator.object),
                 Ok(None) => return self.finish(heir, map),
-                Err((ancestor, page)) => (*ancestor, Some(*page)),
+                Err((ancestor, page)) => (*ancestor, Some(*page), None),
             };
-            if (ancestor, page) != (self.reading.ancestor, self.reading.page) {
-                self.reading = Reading { ancestor, page, ..Reading::default() };
+            if (ancestor, page, object) != (self.reading.ancestor, self.reading.page, self.reading.object) {
+                self.reading = Reading { ancestor, page, object, ..Reading::default() };
             }
             match (newest, page) {
                 (Ok(Some(testator)), _) if self.is_done_with(now, &testator, &mut ancestors, map) => {}

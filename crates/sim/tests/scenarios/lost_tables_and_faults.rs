@@ -16,7 +16,7 @@ fn heir(s: &Stage) -> PartitionId {
 }
 
 /// The name of a partition's object, its bytes, and the same with a damaged key table.
-fn damage_table(s: &mut Stage, id: PartitionId) -> (String, Vec<u8>, Vec<u8>) {
+pub fn damage_table(s: &mut Stage, id: PartitionId) -> (String, Vec<u8>, Vec<u8>) {
     let (name, object) = (s.object_of(id).unwrap(), s.map().object(id).unwrap());
     let whole = s.copy_store()[&name].to_vec();
     let mut damaged = whole.clone();
@@ -198,6 +198,25 @@ fn a_rebuilt_key_does_not_expire_because_its_records_are_dated_before_their_part
 #[test]
 fn a_rebuilt_key_does_not_expire_because_its_leaders_clock_was_a_little_slow() {
     rebuild_from_a_slow_clock(100, 80_000);
+}
+
+/// That store has no steady time, and only two clocks are left to begin one.
+#[test]
+fn a_fast_clock_and_a_dead_node_cost_no_key_after_a_restore_from_the_last_release() {
+    for (fast, dead) in [(0, 1), (1, 0), (1, 2), (2, 1)] {
+        let scenario = without_pages(of_the_last_release()).with_stream(|it| it.key_expiry = Some(secs(60)));
+        scenario.variant(format!("n{fast} and n{dead}")).play(|s| {
+            archive(s, P1, 0..VANS, 0);
+            s.nodes().for_each(|node| s.cut_power(node));
+            s.restore_beside_with(3, |new| {
+                new.install(Versions::OF_THIS_BUILD);
+                new.skew_clock(Host::Node(fast), 3_600_000);
+            });
+            s.kill(dead);
+            s.write_through(fast);
+            (0..VANS).for_each(|van| expect_outcome(s, numbered(van, 0), "unknown"));
+        });
+    }
 }
 
 /// The node that restores dates the heir, by its own clock.

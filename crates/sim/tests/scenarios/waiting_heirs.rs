@@ -3,12 +3,14 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
+use tidelog_node::Gist;
 use tidelog_protocol::wire::AdminChange;
 use tidelog_protocol::{PartitionId, Versions};
 use tidelog_sim::Damage;
 use tidelog_storage::FileName;
 
 use crate::heirs::{expect_outcome, numbered};
+use crate::lost_tables_and_faults::damage_table;
 use crate::object_store::{archiving, expect_problem, until_released};
 use crate::script::*;
 
@@ -47,6 +49,40 @@ fn lose_the_file(s: &mut Stage, holder: usize) {
     s.damage(holder, Some(FileName::Sealed(P1)), Damage::Lose);
     s.start(holder);
     s.wait(secs(3));
+}
+
+/// Two uploads of one partition need not have the same chunks.
+#[test]
+fn a_rebuilding_begins_again_if_its_object_is_uploaded_again() {
+    // The object is looked for before the file is released.
+    with_file_and_object().with_stream(|it| it.local_retention = secs(30)).play(|s| {
+        (0..100).for_each(|van| _ = s.save(numbered(van, 0)));
+        let child = s.rolled(P1);
+        let ([holder], [other]) = (s.members(P1), s.members(child));
+        s.assume(holder == other);
+        s.until("it is archived", |world| world.map().is_archived(P1));
+        s.wait(secs(2));
+        s.cut_power(holder);
+        s.wait(secs(14));
+        s.write_through((holder + 1) % 7);
+        let (name, _, damaged) = damage_table(s, P1);
+        s.replace_object(&name, Some(damaged));
+        s.hold_store_requests("data", ms(300));
+        s.reconfigure(holder, |config| config.tiering.chunk_bytes = 1 << 20);
+        s.administer(AdminChange::ForceSeal(STREAM.into(), child));
+        expect_problem(s, "It is reading them");
+        let open = s.map().open_partitions(s.map().stream_named(STREAM).unwrap().id).next().unwrap().id;
+        let (heir, controller) = (s.leader(open), s.leader(METADATA));
+        s.assume(controller != heir);
+        let trap = s.hold(Mail::about(|gist| matches!(gist, Gist::Other)).from(holder).to(heir));
+        s.replace_object(&name, None);
+        s.hold_store_requests("data", secs(0));
+        s.start(holder);
+        s.wait(secs(8));
+        s.until("it is uploaded again", |world| world.object_of(P1).is_some_and(|it| it != name));
+        (0..100).for_each(|van| expect_outcome(s, numbered(van, 0), "repeat"));
+        s.lift(trap);
+    });
 }
 
 #[test]

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidelog_control::Attempt;
 use tidelog_protocol::{
     HashRange, Headroom, Instant, Offset, Page, PageWriter, PartitionId, ProducerId, marks,
 };
@@ -41,14 +42,17 @@ pub enum Ask {
     Count(ProducerId),
 }
 
+/// An object that was lost is uploaded again as another, whose chunks may end elsewhere. So nothing is kept by partition alone.
+type Upload = (PartitionId, Attempt);
+
 /// Something that is fetched of an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Key {
-    Footer(PartitionId),
+    Footer(Upload),
     /// Of this chunk.
-    Run(PartitionId, usize, HashRange),
+    Run(Upload, usize, HashRange),
     /// The piece of the producer table that begins here.
-    Producers(PartitionId, u64),
+    Producers(Upload, u64),
 }
 
 pub(crate) type Fetched = (Stored, Key, Result<Part, Error>);
@@ -71,7 +75,7 @@ struct Question {
 
 pub(crate) struct Reads {
     options: Options,
-    sources: Cache<PartitionId, Arc<Source>>,
+    sources: Cache<Upload, Arc<Source>>,
     producers: Cache<Key, Bytes>,
     runs: Runs,
     /// The sizes of some runs that are far more than their share of the hashes.
@@ -142,7 +146,7 @@ impl Reads {
         self.failure = result.as_ref().err().filter(|error| error.bad_object().is_none()).cloned();
         match result {
             Ok(Part::Footer(source)) => {
-                self.sources.insert(key.partition(), source.clone(), source.memory_bytes());
+                self.sources.insert(key.upload(), source.clone(), source.memory_bytes());
                 // They go first, since each keeps the object in memory.
                 for question in waiting.drain(..) {
                     self.ready.push_front(Question { source: Some(source.clone()), ..question });
@@ -161,7 +165,7 @@ impl Reads {
             }
             Err(error) => {
                 // What is kept of the object may be the damaged part, and someone may put a good copy back.
-                self.sources.remove(&key.partition());
+                self.sources.remove(&key.upload());
                 self.runs.remove(&key);
                 events.extend(waiting.drain(..).map(|question| question.fail(error.clone())));
             }
@@ -210,11 +214,9 @@ impl Reads {
         (question, was_blocked): (&mut Question, bool),
         jobs: &mut Jobs<Fetched>,
     ) -> Result<Event, Wait> {
-        let Question { ticket, stored: stored @ Stored { id: partition, .. }, .. } = *question;
-        // An object that was lost has been uploaded again under another name.
-        let cached = || self.sources.get(partition).filter(|it| it.stored.object == stored.object);
-        let Some(source) = question.source.clone().or_else(cached) else {
-            let (key, small_bytes) = (Key::Footer(partition), self.options.small_bytes);
+        let (ticket, stored, upload) = (question.ticket, question.stored, question.stored.upload());
+        let Some(source) = question.source.clone().or_else(|| self.sources.get(upload)) else {
+            let (key, small_bytes) = (Key::Footer(upload), self.options.small_bytes);
             // It comes whole, and would stay in memory for as long as the question then waited for room.
             if stored.object.bytes <= small_bytes && !was_blocked && !self.blocked.is_empty() {
                 return Err(Wait::Room(Instant::NEVER));
@@ -226,14 +228,14 @@ impl Reads {
         question.source = Some(source.clone());
         match question.ask {
             Ask::Records(range, from, max_bytes) => {
-                let page = self.read(now, (partition, &source), (range, from, max_bytes), jobs)?;
+                let page = self.read(now, (upload, &source), (range, from, max_bytes), jobs)?;
                 Ok(Event::Read(ticket, Ok(page)))
             }
             Ask::Count(producer) => {
                 let Some(span) = source.layout.producer_span(producer) else {
                     return Ok(Event::Counted(ticket, Ok(0)));
                 };
-                let key = Key::Producers(partition, span.start);
+                let key = Key::Producers(upload, span.start);
                 self.producers.get(key).map(|piece| question.count_in(&piece)).ok_or_else(|| {
                     self.fetch((stored, key), jobs, async move |bucket| {
                         let piece = Bytes::copy_from_slice(&source.get(&*bucket, span).await?);
@@ -248,7 +250,7 @@ impl Reads {
     fn read(
         &mut self,
         now: Instant,
-        (partition, source): (PartitionId, &Arc<Source>),
+        (upload, source): (Upload, &Arc<Source>),
         (range, from, max_bytes): (HashRange, Offset, usize),
         jobs: &mut Jobs<Fetched>,
     ) -> Result<Page, Wait> {
@@ -256,18 +258,18 @@ impl Reads {
         let Some((chunk, range)) = chunks.next().zip(range.intersection(layout.range())) else {
             return Ok(PageWriter::new(from, 0).finish(from.max(layout.ending().offset)));
         };
-        let key = Key::Run(partition, chunk, range);
+        let key = Key::Run(upload, chunk, range);
         if !self.runs.has(&key) {
-            self.fetch_run(now, (partition, source), (chunk, range), Need::Now, jobs)?;
+            self.fetch_run(now, (upload, source), (chunk, range), Need::Now, jobs)?;
         }
         // This comes first, because making room for the next chunks may push this one out.
         let read = self.runs.read(now, &key, from, max_bytes);
         for (chunk, need) in chunks.zip(CHUNKS_AHEAD) {
-            let ahead = Key::Run(partition, chunk, range);
+            let ahead = Key::Run(upload, chunk, range);
             if self.runs.has(&ahead) {
                 self.runs.keep(now, &ahead, &key);
             } else if !self.blocked.is_empty()
-                || self.fetch_run(now, (partition, source), (chunk, range), need, jobs).is_err()
+                || self.fetch_run(now, (upload, source), (chunk, range), need, jobs).is_err()
             {
                 break;
             }
@@ -283,12 +285,12 @@ impl Reads {
     fn fetch_run(
         &mut self,
         now: Instant,
-        (partition, source): (PartitionId, &Arc<Source>),
+        (upload, source): (Upload, &Arc<Source>),
         (chunk, range): (usize, HashRange),
         need: Need,
         jobs: &mut Jobs<Fetched>,
     ) -> Result<(), Wait> {
-        let (key, page_bytes) = (Key::Run(partition, chunk, range), self.options.page_bytes);
+        let (key, page_bytes) = (Key::Run(upload, chunk, range), self.options.page_bytes);
         // Deep lineage is mostly small objects, and one of those takes less to decode than to hand to a thread.
         let at_hand = source.pages_in_memory((chunk, range), page_bytes);
         if at_hand.is_none() && self.fetches.len() >= self.max_fetches {
@@ -327,7 +329,7 @@ impl Reads {
 }
 
 impl Key {
-    pub fn partition(self) -> PartitionId {
+    fn upload(self) -> Upload {
         let (Self::Footer(id) | Self::Run(id, ..) | Self::Producers(id, _)) = self;
         id
     }

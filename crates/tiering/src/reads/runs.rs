@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidelog_control::Attempt;
 use tidelog_protocol::timing::{BACKOFF, REQUEST_TIMEOUT};
 use tidelog_protocol::{HashRange, Instant, Offset, Page, PartitionId, marks};
 
@@ -113,8 +114,8 @@ impl Runs {
 
     /// The last reader of these hashes has gone or is idle, so its runs may make way at once. A seek reads a little of many.
     pub fn abandon(&mut self, now: Instant, partition: PartitionId, range: HashRange) {
-        let of_partition =
-            self.runs.range_mut(Key::Run(partition, 0, range)..=Key::Run(partition, usize::MAX, range));
+        let key = |attempt, chunk| Key::Run((partition, Attempt(attempt)), chunk, range);
+        let of_partition = self.runs.range_mut(key(0, 0)..=key(u64::MAX, usize::MAX));
         for (_, run) in of_partition.filter(|(key, _)| matches!(key, Key::Run(.., its) if *its == range)) {
             (run.is_abandoned, run.in_use_until) = (true, now);
             if run.kept_until != Instant::NEVER {
@@ -163,7 +164,7 @@ mod tests {
     const PAGE_BYTES: usize = 1000;
 
     fn run_of(partition: u64) -> Key {
-        Key::Run(PartitionId(partition), 0, HashRange::ALL)
+        Key::Run((PartitionId(partition), Attempt(1)), 0, HashRange::ALL)
     }
 
     #[test]

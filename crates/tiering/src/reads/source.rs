@@ -7,7 +7,7 @@ use tidelog_control::{Map, Object, Standing};
 use tidelog_protocol::{Digest, HashRange, Page, PartitionId};
 use tidelog_storage::{Buckets, Layout};
 
-use super::Part;
+use super::{Part, Upload};
 use crate::{Bucket, Error, Name};
 
 /// A partition's object, as the map has it.
@@ -24,6 +24,10 @@ pub struct Stored {
 impl Stored {
     pub(crate) fn name(&self) -> Name {
         Name::Data(self.id, self.object.attempt)
+    }
+
+    pub(crate) fn upload(&self) -> Upload {
+        (self.id, self.object.attempt)
     }
 
     /// That of a partition which is not paged.

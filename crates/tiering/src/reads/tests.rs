@@ -32,6 +32,15 @@ fn object_of(byte: u8) -> (Stored, Bytes) {
 
 /// Its records' hashes begin at `first_hash`.
 fn object_at(version: Version, byte: u8, first_hash: u64) -> (Stored, Bytes) {
+    object_in_chunks((version, byte, first_hash), RECORDS, 1 << 20)
+}
+
+/// Its entries have so many records each.
+fn object_in_chunks(
+    (version, byte, first_hash): (Version, u8, u64),
+    records: u64,
+    chunk_bytes: usize,
+) -> (Stored, Bytes) {
     let (disk, options) = (Arc::new(MemoryDisk::new()), tidelog_storage::Options::TINY);
     let mut store = Store::open(disk, options, &mut Random::seed_from_u64(0)).unwrap();
     store.raise_version(version);
@@ -41,26 +50,29 @@ fn object_at(version: Version, byte: u8, first_hash: u64) -> (Stored, Bytes) {
             jobs.drain(..).for_each(|job| store.finish(job.run()).unwrap());
         }
     };
-    let mut block = BlockWriter::new(0, 0);
-    for number in 0..RECORDS {
-        let mut encoded = Vec::new();
-        let hash = KeyHash(first_hash + u64::MAX / RECORDS * number);
-        Record::new(hash, b"van", &[byte; 100]).encode_into(&mut encoded);
-        block.push(&encoded);
+    let (mut digest, mut bytes, entries) = (Digest::default(), 0, RECORDS / records);
+    for index in 1..=entries {
+        let mut block = BlockWriter::new((index - 1) * records, 0);
+        for number in (index - 1) * records..index * records {
+            let mut encoded = Vec::new();
+            let hash = KeyHash(first_hash + u64::MAX / RECORDS * number);
+            Record::new(hash, b"van", &[byte; 100]).encode_into(&mut encoded);
+            block.push(&encoded);
+        }
+        let block = block.finish(Timestamp(1));
+        (digest, bytes) = (digest.then(&block), bytes + block.len() as u64);
+        let log = store.log(LogId::Partition(ID));
+        log.append(vec![Entry { index, term: 1, block, ..Entry::default() }]);
+        log.commit_to(index);
+        settle(&mut store);
     }
-    let block = block.finish(Timestamp(1));
-    let (digest, bytes) = (Digest::default().then(&block), block.len() as u64);
-    let log = store.log(LogId::Partition(ID));
-    log.append(vec![Entry { index: 1, term: 1, block, ..Entry::default() }]);
-    log.commit_to(1);
-    settle(&mut store);
-    let position = LogPosition { term: 1, index: 1 };
+    let position = LogPosition { term: 1, index: entries };
     let ending = Some(Ending { offset: RECORDS, position, digest, bytes, last_saved_at: Timestamp(1) });
     let (stream, range, (parents, children, replicas)) = (StreamId(1), HashRange::ALL, Default::default());
     let partition = Partition { id: ID, stream, range, parents, children, replicas, start: 0, ending };
     store.seal(&partition, Vec::new(), Bytes::new());
     settle(&mut store);
-    let mut export = store.export(ID, 1 << 20).unwrap()().unwrap();
+    let mut export = store.export(ID, chunk_bytes).unwrap()().unwrap();
     let content = export.by_ref().flat_map(Result::unwrap).collect();
     let (bytes, footer_bytes) = export.sizes();
     (Stored { id: ID, object: Object { attempt: Attempt(1), bytes, footer_bytes }, digest }, content)
@@ -102,10 +114,15 @@ impl Bucket for Changing {
 
 /// The first byte of the first value in `range`, or 0 if there is none, if the GETs find `contents` in turn.
 fn read(reads: &mut Reads, stored: Stored, range: HashRange, contents: &[&Bytes]) -> Result<u8, Error> {
+    reads.ask(0, stored, Ask::Records(range, 0, 1 << 20));
+    Ok(answer(reads, stored, contents)?.iter().next().map_or(0, |it| it.unwrap().record.value[0]))
+}
+
+/// To the question with ticket 0, while the store has only this object.
+fn answer(reads: &mut Reads, stored: Stored, contents: &[&Bytes]) -> Result<Page, Error> {
     let contents = Mutex::new(contents.iter().copied().cloned().collect());
     let bucket = Arc::new(Changing(stored.name().to_string(), contents));
     let (now, mut jobs, mut events) = (Instant(0), Jobs::new(Arc::default()), VecDeque::new());
-    reads.ask(0, stored, Ask::Records(range, 0, 1 << 20));
     for _ in 0..10 {
         reads.turn(now, &mut jobs, &mut events);
         for job in jobs.ready.drain(..) {
@@ -113,8 +130,8 @@ fn read(reads: &mut Reads, stored: Stored, range: HashRange, contents: &[&Bytes]
             reads.finish(now, key, result, &mut events);
         }
     }
-    let Some(Event::Read(_, page)) = events.pop_front() else { panic!("it is not answered") };
-    Ok(page?.iter().next().map_or(0, |it| it.unwrap().record.value[0]))
+    let page = |event| if let Event::Read(0, page) = event { Some(page) } else { None };
+    events.into_iter().find_map(page).expect("it is answered")
 }
 
 /// It has the object's footer in memory, and none of its records.
@@ -141,6 +158,40 @@ fn an_object_that_was_uploaded_again_is_read_under_its_new_name() {
     for range in [narrow(), HashRange::ALL] {
         assert_eq!(read(&mut after_a_read(lost, &ours), again, range, &[&ours]), Ok(OURS));
     }
+}
+
+/// Chunks end where those of the holder's file do, so another holder's upload has other ones.
+fn read_on_after_another_upload(chunk_bytes: [usize; 2]) {
+    let [(lost, old), (mut again, new)] =
+        chunk_bytes.map(|it| object_in_chunks((Version::SAFEGUARDS, OURS, 0), 10, it));
+    again.object.attempt = Attempt(2);
+    for from in 0..RECORDS {
+        let reads = &mut Reads::new(&Options { small_bytes: 64, ..Options::default() });
+        for (stored, content, from) in [(lost, &old, 0), (again, &new, from)] {
+            reads.ask(0, stored, Ask::Records(HashRange::ALL, from, 1));
+            let page = answer(reads, stored, &[content]).unwrap();
+            assert_eq!(page.iter().next().unwrap().unwrap().offset, from, "records are skipped");
+        }
+    }
+}
+
+#[test]
+fn no_record_is_skipped_if_an_object_is_uploaded_again_in_smaller_chunks() {
+    read_on_after_another_upload([4000, 3000]);
+}
+
+#[test]
+fn an_object_that_is_uploaded_again_in_larger_chunks_stops_no_node() {
+    read_on_after_another_upload([3000, 4000]);
+}
+
+#[test]
+fn a_reader_of_the_new_object_does_not_wait_for_the_lost_ones_footer() {
+    let (lost, ours) = object_of(OURS);
+    let again = Stored { object: Object { attempt: Attempt(2), ..lost.object }, ..lost };
+    let reads = &mut Reads::new(&Options::default());
+    reads.ask(1, lost, Ask::Records(narrow(), 0, 1));
+    assert_eq!(read(reads, again, narrow(), &[&ours]), Ok(OURS));
 }
 
 /// Each GET finds either object, in every order. Their index may also say that the reader's hash has no records.
