@@ -44,3 +44,14 @@ Their tests came later: `a_connection_that_has_fallen_silent_gives_its_memory_ba
 **What the fix still costs.** A kept batch is stored when its partition returns, though its retry may come where we cannot know it: 22 doubled when a slot moved at that moment, where before they were reordered, and the 200 above.
 `test_a_batch_that_timed_out_is_not_stored_beside_a_retry_that_the_node_cannot_know` is expected to fail. One that has never been sent is [now held until its retry comes](a-moved-slot-doubled-a-batch-that-had-timed-out.md).
 Another client's batch that was sent with a kept one stays as long, too. The fix stays, since without it a producer on its defaults is wrong at every long outage.
+
+## A reading of those mends
+
+- **One retry that went elsewhere ended a connection's protection for good.** A slot moves while a batch times out, and comes back within a minute. That looks like a producer that gives up, and as nothing was kept for it afterwards, it could hardly be seen to retry.
+  Its later refusals were then overtaken. That is now believed only until the node has forgotten the trouble, after a minute. So a producer without retries is in each outage as it was in its first.
+  Test: `a_producer_that_once_seemed_to_give_up_is_kept_in_order_in_later_trouble`.
+- **The clock did not stand still while a request waited for room to be read,** so a later batch overtook a refused one after 4 s. Test: `a_refusal_keeps_its_turn_while_the_next_request_waits_for_room`.
+
+Both are unit tests, and failed before. Neither case was run with a real client. The clock still runs while a request arrives over a slow link. If it stopped, a producer without retries that fills its link could be refused for ever.
+
+**The reset test is as strict,** by reading. It now waits until the client has noticed, which leaves out only a write whose answer the reset loses. That one is doubled in Kafka too, and is a known issue. What it demands is unchanged.

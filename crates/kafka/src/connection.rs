@@ -54,7 +54,8 @@ async fn read(
         let length =
             wire::read_length(&mut input, MAX_REQUEST_BYTES.min(session.rooms.largest_request_bytes()))
                 .await?;
-        let (frame, space) = match receive(&mut input, length, &session.rooms, &connection.room).await {
+        let (frame, space) = match receive(&mut input, length, &session.rooms, &connection.room, keeper).await
+        {
             Ok(received) => received,
             Err(error) => {
                 // Earlier requests are answered first, or their records would be sent again.

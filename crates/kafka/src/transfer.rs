@@ -2,6 +2,7 @@
 
 use std::io;
 use std::pin::pin;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -11,6 +12,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::READ_BUFFER_BYTES;
+use crate::keeping::{Keeper, unheard};
 use crate::room::{Room, Rooms, Space};
 
 /// What a request takes beside its frame and its fields.
@@ -25,6 +27,7 @@ pub(crate) async fn receive(
     length: usize,
     rooms: &Rooms,
     own: &Room,
+    keeper: &Mutex<Keeper>,
 ) -> Result<(Bytes, Space)> {
     let (mut body, mut arrived, mut pace) = (Vec::new(), Vec::new(), Pace::new(rooms));
     while length > READ_BUFFER_BYTES && body.len() < length {
@@ -33,15 +36,18 @@ pub(crate) async fn receive(
         arrived.push(space);
         pace.read(input, &mut body, step).await?;
     }
-    let space = loop {
-        let space = rooms.frames.reserve(REQUEST_BYTES + length, own).await;
-        if rooms.can_spare(length) {
-            break space;
+    let finding_room = async {
+        loop {
+            let space = rooms.frames.reserve(REQUEST_BYTES + length, own).await;
+            if rooms.can_spare(length) {
+                break Ok(space);
+            }
+            drop(space);
+            ensure!(Instant::now() < pace.deadline, "the node has no memory for so large a request");
+            sleep(BACKOFF).await;
         }
-        drop(space);
-        ensure!(Instant::now() < pace.deadline, "the node has no memory for so large a request");
-        sleep(BACKOFF).await;
     };
+    let space = unheard(keeper, finding_room).await?;
     drop(arrived);
     let rest = length - body.len();
     Pace::new(rooms).read(input, &mut body, rest).await?;

@@ -104,6 +104,8 @@ impl Keeper {
             let now = self.now();
             self.slots.values_mut().for_each(|it| it.retries.expire(now));
             self.slots.retain(|_, it| it.retries.len() > 0);
+            // A retry that went to another node looks the same, so that is believed only while the trouble lasts.
+            self.has_given_up &= !self.slots.is_empty();
             self.swept_at = Instant::now();
         }
     }
@@ -333,3 +335,5 @@ impl Kept {
 
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod turns;
