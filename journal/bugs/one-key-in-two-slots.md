@@ -222,3 +222,12 @@ and `claims_are_revoked_only_up_to_an_epoch_that_has_come`. They play the gatewa
 **What is left.** A key that the other kind writes before the command has ended is in two slots, [as any may be](#what-has-no-fix). If that is a native write without a `key_seq` just after the second read, Kafka's producers get the key, and it is not counted.
 And where both kinds have more keys than a slot lists, `known_issue_old_strays_keep_their_slots_if_both_kinds_had_too_many_keys_to_list` still fails. A slot of bounded size has the same state after two histories that give some key to different kinds.
 So it must let one kind into a second slot, or refuse that key to its owner too, which would stop both kinds' old keys for good.
+
+## A reading of those four fixes
+
+- **The first let old strays have a second slot.** After a loss, vans that the key table has are let in, and were listed. If their numbers can expire they cannot spill, so they filled the list and got the rest, with the strays that only the next read could name.
+  They are now not listed until that read, and Kafka's producers are refused unknown keys meanwhile, as before. `old_vans_do_not_fill_a_list_while_old_strays_are_forgotten` failed without that.
+- **The upgrade did not count an old key that Kafka's producers had claimed before the read,** though it was in two slots and its native producer was refused from then on. It counted only the claims that were refused.
+  It now counts each key that it has read of both kinds too: `the_read_counts_an_old_key_that_kafkas_producers_have_claimed_before_it`, which failed before.
+
+By reading, no key of Kafka's can get into the key table: a record with an explicit hash can have no `key_seq`. Nothing was found against the other three fixes.

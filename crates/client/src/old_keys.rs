@@ -2,7 +2,7 @@
 //!
 //! Only its records say so. Those of Kafka's producers have a time of their own, and native ones have none.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::{AdminChange, ClaimStep, Jump, Refusal, Reshard, ReshardOutcome, Writers};
@@ -73,7 +73,8 @@ fn is_native(record: &Record<'_>) -> bool {
 
 impl Client {
     /// Reads a topic to its end, and claims each key for the kind of producer that has placed it, so that the other is
-    /// refused it. One that both have written is left to native producers. Returns how many such keys it has found.
+    /// refused it. One that both have written is left to native producers, unless the others have claimed it already.
+    /// Returns how many such keys it has found.
     ///
     /// The cluster is not healthy until that has been done for each topic that it had before version 3.
     pub async fn claim_old_keys(&self, topic: &str) -> Result<usize, Error> {
@@ -106,7 +107,11 @@ impl Client {
         claimer.tell(ClaimStep::NoteEnds, &ends.0).await?;
         claimer.revoke_claims(answers.taken_back).await?;
         let refused = answers.refused.all().count();
-        let shared = refused - claimer.reclaim(answers.refused, &native).await?;
+        // No claim is refused for one that Kafka's producers have taken since the cluster began to keep claims.
+        let mut granted: BTreeSet<_> = strays.all().collect();
+        answers.refused.all().for_each(|key| _ = granted.remove(key));
+        let theirs = native.all().filter(|key| granted.contains(key)).count();
+        let shared = theirs + refused - claimer.reclaim(answers.refused, &native).await?;
         self.admin().change(AdminChange::OldKeysClaimed(claimer.topic.id, routes.epoch, writers)).await?;
         Ok(shared)
     }

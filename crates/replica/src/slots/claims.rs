@@ -195,6 +195,10 @@ impl Claims {
             refuse(&|_, _| true, MAY_BE_FORGOTTEN)?;
         }
         records.clone().try_for_each(|it| self.open_to_native(slots.of_hash(it.hash)))?;
+        if drafting.forgotten_writers.has_strays {
+            // The next read lists these. If they filled a list now, it could not give the old strays back.
+            return Ok(());
+        }
         let will_be_in_table = |it: &Record<'_>| it.key_seq.is_some() && !drafting.may_forget_keys;
         self.take_native(new.iter().map(|it| (it.hash, will_be_in_table(it))), slots, drafting)
     }

@@ -51,7 +51,7 @@ pub async fn read_topics(session: &Session, topics: Vec<Stream>) -> Result<()> {
         match client.claim_old_keys(&topic.name).await {
             Ok(0) | Err(Error::StreamDeleted(_) | Error::Refused(Refusal::UnknownStream(_))) => {}
             Ok(shared) => eprintln!(
-                "Topic `{}` has {shared} keys that native producers and Kafka's may both have placed. Kafka's are now refused them.",
+                "Topic `{}` has {shared} keys that native producers and Kafka's may both have placed. Kafka's are now refused them, except any that they have claimed since the upgrade began.",
                 topic.name
             ),
             Err(error) => outcome = outcome.and(Err(error.into())),

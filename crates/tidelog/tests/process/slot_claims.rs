@@ -391,6 +391,56 @@ async fn an_old_van_is_not_refused_after_a_loss_for_the_sake_of_old_strays() {
     assert!(topic.takes_reading(&van, 2).await, "a van is refused");
 }
 
+/// Their numbers can expire, so they cannot spill.
+#[tokio::test]
+async fn old_vans_do_not_fill_a_list_while_old_strays_are_forgotten() {
+    let (mut old, mut new) = (at_version_2().await, TestCluster::planned(1));
+    let url = format!("file://{}", old.folder().join("store").display());
+    old.tidelog(&format!("init --object-store {url}")).succeeds();
+    old.tidelog("stream create s --slots 8192 --partitions 1 --replicas 1 --key-expiry 1h").succeeds();
+    let topic = Topic::of(&old).await;
+    let [theirs, fleet @ ..] = topic.vans::<12>();
+    topic.put_in_slot_1(&theirs, false).await.unwrap();
+    for van in &fleet {
+        assert!(topic.takes_reading(van, 1).await);
+    }
+    old.reshard(&format!("roll s {}", old.open()[0]["id"]));
+    old.until_archived();
+    old.tidelog("upgrade --to 3").succeeds();
+    // A catalogue that has this is from after the read.
+    old.tidelog("stream create later --replicas 1").succeeds();
+    let later = old.tidelog("stream describe later --json").json();
+    old.reshard(&format!("roll later {}", later["partitions"][0]["id"]));
+    eventually("it is archived", || {
+        let description = old.tidelog("stream describe later --lineage --json").json();
+        description["partitions"].as_array()?.iter().any(|it| it["archived"] == true).then_some(())
+    });
+    old.kill_all().unwrap();
+
+    new.up_with(&["--restore".into(), url]).unwrap();
+    let topic = Topic::of(&new).await;
+    for key_seq in [2, 3] {
+        for van in &fleet {
+            assert!(topic.takes_reading(van, key_seq).await, "a van is refused");
+        }
+        assert!(!topic.takes_reading(&theirs, 1).await, "a key is in two slots");
+        assert_eq!(topic.claim(0, Some(&fleet[10]), ClaimStep::Take).await, SlotClaim::Refused);
+        new.tidelog("upgrade --to 3").succeeds();
+    }
+}
+
+#[tokio::test]
+async fn the_read_counts_an_old_key_that_kafkas_producers_have_claimed_before_it() {
+    let cluster = at_version_2().await;
+    let topic = Topic::on(&cluster).await;
+    let [old, new] = topic.vans();
+    assert!(topic.takes_native(&old).await);
+    topic.switch_version_on().await;
+    assert!(topic.takes_native(&new).await);
+    topic.writer.append(&topic.stream, topic.claimed_batch(&old).await, None, PATIENCE).await.unwrap();
+    assert_eq!(topic.client.claim_old_keys("s").await.unwrap(), 1);
+}
+
 #[tokio::test]
 async fn a_van_keeps_its_slot_when_its_number_has_expired() {
     let cluster = TestCluster::running(1);
