@@ -24,6 +24,22 @@ No old test's seed has changed.
 | `client/tests/reader/scenarios.rs` | A token may have 51 characters, not 49: it now [names its cluster](bugs/clients-strayed-into-another-cluster.md). |
 | `tests/mutants.toml` | Of 210, two went with the code that they changed, and their tests stay. Eight name another test. |
 
+## What could be made as strict again
+
+Another reader went through those that are weaker.
+
+| test | now |
+|---|---|
+| The two that kill where they cut the power | **Each cuts the power again too,** with its old limits, under `trust_disk`. Without that flag it cannot pass: the survivors have the same disks and inputs as when one has gone back and the third is late, and to vote then loses records. |
+| `upgrades.rs` | Its seven loops went from version 1 or 2 to 3, and so had still lost the old step from 1 to 2. **They now make all three.** The search begins at version 1 in three runs of a hundred, where it did in ten, and at 2 in the other seven. |
+| The search's way out below version 3 | **It has gone.** The operator restarts the nodes whose disks are honest with `trust_disk`, and every final check follows. Of 1,200 seeds with every cluster held below version 3, 50 came to that, and all 50 passed. |
+| `random/majorities.rs` | It stays. A majority with a rebooted disk is the first row's case, and one without a witness is [a wait that no design avoids](bugs/an-old-disk-voted.md#a-witness-that-was-cut-off). One with no copy of a file cannot say what is in it. |
+| The dead voter's limit | It stays. The old limit ended before the wait that keeps votes from being crowded into one zone, so it demanded what the design forbids. |
+| The narrow window's allowance | It stays. A consumer cannot read faster than its window carries, so a fixed time for any backlog cannot be met. |
+| `check/objects.rs` | It stays. The old check demanded that what may be the last copy of saved records be deleted. Runs with a stray node are new, so no old run lost a check by them. |
+
+The last four rest on these arguments, and were not run in their old form. The first three changes have had no second reader.
+
 ## The seeds that six new scenarios skip
 
 All six came with [the five seeds that waited](bugs/five-seeds-that-waited.md), and have skipped the same seeds ever since. Five start at the very seed on which they showed their bug as known issues. The sixth starts at one where its open bug showed. No seed was changed to get a pass.

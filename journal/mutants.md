@@ -85,7 +85,7 @@ The five that were open [have since been traced](bugs/five-seeds-that-waited.md)
 
 ## The run of 499
 
-All were run in one go on `a5beb17c`, twelve at a time on a busy machine. **487 were killed.** Eleven of the other twelve have been killed since, each by itself. The whole run has not been repeated, and lacked the entries that came later.
+All were run in one go on `a5beb17c`, twelve at a time on a busy machine. **487 were killed.** The other twelve have been killed since, each by itself. The whole run has not been repeated, and lacked the entries that came later.
 
 | the rule | why it survived | what we did |
 |---|---|---|
@@ -98,7 +98,7 @@ All were run in one go on `a5beb17c`, twelve at a time on a busy machine. **487 
 | a busy node gives way only once; witnesses from every zone; few strangers are checked | Thirty seeds did not end in ten minutes. | They get four, three and three. Each is killed on its first. |
 | writes that outrun a key table's pieces are slowed | **It fails with its rule** on seed 91617484: the known issue of [a merge that takes over 15 s](bugs/five-seeds-that-waited.md). | The mutant gets three seeds. The bug has [since been fixed](bugs/a-merge-waited-for-batch-after-batch.md). |
 | a leader whose disk is behind waits for its followers' disks | **It fails with its rule** on seed 18: a small write waits 5.14 s after a death. | The mutant gets four seeds. The bug has [since been fixed](bugs/a-death-after-a-long-flood-held-a-write.md). |
-| a relay that has refused is passed over | Probably the scouts, which look for a relay that works. Not traced. | Nothing. **It still survives,** so `scripts/mutants` fails. The rule only shortens a wait. |
+| a relay that has refused is passed over | Scouts find a relay that works, for up to sixteen partitions at a time, and its test had one. | A scenario with 1,024 partitions. Without the rule a write has no answer after 5 s. |
 
 ## Assertions
 

@@ -18,4 +18,7 @@ The refusals that follow a loss promise nothing about the log, and still go at o
 **Tests.** `a_batch_is_not_refused_for_a_copy_that_never_commits` fails without the fix, with the seed's message. The seed passes: its trace is the same up to the refusal, and the batch is stored after the restart. No check was changed.
 The scenario's first two drafts never reached the refusal. Their producer had several batches, and a leader judges no more while two entries are in flight.
 
-**Cost.** The refusal comes up to one commit later, and a stuck partition gives a timeout in its place. No format changes. It has not been run with a real librdkafka, and has had no second reader.
+**Cost.** The refusal comes up to one commit later, and a stuck partition gives a timeout in its place. No format changes. It has not been run with a real librdkafka.
+
+**A second reader** found no fault, by reading and by searching. A later batch's `Gap` can now come first, but the writer settles a producer's batches in order, and only probes.
+A batch that the writer has numbered itself takes `Behind` for "stored", and that goes at once. But it is one of at most five, which a slot remembers, and is sent again only after a probe, whose answer waits for the entries in flight.

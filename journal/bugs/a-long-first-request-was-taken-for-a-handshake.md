@@ -8,4 +8,7 @@
 
 **Test.** `test_a_long_request_that_comes_with_the_end_of_the_handshake_is_answered` sends both in one write. Without the fix the connection is reset.
 
-**Cost.** One more poll at the limit. The fix has had no second reader.
+**Cost.** One more poll at the limit.
+
+**A second reader** found that nobody can hold more by it. The wait reads nothing, happens once, and is followed by the refusal unless the handshake is complete.
+On a real node, 200 unfinished handshakes of 8,191 bytes were kept on each port, at under 30 kB each. Of 200 each at 8,192, 8,193, 12,288 and 48,015 bytes, none was.

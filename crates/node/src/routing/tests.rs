@@ -59,6 +59,15 @@ fn a_relay_that_finds_no_leader_is_followed_by_one_in_the_next_replicas_cell() {
 }
 
 #[test]
+fn a_relay_that_has_refused_is_tried_only_after_the_others() {
+    let mut router = router(0);
+    router.on_refusal(at(0), NodeId(3));
+    assert_eq!(hop(&mut router, &[]), Hop::Forward(NodeId(4)));
+    [4, 5].into_iter().for_each(|relay| router.on_refusal(at(1), NodeId(relay)));
+    assert_eq!(hop(&mut router, &[]), Hop::Relay(NodeId(3)));
+}
+
+#[test]
 fn a_request_is_relayed_once_and_never_goes_round_in_circles() {
     let (mut router, mut request) = (router(0), write(NodeId(7)));
     request.caller.relay = Some(ME);

@@ -127,9 +127,7 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
         lasting::test(&mut world, &workload, &core, &mut Random::seed_from_u64(seed ^ 1 << 58))?;
     }
     world.heal()?;
-    if !lost_disks::give_up(&mut world)? {
-        return Ok(summarize(&world, &nemesis));
-    }
+    lost_disks::give_up(&mut world, &nemesis.bad_disks.spoilt)?;
     workload::end_drains(&mut world)?;
     world.settle()?;
     tuners.check(&world)?;

@@ -444,13 +444,18 @@ fn an_old_disk_is_asked_for_a_second_vote_in_one_term() {
 #[test]
 fn one_node_is_dead_for_good_and_the_others_restart() {
     for (kept, dead) in EVERY_KIND.into_iter().flat_map(|kept| [0, 1].map(|place| (kept, place))) {
-        Scenario::of(3, 1).reaches("inquiry settled for a majority").play(|s| {
-            let members = s.members::<3>(kept.log(s));
-            kept.commit(s);
-            s.nodes().for_each(|node| s.kill_silently(node));
-            s.nodes().filter(|node| *node != members[dead]).for_each(|node| s.start(node));
-            kept.commit(s);
-        });
+        // After a loss of power only the operator can say that no disk has gone back.
+        for loses_power in [false, true] {
+            let scenario = Scenario::of(3, 1).with_nodes(|node| node.trust_disk = loses_power);
+            scenario.reaches("inquiry settled for a majority").play(|s| {
+                let members = s.members::<3>(kept.log(s));
+                kept.commit(s);
+                s.nodes()
+                    .for_each(|node| if loses_power { s.cut_power(node) } else { s.kill_silently(node) });
+                s.nodes().filter(|node| *node != members[dead]).for_each(|node| s.start(node));
+                kept.commit(s);
+            });
+        }
     }
 }
 

@@ -146,6 +146,22 @@ fn an_entry_node_leaves_a_relay_that_reaches_no_replica() {
     });
 }
 
+/// Scouts go out for only a few partitions at a time, so one refusal must count for all.
+#[test]
+fn an_entry_node_leaves_a_relay_for_hundreds_of_partitions_at_once() {
+    let scenario = Scenario::of(8, 1024).with_stream(|it| it.replicas = 1).variant("1,024 partitions".into());
+    scenario.with_nodes(|node| node.hop_cost = 0).play(|s| {
+        let mut nodes: Vec<_> = s.nodes().collect();
+        nodes.sort_by_key(|node| s.id_of(*node));
+        let (near, far) = nodes.split_at(4);
+        let producers = pinned_to(s, &near[..1]);
+        write_for(s, &producers, 200, 1);
+        s.cut(&hosts(&far[..1]), &hosts(&far[1..]));
+        let writes = write_for(s, &producers, 200, 3);
+        expect_no_long_wait(s, &writes);
+    });
+}
+
 /// `journal/bugs/a-lost-zone-had-everyone-dialled.md`
 #[test]
 fn an_entry_node_does_not_dial_the_whole_cluster_when_a_zone_is_lost() {

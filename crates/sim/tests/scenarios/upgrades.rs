@@ -9,7 +9,8 @@ use crate::script::*;
 const OLD: Versions = Versions::OF_THE_LAST_RELEASE;
 const FIRST: Versions = Versions { oldest: Version::FIRST, newest: Version::FIRST };
 const NEW: Versions = Versions::OF_THIS_BUILD;
-const NEXT: Version = NEW.newest;
+/// From one build to another.
+const STEPS: [(Versions, Versions); 3] = [(FIRST, OLD), (FIRST, NEW), (OLD, NEW)];
 const UNSUPPORTED: &str = "cluster is at a version that this build does not speak";
 
 fn cluster_of(nodes: usize, build: Versions) -> Scenario {
@@ -86,16 +87,16 @@ fn expect_unsafe(s: &mut Stage, node: usize, why: &str) {
 
 #[test]
 fn nodes_go_forward_and_back_under_load_until_the_new_version_is_switched_on() {
-    for old in [FIRST, OLD] {
+    for (old, new) in STEPS {
         cluster_of(3, old).on_seeds(1).reaches("writes were sent without a return address").play(|s| {
             s.start_traffic();
-            for build in [NEW, old, NEW] {
+            for build in [new, old, new] {
                 restart_all_with(s, build);
                 expect_all_at(s, old.newest);
             }
-            assert!(upgrades(s, NEXT));
-            expect_all_at(s, NEXT);
-            restart_with(s, 0, NEW);
+            assert!(upgrades(s, new.newest));
+            expect_all_at(s, new.newest);
+            restart_with(s, 0, new);
             let goes_back = upgrades(s, old.newest);
             s.expect(Promise::Agreement, !goes_back, "the cluster version fell");
         });
@@ -119,11 +120,11 @@ fn a_new_build_writes_only_old_formats_until_the_switch() {
 
 #[test]
 fn a_version_is_not_switched_on_while_one_node_runs_an_old_build() {
-    for old in [FIRST, OLD] {
+    for (old, new) in STEPS {
         cluster_of(4, old).play(|s| {
-            (0..3).for_each(|node| restart_with(s, node, NEW));
+            (0..3).for_each(|node| restart_with(s, node, new));
             s.until_healthy();
-            let is_upgraded = upgrades(s, NEXT);
+            let is_upgraded = upgrades(s, new.newest);
             s.expect(Promise::Agreement, !is_upgraded, "n3 was left behind");
         });
     }
@@ -131,12 +132,12 @@ fn a_version_is_not_switched_on_while_one_node_runs_an_old_build() {
 
 #[test]
 fn a_version_is_not_switched_on_while_a_node_is_down() {
-    for old in [FIRST, OLD] {
+    for (old, new) in STEPS {
         cluster_of(3, old).play(|s| {
-            restart_all_with(s, NEW);
+            restart_all_with(s, new);
             s.kill(2);
             s.wait(secs(4));
-            let is_upgraded = upgrades(s, NEXT);
+            let is_upgraded = upgrades(s, new.newest);
             s.expect(Promise::Agreement, !is_upgraded, "n2 was left behind");
             start_with(s, 2, old);
         });
@@ -145,45 +146,45 @@ fn a_version_is_not_switched_on_while_a_node_is_down() {
 
 #[test]
 fn an_old_build_refuses_a_folder_that_has_run_at_the_new_version() {
-    for old in [FIRST, OLD] {
+    for (old, new) in STEPS {
         cluster_of(3, old).play(|s| {
-            restart_all_with(s, NEW);
-            assert!(upgrades(s, NEXT));
+            restart_all_with(s, new);
+            assert!(upgrades(s, new.newest));
             s.wait(secs(1));
             s.cut_power(2);
             start_with(s, 2, old);
             s.expect(Promise::Agreement, !s.is_running(2), "the old build opened the folder");
-            start_with(s, 2, NEW);
+            start_with(s, 2, new);
         });
     }
 }
 
 #[test]
 fn a_node_that_missed_the_switch_follows_it_or_stops() {
-    for old in [FIRST, OLD] {
+    for (old, new) in STEPS {
         cluster_of(3, old).reaches(UNSUPPORTED).play(|s| {
-            restart_all_with(s, NEW);
+            restart_all_with(s, new);
             let [_, missing, _] = s.members(METADATA);
             s.start_traffic();
             s.kill(missing);
-            assert!(upgrades(s, NEXT));
+            assert!(upgrades(s, new.newest));
             s.wait(secs(1));
             // Neither the map nor the metadata group's log tells it.
             let trap = s.hold(Mail::about(|_| true).to(missing));
             start_with(s, missing, old);
             expect_to_stop(s, missing);
             s.lift(trap);
-            start_with(s, missing, NEW);
-            expect_all_at(s, NEXT);
+            start_with(s, missing, new);
+            expect_all_at(s, new.newest);
         });
     }
 }
 
 #[test]
 fn a_node_whose_rollback_is_overtaken_by_the_switch_stops_before_it_reads_a_new_format() {
-    for old in [FIRST, OLD] {
+    for (old, new) in STEPS {
         cluster_of(4, old).reaches(UNSUPPORTED).play(|s| {
-            restart_all_with(s, NEW);
+            restart_all_with(s, new);
             let late = s.outsider(METADATA);
             s.start_traffic();
             // Its links are made before the switch, and neither its report nor the map gets through.
@@ -191,27 +192,27 @@ fn a_node_whose_rollback_is_overtaken_by_the_switch_stops_before_it_reads_a_new_
             s.kill(late);
             start_with(s, late, old);
             s.wait(ms(300));
-            s.assume(s.map().nodes().all(|node| node.versions == NEW));
-            assert!(upgrades(s, NEXT));
+            s.assume(s.map().nodes().all(|node| node.versions == new));
+            assert!(upgrades(s, new.newest));
             let has_stopped = s.comes_true(ms(200), |world| !world.is_running(late));
             s.expect(Promise::Agreement, has_stopped, "the old build reads on");
             traps.into_iter().for_each(|trap| s.lift(trap));
-            start_with(s, late, NEW);
+            start_with(s, late, new);
         });
     }
 }
 
 #[test]
 fn an_empty_node_with_an_old_build_does_not_join() {
-    for old in [FIRST, OLD] {
-        Scenario::of(3, 1).with_nodes(|config| config.storage.versions = NEW).reaches(UNSUPPORTED).play(
+    for (old, new) in STEPS {
+        Scenario::of(3, 1).with_nodes(|config| config.storage.versions = new).reaches(UNSUPPORTED).play(
             |s| {
-                expect_all_at(s, NEXT);
+                expect_all_at(s, new.newest);
                 s.kill(2);
                 s.wipe(2);
                 start_with(s, 2, old);
                 expect_to_stop(s, 2);
-                start_with(s, 2, NEW);
+                start_with(s, 2, new);
             },
         );
     }

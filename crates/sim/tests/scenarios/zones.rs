@@ -16,12 +16,15 @@ fn hosts(nodes: &[usize]) -> Vec<Host> {
 /// Found on separate machines: `journal/bugs/clients-stayed-in-a-cut-off-zone.md`.
 #[test]
 fn every_client_has_been_driven_into_a_zone_that_is_cut_off() {
-    for nodes in [24, 60] {
-        Scenario::of(nodes, 4).in_zones(ZONES).variant(format!("{nodes} nodes")).play(|s| {
+    // After a loss of power only the operator can say that no disk has gone back.
+    for (nodes, loses_power) in [(24, false), (60, false), (24, true), (60, true)] {
+        let scenario = Scenario::of(nodes, 4).with_nodes(|node| node.trust_disk = loses_power);
+        scenario.in_zones(ZONES).variant(format!("{nodes} nodes")).play(|s| {
             let mut fleet = Fleet::start(s, 24, 0);
             let (zone, rest) = sides(s);
             s.cut(&hosts(&zone), &hosts(&rest));
-            rest.iter().for_each(|node| s.kill_silently(*node));
+            rest.iter()
+                .for_each(|node| if loses_power { s.cut_power(*node) } else { s.kill_silently(*node) });
             fleet.send(s);
             s.wait(secs(8));
             rest.iter().for_each(|node| s.start(*node));
