@@ -25,8 +25,18 @@ The second of those looked only at the member's offsets, and is now played on re
 
 **Cost.** One more call, for such a member only. From version 3, the snapshot of a restored cluster's shard may end with up to 4,096 names.
 
-**Left.** An older deletion is forgotten: `known_issue_a_member_can_sleep_through_more_deletions_than_a_shard_remembers`. So is one from before the restore, if the member was paused through both.
-If that came after the last catalogue, nothing is left of it. If it came before, the catalogue could tell, in a new format. That was not tried.
+**Left.** An older deletion is forgotten: `known_issue_a_member_can_sleep_through_more_deletions_than_a_shard_remembers`.
+
+A second reader looked at the two other cases, and wrote their tests but no fix. In each, two histories leave the member and the cluster with the same state, and call for different starts. The member takes the one that repeats records, and not the one that skips them.
+
+| the deletion was | one history | the other |
+|---|---|---|
+| before the restore, and after the last catalogue | The group is made, read and deleted, and the cluster is lost. It should begin at the end. | The same, without the deletion. It must go on from its commits. The store is the same, and the member was paused. |
+| before the last catalogue | The group is deleted, that is catalogued, and the cluster is lost. It should begin at the end. | After that catalogue, another member makes the group again and falls behind. To begin at the end would skip its records. So even a catalogue that listed deletions would not tell the old member where to begin: it could only stop it with an error. |
+| after a restore, below version 3 | A node of release 0.2 applies the deletion, which leaves nothing in its shard. | The restore never had the group. Until version 3 such a node may lead any shard, and it refuses a snapshot with more in it. |
+
+The last needs a restore onto nodes of 0.2, since a restore switches on its nodes' version.
+Tests: `known_issue_a_member_that_sleeps_through_a_deletion_and_then_a_restore_undoes_the_deletion` and `known_issue_below_version_3_a_restored_shard_does_not_remember_a_deletion`.
 
 ## What has no fix
 

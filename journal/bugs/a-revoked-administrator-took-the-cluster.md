@@ -48,3 +48,6 @@ Test: `a_node_whose_seeds_lead_to_a_silent_one_founds_no_cluster`, with a chain 
 **Cost.** To `init` a secured cluster, the seeds of its nodes' seeds must be running and within reach too.
 
 **Left.** A new node of release 0.2 hangs up without giving its seeds, and counts as having none. So would one that died between the two frames, which it sends together.
+
+**A second reader** could not break it. A new cluster is still founded through a chain of five, a ring, a chain that ends in a ring, and one that ends in a node that is its own seed. While the last node is down `init` names it, and succeeds once it is started:
+`a_cluster_is_founded_through_a_chain_or_a_ring_of_seeds_once_all_are_running`. By hand, rings that mix this release with 0.2 were founded too, and so was a node that has itself as a seed under another name.

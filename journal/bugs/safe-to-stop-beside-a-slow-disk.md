@@ -41,4 +41,14 @@ and `safe-to-stop` gives that as an obstacle of its own, which `--accept-slow-di
 
 **Tests.** `no_node_is_safe_to_stop_beside_a_slow_disk_though_every_last_write_was_long`, which was expected to fail, and `disks_that_are_all_slow_are_the_only_obstacle_to_a_stop`.
 
-**Cost.** Such a cluster is not healthy while it is written to, and its restarts need the flag, which a client of 0.2 lacks. It errs towards no, since a write can be six syncs.
+**Cost.** Such a cluster's restarts need the flag while it is written to, which a client of 0.2 lacks. It errs towards no, since a write can be six syncs.
+
+**A second reader** found that this fix had added a bug. A cluster of equally slow disks was never healthy while it was written to, with all its replicas in place and nothing to repair.
+So it was not healthy within 30 s of a wiped node's return, and whatever waited for that waited for good. Now, if every node's last write took 200 ms, `status` gives those words as a warning, and is healthy.
+If any node's was quicker it is a problem still, as with syncs of 412, 110 and 110 ms. `safe-to-stop` says no in both cases. So where all disks are slow, `healthy` says that a stop loses nothing, and not how long the failover takes.
+
+- `a_cluster_whose_disks_are_all_slow_is_healthy_again_after_a_wipe_while_it_is_written_to` fails without that.
+- So does `slow_disks_stand_in_the_way_of_a_stop_unless_they_are_accepted`, on real processes. It also shows the flag and the HTTP parameter turning a no into a yes.
+- `slow_writes_are_forgotten_by_a_cluster_that_makes_no_more` passed as it was.
+
+By reading: one slow sync cannot make a cluster unhealthy, since that takes slow writes 2 s apart with no quick one reported between. No drain, repair or upgrade goes by this judgement, only `status`, its metric and `safe-to-stop`.

@@ -58,10 +58,23 @@ So neither passed the limit, and a burst still outruns the closing. A larger flo
 It costs such a node some connections sooner. Beside tables and a map of over two thirds, the reserve itself does not fit.
 
 **Producers that are alive, or that come while nothing rolls.** Their tables grew without end. A leader now answers a new producer with `Busy` if its table would have to double, and that would take the node's tables past twice their share.
-Known producers go on, and so do tables of under 16 KiB. Test: `new_producers_wait_for_a_roll_once_their_table_has_no_room_to_grow`.
+Producers that the table knows are not refused, and nor are any while it is under 16 KiB. Test: `new_producers_wait_for_a_roll_once_their_table_has_no_room_to_grow`.
 The limit is not the share itself, because tables of one age double together, and newcomers would then wait for dozens of rolls in a sound cluster.
 It costs those newcomers a wait: as long as the metadata group is down, and then 32 s in the test, whose producers are over four times too many
 (`known_issue_producers_that_need_several_rolls_to_fit_wait_for_them_all`). A leader goes by its own node, so a follower with less room is not protected.
+
+**A second reader** found two more costs of that limit.
+
+- **One stream's producers shut out every other's,** once a table of theirs passed 16 KiB, which is about 450 producers. Now streams have equal parts of a reserve beyond the limit, a quarter of the keys' share, and a table may always grow within its stream's part.
+  Test: `one_streams_crowd_of_producers_does_not_shut_out_anothers`. So keys and producers together stop at about 350 MiB of the default 512, where it was 300. Tables that double in the same moment can each take the same room.
+- **Known producers do not always go on.** The refusal opens their pool's breaker, so they wait behind a newcomer: `known_issue_a_known_producer_waits_behind_a_new_one_of_its_own_pool`. And a child's table begins empty, so after a roll everyone is new.
+  No fix was tried for this wait: a pool would need a refusal that is about one producer, and release 0.2's knows none. Nothing is lost or doubled, since the refusal comes before anything is stored.
+
+**The limit stays, because the old bug was worse.** Without it any writer could run all three replicas out of memory, which stops every stream, and a restart loads the same tables again. With it, only a stream that has more than its part waits, and only beside tables that fill three fifths of the memory.
+By arithmetic, the fleet is well short of that. A row costs 42 bytes, and at most twice that with its table's slack. With 50,000 producers in each of 46 partitions, a node of nine holds about 45 MB of them, of 300 MiB.
+With 128 partitions it has about 60 MB, beside as much of keys. Three nodes of the default size that held all 128, with `key_seq`, would reach it.
+
+The change for floods of connections was kept. As is said above, no real node has shown the bug that it is for: only the rule's own test does.
 
 No code was written for the rest:
 

@@ -359,6 +359,27 @@ fn so_does_one_below_version_3() {
     assert!(new.shard.commits().1 == commits);
 }
 
+fn expect_a_restored_shard_to_remember_a_deletion(has_safeguards: bool) {
+    let mut shard = Shard::empty();
+    shard.coordinator.set_safeguards(has_safeguards);
+    let order = shard.coordinator.inherit(1 << 40, Shard::with_group().shard.commits().1);
+    shard.turn(vec![order]);
+    shard.change(GroupChange::Delete(Nonce(1))).unwrap();
+    assert!(!shard.shard.deleted.is_empty(), "the deletion looks like a loss");
+}
+
+#[test]
+fn a_restored_shard_remembers_a_deletion() {
+    expect_a_restored_shard_to_remember_a_deletion(true);
+}
+
+/// Release 0.2 must be able to apply the same entries, and to load the same snapshots.
+#[test]
+#[should_panic(expected = "the deletion looks like a loss")]
+fn known_issue_below_version_3_a_restored_shard_does_not_remember_a_deletion() {
+    expect_a_restored_shard_to_remember_a_deletion(false);
+}
+
 const SMALL_ROOM_BYTES: usize = 32 << 10;
 
 fn small_shard() -> Shard {

@@ -88,7 +88,19 @@ impl<'a> Evidence<'_, 'a> {
                 "several nodes' disks are overloaded, so a slow one could not be told from the rest",
             );
         }
-        flaws.contains(IS_AMONG_SLOW_DISKS).then_some(SLOW_DISKS)
+        (flaws.contains(IS_AMONG_SLOW_DISKS) && !self.are_all_disks_slow()).then_some(SLOW_DISKS)
+    }
+
+    /// If every disk is slow, no replica is worse than another and nothing can be repaired, so the cluster is healthy.
+    pub fn warning_of_all_disks(&self) -> Option<&'static str> {
+        let mut heard = self.survey.map.nodes().filter_map(|node| self.heard(node.member.id));
+        (self.are_all_disks_slow() && heard.any(|it| self.flaw_of_disk(it) == Some(IS_AMONG_SLOW_DISKS)))
+            .then_some(SLOW_DISKS)
+    }
+
+    fn are_all_disks_slow(&self) -> bool {
+        let mut heard = self.survey.map.nodes().filter_map(|node| self.heard(node.member.id));
+        heard.all(|it| it.slow_since.is_some())
     }
 
     /// Whether its writes may be long because they are large: at about that time every replica of one of its partitions made long ones,

@@ -36,6 +36,7 @@ pub(super) fn cluster(survey: &Survey, census: &Census, deadline: Instant) -> Op
     let (warnings, leader) = (archiving::warnings(survey), address(map, liveness.me));
     let mut status = ClusterStatus { problems: abridged(problems), warnings, leader, ..outline(map) };
     status.warnings.extend(abridged(map.topics_to_read_again().map(to_read_again).collect()));
+    status.warnings.extend(Evidence { survey, stop: None }.warning_of_all_disks().map(String::from));
     if let Some(voters) = liveness.voters(now, map, LogId::Metadata) {
         status.voters = voters.iter().filter_map(|id| address(map, *id)).collect();
     }

@@ -54,6 +54,11 @@ impl Budget {
         self.for_keys() / 4 + self.for_keys().saturating_sub(key_bytes) / 2
     }
 
+    /// Streams have equal parts of this for their producers, whatever the others have taken.
+    pub fn reserve_for_producers(self) -> usize {
+        self.for_keys() / 4
+    }
+
     /// Tables of receipts share this equally, and forget their oldest rows to fit.
     pub fn for_receipts(self) -> usize {
         self.whole / 16

@@ -184,7 +184,7 @@ fn outlook<'a>(map: &'a Map, tables: &Tables, time: Option<TimeOfDay>, replica: 
         is_unread: map.may_be_unread(replica.spec().stream),
         epoch: map.epoch(replica.spec().stream),
         refuses_new_keys: tables.refuses_new_keys(&replica.spec().replicas),
-        room_for_producers: tables.room_for_producers,
+        room_for_producers: tables.room_for_producers(replica.spec().stream),
         room_for_receipts: tables.room_for_receipts,
         has_safeguards: map.has_safeguards(),
         time,

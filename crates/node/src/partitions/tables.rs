@@ -6,7 +6,7 @@
 
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::timing::RECENT;
-use tidelog_protocol::{FastMap, Instant, NodeId};
+use tidelog_protocol::{FastMap, Instant, NodeId, StreamId};
 use tidelog_replica::Replica;
 
 use super::replicas::Replicas;
@@ -23,7 +23,9 @@ pub(crate) struct Tables {
     /// How much of that each may hold.
     pub room_for_receipts: Option<usize>,
     /// What is left of twice the producers' share. Rolls keep them within that, unless there can be none.
-    pub room_for_producers: Option<usize>,
+    room_for_producers: Option<usize>,
+    /// While they are over their share, what each stream has left of its equal part of a reserve beyond that.
+    reserves: FastMap<StreamId, usize>,
     /// One has grown or shrunk since they were added up.
     pub have_changed: bool,
     /// Of this node and its peers, and when each was last heard of. Each is told again every second, so it needs no
@@ -38,6 +40,11 @@ impl Tables {
 
     pub fn refuses_new_keys(&self, nodes: &[NodeId]) -> bool {
         self.shortages_of(nodes).any(|shortage| shortage.refuses_new_keys)
+    }
+
+    /// By how much one of its tables may grow. Another stream's producers cannot take all of that.
+    pub fn room_for_producers(&self, stream: StreamId) -> Option<usize> {
+        self.room_for_producers.max(self.reserves.get(&stream).copied())
     }
 
     pub fn wants_a_roll(&self, replica: &Replica) -> bool {
@@ -69,6 +76,14 @@ impl Tables {
         let share_bytes = budget.for_producers(self.key_bytes);
         self.room_for_producers = Some((2 * share_bytes).saturating_sub(self.producer_bytes));
         let is_crowded = self.producer_bytes > share_bytes;
+        self.reserves.clear();
+        if is_crowded {
+            for replica in open() {
+                *self.reserves.entry(replica.spec().stream).or_default() += replica.producer_table_bytes();
+            }
+            let part_bytes = budget.reserve_for_producers() / self.reserves.len();
+            self.reserves.values_mut().for_each(|bytes| *bytes = part_bytes.saturating_sub(*bytes));
+        }
         let shortage = Shortage {
             refuses_new_keys: self.key_bytes >= budget.for_keys(),
             too_many_producers: open().map(Replica::producers).max().filter(|_| is_crowded),

@@ -436,6 +436,12 @@ fn no_node_is_safe_to_stop_beside_a_slow_disk_though_every_last_write_was_long()
             let is_safe = van >= 10 && is_safe_to_stop(s, 0);
             s.expect(Promise::Majority, !is_safe, "n0 is called safe to stop beside the slow disk");
         }
+        for van in 0..20 {
+            s.send(Van(van));
+            s.wait(ms(500));
+            let is_healthy = crate::health::is_healthy(s);
+            s.expect(Promise::Majority, !is_healthy, "the cluster calls itself healthy beside the slow disk");
+        }
         s.nodes().for_each(|node| s.repair_disk(node));
     });
 }

@@ -10,6 +10,12 @@ pub fn is_safe_to_stop(s: &mut Stage, node: usize) -> bool {
     matches!(answer, Ok(Ok(Response::Admin(AdminResponse::Obstacles(obstacles)))) if obstacles.is_empty())
 }
 
+/// As `status` says it, so whatever the warnings.
+pub fn is_healthy(s: &mut Stage) -> bool {
+    let answer = s.ask(Request::Admin(AdminRequest::Status));
+    matches!(answer, Ok(Ok(Response::Admin(AdminResponse::Status(status)))) if status.problems.is_empty())
+}
+
 /// Both must say no for as long as the fault lasts.
 fn expect_warnings_against_stopping(s: &mut Stage, node: usize) {
     s.wait(secs(4));
@@ -72,8 +78,8 @@ fn disks_that_are_all_slow_are_the_only_obstacle_to_a_stop() {
             s.send(Van(van));
             s.wait(ms(500));
             if van >= 10 {
-                let is_healthy = s.problem() == Ok(None);
-                s.expect(Promise::Majority, !is_healthy, "the cluster calls itself healthy");
+                let is_content = s.problem() == Ok(None);
+                s.expect(Promise::Majority, !is_content, "the status neither complains nor warns");
                 let all = obstacles(s, van as usize % 3);
                 s.expect(Promise::Majority, !all.is_empty(), "a node is called safe to stop");
                 may_be_overruled |= all == [SLOW_DISKS];
@@ -87,6 +93,40 @@ fn disks_that_are_all_slow_are_the_only_obstacle_to_a_stop() {
         s.start(2);
         s.slow_all_disks(ms(1));
         s.until_healthy();
+    });
+}
+
+/// Its data has its full count of good replicas, and no repair would make it any better.
+#[test]
+fn a_cluster_whose_disks_are_all_slow_is_healthy_again_after_a_wipe_while_it_is_written_to() {
+    for sync_ms in [60, 250] {
+        Scenario::of(3, 2).play(|s| {
+            s.slow_all_disks(ms(sync_ms));
+            s.wipe(2);
+            s.start(2);
+            let (began, mut has_healed) = (s.now(), false);
+            while s.now() < began + secs(30) {
+                s.send(Van(0));
+                s.wait(ms(200));
+                has_healed |= s.now() > began + secs(10) && is_healthy(s);
+            }
+            s.expect(Promise::Recovery, has_healed, "it is not healthy within 30 s");
+            s.slow_all_disks(ms(1));
+        });
+    }
+}
+
+/// An idle node goes on reporting its last write.
+#[test]
+fn slow_writes_are_forgotten_by_a_cluster_that_makes_no_more() {
+    Scenario::of(3, 2).play(|s| {
+        s.slow_all_disks(ms(250));
+        (0..8).for_each(|van| _ = s.save(Van(van)));
+        s.wait(secs(2));
+        s.slow_all_disks(ms(1));
+        s.wait(secs(8));
+        let is_well = s.problem() == Ok(None) && is_safe_to_stop(s, 0);
+        s.expect(Promise::Recovery, is_well, "writes of long ago still count against it");
     });
 }
 

@@ -196,6 +196,53 @@ fn too_many_producers_come_while_nothing_rolls(patience: std::time::Duration) {
     });
 }
 
+/// The other stream's table outgrows the size that is always allowed, and is still a small part of the crowd's.
+#[test]
+fn one_streams_crowd_of_producers_does_not_shut_out_anothers() {
+    Scenario::of(3, 32).on_seeds(2).with_nodes(|node| node.memory_bytes = 12 << 20).play(|s| {
+        s.create_stream("other", 1, Default::default()).expect("all is well");
+        s.wait(secs(2));
+        let trap = s.hold(appends(tidelog_protocol::LogId::Metadata));
+        let (mut crowd, mut vans) = (Vec::new(), 0..);
+        for _ in 0..16 {
+            for producer in s.add_gateway(&[STREAM; 200], PoolOptions::default(), None) {
+                crowd.extend(vans.by_ref().take(32).flat_map(|van| s.write(producer, Van(van), None)));
+            }
+            s.wait(ms(300));
+        }
+        s.wait(secs(2));
+        s.expect(Promise::Scenario, crowd.iter().any(|it| s.answer(*it).is_none()), "the crowd fits");
+        for _ in 0..5 {
+            let producers = s.add_gateway(&["other"; 200], PoolOptions::default(), None);
+            let writes: Vec<_> = producers
+                .into_iter()
+                .zip(&mut vans)
+                .flat_map(|(it, van)| s.write(it, Van(van), None))
+                .collect();
+            writes.into_iter().for_each(|write| _ = s.saved(write));
+        }
+        s.lift(trap);
+        s.comes_true(secs(60), |world| world.unanswered().next().is_none());
+    });
+}
+
+/// The refusal opens the pool's breaker, and the newcomer is then the only one that tries.
+#[test]
+#[should_panic(expected = "a known producer waits")]
+fn known_issue_a_known_producer_waits_behind_a_new_one_of_its_own_pool() {
+    Scenario::of(3, 1).on_seeds(1).with_nodes(|node| node.memory_bytes = LITTLE_MEMORY_BYTES).play(|s| {
+        s.hold(appends(tidelog_protocol::LogId::Metadata));
+        let producers = s.add_gateway(&[STREAM; 3000], PoolOptions::default(), None);
+        for (van, producer) in (0..).zip(&producers) {
+            s.write(*producer, Van(van), None);
+            s.wait(ms(1));
+        }
+        let write = s.write(producers[0], Van(0), None).expect("its buffer has room");
+        let is_answered = s.comes_true(secs(5), |world| world.answer(write).is_some());
+        s.expect(Promise::Majority, is_answered, "a known producer waits");
+    });
+}
+
 #[test]
 fn many_idle_partitions_are_each_sent_a_batch_that_gets_stuck() {
     Scenario::of(3, 32).with_nodes(|node| node.memory_bytes = LITTLE_MEMORY_BYTES).play(|s| {

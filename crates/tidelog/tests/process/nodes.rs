@@ -1,13 +1,16 @@
 //! Starting, bootstrapping, watching and stopping nodes.
 
+use std::io::Write;
 use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tidelog_local::EXIT_WITH_STDIN;
+use tidelog_protocol::wire::SLOW_DISKS;
 
-use crate::support::{TestCluster, eventually, http_get, tidelog};
+use crate::support::{TestCluster, eventually, http_get, numbered, tidelog};
 
 /// Stops a cluster that would otherwise outlive a failed test.
 struct Down(String);
@@ -172,4 +175,29 @@ fn a_node_is_safe_to_stop_only_while_the_others_are_up() {
     assert!(http_get(&http, &format!("{path}&wait=60")).contains(" 200 "));
     assert!(http_get(&http, &format!("{path}&wait=60&accept_slow_disks=true")).contains(" 200 "));
     cluster.tidelog("upgrade --to 999").fails(1, "restart it with a newer build");
+}
+
+#[test]
+fn slow_disks_stand_in_the_way_of_a_stop_unless_they_are_accepted() {
+    let cluster = TestCluster::with_stream(3, 2);
+    let (address, http) = (cluster.nodes()[0].address(), &cluster.nodes()[0].http);
+    let (command, path) = (format!("node safe-to-stop {address}"), format!("/safe-to-stop?node={address}"));
+    cluster.nodes().iter().for_each(|node| std::fs::write(node.dir.join("sync-delay-ms"), "250").unwrap());
+    let mut producer = cluster.tidelog("produce s --json").spawn();
+    let mut input = producer.stdin();
+    // It ends when the producer does.
+    std::thread::spawn(move || {
+        while input.write_all(numbered(0).as_bytes()).is_ok() {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    });
+
+    eventually("they are in the way", || http_get(http, &path).contains(SLOW_DISKS).then_some(()));
+    cluster.tidelog(&format!("{command} --accept-slow-disks --wait 60s")).succeeds();
+    assert!(http_get(http, &format!("{path}&wait=60&accept_slow_disks=true")).contains(" 200 "));
+    cluster.tidelog(&command).fails(1, "is not safe to stop");
+    eventually("it is healthy, with a warning", || {
+        let status = cluster.status().ok()?;
+        (status["healthy"] == true && status["warnings"].to_string().contains(SLOW_DISKS)).then_some(())
+    });
 }

@@ -254,9 +254,44 @@ fn a_member_that_joined_after_a_restore_and_has_committed_nothing_does_not_undo_
     delete_the_group_of_a_paused_member(&cluster, &member);
 }
 
+/// The store is away for all of the group's life, so it is just as if the restore had lost the group.
+#[test]
+#[should_panic(expected = "the group that was deleted has come back")]
+fn known_issue_a_member_that_sleeps_through_a_deletion_and_then_a_restore_undoes_the_deletion() {
+    let (mut cluster, store) = archiving(1, "--replicas 1");
+    cluster.save_numbers(0..100);
+    cluster.roll_all();
+    cluster.until_archived();
+    let away = store.with_extension("away");
+    fs::rename(&store, &away).unwrap();
+    let member = cluster.tidelog("consume s --json --group g --from latest").spawn();
+    // The second record is written after the first was read, by when the member has looked at its group.
+    for first in [100, 150] {
+        eventually("it reads", || {
+            cluster.save_numbers(first..first + 50);
+            let numbers =
+                member.printed().filter_map(|(_, line)| line["value"].as_str()?.parse::<u32>().ok());
+            (numbers.max() >= Some(first)).then_some(())
+        });
+    }
+    member.signal(Signal::STOP);
+    eventually("it is deleted", || (cluster.tidelog("group delete s g").run().code == Some(0)).then_some(()));
+
+    cluster.kill_all().unwrap();
+    fs::remove_dir_all(&cluster.nodes()[0].dir).unwrap();
+    _ = fs::remove_dir_all(&store);
+    fs::rename(&away, &store).unwrap();
+    cluster.up_with(&["--restore".into(), format!("file://{}", store.display())]).unwrap();
+    expect_it_to_begin_anew(&cluster, &member);
+}
+
 fn delete_the_group_of_a_paused_member(cluster: &TestCluster, member: &Running) {
+    eventually("it is deleted", || (cluster.tidelog("group delete s g").run().code == Some(0)).then_some(()));
+    expect_it_to_begin_anew(cluster, member);
+}
+
+fn expect_it_to_begin_anew(cluster: &TestCluster, member: &Running) {
     let succeeds = |command| (cluster.tidelog(command).run().code == Some(0)).then_some(());
-    eventually("it is deleted", || succeeds("group delete s g"));
     cluster.save_numbers(200..300);
     member.signal(Signal::CONT);
     eventually("it is made anew", || succeeds("group describe s g"));

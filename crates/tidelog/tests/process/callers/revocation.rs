@@ -77,6 +77,32 @@ fn a_node_whose_seeds_lead_to_a_silent_one_founds_no_cluster() {
     });
 }
 
+/// Node 0 founds it alone, so the others are only ever asked as seeds, or as seeds of seeds.
+#[test]
+fn a_cluster_is_founded_through_a_chain_or_a_ring_of_seeds_once_all_are_running() {
+    for last_seed in [4, 2, 0] {
+        let mut cluster = TestCluster::planned(5);
+        let certs = make_certs(cluster.folder());
+        let identity = format!("--identity={}", certs.join("node-127.0.0.1.toml").display());
+        cluster.nodes_mut().iter_mut().for_each(|node| node.flags = vec![identity.clone()]);
+        cluster.use_credentials(certs.join("admin.toml"));
+        let address = |node: usize| &cluster.nodes()[node].listen;
+        let start = |node: usize| {
+            let seed = address(if node == 4 { last_seed } else { node + 1 });
+            tidelog(&cluster.argv(node)[1..].join(" ").replace(&cluster.seeds(), seed)).spawn()
+        };
+        let init = |flags| cluster.tidelog(&format!("init --cluster {} {flags}", address(0)));
+        let _running = [0, 1, 2, 3].map(start);
+        eventually("it names the node that is down", || {
+            let refused = init("--timeout 3s").run();
+            assert_eq!(refused.code, Some(1), "{}", refused.stderr);
+            refused.stderr.contains(address(4)).then_some(())
+        });
+        let _last = start(4);
+        init("").succeeds();
+    }
+}
+
 /// Nothing tells such a node from the first of a new cluster.
 #[test]
 #[should_panic(expected = "a revoked administrator has founded a cluster")]
