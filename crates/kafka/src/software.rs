@@ -5,6 +5,7 @@
 pub(crate) enum Software {
     Librdkafka,
     Java,
+    Sarama,
     #[default]
     Other,
 }
@@ -21,12 +22,19 @@ impl Software {
             *self = Self::Java;
         } else if says(b"rdkafka") || says(b"confluent-kafka") {
             *self = Self::Librdkafka;
+        } else if says(b"sarama") {
+            *self = Self::Sarama;
         }
     }
 
     /// Whether its retry has the same records down to their times. KafkaJS and Sarama set new ones.
     pub fn retries_unchanged(self) -> bool {
-        self != Self::Other
+        matches!(self, Self::Librdkafka | Self::Java)
+    }
+
+    /// A Sarama that does not name itself leaves out a batch's latest time.
+    pub fn may_be_sarama(self, has_latest_time: bool) -> bool {
+        self == Self::Sarama || (self == Self::Other && !has_latest_time)
     }
 
     /// What it takes for a batch without an offset. librdkafka would count on from -1, and Java from any other number.
@@ -56,6 +64,7 @@ mod tests {
             software
         };
         assert_eq!(software("billing", "confluent-kafka-python"), Software::Librdkafka);
-        assert_eq!(software("was-on-confluent-kafka", "sarama"), Software::Other);
+        assert_eq!(software("was-on-confluent-kafka", "sarama"), Software::Sarama);
+        assert_eq!(software("sarama", "kgo"), Software::Other);
     }
 }

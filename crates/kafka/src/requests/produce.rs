@@ -12,7 +12,7 @@ use kafka_protocol::messages::{
 };
 use tidelog_client::{AppendError, Appending, Sequence, SlotBatch};
 use tidelog_protocol::timing::{REQUEST_TIMEOUT, RETRY};
-use tidelog_protocol::wire::Refusal;
+use tidelog_protocol::wire::{Refusal, Times};
 use tidelog_protocol::{MAX_KEY_BYTES, Record, Stream};
 use tokio::time::timeout_at;
 
@@ -204,6 +204,9 @@ async fn append(
     }
     if let Some(print) = print {
         ours.caution = lock(&connection.contests).caution(&print, is_listening);
+    } else if producer.is_some() && lock(&connection.software).may_be_sarama(theirs.has_latest_time) {
+        // So after a loss, its times do not show that a batch is new.
+        ours.caution.times = Times::Restamped;
     }
     let slot_id = (topic.stream.id, slot);
     ours.caution.doubts_new_epochs =

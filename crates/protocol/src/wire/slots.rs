@@ -183,7 +183,7 @@ pub enum Times {
     Unknown,
     /// They are part of the records.
     Own,
-    /// A contest has shown that they are set at each try.
+    /// A contest, or its producer's library, has shown that a retry gets new ones.
     Restamped,
 }
 
