@@ -5,6 +5,7 @@ import time
 
 import pytest
 from by_hand import Connection, batch
+from confluent_kafka import Producer
 from programs import wait_for
 from test_answers import values
 from test_failover import is_open, paused
@@ -90,3 +91,29 @@ def test_a_batch_that_timed_out_is_not_stored_beside_a_retry_that_the_node_canno
     # Behind whatever the first node has kept.
     wait_for(lambda: connection.produce(topic, batch("next"))[0] == 0, lambda: "no write is taken")
     expect(site, topic, ["reading", "next"])
+
+
+@known_issue("the slot refuses the first after it was queued, and nothing holds back what follows")
+def test_a_producer_without_an_id_keeps_its_order_when_native_producers_first_come(site):
+    topic, connection = site.create("shared", 1024), Connection(site.nodes).name_library("librdkafka")
+    zeroth, first, second = (batch(it, key="van") for it in ("zeroth", "first", "second"))
+    wait_for(lambda: connection.produce(topic, zeroth)[0] == 0, lambda: "no write is taken")
+    site.nodes.produce(topic, [("lorry", "native")])
+    # The second is sent before its producer has heard of the first.
+    for each in [it for it in (first, second) if connection.produce(topic, it)[0] != 0]:
+        wait_for(lambda each=each: connection.produce(topic, each)[0] == 0, lambda: "no write is taken")
+    if (stored := [it for it in values(site, topic) if it != "native"]) != ["zeroth", "first", "second"]:
+        raise WrongLog(stored)
+
+
+@known_issue("an answer has one outcome for a batch, and no error that is retried has the client part it")
+def test_a_refused_key_takes_no_other_record_of_its_batch_along(site):
+    topic = site.create("along", 1024)
+    site.nodes.produce(topic, [("lorry", "native")])
+    producer, errors = Producer(site.settings() | {"linger.ms": 60_000}), {}
+    producer.list_topics(topic, 60)
+    for key in ("lorry", "van"):
+        producer.produce(topic, key, key, 0, lambda error, it: errors.update({it.key(): error}))
+    assert producer.flush(120) == 0 and errors[b"lorry"]
+    if errors[b"van"]:
+        raise WrongLog(values(site, topic))

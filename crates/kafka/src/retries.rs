@@ -245,6 +245,17 @@ mod tests {
         assert_eq!(retries.take_given_up(at(6)), Some(3));
     }
 
+    /// Until its retry comes, it looks like the client below.
+    #[test]
+    #[should_panic(expected = "it is overtaken")]
+    fn known_issue_a_refused_batch_loses_its_turn_if_its_client_is_slow_to_retry() {
+        let (start, mut retries) = (Instant::now(), Retries::<()>::new(Instant::now()));
+        let refusal = retries.on_refused(start, &[0]);
+        retries.on_told(start, refusal);
+        retries.expire(start + Duration::from_secs(5));
+        assert!(!retries.is_turn_of(&[1]), "it is overtaken");
+    }
+
     #[test]
     fn a_client_that_makes_no_retries_is_soon_let_in_again() {
         let at = |start: Instant, second| start + Duration::from_secs(second);

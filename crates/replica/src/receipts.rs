@@ -224,6 +224,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "its retry is stored again")]
+    fn known_issue_a_receipt_is_gone_after_a_tables_worth_of_others() {
+        let mut table = ReceiptTable::default();
+        add(&mut table, 0..MAX_ROWS as u64 + 1);
+        assert!(table.get(0).is_some(), "its retry is stored again");
+    }
+
+    #[test]
     fn a_row_that_is_inherited_twice_takes_one_place() {
         let mut table = ReceiptTable::default();
         (0..2).for_each(|_| add(&mut table, 0..3));

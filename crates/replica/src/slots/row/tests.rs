@@ -258,6 +258,15 @@ fn known_issue_a_displaced_batch_that_is_retried_much_later_is_stored_again() {
     assert_ne!(slot.send(1, "a"), APPEND, "it is stored twice");
 }
 
+/// "a" followed a contest, so it has the right to another's numbers. But it was given up, and "b" has overtaken it.
+#[test]
+#[should_panic(expected = "it is stored twice")]
+fn known_issue_a_request_that_is_given_up_after_a_contest_is_stored_again() {
+    let mut slot = Slot::default();
+    assert_eq!([slot.send(0, "b"), slot.send(0, "a"), slot.send(1, "c")], [APPEND; 3]);
+    assert_ne!(slot.send(2, "a"), APPEND, "it is stored twice");
+}
+
 #[test]
 fn a_row_knows_which_numbers_came_before_a_gap_however_many_follow() {
     let with = |known: Option<&Row>, epoch, first: u32| {

@@ -1,0 +1,52 @@
+"""Idempotent producers whose unanswered batch may have been read, and then lost in a forced seal."""
+
+import pytest
+from by_hand import Connection, batch
+from programs import wait_for
+from test_answers import values
+from test_partitioners import child_of, force_seal, is_listening
+
+UNKNOWN_SERVER_ERROR = -1
+
+
+def lose_a_batch(site, name, has_latest_time):
+    """Returns its topic and its producer. A slow node's partition may be moved first, and lose nothing."""
+    nodes = site.nodes
+    for topic in [f"lost-{name}-{n}" for n in range(10)]:
+        connection = Connection(nodes)
+        producer = connection.producer_id()
+        site.create(topic, 1, "--replicas", 1)
+        reading = batch("read", producer, 0, has_latest_time=has_latest_time)
+        wait_for(lambda c=connection, t=topic, r=reading: c.produce(t, r)[0] == 0, lambda: "it is not taken")
+        (partition,) = nodes.json("stream", "describe", topic)[0]["partitions"]
+        nodes.kill([it["listen"] for it in nodes.nodes].index(partition["replicas"][0]))
+        wait_for(lambda it=partition: not is_listening(it["replicas"][0]), lambda: "it is still dying")
+        force_seal(nodes, topic, partition)
+        is_lost = child_of(nodes, topic, partition)["start_offset"] >= 2**31
+        nodes.up()
+        if is_lost:
+            return topic, producer
+    pytest.fail("each partition was moved before its node was killed")
+
+
+@pytest.mark.parametrize("name", ["sarama", None])
+def test_a_lost_batch_is_not_stored_again_though_sarama_gives_it_a_new_time(site, name):
+    """A Sarama that does not name itself is known by its batches' lack of a latest time."""
+    topic, producer = lose_a_batch(site, name, has_latest_time=bool(name))
+    connection = Connection(site.nodes).name_library(name) if name else Connection(site.nodes)
+
+    def send(value, epoch):
+        errors = []
+
+        def is_answered_for_good():
+            records = batch(value, producer, 0, epoch, has_latest_time=bool(name))
+            errors.append(connection.produce(topic, records)[0])
+            return errors[-1] in (0, UNKNOWN_SERVER_ERROR)
+
+        wait_for(is_answered_for_good, lambda: errors)
+        return errors[-1]
+
+    assert send("read", 0) == UNKNOWN_SERVER_ERROR, "a reader gets it twice"
+    # It raises its epoch after each failure. A new leader may refuse a few more.
+    taken = next(str(epoch) for epoch in range(1, 20) if send(str(epoch), epoch) == 0)
+    assert values(site, topic) == [taken]
