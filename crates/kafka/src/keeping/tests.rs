@@ -76,3 +76,13 @@ async fn a_hold_fails_no_request_while_retries_may_wait_to_be_read() {
     keeper.hearing.stop(Instant::now());
     assert!(!keeper.is_held_in_vain(SLOT));
 }
+
+#[tokio::test]
+#[should_panic(expected = "its retry is stored too")]
+async fn known_issue_a_record_that_there_is_no_room_to_remember_is_not_known_when_it_comes_again() {
+    let (mut keeper, kept) = keeping_a_batch();
+    keeper.on_failed(kept, &Room::of(1));
+    let mut retry = keeper.begin(SLOT);
+    let is_new = keeper.is_new(&mut retry, &Record::new(KeyHash(0), b"van", b"parked"));
+    assert!(!is_new, "its retry is stored too");
+}

@@ -71,3 +71,24 @@ fn expect_writes_through(s: &mut Stage, node: usize) {
     s.wait(secs(5));
     s.expect(Promise::Majority, s.answer(write).is_some(), "it waits for the dead");
 }
+
+/// To `b` and `c`, it is a replica with a hung disk and an entry that was never committed. They may not wait for that.
+#[test]
+#[should_panic(expected = "it has a leader that lacks a saved record")]
+fn known_issue_a_snapshot_loses_a_record_whose_only_holder_has_a_hung_disk() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        s.allow_forks();
+        let [a, b, c] = s.members(P1);
+        s.kill(c);
+        let backup = s.back_up(b);
+        s.save(Van(1));
+        s.kill(a);
+        s.restore(b, &backup, Restoration::Blocks);
+        s.start(a);
+        s.wait(secs(2));
+        s.stall_disk(a, secs(60));
+        [b, c].into_iter().for_each(|node| s.start(node));
+        let is_led = s.comes_true(secs(10), |world| world.leader_of(P1.into()).is_some_and(|it| it != a));
+        s.expect(Promise::Agreement, !is_led, "it has a leader that lacks a saved record");
+    });
+}

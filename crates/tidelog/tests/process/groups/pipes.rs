@@ -147,6 +147,27 @@ fn a_member_that_shares_its_pipe_commits_just_the_lines_that_were_taken() {
     assert!(std::io::read_to_string(reader).unwrap().contains("another's\n"));
 }
 
+/// A reader that is only slow looks like one that will never read.
+#[test]
+#[should_panic(expected = "lines are printed twice")]
+fn known_issue_lines_that_are_read_late_from_a_shared_pipe_are_printed_again() {
+    let cluster = TestCluster::with_stream(1, 1);
+    cluster.save_numbers(0..10);
+    let (mut reader, mut other) = std::io::pipe().unwrap();
+    let mut command = cluster.command();
+    command.args(["consume", "s", "--json", "--group", "g"]).stdout(other.try_clone().unwrap());
+    let mut member = command.spawn().unwrap();
+    let mut taken = vec![0];
+    reader.read_exact(&mut taken).unwrap();
+    other.write_all(b"{}\n").unwrap();
+    terminate(&member);
+    assert!(member.wait().unwrap().success());
+    drop((command, other));
+    reader.read_to_end(&mut taken).unwrap();
+    let again = cluster.tidelog("consume s --json --group g --until-end").lines().len();
+    assert_eq!(taken.lines().count() - 1 + again, 10, "lines are printed twice");
+}
+
 /// The other writer would go on as soon as the lines were taken back, ahead of the rest of the reader's line.
 #[test]
 fn a_writer_that_waits_for_room_does_not_get_into_the_middle_of_a_line() {
