@@ -35,6 +35,7 @@ all the founders, and move every folder while the store is down. None needed the
 Take two runs. In one, a cluster loses power, starts again, and is told to delete a stream. In the other, the same disks are cloned, and the clone is started and told the same, while the original stays off.
 Every node reads the same disk, flags, messages and store in both, so it does the same in both. The first must delete the objects in the end. So the second does. Only something from outside can tell them apart:
 an operator's word, or credentials that cannot write.
+The same goes for a clone of a running cluster, until the original has written something later to the store. An original that is paused, or cut off from the store, leaves no more trace there than one that is off.
 
 | tried on paper | why not |
 |---|---|

@@ -80,3 +80,17 @@ After each failure the producer raises its epoch and numbers the rest from zero,
 
 The other eleven are slack, and were kept: one refusal too many is an error that its caller sees, and one too few is a double that nobody does. With KafkaJS no node can tell that a refusal was heard, so no count is exact.
 `known_issue_a_new_batch_that_is_just_like_a_lost_one_is_stored` is expected to fail.
+
+## Sarama can be told from other clients
+
+A second reader found that wrong above. It names itself in ApiVersions, or else leaves out a batch's latest time, and contests already relied on that.
+
+**Fix.** Its gateway marks its batches as it does those that a contest has shown to get new times, so a slot doubts them whatever their times. Nothing else treats that mark differently, and no format has changed.
+
+**Test.** `test_a_lost_batch_is_not_stored_again_though_sarama_gives_it_a_new_time` fails without it, in both forms. Sarama 1.62 itself was run across a forced seal, one record at a time: it had five fail and then went on, where it had had none.
+No answer was lost in that run. With ApiVersions off and an old `Version` it passes for KafkaJS, and was doubted already.
+
+**Cost.** As for KafkaJS: a Sarama from before a loss has five batches fail in each slot that it writes to, however much later. So does any client but librdkafka and Java that leaves out the latest time.
+
+**What is left.** A recent Sarama with ApiVersions off and a `Version` later than KafkaJS's shows neither sign. And Sarama may cut a retry into over five batches. Both are from reading.
+A clock that is ahead by about the outage could be met in the same way, by failing five batches of every producer. That was not built: librdkafka and Java would lose much of their backlog at every loss, to spare a reader a repeat in a rare one.

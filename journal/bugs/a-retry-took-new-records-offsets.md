@@ -4,8 +4,19 @@
 Only a batch that has timed out is meant to lack one. No record was lost, doubled or reordered, and no offset was wrong.
 
 **Cause.** librdkafka cuts its retries into new batches, and fills them up with new records. [The node knows the retries](our-own-timeouts-doubled-kafka-records.md), and does not store them again.
-So that batch's records lie apart, if another producer wrote in between. Kafka's answer has one offset for a batch, from which the client counts.
+So that batch's records lie apart, if anything was written in between. Kafka's answer has one offset for a batch, from which the client counts.
 
-**It is open, and no fix was tried.** Once they lie apart, any offset would be wrong for some of them. To store the batch whole doubles the retries, as it did before. To refuse it brings the same records back together.
+**Three attempts failed.** Each changed the answer to a batch whose records lie apart, and was run once with the script below.
+
+| the answer | what librdkafka did |
+|---|---|
+| as it is | 809 of 4,184 acks had no offset, though they were in time |
+| `REQUEST_TIMED_OUT`, in the hope that the retries and the new records come back in separate batches | They did not. 1,403 of 3,392 records were stored and still unanswered when the script gave up, 40 s after the last write |
+| `NOT_LEADER_OR_FOLLOWER` | the same, with 1,404 of 3,388 |
+| the offset from which the new records count rightly | Every ack had an offset, but four offsets were each given to two records. A wrong one is worse than none |
+
+**It has no fix.** A batch that is at a frozen leader must be answered before its client hangs up, and may yet be stored, with another producer's right behind it. Its client then chooses the retry's batch, and no answer bears on that.
+The new records in it cannot be put next to the old. So a success has a wrong offset or none, an error that is retried brings the same batch back, and any other says that stored records have failed. To store it whole doubles the retries.
+To leave room behind each batch would not do either: nobody knows for how many records, and readers would have to wait at the gap.
 
 **Test.** `tests/known-issues/kafka/a_retry_takes_new_records_offsets.py` is expected to fail. The audit's scenario fails for this too, and its check is unchanged.

@@ -38,3 +38,6 @@ were taken back, ahead of the rest of the line that the reader had begun. A memb
 A writer that began in the moment of taking back could still tear a line. Our commands now hold a shared `flock` on the pipe while they write, and taking back needs it alone:
 `a_member_that_begins_to_write_while_lines_are_taken_back_tears_none` and `a_member_writes_nothing_while_another_takes_lines_back`. It costs three system calls for each flush.
 Other programs take no such lock, and nothing can be taken from a pipe's end alone: `known_issue_another_program_that_writes_while_lines_are_taken_back_tears_one`.
+
+**The repeat on a shared pipe has no fix.** When the member must exit, a reader that will take its lines later looks like one that will die first. To commit them loses them in the second case, and not to repeats them in the first.
+To take them back would take another writer's bytes too. `known_issue_lines_that_are_read_late_from_a_shared_pipe_are_printed_again` is expected to fail.

@@ -43,7 +43,7 @@ A Sarama that does neither, on a Produce version up to 7, can have such a retry 
 - While a refused record waits for its retry, another task sends the same one with the time of its call. The node sees one record's times move with the clock, as in every ordinary retry. To wait for the first to come back would
   hold those for KafkaJS's longest backoff, 30 s. `test_a_kafkajs_record_is_stored_if_it_is_sent_while_one_just_like_it_waits_to_be_retried` is expected to fail.
 - A record whose time KafkaJS sets is one with a failed record just like it. Its caller was told of one success, and the log has one such record, at that offset.
-- The very request that follows a refusal is given up too, and overtaken on its way to the leader. It is then doubled, as before.
+- The very request that follows a refusal is given up too, and overtaken on its way to the leader. It is then doubled, as before: `known_issue_a_request_that_is_given_up_after_a_contest_is_stored_again`.
 
 **A second reader** went through the rules, and found no way to a refusal without a failed request before it: a batch with the next numbers is contested only if its row has a displaced one. A retry that is the same bytes
 is never contested, which covers Java, librdkafka and franz-go. A KafkaJS whose `maxRetryTime` is under 100 ms is refused until its retries run out. This was read, and not run.

@@ -31,6 +31,7 @@ All of a node's receipts are held to a sixteenth of its memory. There is a new e
 Refusing a retry whose first attempt is unknown: the application would then send it again, as a new call. Sending the whole table with the last piece: that is repeated every 50 ms, and would fill a thin link.
 
 **What is left.** A retry that comes after 32,000 more records in its shard, after 15 minutes, or after a forced seal. No bounded table can close that, since a retry does not say how old its first attempt is.
+One without a receipt is the same whether that attempt was stored or never came: `known_issue_a_receipt_is_gone_after_a_tables_worth_of_others`.
 And a call that the application makes again, as the KPL does with an aggregate that failed in part: `test_known_issue_a_call_that_the_application_makes_again_is_stored_again`.
 
 **A second reader** found that a merge could drop the receipt of a record that had just been stored. Rows come oldest first, so a busy parent's full table pushed out all of a quiet one's, and a retry was stored again.

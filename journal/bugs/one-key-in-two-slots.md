@@ -231,3 +231,12 @@ So it must let one kind into a second slot, or refuse that key to its owner too,
   It now counts each key that it has read of both kinds too: `the_read_counts_an_old_key_that_kafkas_producers_have_claimed_before_it`, which failed before.
 
 By reading, no key of Kafka's can get into the key table: a record with an explicit hash can have no `key_seq`. Nothing was found against the other three fixes.
+
+## Two costs that had no test
+
+**A refused key takes its Kafka batch along,** and that has no fix. An answer has one outcome for a batch. A success would call the refused record saved, an error that is retried brings the same batch back, and any other fails all of it.
+`test_a_refused_key_takes_no_other_record_of_its_batch_along` is expected to fail.
+
+**A producer without an id can be reordered when native producers first come.** The slot refuses a batch that was queued already, and the gateway claims the keys of the next, which then overtakes it.
+`test_a_producer_without_an_id_keeps_its_order_when_native_producers_first_come` is expected to fail. A fix is possible, and was not tried: the writer would have to hold the slot's queue while the refused batch's keys are claimed.
+Only to refuse later batches, as after the gateway's own refusals, would miss those that are queued by then.

@@ -55,3 +55,11 @@ Another client's batch that was sent with a kept one stays as long, too. The fix
 Both are unit tests, and failed before. Neither case was run with a real client. The clock still runs while a request arrives over a slow link. If it stopped, a producer without retries that fills its link could be refused for ever.
 
 **The reset test is as strict,** by reading. It now waits until the client has noticed, which leaves out only a write whose answer the reset loses. That one is doubled in Kafka too, and is a known issue. What it demands is unchanged.
+
+## Which of the rest can be fixed
+
+- **A pause of over 4 s: no.** Until its retry comes, such a client looks like one that makes none. To hold the turn for ever shuts that one out for good, and any limit is too short for some pause.
+  `known_issue_a_refused_batch_loses_its_turn_if_its_client_is_slow_to_retry`.
+- **More than the node can remember: no.** A retry is known only by what is remembered of its records, and any number of producers may have records in doubt. To stop answering instead makes the client hang up and send them all again.
+  `known_issue_a_record_that_there_is_no_room_to_remember_is_not_known_when_it_comes_again`.
+- **Other clients: in part, and it was not tried.** A retry with new times is the same bytes as a new reading that is just like the old, so KafkaJS and Sarama need a contest or a guess. But any client whose retries are unchanged could be added by its name, once it has been run.

@@ -10,3 +10,7 @@
 **Cost.** Closing in an outage takes 5 s longer. After a missed deadline, a partition's next records wait one round trip.
 
 **What is left.** Without a majority no filler can be stored, so the warning is all that can be given. A `key_seq` keeps the order even then.
+
+A second reader tested that. The late batch may be held anywhere on its way, and the leader that gets it sees the same as when its producer is alive and waiting, since nothing links the next producer to it. So no rule at the leader will do with today's batches.
+But a fix is possible, and was not tried. Each batch would carry a reading of its leader's monotonic clock, a leader would refuse one that is too old, and a close would outwait that. It changes the protocol, costs a round trip after each quiet spell,
+and does nothing for a producer that is killed. `known_issue_a_record_in_doubt_outlives_a_producer_that_is_closed_without_a_majority` is expected to fail.
