@@ -115,5 +115,7 @@ def test_a_refused_key_takes_no_other_record_of_its_batch_along(site):
     for key in ("lorry", "van"):
         producer.produce(topic, key, key, 0, lambda error, it: errors.update({it.key(): error}))
     assert producer.flush(120) == 0 and errors[b"lorry"]
+    # The failure's traceback would keep it running.
+    del producer
     if errors[b"van"]:
         raise WrongLog(values(site, topic))
