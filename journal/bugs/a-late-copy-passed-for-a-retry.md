@@ -35,3 +35,6 @@ Only the latest batch's numbers can be taken, so a row drops its notes when its 
 **Tests.** `nor_does_a_late_copy_that_reaches_a_new_leader` was expected to fail before. `nor_does_a_late_copy_of_a_retry_that_was_a_repeat_and_so_stored_nothing` and `nor_does_one_that_reaches_a_child_whichever_piece_came_last` fail too without the notes.
 
 **Cost.** Version 3 has one more kind of change in an entry, and one more field in the rows that have one. A note is 16 bytes. A row keeps 256, each of which takes a contest, a backoff and a lost answer under one number.
+
+**A second reader** found no fault in the notes. One can only turn an answer into a contest, so it cannot make a new record pass for a retry. Only a row with checks takes one, and there is none before version 3.
+`the_answers_do_not_depend_on_where_entries_end_and_none_is_for_anothers_record` plays 144 histories with late copies, each under one leader and under several that start from snapshots. It was run once with 1,728. All of `tests/kafka-clients` passed, with real KafkaJS.

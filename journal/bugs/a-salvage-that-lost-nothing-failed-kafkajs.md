@@ -11,3 +11,6 @@ Every restore makes both true of every producer, though it loses nothing. Other 
 `a_salvage_that_loses_nothing_ends_no_doubt_of_an_older_loss` passes before and after. They send KafkaJS's marks by hand, with no real KafkaJS.
 
 **Cost.** Two more numbers in version 3's map, for each run of hashes that has had a loss.
+
+**A second reader** found no loss that is now missed. A restore raises the highest id before it notes a loss, and a waiver notes one as before.
+`a_second_loss_raises_new_doubt_of_those_that_got_past_the_first` has a loss, a salvage and another loss, with producers from before, between and after the first two.

@@ -42,7 +42,7 @@ Two more were mended from reading. A connection that fell silent never gave back
 Their tests came later: `a_connection_that_has_fallen_silent_gives_its_memory_back` and `a_batch_that_is_forgotten_for_want_of_memory_is_not_kept_with_the_next`.
 
 **What the fix still costs.** A kept batch is stored when its partition returns, though its retry may come where we cannot know it: 22 doubled when a slot moved at that moment, where before they were reordered, and the 200 above.
-`test_a_batch_that_timed_out_is_not_stored_beside_a_retry_that_the_node_cannot_know` is expected to fail. One that has never been sent is [now held until its retry comes](a-moved-slot-doubled-a-batch-that-had-timed-out.md).
+`test_a_batch_that_timed_out_is_not_stored_beside_a_retry_that_the_node_cannot_know` is expected to fail. One that has never been sent is [now held until its retry comes](a-moved-slot-doubled-a-batch-that-had-timed-out.md), if its producer has nothing else in flight for that slot.
 Another client's batch that was sent with a kept one stays as long, too. The fix stays, since without it a producer on its defaults is wrong at every long outage.
 
 ## A reading of those mends

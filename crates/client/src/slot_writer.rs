@@ -137,15 +137,10 @@ impl SlotWriter {
         self.driver.with(|Dispatcher(it), now| it.keep(keeper, (topic, slot), now.instant + time));
     }
 
-    /// Whether this keeper's batches for the slot must wait, if they have never been sent. Once one that waits so is no
-    /// longer kept, it is given up.
-    pub fn hold(&self, keeper: u64, topic: StreamId, slot: u32, is_held: bool) {
-        self.driver.with(|Dispatcher(it), _| it.hold(keeper, (topic, slot), is_held));
-    }
-
-    /// Whether this keeper's batches for the slot wait only because they are [held](Self::hold).
-    pub fn only_holds(&self, keeper: u64, topic: StreamId, slot: u32) -> bool {
-        self.driver.peek(|Dispatcher(it)| it.only_holds(keeper, (topic, slot)))
+    /// Has this keeper's batches for the slot wait, if they have never been sent, until it next [keeps](Self::keep) them.
+    /// Once one that waits so is no longer kept, it is given up.
+    pub fn hold(&self, keeper: u64, topic: StreamId, slot: u32) {
+        self.driver.with(|Dispatcher(it), _| it.hold(keeper, (topic, slot)));
     }
 
     /// Stops keeping this keeper's batches for the slot, up to its number `last`, whatever it keeps later.

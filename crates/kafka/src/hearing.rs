@@ -15,10 +15,6 @@ impl Hearing {
         self.deaf_since.unwrap_or(now) - self.deaf_for
     }
 
-    pub fn is_stopped(&self) -> bool {
-        self.deaf_since.is_some()
-    }
-
     pub fn stop(&mut self, now: Instant) {
         self.deaf_since.get_or_insert(now);
     }

@@ -71,11 +71,6 @@ impl<F: Clone> Retries<F> {
         !self.queued.is_empty()
     }
 
-    /// Whether any of those has neither come again nor been given up.
-    pub fn awaits_any(&self) -> bool {
-        !self.failures.is_empty()
-    }
-
     /// Forgets what its producer has evidently given up.
     pub fn expire(&mut self, now: Instant) {
         let is_over = |at, limit| now.saturating_duration_since(at) >= limit;

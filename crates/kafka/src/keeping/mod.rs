@@ -3,12 +3,13 @@
 //! A request must be answered before its client hangs up, and must not hold other slots' answers for long. But a timeout
 //! need not end the batch. [`Retries`] has the rules. Here are its memory, its clock and its waits.
 //!
-//! A producer's slot may move before it retries, and no other node would know the retry. So once it is told of a timeout, what
-//! has never been sent is *held* until it shows that it still writes here.
+//! A producer's slot may move before it retries, and no other node would know the retry. So once it has been told of a timeout
+//! for all that it had in flight for a slot, what has never been sent is *held* until it writes there again. A request that
+//! still waits is never held, since what its producer wrote at another node would overtake it.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
@@ -28,10 +29,6 @@ use crate::{PATIENCE, lock};
 const RECORD_BYTES: usize = 80;
 /// And a slot.
 const SLOT_BYTES: usize = 1 << 10;
-/// A batch that comes this long after a timeout was sent after that timeout's retry would have been.
-const HELD_FOR: Duration = Duration::from_secs(2);
-/// A client that has sent nothing by now has moved, or has no room for another request. Either way it needs its answers.
-const HOLD_FAILS_AFTER: Duration = Duration::from_secs(3);
 
 /// A batch that was queued: its number on this connection, and what will become of it.
 type Fate = (u64, Shared<Appending>);
@@ -48,6 +45,8 @@ pub(crate) struct Keeper {
     has_given_up: bool,
     /// Only those that are in trouble.
     slots: BTreeMap<Slot, Account>,
+    /// How many of a slot's batches have yet to be answered, as the count of a pointer that each has.
+    unanswered: BTreeMap<Slot, Weak<()>>,
     hearing: Hearing,
     swept_at: Instant,
 }
@@ -58,8 +57,6 @@ struct Account {
     reason: ResponseError,
     spaces: Vec<Space>,
     paid_bytes: usize,
-    /// While its batches are held, the last timeout for want of a leader.
-    held_at: Option<Instant>,
 }
 
 /// A batch that is on its way.
@@ -73,11 +70,12 @@ pub(crate) struct Kept {
     refusal: Option<Refusal>,
     /// A new record came before an old one.
     is_mixed: bool,
+    unanswered: Arc<()>,
 }
 
 impl Keeper {
     pub fn new(writer: SlotWriter) -> Self {
-        let (count, has_retried, has_given_up, slots, hearing) = Default::default();
+        let (count, has_retried, has_given_up, slots, unanswered, hearing) = Default::default();
         Self {
             id: rand::random(),
             writer,
@@ -85,6 +83,7 @@ impl Keeper {
             has_retried,
             has_given_up,
             slots,
+            unanswered,
             hearing,
             swept_at: Instant::now(),
         }
@@ -106,6 +105,7 @@ impl Keeper {
             self.slots.retain(|_, it| it.retries.len() > 0);
             // A retry that went to another node looks the same, so that is believed only while the trouble lasts.
             self.has_given_up &= !self.slots.is_empty();
+            self.unanswered.retain(|_, it| it.strong_count() > 0);
             self.swept_at = Instant::now();
         }
     }
@@ -118,7 +118,17 @@ impl Keeper {
     pub fn begin(&mut self, slot: Slot) -> Kept {
         let now = self.now();
         self.slots.get_mut(&slot).into_iter().for_each(|it| it.retries.expire(now));
-        Kept { slot, old: Vec::new(), new: Vec::new(), fate: None, refusal: None, is_mixed: false }
+        let unanswered = self.unanswered.get(&slot).and_then(Weak::upgrade).unwrap_or_default();
+        self.unanswered.insert(slot, Arc::downgrade(&unanswered));
+        Kept {
+            slot,
+            old: Vec::new(),
+            new: Vec::new(),
+            fate: None,
+            refusal: None,
+            is_mixed: false,
+            unanswered,
+        }
     }
 
     /// Says whether the batch's next record has yet to be queued.
@@ -152,24 +162,10 @@ impl Keeper {
         let Some(account) = self.slots.get_mut(slot) else { return };
         let given_up =
             std::iter::from_fn(|| (!new.is_empty()).then(|| account.retries.take_given_up(now))?);
-        let last = given_up.map(|(number, _)| number).max();
-        let is_lifted =
-            account.held_at.is_some_and(|at| at.elapsed() >= HELD_FOR || !account.retries.awaits_any());
-        if let Some(last) = last {
+        if let Some(last) = given_up.map(|(number, _)| number).max() {
             self.has_given_up = true;
+            let last = if self.may_retry() { last } else { self.count };
             self.writer.release(self.id, slot.0, slot.1, last);
-        }
-        if is_lifted || !self.may_retry() {
-            self.lift_hold(*slot);
-        }
-        if last.is_some() && !self.may_retry() {
-            self.writer.release(self.id, slot.0, slot.1, self.count);
-        }
-    }
-
-    fn lift_hold(&mut self, slot: Slot) {
-        if self.slots.get_mut(&slot).and_then(|it| it.held_at.take()).is_some() {
-            self.writer.hold(self.id, slot.0, slot.1, false);
         }
     }
 
@@ -182,6 +178,7 @@ impl Keeper {
     }
 
     /// Its producer is still writing to the slot through this connection, and will hear within `overtime` more than usual.
+    /// That lifts any hold.
     pub fn keep(&self, (topic, slot): Slot, overtime: Duration) {
         self.writer.keep(self.id, topic, slot, 2 * PATIENCE + overtime);
     }
@@ -195,7 +192,7 @@ impl Keeper {
     }
 
     /// Its producer is told now to send it again. What has failed in its queue is not stored by this, and must be queued anew.
-    pub fn on_failed(&mut self, Kept { slot, old, new, fate, refusal, .. }: Kept, room: &Room) {
+    pub fn on_failed(&mut self, Kept { slot, old, new, fate, refusal, unanswered, .. }: Kept, room: &Room) {
         let queued =
             |batch: Fate| (0..).zip(new).map(move |(index, sum)| Queued { sum, batch: batch.clone(), index });
         let all = old.into_iter().chain(fate.map(queued).into_iter().flatten());
@@ -204,27 +201,9 @@ impl Keeper {
             refusal.into_iter().for_each(|it| retries.on_told(now, it));
             retries.expect(now, alive);
         });
-        // Behind a leader that is only busy, timeouts never end, and the queue would go no faster than their retries.
-        let (id, writer, may_retry) = (self.id, &self.writer, self.may_retry());
-        if let Some(account) = self.slots.get_mut(&slot).filter(|it| may_retry && it.retries.awaits_any())
-            && !writer.hears_from_leader(slot.0, slot.1)
-            && !writer.only_holds(id, slot.0, slot.1)
-        {
-            account.held_at = Some(Instant::now());
-            writer.hold(id, slot.0, slot.1, true);
+        if Arc::strong_count(&unanswered) == 1 && self.slots.contains_key(&slot) {
+            self.writer.hold(self.id, slot.0, slot.1);
         }
-    }
-
-    /// Whether to answer at once with a timeout. Not if requests wait to be read, since the retries may be among them.
-    fn is_held_in_vain(&mut self, slot: Slot) -> bool {
-        let held_at = self.slots.get(&slot).and_then(|it| it.held_at);
-        if held_at.is_none_or(|at| at.elapsed() < HOLD_FAILS_AFTER) {
-            return false;
-        }
-        if self.hearing.is_stopped() {
-            self.lift_hold(slot);
-        }
-        self.writer.only_holds(self.id, slot.0, slot.1)
     }
 
     /// Without the memory for it, the slot's batches are given up as any other client's are.
@@ -236,20 +215,13 @@ impl Keeper {
     ) -> Option<T> {
         let now = self.now();
         let reason = ResponseError::NotEnoughReplicas;
-        let new = || Account {
-            retries: Retries::new(now),
-            reason,
-            spaces: Vec::new(),
-            paid_bytes: 0,
-            held_at: None,
-        };
+        let new = || Account { retries: Retries::new(now), reason, spaces: Vec::new(), paid_bytes: 0 };
         let account = self.slots.entry(slot).or_insert_with(new);
         let result = change(&mut account.retries, now);
         let owed = (SLOT_BYTES + account.retries.len() * RECORD_BYTES).saturating_sub(account.paid_bytes);
         if owed > 0 {
             let bytes = owed.max(SLOT_BYTES);
             let Some(space) = room.try_reserve(bytes).filter(|_| bytes <= room.bytes() / 2) else {
-                self.lift_hold(slot);
                 self.slots.remove(&slot);
                 self.writer.release(self.id, slot.0, slot.1, self.count);
                 return None;
@@ -294,10 +266,10 @@ impl Drop for Keeper {
 
 impl Kept {
     /// Its first record's offset, unless they are stored apart.
-    /// It waits for [`PATIENCE`] `since` it came, and for `overtime` more while its leader answers, unless it is held in vain.
+    /// It waits for [`PATIENCE`] `since` it came, and for `overtime` more while its leader answers.
     pub async fn outcome(
         &self,
-        (writer, keeper): (&SlotWriter, &Mutex<Keeper>),
+        writer: &SlotWriter,
         since: Instant,
         overtime: Duration,
     ) -> Result<Option<u64>, AppendError> {
@@ -307,16 +279,10 @@ impl Kept {
                 tokio::time::sleep(BACKOFF).await;
             }
         };
-        let held_in_vain = async {
-            while !lock(keeper).is_held_in_vain(self.slot) {
-                tokio::time::sleep(BACKOFF).await;
-            }
-        };
         tokio::select! {
             biased;
             outcome = self.offset() => outcome,
             _ = tokio::time::timeout_at((since + PATIENCE + overtime).into(), giving_up) => Err(AppendError::TimedOut),
-            () = held_in_vain => Err(AppendError::TimedOut),
         }
     }
 

@@ -67,14 +67,17 @@ async fn the_retry_of_a_batch_that_was_given_up_while_it_was_held_is_queued_in_i
     assert!(keeper.is_new(&mut retry, &Record::new(KeyHash(0), b"van", b"parked")));
 }
 
+/// One that is held is given up as soon as its connection ends, long before its deadline.
 #[tokio::test]
-async fn a_hold_fails_no_request_while_retries_may_wait_to_be_read() {
-    let (mut keeper, kept) = keeping_a_batch();
-    keeper.on_failed(kept, &Room::of(1 << 20));
-    *keeper.slots.get_mut(&SLOT).unwrap().held_at.as_mut().unwrap() -= HOLD_FAILS_AFTER;
-    assert!(keeper.is_held_in_vain(SLOT));
-    keeper.hearing.stop(Instant::now());
-    assert!(!keeper.is_held_in_vain(SLOT));
+async fn a_batch_is_held_only_while_no_other_waits_for_its_answer() {
+    for is_alone in [true, false] {
+        let (mut keeper, kept) = keeping_a_batch();
+        let (_, fate) = kept.fate.clone().unwrap();
+        let _other = (!is_alone).then(|| keeper.begin(SLOT));
+        keeper.on_failed(kept, &Room::of(1 << 20));
+        keeper.writer.keep_no_more(keeper.id);
+        assert_eq!(tokio::time::timeout(PATIENCE / 4, fate).await.is_ok(), is_alone);
+    }
 }
 
 #[tokio::test]

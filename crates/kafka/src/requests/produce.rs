@@ -333,7 +333,7 @@ impl Verdicts {
                 timeout_at(until.into(), appending).await.unwrap_or(Err(AppendError::TimedOut))
             }
             Wait::Kept(kept, since, overtime) => {
-                let outcome = kept.outcome((&session.writer, &cx.connection.keeper), since, overtime).await;
+                let outcome = kept.outcome(&session.writer, since, overtime).await;
                 self.expected.extend(outcome.is_err().then_some(kept));
                 outcome.map(|offset| offset.unwrap_or_else(|| lock(&cx.connection.software).no_offset()))
             }

@@ -88,6 +88,37 @@ mod tests {
     }
 
     #[test]
+    fn the_answers_do_not_depend_on_where_entries_end_and_none_is_for_anothers_record() {
+        let all = (0..12).map(|n| (n % 2, u64::from(n / 2 % 3), n as usize / 6));
+        let mut histories = vec![vec![(0, 0, 0)]];
+        for _ in 0..2 {
+            let longer =
+                histories.iter().flat_map(|it| all.clone().map(move |next| [it, &[next][..]].concat()));
+            histories = longer.collect();
+        }
+        for history in histories {
+            // The last two are late copies.
+            let requests = [&history[..], &history[..2]].concat();
+            let answers = lead(&mut partition(true), &requests);
+            for size in [1, 2, 4] {
+                let mut partition = partition(true);
+                let apart = Vec::from_iter(requests.chunks(size).flat_map(|it| lead(&mut partition, it)));
+                assert_eq!(apart, answers, "{requests:?}");
+            }
+            let mut log = Vec::new();
+            for (place, (&(.., van), answer)) in requests.iter().zip(&answers).enumerate() {
+                let Ok(offset) = answer.clone().map(|it| it as usize) else { continue };
+                if offset == log.len() {
+                    let is_copy = (0..place).any(|it| requests[it] == requests[place] && answers[it].is_ok());
+                    assert!(!is_copy, "{requests:?}");
+                    log.push(van);
+                }
+                assert_eq!(log[offset], van, "{requests:?}");
+            }
+        }
+    }
+
+    #[test]
     fn nor_does_one_that_reaches_a_child_whichever_piece_came_last() {
         let (mut parent, mut child) = (partition(true), partition(true));
         let pieces = [(0, 0, 0), (1, 0, 0)].map(|request| {

@@ -157,9 +157,34 @@ async fn a_salvage_that_loses_nothing_ends_no_doubt_of_an_older_loss() {
     assert_eq!(send(&third, (id, 0, 1), (1, LONG_AGO)).await, Err(AppendError::MayBeStored));
 }
 
+#[tokio::test]
+async fn a_second_loss_raises_new_doubt_of_those_that_got_past_the_first() {
+    let Survivor { id, mut new, old } = Survivor::whose_clock_says(LONG_AGO).await;
+    let writer = Client::new(&new.addresses()).unwrap().slot_writer();
+    let (newcomer, idler) = (writer.producer_id().await.unwrap(), writer.producer_id().await.unwrap());
+    send(&new, (id, 0, 2), (2, now())).await.unwrap();
+    send(&new, (newcomer, 0, 0), (0, now())).await.unwrap();
+    let mut third = salvaged(&mut new, &old);
+    let latest = Client::new(&third.addresses()).unwrap().slot_writer().producer_id().await.unwrap();
+    let lost = [(id, 0, 3), (newcomer, 0, 1), (idler, 0, 0), (latest, 0, 0)];
+    for sequence in lost {
+        send_with(Times::Unknown, &third, sequence, (3, now())).await.unwrap();
+    }
+    third.kill_all().unwrap();
+    let fourth = restored(&old);
+    for sequence in lost {
+        let retry = send_with(Times::Unknown, &fourth, sequence, (3, now())).await;
+        assert_eq!(retry, Err(AppendError::MayBeStored), "{sequence:?}");
+    }
+}
+
 fn salvaged(cluster: &mut TestCluster, with_the_store: &TestCluster) -> TestCluster {
     cluster.kill_all().unwrap();
     tidelog(&format!("salvage {}", cluster.nodes()[0].dir.display())).succeeds();
+    restored(with_the_store)
+}
+
+fn restored(with_the_store: &TestCluster) -> TestCluster {
     let (mut next, store) = (TestCluster::planned(1), with_the_store.folder().join("store"));
     next.up_with(&["--restore".into(), format!("file://{}", store.display())]).unwrap();
     next

@@ -340,21 +340,17 @@ impl<T> Queue<T> {
         now < self.overtime.until
     }
 
-    /// None of this keeper's batches is given up before `until`. Returns whether that is sooner than it was.
+    /// None of this keeper's batches is held, or given up before `until`. Returns whether that is sooner than it was.
     pub fn keep(&mut self, keeper: u64, until: Instant) -> bool {
+        self.held.retain(|it| *it != keeper);
         self.kept.insert(keeper, until).is_some_and(|before| until < before)
     }
 
-    /// Whether this keeper's batches that have never been sent must wait. Others' pass them.
-    pub fn hold(&mut self, keeper: u64, is_held: bool) {
-        self.held.retain(|it| *it != keeper);
-        self.held.extend((is_held && self.kept.contains_key(&keeper)).then_some(keeper));
-    }
-
-    /// Whether this keeper's batches wait for nothing but that.
-    pub fn only_holds(&self, keeper: u64) -> bool {
-        let is_any_sent = || self.pending.iter().flatten().any(|it| it.is_of_any(&[keeper]));
-        self.held.contains(&keeper) && self.trouble.is_none() && !is_any_sent()
+    /// This keeper's batches that have never been sent must wait. Others' pass them.
+    pub fn hold(&mut self, keeper: u64) {
+        if self.kept.contains_key(&keeper) && !self.held.contains(&keeper) {
+            self.held.push(keeper);
+        }
     }
 
     /// A batch that is held is given up as soon as it is no longer kept, whatever its deadline.
@@ -375,7 +371,7 @@ impl<T> Queue<T> {
     pub fn keep_no_more(&mut self, keeper: u64, outcomes: &mut Outcomes<T>) {
         self.give_up_held(|it| it.0 == keeper, outcomes);
         self.kept.remove(&keeper);
-        self.hold(keeper, false);
+        self.held.retain(|it| *it != keeper);
     }
 
     /// This keeper's batches up to its number `last` are not kept again.
@@ -608,13 +604,13 @@ mod tests {
                 queue.push(keeper, (batch, None), at(60), &mut outcomes);
                 queue.keep(keeper, at(30));
             }
-            queue.hold(1, true);
+            queue.hold(1);
             let next =
                 |queue: &mut Queue<_>| queue.next_to_send(at(0)).map(|(it, ..)| (it.token, it.joined.len()));
             assert_eq!([next(&mut queue), next(&mut queue)], [Some((2, 0)), None]);
-            assert!(queue.only_holds(1) && !queue.has_batches_to_send());
+            assert!(!queue.has_batches_to_send());
             match ending {
-                "lifted" => queue.hold(1, false),
+                "lifted" => _ = queue.keep(1, at(30)),
                 "released" => queue.release(1, 0, &mut outcomes),
                 "hung up" => queue.keep_no_more(1, &mut outcomes),
                 _ => _ = queue.expire(at(30), &mut outcomes),

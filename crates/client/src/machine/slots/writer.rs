@@ -183,27 +183,21 @@ impl<T> SlotWriter<T> {
 
     /// None of this [keeper](SlotBatch::keeper)'s batches for the slot is given up before `until`, whatever its deadline.
     pub fn keep(&mut self, keeper: u64, (topic, slot): (StreamId, u32), until: Instant) {
-        let id = self.topics.get(&topic).and_then(|topic| topic.queues.get(&slot));
-        if id.and_then(|id| self.queues.get_mut(id)).is_some_and(|it| it.keep(keeper, until)) {
-            self.expire_at = self.expire_at.min(until);
-        }
-    }
-
-    /// Whether this keeper's batches for the slot must wait, if they have never been sent. Once one that waits so is no
-    /// longer kept, it is given up.
-    pub fn hold(&mut self, keeper: u64, (topic, slot): (StreamId, u32), is_held: bool) {
         if let Some(&id) = self.topics.get(&topic).and_then(|topic| topic.queues.get(&slot))
             && let Some(queue) = self.queues.get_mut(&id)
         {
-            queue.hold(keeper, is_held);
+            if queue.keep(keeper, until) {
+                self.expire_at = self.expire_at.min(until);
+            }
             list(&mut self.listed, id, queue);
         }
     }
 
-    /// Whether this keeper's batches for the slot wait only because they are [held](Self::hold).
-    pub fn only_holds(&self, keeper: u64, (topic, slot): (StreamId, u32)) -> bool {
+    /// Has this keeper's batches for the slot wait, if they have never been sent, until it next [keeps](Self::keep) them.
+    /// Once one that waits so is no longer kept, it is given up.
+    pub fn hold(&mut self, keeper: u64, (topic, slot): (StreamId, u32)) {
         let id = self.topics.get(&topic).and_then(|topic| topic.queues.get(&slot));
-        id.and_then(|id| self.queues.get(id)).is_some_and(|it| it.only_holds(keeper))
+        id.and_then(|id| self.queues.get_mut(id)).into_iter().for_each(|it| it.hold(keeper));
     }
 
     /// This keeper's batches for the slot, up to its number `last`, have their own deadlines for good.
