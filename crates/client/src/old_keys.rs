@@ -32,6 +32,12 @@ impl Keys {
         self.0.entry(home).and_modify(|keys| _ = keys.remove(&slots.place(home, key)));
     }
 
+    /// How many are in homes for which the read of these `others` has kept every key.
+    fn count_where_whole(&self, slots: Slots, others: &Self) -> usize {
+        let is_whole = |home| others.0.get(home).is_none_or(|it| it.len() <= slots.listed_keys());
+        self.0.iter().filter(|(home, _)| is_whole(*home)).map(|(_, keys)| keys.len()).sum()
+    }
+
     fn all(&self) -> impl Iterator<Item = &[u8]> {
         self.0.values().flat_map(|keys| keys.values().map(|key| &key[..]))
     }
@@ -111,7 +117,7 @@ impl Client {
         let mut granted: BTreeSet<_> = strays.all().collect();
         answers.refused.all().for_each(|key| _ = granted.remove(key));
         let theirs = native.all().filter(|key| granted.contains(key)).count();
-        let shared = theirs + refused - claimer.reclaim(answers.refused, &native).await?;
+        let shared = theirs + refused - claimer.reclaim(answers.refused, &native, &strays).await?;
         self.admin().change(AdminChange::OldKeysClaimed(claimer.topic.id, routes.epoch, writers)).await?;
         Ok(shared)
     }
@@ -155,8 +161,9 @@ impl Claimer<'_> {
     }
 
     /// A stray may have been refused only because native producers have filled their list. The read has kept no more of
-    /// their keys than that, so it takes a second to tell. Returns how many it has taken back.
-    async fn reclaim(&self, mut refused: Keys, native: &Keys) -> Result<usize, Error> {
+    /// their keys than that, so it takes a second to tell. Returns how many it has taken back, but for homes with more
+    /// `strays` than it has kept: the others are still native producers', and the operator must hear of it.
+    async fn reclaim(&self, mut refused: Keys, native: &Keys, strays: &Keys) -> Result<usize, Error> {
         native.all().for_each(|key| refused.remove(self.slots, key));
         if refused.all().next().is_none() {
             return Ok(0);
@@ -167,7 +174,8 @@ impl Claimer<'_> {
             native.for_each(|it| refused.remove(self.slots, it.key));
         }
         let answers = self.claim(&[(ClaimStep::Reclaim, &refused)]).await?;
-        Ok(refused.all().count() - answers.refused.all().count())
+        let count = |keys: &Keys| keys.count_where_whole(self.slots, strays);
+        Ok(count(&refused) - count(&answers.refused))
     }
 
     /// A gateway remembers a claim while the partition that granted it is open. So those of these `homes` are rolled, and

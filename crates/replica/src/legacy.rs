@@ -37,6 +37,15 @@ impl Tables {
         let bytes = SLOTS_FOLLOW.into_iter().chain(codec::encode(slots)).collect();
         Self { range, overcounted: RangeMap::default(), bytes }
     }
+
+    /// Its table of slots, if it has one.
+    pub(crate) fn slot_rows(&self) -> Option<SlotRows> {
+        codec::decode(self.bytes[self.key_bytes()..].strip_prefix(&SLOTS_FOLLOW)?).ok()
+    }
+
+    fn key_bytes(&self) -> usize {
+        key_rows(&self.bytes).map(|row| row.bytes()).sum()
+    }
 }
 
 /// What a leader has yet to put in its log.
@@ -96,9 +105,10 @@ impl Legacy {
         if may_follow_a_loss && spec.hash.slots().is_some() {
             pass_on(SlotTable::new(spec.slots_within(spec.range), 0));
         }
-        for Tables { range, overcounted, mut bytes } in tables {
-            let rest = &bytes[key_rows(&bytes).map(|row| row.bytes()).sum()..];
-            if let Some(Ok(rows)) = rest.strip_prefix(&SLOTS_FOLLOW).map(codec::decode::<SlotRows>) {
+        for tables in tables {
+            let (rows, key_bytes) = (tables.slot_rows(), tables.key_bytes());
+            let Tables { range, overcounted, mut bytes } = tables;
+            if let Some(rows) = rows {
                 let mut table = SlotTable::new(spec.slots_within(range), 0);
                 table.inherit(&rows);
                 if let Some(slots) = spec.hash.slots() {
@@ -107,7 +117,7 @@ impl Legacy {
                 }
                 pass_on(table);
             }
-            bytes.truncate(bytes.len() - rest.len());
+            bytes.truncate(key_bytes);
             keys.push_back((bytes, overcounted));
         }
         Self { keys, slots, may_follow_a_loss, is_done: false }

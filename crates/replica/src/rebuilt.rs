@@ -2,10 +2,11 @@
 //!
 //! A partition's table counts its ancestors' records too. So they are read from the newest back, until one has a table.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidelog_protocol::{HashFunction, HashRange, Page, RangeMap, Slots, Timestamp};
+use tidelog_protocol::wire::Jump;
+use tidelog_protocol::{HashFunction, HashRange, Offset, Page, RangeMap, Slots, Timestamp};
 
 use crate::keys::{KeyTable, Span};
 use crate::legacy::{Tables, key_rows};
@@ -16,8 +17,29 @@ use crate::slots::SlotRows;
 pub struct Rebuilt {
     /// The latest run of numbers that each key has. Any lower number may be stored too.
     keys: KeyTable,
-    /// In a topic, the offset that follows each slot's last record.
-    ends: BTreeMap<u32, u64>,
+    /// In a topic, each slot that has records.
+    slots: BTreeMap<u32, Offsets>,
+    /// Where those partitions began that followed a jump. Each of their slots began there too.
+    fresh_starts: BTreeSet<Offset>,
+}
+
+/// Those of one slot's records.
+#[derive(Clone)]
+struct Offsets {
+    first: u64,
+    /// The one that follows the last.
+    end: u64,
+    /// Without those, a consumer at one would be told that it has missed records.
+    jumps: Vec<Jump>,
+}
+
+impl Offsets {
+    /// Notes that the slot had got to `end` before these.
+    fn follow(&mut self, end: u64) {
+        if self.first.saturating_sub(end) >= Jump::LEAST {
+            self.jumps.push(Jump { from: end, to: self.first });
+        }
+    }
 }
 
 impl Rebuilt {
@@ -35,17 +57,34 @@ impl Rebuilt {
     /// The same for where a topic's slots ended.
     pub fn add_ends(&mut self, page: &Page, hashes: &RangeMap<bool>, slots: Slots) {
         let records = page.iter().flatten().map(|it| it.record).filter(|it| *hashes.get(it.hash));
-        self.ends.extend(records.filter_map(|it| Some((slots.of_hash(it.hash), it.slot_offset? + 1))));
+        for (slot, first) in records.filter_map(|it| Some((slots.of_hash(it.hash), it.slot_offset?))) {
+            self.slots.entry(slot).or_insert(Offsets { first, end: 0, jumps: Vec::new() }).end = first + 1;
+        }
     }
 
-    /// Those ends, for an heir with these hashes, if there are any.
-    pub fn ends(&self, range: HashRange) -> Option<Tables> {
-        (!self.ends.is_empty()).then(|| Tables::of_slots(range, &SlotRows::of_ends(&self.ends)))
+    /// Notes where a partition began that had no parent to open it.
+    pub fn add_fresh_start(&mut self, start: Offset) {
+        self.fresh_starts.insert(start);
+    }
+
+    /// Those ends and the jumps since the `older` tables, for an heir with these hashes, if there are any.
+    pub fn ends(&self, range: HashRange, older: &[Tables]) -> Option<Tables> {
+        let older = Vec::from_iter(older.iter().filter_map(Tables::slot_rows));
+        let slots = self.slots.clone().into_iter().map(|(slot, mut it)| {
+            let end = older.iter().filter_map(|rows| rows.end_of(slot)).max();
+            end.or(self.fresh_starts.contains(&it.first).then_some(0)).inspect(|end| it.follow(*end));
+            (slot, it.end, it.jumps)
+        });
+        (!self.slots.is_empty()).then(|| Tables::of_slots(range, &SlotRows::of_ends(slots)))
     }
 
     /// Takes in the whole of a partition that is older than all before it.
     pub fn add_older(&mut self, older: &Self) {
-        older.ends.iter().for_each(|(slot, end)| _ = self.ends.entry(*slot).or_insert(*end));
+        for (slot, older) in &older.slots {
+            let it = self.slots.entry(*slot).or_insert_with(|| older.clone());
+            it.follow(older.end);
+            it.first = older.first;
+        }
         for row in key_rows(older.keys.encoded()) {
             self.keys.replace(row.key, self.keys.get(row.key).map_or(row.span, |it| joined(row.span, it)), 0);
         }
@@ -77,6 +116,7 @@ mod tests {
     use tidelog_protocol::{KeyHash, PageWriter, Record};
 
     use super::*;
+    use crate::slots::SlotTable;
 
     fn of(numbers: &[u64]) -> Rebuilt {
         let (mut page, mut rebuilt) = (PageWriter::new(0, 0), Rebuilt::default());
@@ -113,6 +153,27 @@ mod tests {
         assert_eq!(verdicts(&[&[5, 6], &[3, 4]], (1, 2), true), "???====+--");
         assert_eq!(verdicts(&[&[5, 6], &[3]], (1, 2), false), "?????==+--");
         assert_eq!(verdicts(&[&[3, 5, 6]], (1, 2), false), "?????==+--");
+    }
+
+    /// Slot 0 has three records from each of the `starts`, which are newest first.
+    fn jumps_of(starts: &[u64], is_oldest_fresh: bool) -> Vec<(u64, u64)> {
+        let mut rebuilt = Rebuilt::default();
+        for &first in starts {
+            let slots = [(0, Offsets { first, end: first + 3, jumps: Vec::new() })].into();
+            rebuilt.add_older(&Rebuilt { slots, ..Rebuilt::default() });
+        }
+        starts.last().filter(|_| is_oldest_fresh).inspect(|it| rebuilt.add_fresh_start(**it));
+        let mut table = SlotTable::new(0..1, 0);
+        table.inherit(&rebuilt.ends(HashRange::ALL, &[]).unwrap().slot_rows().unwrap());
+        table.jumps().into_iter().map(|(_, it)| (it.from, it.to)).collect()
+    }
+
+    #[test]
+    fn the_jumps_between_records_are_rebuilt_and_records_that_have_expired_are_not_taken_for_one() {
+        let (a, b) = (1 << 40, 1 << 41);
+        assert_eq!(jumps_of(&[b, a + 3, a, 0], true), [(3, a), (a + 6, b)]);
+        assert_eq!(jumps_of(&[a + 3, a], true), [(0, a)]);
+        assert_eq!(jumps_of(&[a + 3], false), []);
     }
 
     #[test]

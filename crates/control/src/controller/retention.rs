@@ -19,6 +19,7 @@ const EXPIRIES_PER_TICK: usize = 1024;
 pub(super) fn changes(survey: &Survey) -> Vec<Change> {
     let limited = survey.map.lineages().filter(|it| it.stream.settings.retention != Retention::default());
     limited
+        .filter(|it| !survey.map.keeps_records_for_a_read(it.stream.id))
         .filter_map(|lineage| {
             let through = newest_expired(survey, lineage)?;
             tracing::info!(stream = lineage.stream.name, %through, "deleting history that is past retention");

@@ -72,6 +72,13 @@ impl Map {
             || self.safeguards.old_topics.get(&topic).is_some_and(|keys| keys.read.is_none())
     }
 
+    /// Whether retention must wait for a topic's read. After a restore from an older store, only its records say where
+    /// its slots ended. The cluster is not healthy meanwhile.
+    pub(crate) fn keeps_records_for_a_read(&self, topic: StreamId) -> bool {
+        let is_restored = self.bootstrap().is_some_and(|it| it.restore_from.is_some());
+        is_restored && self.has_safeguards() && self.may_be_unread(topic)
+    }
+
     /// Those that have been told, and may have forgotten.
     pub(crate) fn topics_to_read_again(&self) -> impl Iterator<Item = &Stream> {
         let in_doubt = self.safeguards.old_topics.iter().filter(|(_, keys)| keys.in_doubt().is_some());

@@ -187,6 +187,9 @@ impl Gathering {
             Some(Keys::Table(_) | Keys::DamagedTable) => {
                 (self.reading.is_bad, self.reading.waits_for_table) = (false, false);
                 self.rebuilding_since.get_or_insert((partition.id, now));
+                if map.was_born_open(partition) {
+                    self.rebuilt.add_fresh_start(partition.start);
+                }
                 (self.reading.records, self.is_pieced_together) = (Some(Default::default()), true);
                 false
             }
@@ -287,7 +290,7 @@ impl Gathering {
             |(it, bytes): (Partition, _)| Tables { range: it.range, overcounted: overcounted(&it), bytes };
         let mut tables = Vec::from_iter(self.tables.drain(..).map(table));
         if self.is_pieced_together {
-            let ends = self.rebuilt.ends(heir.range);
+            let ends = self.rebuilt.ends(heir.range, &tables);
             let bytes = std::mem::take(&mut self.rebuilt).finish(&tables, stream.hash);
             tables.push(Tables { range: heir.range, overcounted: RangeMap::filled(may_be_stale), bytes });
             tables.extend(ends);

@@ -53,8 +53,10 @@ impl Slot {
     }
 
     /// The place of the jump that follows the offset `end`, if that is taken to begin any earlier.
+    /// If it is far earlier, it stands for a forgotten jump too, and a consumer at that one has missed nothing.
     pub fn vague_jump_after(&self, end: u64) -> Option<usize> {
-        self.jumps.iter().position(|it| end < it.to).filter(|place| self.jumps[*place].from < end)
+        let is_vague = |from: u64| from < end && (from == 0 || end - from < Jump::LEAST);
+        self.jumps.iter().position(|it| end < it.to).filter(|place| is_vague(self.jumps[*place].from))
     }
 
     /// A read has found no record from `end` up to the next jump.
@@ -110,5 +112,19 @@ impl<'de> Visitor<'de> for Fields {
             lost_below,
             has_noted_a_gap,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Its heir was cut short at a damaged table, which had a jump from 12 to `between`.
+    #[test]
+    fn a_read_does_not_move_the_start_of_a_jump_past_one_that_is_forgotten() {
+        let (between, to) = (1 << 40, 1 << 41);
+        let mut slot = Slot { jumps: vec![Jump { from: 10, to }], ..Slot::default() };
+        [between + 3, 12].into_iter().for_each(|end| slot.note_end(end));
+        assert_eq!(slot.jumps, [Jump { from: 12, to }]);
     }
 }

@@ -1,7 +1,6 @@
 //! The replicated state of a partition's slots. In a stream that is not a topic it stays empty.
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -64,10 +63,19 @@ pub(crate) struct SlotRows {
 }
 
 impl SlotRows {
-    /// They say only where these slots ended.
-    pub fn of_ends(ends: &BTreeMap<u32, u64>) -> Self {
-        let slots = ends.iter().map(|(slot, end)| (*slot, Slot { next: *end, ..Slot::default() }));
+    /// They say only where these slots ended, and where they had jumped. The slots are in order.
+    pub fn of_ends(ends: impl Iterator<Item = (u32, u64, Vec<Jump>)>) -> Self {
+        let slots = ends.map(|(number, next, jumps)| {
+            let mut slot = Slot { next, ..Slot::default() };
+            jumps.into_iter().for_each(|jump| slot.note(jump));
+            (number, slot)
+        });
         Self { slots: slots.collect(), rows: Vec::new() }
+    }
+
+    /// A slot's next offset, if they have it.
+    pub fn end_of(&self, slot: u32) -> Option<u64> {
+        self.slots.binary_search_by_key(&slot, |it| it.0).ok().map(|at| self.slots[at].1.next)
     }
 
     /// Whether the partition that they are from has noted a gap in this slot.

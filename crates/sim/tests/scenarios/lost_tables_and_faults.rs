@@ -266,3 +266,32 @@ fn a_key_that_had_expired_is_not_rebuilt() {
         });
     }
 }
+
+/// Van 0 had expired while its partition was open, and begins again. Its new reading has the number of an old one.
+#[test]
+fn a_key_that_comes_back_with_its_partition_calls_no_new_reading_saved_and_expires_again() {
+    for is_old in [false, true] {
+        let scenario = if is_old { of_the_last_release() } else { archiving(3, 1) };
+        let scenario = without_pages(scenario).with_stream(|it| it.key_expiry = Some(secs(20)));
+        scenario.variant(format!("old: {is_old}")).play(|s| {
+            s.save(numbered(0, 0));
+            s.wait(secs(40));
+            archive(s, P1, 1..VANS, 0);
+            if is_old {
+                restore(s);
+            } else {
+                let (name, whole, damaged) = damage_table(s, P1);
+                restore_with(s, &name, Some(damaged));
+                s.wait(secs(3));
+                s.replace_object(&name, Some(whole));
+            }
+            expect_outcome(s, numbered(1, 0), "unknown");
+            expect_outcome(s, numbered(0, 0), "unknown");
+            // To try again does not keep it.
+            s.wait(secs(8));
+            expect_outcome(s, numbered(0, 0), "unknown");
+            s.wait(secs(25));
+            expect_outcome(s, numbered(0, 0), "stored");
+        });
+    }
+}

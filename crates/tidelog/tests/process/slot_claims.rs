@@ -310,6 +310,37 @@ async fn a_claim_to_a_key_that_the_read_has_taken_back_is_not_honoured() {
     }
 }
 
+/// The command is run again after each, and the node restarts once more before the gateway uses its claim.
+#[tokio::test]
+async fn a_key_is_taken_back_though_the_node_dies_at_any_point_of_the_read() {
+    for steps in 0..4 {
+        let (mut cluster, topic, [ours, theirs @ ..]) = old_topic_with_short_lists().await;
+        assert!(topic.takes_native(&ours).await);
+        topic.switch_version_on().await;
+        for key in &theirs {
+            assert_eq!(topic.claim(0, Some(key), ClaimStep::Take).await, SlotClaim::Granted);
+        }
+        let batch = topic.claimed_batch(&ours).await;
+        if steps > 0 {
+            assert_eq!(topic.claim(0, Some(&ours), ClaimStep::Leave).await, SlotClaim::GrantedEverywhere);
+        }
+        if steps > 1 {
+            let reshard = if steps > 2 { "split" } else { "roll" };
+            cluster.reshard(&format!("{reshard} s {}", cluster.open()[0]["id"]));
+        }
+        for command in ["upgrade --to 3", "stream describe s"] {
+            cluster.kill_all().unwrap();
+            cluster.start(0).unwrap();
+            eventually("it is done", || (cluster.tidelog(command).run().code == Some(0)).then_some(()));
+        }
+        let put = async |batch| topic.writer.append(&topic.stream, batch, None, PATIENCE).await;
+        assert_eq!(put(batch).await, Err(AppendError::Unclaimed), "a key is in two slots");
+        assert_eq!(topic.claim(0, Some(&ours), ClaimStep::Take).await, SlotClaim::Refused);
+        assert_eq!(put(topic.claimed_batch(&theirs[0]).await).await, Ok(0));
+        assert!(topic.takes_native(&ours).await);
+    }
+}
+
 /// So many strays land that the first native write cannot gather them.
 #[tokio::test]
 async fn an_old_native_key_keeps_its_slot_if_kafkas_producers_overflow_a_list_before_the_read() {
@@ -368,6 +399,18 @@ async fn known_issue_old_strays_keep_their_slots_if_both_kinds_had_too_many_keys
     }
     cluster.tidelog("upgrade --to 3").succeeds();
     assert!(!topic.takes_native(&theirs[11]).await, "a key is in two slots");
+}
+
+/// The read takes back the nine strays that it keeps, and native producers keep the other three.
+#[tokio::test]
+async fn the_read_warns_if_both_kinds_had_too_many_keys_to_list() {
+    let (_cluster, topic, keys) = old_topic_with_short_lists().await;
+    let (ours, theirs) = keys.split_at(12);
+    for (ours, theirs) in ours.iter().zip(theirs) {
+        assert!(topic.takes_native(ours).await && topic.put_in_slot_1(theirs, false).await.is_ok());
+    }
+    topic.switch_version_on().await;
+    assert_ne!(topic.client.claim_old_keys("s").await.unwrap(), 0, "nobody is told");
 }
 
 /// The store has only files of version 2, so the restore loses all that the read had claimed.

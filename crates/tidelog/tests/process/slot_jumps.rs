@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use serde_json::Value;
 use tidelog_client::{Client, Fetch, FetchError, ReaderMemory};
+use tidelog_protocol::wire::{AdminChange, AdminRequest, Nonce, Request};
 use tidelog_protocol::{Partitioner, Slots};
 
 use crate::force_seal::{doom, force};
@@ -131,6 +133,33 @@ async fn restore_without_a_read(url: &str) -> TestCluster {
     new
 }
 
+/// Retention goes on, and only the heir can say where the slots ended. So it is after a later loss of what a read had told.
+async fn restore_and_skip_the_read(url: &str) -> TestCluster {
+    let new = restore_without_a_read(url).await;
+    let admin = Client::new(&new.addresses()).unwrap().admin();
+    let (topic, routes) = admin.routes_afresh("s").await.unwrap();
+    let read = AdminChange::OldKeysClaimed(topic.id, routes.epoch, Default::default());
+    admin.call(Request::Admin(AdminRequest::Change(Nonce(1), read, None))).await.unwrap();
+    new
+}
+
+/// Another stream shows that retention has had its turn.
+#[tokio::test]
+async fn retention_waits_for_the_read_that_follows_a_restore_from_version_2() {
+    let (_old, url) = store_of_version_2(2).await;
+    let new = restore_without_a_read(&url).await;
+    new.tidelog("stream configure s --retention 1s").succeeds();
+    new.tidelog("stream create t --partitions 1 --replicas 1 --retention 1s --roll-age 1s").succeeds();
+    new.tidelog("produce t").input("van 1\n").succeeds();
+    eventually("its record expires", || {
+        let read = new.tidelog("consume t --until-end").run();
+        (read.code == Some(0) && read.stdout.is_empty()).then_some(())
+    });
+    assert_eq!(new.tidelog("consume s --until-end").succeeds().lines().count(), 20, "they expire unread");
+    new.tidelog("upgrade --to 3").succeeds();
+    expect_only_those_behind_to_be_told(&new).await;
+}
+
 /// Slot 0 had ten records before the jump.
 async fn expect_only_those_behind_to_be_told(cluster: &TestCluster) {
     // This waits until the heir has read its ancestors. Retention does not.
@@ -144,7 +173,7 @@ async fn expect_only_those_behind_to_be_told(cluster: &TestCluster) {
 #[tokio::test]
 async fn a_consumer_is_told_of_old_records_that_expired_before_the_topic_was_read() {
     let (_old, url) = store_of_version_2(2).await;
-    let new = restore_without_a_read(&url).await;
+    let new = restore_and_skip_the_read(&url).await;
     assert_eq!(fetch(&new, 5).await, Ok(5));
     expect_only_those_behind_to_be_told(&new).await;
 }
@@ -159,7 +188,7 @@ async fn an_heir_finds_where_a_quiet_slot_ended_though_its_keys_have_expired() {
     old.until_archived();
     old.kill_all().unwrap();
     tokio::time::sleep(Duration::from_secs(2)).await;
-    let new = restore_without_a_read(&url).await;
+    let new = restore_and_skip_the_read(&url).await;
     assert_eq!(fetch(&new, 5).await, Ok(5));
     expect_only_those_behind_to_be_told(&new).await;
 }
@@ -167,6 +196,24 @@ async fn an_heir_finds_where_a_quiet_slot_ended_though_its_keys_have_expired() {
 fn files_in(folder: &Path) -> Vec<PathBuf> {
     let paths = std::fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+}
+
+/// Damages the table of each object that is not `spared`.
+fn damage_tables(store: &Path, spared: &[PathBuf]) {
+    for path in files_in(store).into_iter().filter(|it| !spared.contains(it)) {
+        let mut bytes = std::fs::read(&path).unwrap();
+        // The table of slots begins with these.
+        if let Some(place) = bytes.windows(22).position(|it| it == [0xff; 22]) {
+            bytes[place] ^= 1;
+            std::fs::write(&path, bytes).unwrap();
+        }
+    }
+}
+
+fn give_up_table(cluster: &TestCluster, id: &Value) {
+    let advice = format!("partition force-seal s {id}");
+    eventually("it waits", || cluster.tidelog("status").succeeds().contains(&advice).then_some(()));
+    cluster.tidelog(&format!("{advice} --accept-loss")).succeeds();
 }
 
 #[tokio::test]
@@ -181,21 +228,56 @@ async fn a_consumer_is_told_of_missed_records_whose_object_had_a_damaged_table()
     roll(&old);
     old.until_archived();
     old.kill_all().unwrap();
-    for path in files_in(&store) {
-        let mut bytes = std::fs::read(&path).unwrap();
-        // The table of slots begins with these.
-        if let Some(place) = bytes.windows(22).position(|it| it == [0xff; 22]) {
-            bytes[place] ^= 1;
-            std::fs::write(&path, bytes).unwrap();
-        }
-    }
+    damage_tables(&store, &[]);
 
     let new = restore_without_a_read(&url).await;
-    let advice = format!("partition force-seal s {id}");
-    eventually("it waits", || new.tidelog("status").succeeds().contains(&advice).then_some(()));
-    new.tidelog(&format!("{advice} --accept-loss")).succeeds();
+    give_up_table(&new, &id);
     assert_eq!(fetch(&new, 5).await, Ok(5));
     expect_only_those_behind_to_be_told(&new).await;
+}
+
+/// Only the damaged table had the first jump. The records before that expire, before the second restore or after it.
+#[tokio::test]
+async fn a_consumer_that_has_missed_nothing_is_served_across_a_jump_that_a_damaged_table_had() {
+    for has_expired in [false, true] {
+        let mut old = TestCluster::planned(1);
+        let store = old.folder().join("store");
+        let url = format!("file://{}", store.display());
+        old.up_with(&["--object-store".into(), url.clone()]).unwrap();
+        old.tidelog("stream create s --slots 2 --partitions 1 --replicas 1").succeeds();
+        save(&old, 10);
+        roll(&old);
+        old.until_archived();
+        old.kill_all().unwrap();
+
+        let (mut middle, spared) = (restore_without_a_read(&url).await, files_in(&store));
+        save(&middle, 1000);
+        let (first, mut id) = (fetch(&middle, 10).await.unwrap(), middle.open()[0]["id"].clone());
+        let expire_the_first = |cluster: &TestCluster| {
+            cluster.tidelog("stream configure s --retention-bytes 2000").succeeds();
+            let count = || cluster.tidelog("consume s --until-end").run().stdout.len();
+            eventually("they expire", || (2000..2020).contains(&count()).then_some(()));
+            cluster.tidelog("stream configure s --retention-bytes off").succeeds();
+        };
+        roll(&middle);
+        if has_expired {
+            expire_the_first(&middle);
+            save(&middle, 1);
+            id = middle.open()[0]["id"].clone();
+            roll(&middle);
+        }
+        middle.until_archived();
+        middle.kill_all().unwrap();
+        damage_tables(&store, &spared);
+
+        let new = restore_without_a_read(&url).await;
+        give_up_table(&new, &id);
+        Client::new(&new.addresses()).unwrap().admin().last_key_seq("s", "van-0").await.unwrap();
+        expire_the_first(&new);
+        new.tidelog("upgrade --to 3").succeeds();
+        assert_eq!(fetch(&new, 10).await, Ok(first), "it is made to skip");
+        assert!(has_expired || fetch(&new, 9).await == Err(FetchError::OutOfRange), "it is not told");
+    }
 }
 
 /// Nothing in the store says where the slot ended.
