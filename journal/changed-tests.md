@@ -40,6 +40,14 @@ Another reader went through those that are weaker.
 
 The last four rest on these arguments, and were not run in their old form. The first three changes have had no second reader.
 
+## Later changes, for keys and ends that are rebuilt
+
+| test | verdict |
+|---|---|
+| `a_key_that_had_expired_is_not_rebuilt` | **Weaker, on purpose, and rightly.** It demanded that a key be forgotten by its record's date alone, which [a slow clock](bugs/a-slow-clock-made-rebuilt-keys-expire.md#a-clock-that-was-only-a-little-slow) cannot be told from. Its old history is a new test, in which no new reading is called saved and the key expires again. |
+| `a_consumer_is_told_of_old_records_that_expired_before_the_topic_was_read` | Stricter in its demands: it has no late read to help it, and checks both sides of the slot's end. **Easier in its timing,** since it waits for the heir. That race was a real bug, and [retention now waits](bugs/kafka-consumers-never-reached-the-end-after-a-restore.md#retention-came-before-the-read), with a test of its own. |
+| That one, and `an_heir_finds_where_a_quiet_slot_ended_though_its_keys_have_expired` | Their reader changed them too, so this row is no second opinion. They now tell the map that the topic has been read, without reading it, or nothing would expire. Their demands are the same. |
+
 ## The seeds that six new scenarios skip
 
 All six came with [the five seeds that waited](bugs/five-seeds-that-waited.md), and have skipped the same seeds ever since. Five start at the very seed on which they showed their bug as known issues. The sixth starts at one where its open bug showed. No seed was changed to get a pass.

@@ -46,6 +46,9 @@ A consumer that began `AT_TIMESTAMP` or `FROM_TIMESTAMP` would skip the ancestor
 
 **Fix.** A shard counts towards that cover only if none of its ancestors can be lacking, or if the map's dates show that all pages are from before the time. Those are each page's latest, whatever their order.
 
-**Test.** `a_list_by_time_fails_if_a_shard_in_a_missing_page_may_have_been_open_then_too`. `a_list_with_a_filter_is_whole_or_fails` has the same cases, and now says which times are past the pages. The question to the map has no test with a node.
+**Test.** `a_list_by_time_fails_if_a_shard_in_a_missing_page_may_have_been_open_then_too`. `a_list_with_a_filter_is_whole_or_fails` has the same cases, and now says which times are past the pages.
 
 **Cost.** A few more calls while a page is bad. A list for a later time then fails if the caller may not consume, or no page is of version 3. A page of release 0.2 is judged by its last seal, as in any search by time.
+
+**A second reader** asked a real node, with its pages deleted, at each side of their dates: `a_time_is_past_the_pages_only_once_their_last_partition_has_closed`. Nothing broke. No test goes through `ListShards` itself with a missing page.
+By reading, a later page that has no records at all is not noticed, so an empty shard can be left out of a list. That skips no record.

@@ -26,3 +26,6 @@ A record that a slow leader saved just before the seal is the same, byte for byt
 **A changed test.** `a_key_that_had_expired_is_not_rebuilt` demanded just what cannot be told from the bug: that a key be forgotten by its record's date alone. Its key is now in a partition that was sealed before the expiry began. Its times and outcomes are the same.
 
 **Cost.** For each hash, the expired keys of one more partition come back for one more expiry, which takes memory. With a store, a partition rolls after ten minutes by default. Such a van cannot begin again meanwhile: its numbers are answered `unknown`.
+
+**A second reader** agrees that the old test could not stay: a leader whose clock is slow for that one record, just before the seal, leaves the same object. Its history is back as
+`a_key_that_comes_back_with_its_partition_calls_no_new_reading_saved_and_expires_again`. A van that begins again is told `unknown`, and never that its reading is a duplicate. Trying again does not keep the key, and after one more expiry the reading is stored.

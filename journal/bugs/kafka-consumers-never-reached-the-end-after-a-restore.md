@@ -54,4 +54,27 @@ A slot's last record may have expired before a restore from release 0.2, or be u
 A consumer that asks for offset 5 has read everything in the first, and missed five in the second. To say "out of range" to both makes the first skip, by default, what has been written since the restore, and that is every consumer of a quiet slot.
 So it is served from the jump, and misses only what no longer exists: `known_issue_a_consumer_is_not_told_of_records_that_expired_before_a_restore_from_version_2`.
 
-The same is left, by reading, where the record expires before the heir or the topic's read gets to it. The heir does not read records that only holders have, nor past a loss under release 0.2. No fix was tried for those.
+## A second reader: a consumer that had missed nothing was made to skip
+
+**The rebuilt ends caused a new bug.** A slot had jumped once, and only the damaged table knew. The heir took the last record for the start of its own jump, and so forgot the first.
+Once the records before that had expired, a consumer that had read them all was told "out of range", and would skip all that followed. The read could do the same, now that it may raise a jump's start.
+
+**Fix.** The heir rebuilds the jumps too: between two partitions' records, between a table and the records after it, and before a slot's oldest record if its offset is high enough to follow one. The read raises a start only by less than a jump.
+
+**Tests.** `a_consumer_that_has_missed_nothing_is_served_across_a_jump_that_a_damaged_table_had` failed without it. The unit tests are `the_jumps_between_records_are_rebuilt_and_so_is_one_that_may_come_before_them`
+and `a_read_does_not_move_the_start_of_a_jump_past_one_that_is_forgotten`.
+
+**Cost.** Nothing tells such a jump from records that had expired before the rebuilding, so [as above](#what-has-no-fix) a consumer that is behind those is served, and not told. That takes a slot that has jumped before, or has had 2^31 records.
+
+**Left, by reading.** Whoever may write a topic may also tell a slot where it ended, at any time, and so could have its consumers told the same.
+
+## Retention came before the read
+
+The heir's ends did not cover three cases: retention that is faster than the heir, records before a loss under release 0.2, and records that only holders have. The topic's read gets all of those, unless they expire first.
+
+**Fix.** In a restored cluster, [retention waits](../../crates/control/src/controller/retention.rs) for a topic that has never been read. `retention_waits_for_the_read_that_follows_a_restore_from_version_2` failed without it. No test has a loss under release 0.2 in its store.
+
+**Cost.** If the command is interrupted, such a topic keeps its records in the store until it is run again, and the cluster is not healthy meanwhile. A missing object of that topic no longer expires out of the way: put it back, or give it up.
+
+**Left, and not tried.** Retention does not wait after a forced seal in a cluster that was never restored, which may have no store, nor for a topic that is to be read *again*, which is only a warning. Either could fill the disks.
+There, a slot whose last record is in a file of version 2 that only holders have, or that expires before the heir gets to it, does not tell a consumer that is behind. That consumer misses only what no longer exists.

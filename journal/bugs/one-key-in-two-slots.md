@@ -223,6 +223,15 @@ and `claims_are_revoked_only_up_to_an_epoch_that_has_come`. They play the gatewa
 And where both kinds have more keys than a slot lists, `known_issue_old_strays_keep_their_slots_if_both_kinds_had_too_many_keys_to_list` still fails. A slot of bounded size has the same state after two histories that give some key to different kinds.
 So it must let one kind into a second slot, or refuse that key to its owner too, which would stop both kinds' old keys for good.
 
+**A second reader** ran `test_partitioners.py`, and then librdkafka against a real gateway that remembered its claim, on three nodes, four times. In some runs a leader was killed beside the command. The key was refused afterwards, librdkafka's own were not,
+and `consume --key` gave all its records. `a_key_is_taken_back_though_the_node_dies_at_any_point_of_the_read` restarts the node between the steps, and passed as it was written.
+
+One thing broke. Where both kinds had too many keys, the read took back the strays that it had kept and counted none, so the command no longer warned, though the others were still native producers'.
+It now counts them as it did before: `the_read_warns_if_both_kinds_had_too_many_keys_to_list` failed without that. The number is then no count of keys.
+
+By reading: the new steps need the right to write the topic, like any claim. Such a writer can reclaim a key only until the read has ended, and a revocation costs gateways one retry.
+A command that is run again revokes only if it still finds a native record in that slot, so a remembered claim can outlive an interrupted one until its home next rolls.
+
 ## A reading of those four fixes
 
 - **The first let old strays have a second slot.** After a loss, vans that the key table has are let in, and were listed. If their numbers can expire they cannot spill, so they filled the list and got the rest, with the strays that only the next read could name.

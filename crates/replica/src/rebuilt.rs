@@ -2,11 +2,11 @@
 //!
 //! A partition's table counts its ancestors' records too. So they are read from the newest back, until one has a table.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidelog_protocol::wire::Jump;
-use tidelog_protocol::{HashFunction, HashRange, Offset, Page, RangeMap, Slots, Timestamp};
+use tidelog_protocol::{HashFunction, HashRange, Page, RangeMap, Slots, Timestamp};
 
 use crate::keys::{KeyTable, Span};
 use crate::legacy::{Tables, key_rows};
@@ -19,8 +19,6 @@ pub struct Rebuilt {
     keys: KeyTable,
     /// In a topic, each slot that has records.
     slots: BTreeMap<u32, Offsets>,
-    /// Where those partitions began that followed a jump. Each of their slots began there too.
-    fresh_starts: BTreeSet<Offset>,
 }
 
 /// Those of one slot's records.
@@ -62,17 +60,12 @@ impl Rebuilt {
         }
     }
 
-    /// Notes where a partition began that had no parent to open it.
-    pub fn add_fresh_start(&mut self, start: Offset) {
-        self.fresh_starts.insert(start);
-    }
-
     /// Those ends and the jumps since the `older` tables, for an heir with these hashes, if there are any.
     pub fn ends(&self, range: HashRange, older: &[Tables]) -> Option<Tables> {
         let older = Vec::from_iter(older.iter().filter_map(Tables::slot_rows));
         let slots = self.slots.clone().into_iter().map(|(slot, mut it)| {
-            let end = older.iter().filter_map(|rows| rows.end_of(slot)).max();
-            end.or(self.fresh_starts.contains(&it.first).then_some(0)).inspect(|end| it.follow(*end));
+            // What has expired may have ended with a jump. It is better not to tell a consumer than to make it skip.
+            it.follow(older.iter().filter_map(|rows| rows.end_of(slot)).max().unwrap_or(0));
             (slot, it.end, it.jumps)
         });
         (!self.slots.is_empty()).then(|| Tables::of_slots(range, &SlotRows::of_ends(slots)))
@@ -156,24 +149,23 @@ mod tests {
     }
 
     /// Slot 0 has three records from each of the `starts`, which are newest first.
-    fn jumps_of(starts: &[u64], is_oldest_fresh: bool) -> Vec<(u64, u64)> {
+    fn jumps_of(starts: &[u64]) -> Vec<(u64, u64)> {
         let mut rebuilt = Rebuilt::default();
         for &first in starts {
             let slots = [(0, Offsets { first, end: first + 3, jumps: Vec::new() })].into();
             rebuilt.add_older(&Rebuilt { slots, ..Rebuilt::default() });
         }
-        starts.last().filter(|_| is_oldest_fresh).inspect(|it| rebuilt.add_fresh_start(**it));
         let mut table = SlotTable::new(0..1, 0);
         table.inherit(&rebuilt.ends(HashRange::ALL, &[]).unwrap().slot_rows().unwrap());
         table.jumps().into_iter().map(|(_, it)| (it.from, it.to)).collect()
     }
 
     #[test]
-    fn the_jumps_between_records_are_rebuilt_and_records_that_have_expired_are_not_taken_for_one() {
+    fn the_jumps_between_records_are_rebuilt_and_so_is_one_that_may_come_before_them() {
         let (a, b) = (1 << 40, 1 << 41);
-        assert_eq!(jumps_of(&[b, a + 3, a, 0], true), [(3, a), (a + 6, b)]);
-        assert_eq!(jumps_of(&[a + 3, a], true), [(0, a)]);
-        assert_eq!(jumps_of(&[a + 3], false), []);
+        assert_eq!(jumps_of(&[b, a + 3, a, 0]), [(3, a), (a + 6, b)]);
+        assert_eq!(jumps_of(&[a + 3, a]), [(0, a)]);
+        assert_eq!(jumps_of(&[6, 3]), []);
     }
 
     #[test]

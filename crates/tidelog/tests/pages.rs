@@ -2,7 +2,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "this runs the real shell")]
 
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -23,12 +23,18 @@ async fn a_time_is_past_the_pages_only_once_their_last_partition_has_closed() {
     let options =
         Options { run_dir: None, kafka: None, network_faults: None, dir, listen, http: None, security, node };
     std::thread::spawn(|| tidelog_server::run(options, Routes::default(), Arc::new(|_| Box::pin(async {}))));
+    let deadline = Instant::now() + Duration::from_secs(180);
+    while TcpStream::connect(&address).is_err() {
+        assert!(Instant::now() < deadline, "the node does not listen");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
     for args in [
         &format!("init --object-store file://{}", store.display()),
         "stream create s --partitions 1 --replicas 1 --local-retention 0s",
     ] {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidelog"));
-        let output = command.args(args.split(' ')).args(["--cluster", &address]).output().unwrap();
+        let output =
+            command.args(args.split(' ')).args(["--timeout", "90", "--cluster", &address]).output().unwrap();
         assert!(output.status.success(), "{output:?}");
     }
     let client = Client::new(&address).unwrap();
@@ -41,7 +47,6 @@ async fn a_time_is_past_the_pages_only_once_their_last_partition_has_closed() {
         let open = admin.describe("s", false).await.unwrap().partitions[0].partition.id;
         admin.reshard("s", Reshard::Roll(open)).await.unwrap();
     }
-    let deadline = Instant::now() + Duration::from_secs(90);
     while admin.history("s", None).await.unwrap().paged < 2 {
         assert!(Instant::now() < deadline, "the first two are not in pages");
         tokio::time::sleep(Duration::from_millis(50)).await;

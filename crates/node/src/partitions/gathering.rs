@@ -187,9 +187,6 @@ impl Gathering {
             Some(Keys::Table(_) | Keys::DamagedTable) => {
                 (self.reading.is_bad, self.reading.waits_for_table) = (false, false);
                 self.rebuilding_since.get_or_insert((partition.id, now));
-                if map.was_born_open(partition) {
-                    self.rebuilt.add_fresh_start(partition.start);
-                }
                 (self.reading.records, self.is_pieced_together) = (Some(Default::default()), true);
                 false
             }

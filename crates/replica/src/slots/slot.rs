@@ -53,9 +53,9 @@ impl Slot {
     }
 
     /// The place of the jump that follows the offset `end`, if that is taken to begin any earlier.
-    /// If it is far earlier, it stands for a forgotten jump too, and a consumer at that one has missed nothing.
+    /// If it is far earlier, it may stand for a forgotten jump too, and a consumer at that one has missed nothing.
     pub fn vague_jump_after(&self, end: u64) -> Option<usize> {
-        let is_vague = |from: u64| from < end && (from == 0 || end - from < Jump::LEAST);
+        let is_vague = |from: u64| from < end && end - from < Jump::LEAST;
         self.jumps.iter().position(|it| end < it.to).filter(|place| is_vague(self.jumps[*place].from))
     }
 
