@@ -166,3 +166,31 @@ fn a_light_producer_does_not_wait_for_a_large_batch_of_each_partition() {
         assert!(wait_ms < 5000, "a record waits {wait_ms} ms among {partitions} partitions");
     }
 }
+
+/// The longest wait of a producer with ten records a second, beside one with three hundred small ones.
+fn wait_beside_small_records(partitions: u32, record_bytes: usize) -> u64 {
+    let mut load = Load::over(partitions, 2);
+    let (small, large) = (load.producers[0], load.producers[1]);
+    load.world.overload_ms = Some(LATE_MS);
+    for step in 0..600 {
+        for van in (step * 30..).take(30) {
+            load.world.submit(small, Write::new(&format!("small-{van}"), "1")).unwrap();
+        }
+        let (key, value) = (step.to_string(), format!("{step:0record_bytes$}"));
+        let token = load.world.submit(large, Write::new(&key, &value)).unwrap();
+        load.unanswered.push_back((token, load.now_ms));
+        (0..10).for_each(|_| load.step(0));
+    }
+    load.finish()
+}
+
+#[test]
+fn small_records_do_not_crowd_out_larger_ones() {
+    for (partitions, record_bytes) in [(64, 1100), (64, 4000), (200, 1100), (200, 4000)] {
+        let wait_ms = wait_beside_small_records(partitions, record_bytes);
+        assert!(
+            wait_ms < 5000,
+            "a record of {record_bytes} bytes waits {wait_ms} ms among {partitions} partitions"
+        );
+    }
+}

@@ -538,6 +538,9 @@ impl Node {
             (true, false) => request.light_and_heavy(cx.pace.spared_bytes()),
             (false, _) => (None, Some(request)),
         };
+        if taken.is_some() && refused.is_some() {
+            marks::reached("light caller was spared");
+        }
         let overflow = taken.and_then(|request| self.partitions.submit(cx.now.instant, request));
         overflow.iter().chain(&refused).for_each(|request| self.push_back_on(request));
     }

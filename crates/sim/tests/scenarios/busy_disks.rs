@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidelog_node::Purpose;
 use tidelog_protocol::{Autoscale, PartitionId};
-use tidelog_sim::{Producer, WriteId};
+use tidelog_sim::{Habits, Producer, Sending, WriteId};
 
 use crate::health::is_safe_to_stop;
 use crate::script::*;
@@ -520,4 +520,27 @@ fn flood_from_a_large_fleet(s: &mut Stage, gateways: usize) {
 #[should_panic(expected = "a small write waits")]
 fn known_issue_a_death_in_a_large_fleets_flood_can_hold_a_small_write() {
     at_full_size(3, 4).on_seeds(30).play(|s| flood_from_a_large_fleet(s, 1024));
+}
+
+/// Their batches are on both sides of what is spared, so a later one can be taken when an earlier one was refused.
+#[test]
+fn kafka_producers_keep_their_order_while_only_light_batches_are_taken() {
+    at_full_size(3, 2).with_slots(8).reaches("light caller was spared").play(|s| {
+        s.nodes().for_each(|node| s.throttle_disk(node, 2000));
+        for padding_bytes in [0, 300, 1000, 3000, 6000, 12_000] {
+            for habits in [Habits::Java, Habits::Librdkafka] {
+                for id in [None, s.issue_producer_id()] {
+                    let (pause, timeout) = (ms(10), secs(2));
+                    s.add_slot_producer(Sending { id, pause, timeout, loss: 0.0, padding_bytes, habits });
+                }
+            }
+        }
+        s.wait(secs(6));
+        let leader = s.leader(P1);
+        s.kill_silently(leader);
+        s.wait(secs(4));
+        s.split(P2);
+        s.wait(secs(4));
+        s.nodes().for_each(|node| s.repair_disk(node));
+    });
 }

@@ -245,7 +245,8 @@ impl<T> Queues<T> {
         let fits = |slot: Slot, bytes| {
             self.entries[slot as usize].queue.as_ref().is_none_or(|it| it.has_at_most(bytes))
         };
-        if fits(first, SMALL_BATCH_BYTES) {
+        // One that leaves the window open holds nobody up. If it were passed, small queues could take all places but one.
+        if fits(first, room_bytes.max(SMALL_BATCH_BYTES)) {
             return None;
         }
         let is_small = |slot: &Slot| fits(*slot, room_bytes.min(SMALL_BATCH_BYTES));
