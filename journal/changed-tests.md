@@ -48,6 +48,16 @@ The last four rest on these arguments, and were not run in their old form. The f
 | `a_consumer_is_told_of_old_records_that_expired_before_the_topic_was_read` | Stricter in its demands: it has no late read to help it, and checks both sides of the slot's end. **Easier in its timing,** since it waits for the heir. That race was a real bug, and [retention now waits](bugs/kafka-consumers-never-reached-the-end-after-a-restore.md#retention-came-before-the-read), with a test of its own. |
 | That one, and `an_heir_finds_where_a_quiet_slot_ended_though_its_keys_have_expired` | Their reader changed them too, so this row is no second opinion. They now tell the map that the topic has been read, without reading it, or nothing would expire. Their demands are the same. |
 
+## The tests that changed with four shorter waits
+
+A second reader, who wrote none of them, read those of `455be6a9`.
+
+| test | verdict |
+|---|---|
+| The known issues of a death after a long flood, and of two late merges | As strict. Each keeps its script and limits, and must now pass from the seed on which it failed. They had searched 100 and 200 seeds for a failure; their fixes have been tried on only about 20 and 50. |
+| The fleet's known issue, from 256 gateways to 1,024 | As strict. The old load, with its limits, must now pass on its first two seeds. The issue is narrower and still open, and [256 has little to spare](bugs/a-light-write-was-refused-for-its-company.md#a-second-reading). |
+| The helpers of `throttled.rs` and `starving.rs` | The same loads, order of steps, random draws and limits. |
+
 ## The seeds that six new scenarios skip
 
 All six came with [the five seeds that waited](bugs/five-seeds-that-waited.md), and have skipped the same seeds ever since. Five start at the very seed on which they showed their bug as known issues. The sixth starts at one where its open bug showed. No seed was changed to get a pass.

@@ -12,3 +12,5 @@ The controller already left partitions with slow syncs alone, but a narrow disk'
 **What failed.** We first moved no leader to a node that says that it is overloaded. The seed passed, but only because the timing had changed, and leaders were still moved throughout the flood. One that leads little is seldom held back, and so seldom says so.
 
 **Cost.** In an overload, a dead node's leaderships stay where the elections put them until it is back or replaced. A partition that has all its replicas can still have its leader moved in a flood.
+
+**A second reader** found nothing. The rule only withholds a move, and never one from an unfit node. Ten more seeds passed, from the thirtieth on.

@@ -22,6 +22,15 @@ So the light gateway's resend of under 2 kB was refused nine times in a row, wit
 
 **Left.** With 1,024 gateways a light write still waits over 5 s: `known_issue_a_death_in_a_large_fleets_flood_can_hold_a_small_write`. Each of the others is then given only about twice what the light one asks.
 
+## A second reading
+
+- **Order held.** A caller's later light batch can now be taken after its heavy one was refused. So could one that came in a small request, and its numbers show the gap. Only the leader's choice changed, and no message, so older peers see nothing new.
+  `kafka_producers_keep_their_order_while_only_light_batches_are_taken` has 24 producers, with and without ids, whose requests time out, with a death and a split. It passed on twelve seeds.
+- **Memory has the same bounds,** by reading: the node's budget is asked about the whole request first, and the partition's queue about the part that is taken.
+- **Nothing collapsed.** These floods were simulated, with the first form of [the pool's rule](a-throttled-producer-was-left-behind.md#a-light-producer-beside-a-backlog). In 20 s of the flood, with no death, five seeds saved 39 to 41 MiB both with the rule and without it. With 1,024 gateways one seed saved 44 MiB either way.
+- **Large records wait out such a flood, with the rule or without.** Of twenty of 20 kB, sent one a second, 2 to 10 were saved during it (3 to 7 without the rule), and the rest after it.
+- **The light writer's margin is thin with 256 gateways.** Ten more seeds of the test passed. But in those five longer floods, with four more gateways, it waited 2.8 to 5.2 s (4.0 to 7.2 s without the rule).
+
 ## A light Kafka producer: two attempts
 
 A node's Kafka producers share one connection to the leaders, and one queue for each slot. For these attempts a simulated gateway had two idempotent producers on 64 slots, one heavy and one light, on disks of 3 MB/s. Two seeds each:

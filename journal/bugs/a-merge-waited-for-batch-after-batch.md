@@ -13,3 +13,5 @@ That now comes at once, so it counts until the child has had nearly all four tim
 **Cost.** After a large batch, writes also wait for what the limit had allowed, up to as much again. The heavy producer's longest wait was 5.6 to 7.2 s, and is 5.5 to 6.4 s. The light one's scenario still waits 0.3 s.
 
 **Left.** That wait is the brake's own: `known_issue_a_producer_that_outruns_a_merges_pieces_waits_for_over_five_seconds`. Without the brake the merge would never end.
+
+**A second reader** found nothing. The brake decides only when writes go and when a reshard is given up, and not which rows are sent. Twenty more seeds of the test passed.

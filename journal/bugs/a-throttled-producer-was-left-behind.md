@@ -76,7 +76,7 @@ What else was tried:
 ## A light producer beside a backlog
 
 A backlog's batch fills a narrow window by itself, so the line moved by one queue in each round trip, and a light producer's queue waited for a batch of every partition.
-Now queues with up to 1 kB to send go ahead of a larger one, as long as they leave the window open for it to follow. Only the order has changed, and only while the window is smaller than a frame. No limit has.
+Now queues with up to 1 kB to send go ahead of a larger one that would shut the window, as long as they leave the window open for it to follow. Only the order has changed, and only while the window is smaller than a frame. No limit has.
 
 `a_light_producer_does_not_wait_for_a_large_batch_of_each_partition` has these cases. The longest wait, in seconds:
 
@@ -85,9 +85,15 @@ Now queues with up to 1 kB to send go ahead of a larger one, as long as they lea
 | before | 15.9 | 29.7 | 24.0 | 26.0 |
 | tried: batches of a sixteenth of the window, or 2 kB | 1.9 | 21.9 | 5.3 | 20.5 |
 | tried: small queues have only half of the window | 0.7 | 9.1 | 1.4 | 16.3 |
-| now | 0.6 | 1.1 | 1.2 | 2.1 |
+| at first: they pass any larger one | 0.6 | 1.1 | 1.2 | 2.1 |
+| now | 1.1 | 1.2 | 1.8 | 3.4 |
 
 **The cost:** a throttled pool looks through up to 1,024 queues for each batch, and its window is full more often, since small batches now fill what a large one would have passed over.
+
+**A second reader broke the first form.** Small queues passed any queue with over 1 kB, even one that would have left the window open. A producer with 300 small records a second then took fifteen of the sixteen places in each round trip.
+Another with ten records of 1.1 or 4 kB a second waited 17.5 s among 64 partitions and 34.9 s among 200, where it had waited 1.4 and 3.3 s before the fix. Now only a batch that would shut the window is passed, and those waits are 1.4 and 3.3 s again.
+The test is `small_records_do_not_crowd_out_larger_ones`. With records of 20 kB it still waits up to 8.4 s, and up to 14.3 s if nothing passes: that is [the narrow window's lap](#what-is-left).
+The rule picks whose turn it is, and each queue still sends its own records in order.
 
 ## Hundreds of gateways: four attempts
 

@@ -18,7 +18,7 @@ While most voters are out of reach, a node pings more witnesses.
 **Left,** and since traced: [the fleet](a-light-write-was-refused-for-its-company.md) and [the merge](a-merge-waited-for-batch-after-batch.md). The fleet's flood still failed on a later seed, after ten minutes of seeds that passed. With 128 gateways it fails on the third, and with 256 on the second: `known_issue_a_death_in_a_large_fleets_flood_can_hold_a_small_write`.
 Those were not traced. After the election the light caller has a backlog, and may no longer be the lightest, or lie beyond the 1,024 batches that a leader looks through. The cure would be a fair queue of callers in each partition.
 With syncs of 300 ms there is little to spare: on 15 seeds a write from before the death waited up to 4.1 s after it.
-The merge takes about 12 s with the test's small pieces, and on one seed of fourteen over 15: `known_issue_a_merge_under_heavy_writes_can_take_over_fifteen_seconds`.
+The merge takes about 12 s with the test's small pieces, and on one seed of fourteen over 15. That has [since been fixed](a-merge-waited-for-batch-after-batch.md).
 Both tests go on through the seeds until one fails, so a change of timing does not make them pass.
 
 **A second reading** found no fault in these fixes. The turns choose only which partition has room, so they cannot reorder one's records. A leader's answer doubles a client's patience and no more.
