@@ -30,6 +30,8 @@ So the light gateway's resend of under 2 kB was refused nine times in a row, wit
 - **Nothing collapsed.** These floods were simulated, with the first form of [the pool's rule](a-throttled-producer-was-left-behind.md#a-light-producer-beside-a-backlog). In 20 s of the flood, with no death, five seeds saved 39 to 41 MiB both with the rule and without it. With 1,024 gateways one seed saved 44 MiB either way.
 - **Large records wait out such a flood, with the rule or without.** Of twenty of 20 kB, sent one a second, 2 to 10 were saved during it (3 to 7 without the rule), and the rest after it.
 - **The light writer's margin is thin with 256 gateways.** Ten more seeds of the test passed. But in those five longer floods, with four more gateways, it waited 2.8 to 5.2 s (4.0 to 7.2 s without the rule).
+- **On real processes,** at `455be6a9` and a load average of about 200, the audit's `overload` and `overload-by-many` passed. `overload-under-fire` failed its pace, with 6,223 of 7,680 records saved in 120 s and no gap or repeat.
+  [Earlier builds on a loaded machine](../promise-checks.md) saved 6,218 to 6,380. Its records of 50 kB are too large to be spared, or to pass another queue.
 
 ## A light Kafka producer: two attempts
 
