@@ -58,6 +58,15 @@ A second reader, who wrote none of them, read those of `455be6a9`.
 | The fleet's known issue, from 256 gateways to 1,024 | As strict. The old load, with its limits, must now pass on its first two seeds. The issue is narrower and still open, and [256 has little to spare](bugs/a-light-write-was-refused-for-its-company.md#a-second-reading). |
 | The helpers of `throttled.rs` and `starving.rs` | The same loads, order of steps, random draws and limits. |
 
+## Lost stubs, and nodes that were given up
+
+| test | verdict |
+|---|---|
+| `a_segment_that_has_lost_its_last_records_does_not_pass_for_whole` | As strict about the flags, but with shared files it had lost its case of records that are really gone, and took anything after the old ones. The second reader put that case back, and demands that offsets have no gap. |
+| the two known issues that became plain tests | `…sets_aside_a_fork_of_a_partition_that_rolled` demands the same two records, and that none is unchecked. `…lost_its_whole_page_is_set_aside…` still demands every record. |
+| `an_ending_alone_shows_no_fork` | Changed by the second reader. It called a log shared that had a committed record past the ending, [which was the bug](bugs/a-given-up-node-kept-a-fork-to-itself.md#a-second-reading). That case has its own test. |
+| `world/giving_up.rs` | Changed by the second reader, [as the command was](bugs/giving-up-a-witness-forced-a-needless-seal.md). No limit was eased, so the 150 ms count against the five seconds. |
+
 ## The seeds that six new scenarios skip
 
 All six came with [the five seeds that waited](bugs/five-seeds-that-waited.md), and have skipped the same seeds ever since. Five start at the very seed on which they showed their bug as known issues. The sixth starts at one where its open bug showed. No seed was changed to get a pass.

@@ -14,3 +14,16 @@ Whatever nobody vouches for goes to `unchecked-P`, so silence, a lagging holder 
 
 **Cost.** Two new messages between nodes and two on that connection, from version 3 on. The node stops up to two seconds after the last answer. An object has no terms, so a log whose partition changed leaders and is now only in the
 store is written to `unchecked-P` whole. So is one that has expired, and every log below version 3. If there is no room the node says so, and its logs stay as they are.
+
+## A second reading
+
+It found two ways in which a node was told that it had nothing to keep, though a forced seal had left its records out.
+
+- **The peer's map does not show the forced seal yet, and a holder has the file.** A log that went past the ending passed for shared. Now all that follows an ending is set aside, which after an ordinary seal is no record.
+  See `a_partition_that_has_ended_lacks_all_that_follows_its_end`.
+- **The seal is being forced.** The holders vouched for what it had committed, and its tail was passed over. They are no longer asked, so the log goes to `unchecked-P`.
+  See `a_node_that_was_given_up_keeps_its_tail_if_it_returns_while_a_seal_is_being_forced`. One that returns in the moment before the partition is condemned sets that tail aside only at its next start.
+
+These held, and are now scenarios in [`forks.rs`](../../crates/sim/tests/scenarios/forks.rs): a loss of power at eight points of the departure, a full disk, and holders that are down or damaged.
+The rest was only read. The peer closes the connection after 20 s, so answers cannot keep the node for ever. Only a connection with a node's certificate can carry the new messages, and none is sent below version 3.
+A full disk shows only in the node's log, so read that before the folder is wiped.

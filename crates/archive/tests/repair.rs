@@ -127,6 +127,7 @@ impl Cluster {
                 | Event::Keys { .. }
                 | Event::Fetched(_)
                 | Event::Disowned(_)
+                | Event::Searched(_)
                 | Event::History { .. }
                 | Event::Compared(..)
                 | Event::SetAside(_) => {

@@ -68,9 +68,20 @@ impl Admin {
         self.seal_what_waited(stakes.clone(), nodes).await
     }
 
+    /// What `nodes` wait for, once they have heard from each other and from the controller.
+    async fn next_waits(&self, nodes: &[Address]) -> Result<Vec<Waits>, Error> {
+        sleep(HEARTBEAT).await;
+        let mut asked = JoinSet::new();
+        for admin in nodes.iter().map(|node| self.only(node)) {
+            asked.spawn(async move { Ok::<_, Error>(admin.waits().await?.1.unwrap_or_default()) });
+        }
+        asked.join_all().await.into_iter().collect()
+    }
+
     /// A controller that has just been elected refuses until it has heard from the partition's replicas.
     async fn seal_what_waited(&self, mut stakes: Stakes, nodes: &[Address]) -> Result<(), Error> {
         let deadline = Instant::now() + self.client.options().call_timeout;
+        stakes.reassess(&self.next_waits(nodes).await?);
         let mut open = Vec::from_iter(stakes.partitions.iter().cloned());
         while !open.is_empty() {
             let mut forced = JoinSet::new();
@@ -81,13 +92,7 @@ impl Admin {
                 });
             }
             let mut failed: Vec<_> = forced.join_all().await.into_iter().flatten().collect();
-            // The nodes' maps get what the controller has just done.
-            sleep(HEARTBEAT).await;
-            let mut asked = JoinSet::new();
-            for admin in nodes.iter().map(|node| self.only(node)) {
-                asked.spawn(async move { Ok::<_, Error>(admin.waits().await?.1.unwrap_or_default()) });
-            }
-            let waits = asked.join_all().await.into_iter().collect::<Result<Vec<_>, _>>()?;
+            let waits = self.next_waits(nodes).await?;
             // A timeout may have left a partition condemned, and that no longer waits.
             let is_refusal =
                 |why: &Error| matches!(why, Error::Refused(Refusal::Invalid(_) | Refusal::NotFound(_)));

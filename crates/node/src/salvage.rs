@@ -254,6 +254,7 @@ impl Salvage {
             (map.stream(stream)?.hash, Default::default());
         let spec =
             Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers, last_loss, heir: None };
+        store.try_everything(id);
         let survivor = SurvivingLog::read(&spec, u64::MAX, store);
         let mut remains = remains_of(id, &survivor);
         if last_index < log.last_index() {

@@ -34,7 +34,9 @@ impl SendOffs {
     }
 
     pub fn on_frame(&mut self, body: &[u8], map: &Map, cx: &mut Context) {
-        for id in codec::decode::<OtherLogs>(body).unwrap_or_default() {
+        // A forced seal that is under way may yet leave out what the holders have now.
+        let logs = codec::decode::<OtherLogs>(body).unwrap_or_default();
+        for id in logs.into_iter().filter(|id| !map.is_condemned(*id)) {
             let Ok(Some((partition, _))) = map.recall(id, &mut cx.tiering.pages()) else { continue };
             // That is all that can be said of one that is only in the object store.
             let ended =

@@ -19,7 +19,6 @@ pub struct SurvivingLog {
 impl SurvivingLog {
     /// Replays this node's log up to `last_index`, or as far as it can be read.
     pub fn read(spec: &Spec, last_index: u64, store: &mut Store) -> Self {
-        store.try_everything(spec.id);
         let (mut state, log) = (State::new(spec), store.log(LogId::Partition(spec.id)));
         let position = replay_uncommitted(&log, last_index, |entry| state.take_in(entry));
         Self { state, position }

@@ -69,7 +69,19 @@ fn an_ending_alone_shows_no_fork() {
             .judge_log(ID, &History { terms: Vec::new(), last: LogPosition { term, index }, has_ended: true })
     };
     assert_eq!(
-        [verdict(2, 9), verdict(2, 20), verdict(3, 20)],
+        [verdict(2, 10), verdict(2, 20), verdict(3, 20)],
         [Verdict::Shared, Verdict::Shared, Verdict::UnknownAfter(0)]
     );
+}
+
+/// The peer's map may be too old to show that the seal was forced.
+#[test]
+fn a_partition_that_has_ended_lacks_all_that_follows_its_end() {
+    for committed in [7, 10] {
+        let history = History { has_ended: true, ..history_of(&mut store_with(&log_of(&[(1, 8)]), 8)) };
+        assert_eq!(
+            store_with(&log_of(&[(1, 10)]), committed).judge_log(ID, &history),
+            Verdict::ForkedAfter(8)
+        );
+    }
 }

@@ -155,7 +155,13 @@ fn a_segment_that_has_lost_its_last_records_does_not_pass_for_whole() {
         assert!(dumped.lacks_end && !dumped.is_whole());
         // Those that were left in shared files are found there, but nothing shows that they are all.
         let is_shared = options.least_shared_percent == SHARING.least_shared_percent;
-        assert!(if is_shared { left.starts_with(&whole) } else { left.last() < whole.last() });
+        if is_shared {
+            assert!(left.starts_with(&whole) && left.windows(2).all(|it| it[0] + 1 == it[1]));
+            let files = disk.list().unwrap().into_iter().filter(|it| matches!(it, FileName::Shared(_)));
+            files.rev().take(2).for_each(|it| disk.lose(it));
+        }
+        let (left, dumped) = dump(&disk);
+        assert!(left.last() < whole.last() && dumped.lacks_end && !dumped.is_whole());
         disk.tamper(orphan, Vec::clear);
         assert!(!dump(&disk).1.is_whole());
     }

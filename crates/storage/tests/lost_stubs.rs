@@ -225,3 +225,103 @@ fn another_clusters_shared_files_do_not_fill_the_gap() {
         }
     }
 }
+
+#[test]
+fn one_shared_file_of_another_cluster_does_not_fill_the_gap() {
+    let [whole, other] = [0, 1].map(|seed| Node::new(SHARING, false, seed));
+    let all = whole.dump();
+    for file in other.disk.list().unwrap().into_iter().filter(|it| matches!(it, FileName::Shared(_))) {
+        for node in whole.losing_each_stub().step_by(2) {
+            node.disk.write(file, 0, &other.disk.read(file, 0, usize::MAX).unwrap()).unwrap();
+            assert!(node.dump().lines().all(|line| all.contains(line)));
+            let mut store = node.start();
+            store.try_everything(ID);
+            let log = store.log(LogId::Partition(ID));
+            let mut read = (1..=100).flat_map(|index| log.entries(index, index + 1, 0)).flatten();
+            assert!(read.all(|entry| whole.entries.contains(&entry)));
+        }
+    }
+}
+
+/// A segment of small entries, after which three were written and never saved.
+fn with_an_unsaved_tail() -> (Node, Store) {
+    let (disk, random) = (Arc::new(MemoryDisk::new()), &mut seeded(0));
+    let mut store = open(&disk, SHARING, random);
+    store.raise_version(SHARING.versions.newest);
+    let (log, mut all) = (store.log(LogId::Partition(ID)), Vec::new());
+    for index in 1..=103 {
+        all.push(entry_after(&all, 1, 20, 200, random));
+        log.append(all[all.len() - 1..].to_vec());
+        log.commit_to(index.min(100));
+        settle(&mut store);
+    }
+    all.truncate(100);
+    (Node { disk, options: SHARING, file: FileName::Segment(ID), entries: all }, store)
+}
+
+/// Large entries go straight to the segment, so the shared files have only those that they replaced.
+#[test]
+fn a_dump_does_not_fill_a_gap_with_entries_that_large_ones_replaced() {
+    let (mut node, mut store) = with_an_unsaved_tail();
+    let (log, random) = (store.log(LogId::Partition(ID)), &mut seeded(1));
+    for index in 101..=110 {
+        node.entries.push(entry_after(&node.entries, 2, 20, 1000, random));
+        log.append(node.entries[node.entries.len() - 1..].to_vec());
+        log.commit_to(index);
+        settle(&mut store);
+    }
+    let (all, file) = (node.dump(), node.disk.read(node.file, 0, usize::MAX).unwrap());
+    let all = std::collections::BTreeSet::from_iter(all.lines());
+    for at in (file.len() - 300_000..file.len()).step_by(15_000) {
+        node.disk.tamper(node.file, |ours| {
+            ours.clone_from(&file);
+            ours[at..file.len().min(at + 70_000)].fill(0)
+        });
+        assert!(node.dump().lines().all(|line| all.contains(line)), "it has records that were never saved");
+    }
+}
+
+#[test]
+fn a_dump_does_not_fill_the_last_gap_with_entries_that_were_not_saved() {
+    let (node, _) = with_an_unsaved_tail();
+    // Its end is longer than what was lost.
+    node.disk.tamper(node.file, |file| file.extend([0; 100_000]));
+    assert_eq!(node.dump().lines().count(), 2000);
+}
+
+#[test]
+fn an_orphan_keeps_the_shared_files_that_only_its_lost_stub_needs() {
+    let options = Options { wal_bytes: 128 << 10, ..SHARING };
+    let (whole, later) = (Node::new(options, true, 0), entries(100, 20, 200, &mut seeded(5)));
+    let (all, count) = (whole.dump(), whole.losing_each_stub().count());
+    // Nothing bounds the files of the first and the last.
+    for node in whole.losing_each_stub().take(count - 1).skip(1) {
+        let orphan = FileName::Orphan(tidelog_storage::Orphaned::Sealed, ID.0, 0);
+        node.disk.write(orphan, 0, &node.disk.read(node.file, 0, usize::MAX).unwrap()).unwrap();
+        let mut store = node.start();
+        (1..4).for_each(|id| store.remove(LogId::Partition(PartitionId(id))));
+        let log = store.log(LogId::Partition(PartitionId(4)));
+        for entry in &later {
+            log.append(vec![entry.clone()]);
+            log.commit_to(entry.index);
+            settle(&mut store);
+        }
+        assert!(Node { file: orphan, ..node }.dump() == all);
+    }
+}
+
+#[test]
+fn a_survivors_replay_leaves_the_search_to_a_job() {
+    for node in Node::new(SHARING, false, 0).losing_each_stub() {
+        let mut store = node.start();
+        let log = store.log(LogId::Partition(ID));
+        assert!(!store.search_for_lost_stubs(ID), "nothing is known to be lost");
+        for _ in 0..2 {
+            assert!(log.entries(1, u64::MAX, u64::MAX).is_err());
+            assert!(store.search_for_lost_stubs(ID));
+        }
+        assert_eq!(events(&mut store).iter().filter(|it| matches!(it, Event::Searched(ID))).count(), 1);
+        assert!(log.entries(1, u64::MAX, u64::MAX).unwrap() == node.entries);
+        assert!(!store.search_for_lost_stubs(ID));
+    }
+}

@@ -25,6 +25,13 @@ impl Stakes {
         groups.any(|group| group.to_seal.as_ref().is_some_and(|(_, id)| *id == partition))
     }
 
+    /// Goes by what `nodes` say once they have been told. A partition that waited only for a witness then goes on by itself,
+    /// and the controller cannot tell it from one that is stuck until it has caught up.
+    pub fn reassess(&mut self, nodes: &[Waits]) {
+        self.partitions.retain(|(_, id)| Self::is_still_needed(*id, nodes));
+        self.add_successors(nodes);
+    }
+
     /// Adds the partitions that have come to need a seal since these were assessed, and returns them. A child takes its
     /// parents' place once the metadata group is back, and waits for the same node.
     pub fn add_successors(&mut self, nodes: &[Waits]) -> Vec<(String, PartitionId)> {

@@ -22,6 +22,9 @@ impl Partitions {
             let log = store.log(LogId::Partition(id));
             let [all, committed] = [u64::MAX, SurvivingLog::committed_index(&log)]
                 .map(|last| SurvivingLog::read(&spec, last, store));
+            if all.ending().position.index < log.last_index() && store.search_for_lost_stubs(id) {
+                return;
+            }
             let survivor = Survivor {
                 whole: remains_of(id, &all),
                 committed: remains_of(id, &committed),
@@ -37,8 +40,11 @@ impl Partitions {
             // No log survived, so there is no file to fetch: every holder makes an empty one.
             store.remove(LogId::Partition(id));
         }
-        if !SurvivingLog::read(&spec, last_index, store).finalize(partition, map.has_heirs(partition), store)
-        {
+        let kept = SurvivingLog::read(&spec, last_index, store);
+        if kept.ending().position.index < last_index && store.search_for_lost_stubs(id) {
+            return;
+        }
+        if !kept.finalize(partition, map.has_heirs(partition), store) {
             self.files.fetch(id, map);
         }
     }

@@ -166,6 +166,7 @@ impl Partitions {
                 Event::History { asker, partition, history } => {
                     cx.peers.post(asker, crate::message::PeerMessage::History(partition, history))
                 }
+                Event::Searched(id) => self.reconcile(id, map, cx),
                 Event::SetAside(id) => self.on_set_aside(id, map, cx),
                 Event::Disowned(id) => self.on_disowned(id, map, cx),
                 Event::Damaged(id) => self.files.archive.on_damaged(id),

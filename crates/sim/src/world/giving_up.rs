@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidelog_client::machine::Stakes;
 use tidelog_control::Standing;
-use tidelog_protocol::wire::{AdminChange, GiveUp, Request, Response};
+use tidelog_protocol::wire::{AdminChange, GiveUp, Request, Response, Waits};
 use tidelog_protocol::{Address, NodeId};
 
 use super::World;
@@ -24,6 +24,15 @@ impl World {
 
     /// Does what `tidelog node give-up` does for the address of `node`. Gives the reason if it is refused.
     pub fn give_up(&mut self, node: usize) -> Checked<Result<Stakes, String>> {
+        let outcome = self.begin_giving_up(node)?;
+        if let Ok(stakes) = &outcome {
+            self.seal_what_waited(stakes.clone())?;
+        }
+        Ok(outcome)
+    }
+
+    /// The same, but it forces no seal.
+    pub fn begin_giving_up(&mut self, node: usize) -> Checked<Result<Stakes, String>> {
         let (running, mut waits) =
             (self.nodes().filter(|it| self.is_running(*it)).collect::<Vec<_>>(), Vec::new());
         for other in &running {
@@ -49,12 +58,18 @@ impl World {
             }
         }
         self.connect_operator(None);
-        self.seal_what_waited(stakes.clone())?;
         Ok(Ok(stakes))
     }
 
+    fn next_waits(&mut self) -> Checked<Vec<Waits>> {
+        self.run_for(ms(150))?;
+        Ok(self.nodes().filter_map(|node| Some(self.node(node)?.waits())).collect())
+    }
+
     fn seal_what_waited(&mut self, mut stakes: Stakes) -> Checked {
-        let (deadline, mut open) = (self.now + secs(15), stakes.partitions.clone());
+        let deadline = self.now + secs(15);
+        stakes.reassess(&self.next_waits()?);
+        let mut open = stakes.partitions.clone();
         while !open.is_empty() {
             if self.now > deadline {
                 broken!(Recovery, "{open:?} cannot be sealed, though what they wait for was given up");
@@ -64,9 +79,8 @@ impl World {
             self.run_until(deadline - self.now, |world| {
                 calls.iter().all(|call| world.reply(*call).is_some())
             })?;
-            self.run_for(ms(150))?;
+            let waits = self.next_waits()?;
             open.retain(|(_, id)| matches!(self.map().standing(*id), Standing::Open(_)));
-            let waits: Vec<_> = self.nodes().filter_map(|node| Some(self.node(node)?.waits())).collect();
             open.retain(|(_, id)| self.map().is_condemned(*id) || Stakes::is_still_needed(*id, &waits));
             open.extend(stakes.add_successors(&waits));
         }

@@ -372,7 +372,7 @@ fn a_witness_has_restarted_too_while_the_third_member_is_dead() {
 /// The disks are proved, so no seal is forced.
 #[test]
 fn a_witness_that_has_died_is_given_up_and_nothing_is_lost() {
-    Scenario::of(3, 1).play(|s| {
+    Scenario::of(3, 1).on_seeds(17).play(|s| {
         let [a, b, witness] = s.members(P1);
         s.save(Van(1));
         s.kill(a);

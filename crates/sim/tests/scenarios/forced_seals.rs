@@ -419,3 +419,32 @@ fn a_kept_file_that_is_cut_short_leaves_nothing_set_aside_or_unchecked_once_it_i
         s.expect(Promise::Recovery, is_checked, "its records are still unchecked");
     });
 }
+
+/// The search may read every shared file, so it must not be done on the loop.
+#[test]
+fn a_survivor_has_a_job_find_the_chunks_whose_stubs_it_has_lost() {
+    let scenario = Scenario::of(7, 1).losing_records().with_nodes(|node| {
+        (node.storage.shared_entry_bytes, node.storage.least_shared_percent) = (4, 0);
+        (node.storage.chunk_bytes, node.storage.large_entry_bytes) = (8 << 10, 4 << 10);
+    });
+    scenario.reaches("storage: a job searched for a log's lost stubs").play(|s| {
+        let [a, b, c] = members(s);
+        (0..150).for_each(|_| _ = s.save(Reading { padding_bytes: 500, ..Van(1).into() }));
+        s.wait(secs(2));
+        [b, c].into_iter().for_each(|node| s.cut_power(node));
+        s.wait(secs(14));
+        let (folder, file) = (s.back_up(a), FileName::Segment(P1));
+        // A stub is followed by copies of itself.
+        let segment = folder.read(file, 0, usize::MAX).unwrap();
+        let sector = |at: usize| segment.get(at..at + 512);
+        let is_copy = |at: &usize| segment[*at] != 0 && sector(*at + 512) == sector(*at);
+        let copy = (0..segment.len()).step_by(512).rfind(is_copy).expect("a stub");
+        folder.tamper(file, |it| it[copy.saturating_sub(4096)..].fill(0));
+        s.plant(a, file, &folder);
+        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        s.wait(secs(1));
+        expect_end(s, P1, 150);
+        s.write_through(a);
+        s.save(Van(1));
+    });
+}

@@ -2,6 +2,7 @@
 
 use tidelog_control::Standing;
 use tidelog_protocol::NodeId;
+use tidelog_protocol::wire::AdminChange;
 use tidelog_sim::Service;
 use tidelog_storage::{Disk, FileName};
 
@@ -270,13 +271,20 @@ fn a_node_that_was_given_up_sets_an_earlier_fork_aside() {
     });
 }
 
-/// Has `a` given up, and starts it.
 fn give_up_and_start(s: &mut Stage, a: usize) {
+    give_up(s, a);
+    start_in_vain(s, a);
+}
+
+fn give_up(s: &mut Stage, a: usize) {
     let others = Vec::from_iter(s.nodes().filter(|it| *it != a));
     others.iter().for_each(|node| s.cut_power(*node));
     others.iter().for_each(|node| s.start(*node));
     waits_for(s, a);
     s.give_up_and_save(a);
+}
+
+fn start_in_vain(s: &mut Stage, a: usize) {
     s.start(a);
     s.wait(secs(6));
     s.expect(Promise::Agreement, !s.is_running(a), "it takes part again");
@@ -333,5 +341,84 @@ fn a_node_that_was_given_up_leaves_as_unchecked_what_no_holder_vouches_for() {
         give_up_and_start(s, a);
         expect_set_aside(s, a, P1, 0);
         expect_unchecked(s, a, 3);
+    });
+}
+
+#[test]
+fn a_node_that_was_given_up_sets_its_fork_aside_after_starts_that_were_cut_short() {
+    for after_ms in [1, 2, 3, 4, 6, 10, 30, 200] {
+        Scenario::of(3, 1).variant(format!("{after_ms}")).losing_records().on_seeds(1).play(|s| {
+            let a = seal_a_fork(s, 5);
+            give_up(s, a);
+            s.start(a);
+            s.wait(ms(after_ms));
+            s.cut_power(a);
+            start_in_vain(s, a);
+            expect_set_aside(s, a, P1, 2);
+        });
+    }
+}
+
+#[test]
+fn a_node_that_was_given_up_stops_on_a_full_disk_and_sets_its_fork_aside_once_it_has_room() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        let a = seal_a_fork(s, 5);
+        give_up(s, a);
+        s.fill_disk(a, 0);
+        start_in_vain(s, a);
+        s.repair_disk(a);
+        start_in_vain(s, a);
+        expect_set_aside(s, a, P1, 2);
+    });
+}
+
+#[test]
+fn a_node_that_was_given_up_keeps_its_records_if_no_holder_answers() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        let a = seal_a_fork(s, 5);
+        give_up(s, a);
+        let others = Vec::from_iter(s.nodes().filter(|it| *it != a));
+        s.kill(others[0]);
+        let folder = s.back_up(others[1]);
+        folder.tamper(FileName::Sealed(P1), |it| it.fill(0));
+        s.plant(others[1], FileName::Sealed(P1), &folder);
+        start_in_vain(s, a);
+        expect_unchecked(s, a, 3);
+        s.start(others[0]);
+        s.wait(secs(3));
+        start_in_vain(s, a);
+        expect_set_aside(s, a, P1, 2);
+    });
+}
+
+/// Its tail would be set aside a second later, when the map has the ending.
+#[test]
+fn a_node_that_was_given_up_keeps_its_tail_if_it_returns_while_a_seal_is_being_forced() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        let [a, b, c] = s.members(P1);
+        s.write_through(a);
+        s.save(Van(1));
+        s.wait(secs(2));
+        let lag = s.hold(appends(P1).from(a));
+        (0..2).for_each(|_| _ = s.send(Van(1)));
+        s.wait(ms(100));
+        let (gateway, nodes): (_, Vec<_>) = (s.gateway(), s.nodes().map(Host::Node).collect());
+        s.cut(&[gateway], &nodes);
+        [a, b, c].into_iter().for_each(|node| s.cut_power(node));
+        s.lift(lag);
+        [b, c].into_iter().for_each(|node| s.start(node));
+        s.wait(secs(6));
+        s.begin_giving_up(a).unwrap().unwrap();
+        s.wait(ms(2500));
+        s.change(AdminChange::ForceSeal(STREAM.into(), P1));
+        s.until("it is condemned", |world| world.map().is_condemned(P1));
+        s.wait(ms(5));
+        s.start(a);
+        s.wait(ms(50));
+        s.assume(matches!(s.map().standing(P1), Standing::Open(_)));
+        s.wait(secs(6));
+        s.expect(Promise::Agreement, !s.is_running(a), "it takes part again");
+        expect_unchecked(s, a, 3);
+        s.wipe(a);
     });
 }

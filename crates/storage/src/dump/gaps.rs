@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidelog_protocol::{Block, PartitionId};
 
+use super::Wanted;
 use crate::segment::{Chunk, Finder, Footer, Gap, Read};
 use crate::{FileName, Orphaned};
 
@@ -15,10 +16,16 @@ pub struct Gaps<'a> {
     chunks: Option<&'a [Chunk]>,
     /// The last block that the scan has found.
     last: Option<Bytes>,
+    wanted: Wanted,
 }
 
 impl<'a> Gaps<'a> {
-    pub fn new(partition: PartitionId, folder: &[FileName], footer: Option<&'a Footer>) -> Self {
+    pub fn new(
+        partition: PartitionId,
+        folder: &[FileName],
+        footer: Option<&'a Footer>,
+        wanted: Wanted,
+    ) -> Self {
         let mut series = BTreeMap::<_, BTreeSet<_>>::new();
         for name in folder {
             let earlier = match name {
@@ -29,7 +36,7 @@ impl<'a> Gaps<'a> {
             series.entry(earlier).or_default().insert(*name);
         }
         let finders = series.into_values().map(|files| Finder::new(partition, files)).collect();
-        Self { finders, chunks: footer.map(|it| &it.chunks[..]), last: None }
+        Self { finders, chunks: footer.map(|it| &it.chunks[..]), last: None, wanted }
     }
 
     /// Gives the blocks of a `place` where nothing was found. The `next` ones were found after it.
@@ -73,8 +80,9 @@ impl<'a> Gaps<'a> {
         }
         let Some(chunks) = self.chunks else {
             let (before, after) = (self.last.as_deref(), after.map(|it| &it[..]));
+            let unproven_bytes = if self.wanted == Wanted::Saved { 0 } else { place.end - place.start };
             for finder in &mut self.finders {
-                let entries = finder.fill(Gap { before, after, bytes: place.end - place.start }, read)?;
+                let entries = finder.fill(Gap { before, after, unproven_bytes }, read)?;
                 if !entries.is_empty() {
                     return entries.iter().try_for_each(|it| give(&it.block));
                 }

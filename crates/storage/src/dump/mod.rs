@@ -35,9 +35,28 @@ pub struct Dumped {
     pub next: Offset,
 }
 
+/// Which records of the shared files may fill a gap that no checksum covers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Wanted {
+    Saved,
+    /// This is for setting aside, after which the files go.
+    PerhapsSaved,
+}
+
 /// Hands `print` the lines that `tidelog produce` reads, in order, for all that is intact in a partition's file or object.
 /// `read` is of that file, which has `size` bytes, or else of the one in its `folder` that it names, and a missing one is empty.
 pub fn dump<E>(
+    partition: PartitionId,
+    size: u64,
+    folder: &[FileName],
+    read: impl Fn(Option<FileName>, u64, usize) -> Result<Vec<u8>, E>,
+    print: impl FnMut(&[u8]) -> Result<(), E>,
+) -> Result<Dumped, E> {
+    dump_records(Wanted::Saved, partition, size, folder, read, print)
+}
+
+pub(crate) fn dump_records<E>(
+    wanted: Wanted,
     partition: PartitionId,
     size: u64,
     folder: &[FileName],
@@ -47,7 +66,7 @@ pub fn dump<E>(
     let footer =
         Footer::parse(&partition, &read(None, size.saturating_sub(END_BYTES as u64), END_BYTES)?).ok();
     let read_shared = |name, at, bytes| read(Some(name), at, bytes);
-    let mut gaps = Gaps::new(partition, folder, footer.as_ref());
+    let mut gaps = Gaps::new(partition, folder, footer.as_ref(), wanted);
     let (mut dumped, mut end) = (Dumped::default(), 0);
     let mut give = |dumped: &mut Dumped, block: &[u8]| {
         let mut lines = Vec::new();

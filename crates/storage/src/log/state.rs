@@ -111,6 +111,8 @@ pub struct State {
     pub unreadable: BTreeSet<u64>,
     /// What reads its chunks, if nothing else could repair them.
     pub last_resort: Option<LastResort>,
+    /// Whether a job is getting that ready.
+    pub is_being_searched: bool,
     /// A log has one job at a time.
     pub job: Option<Lane>,
     pub removed: bool,
@@ -144,6 +146,7 @@ impl State {
             wants_sync: false,
             unreadable: BTreeSet::new(),
             last_resort: None,
+            is_being_searched: false,
             job: None,
             removed: false,
             accounted: Usage::default(),

@@ -32,8 +32,8 @@ pub struct Gap<'a> {
     pub before: Option<&'a [u8]>,
     /// A block, or the start of one.
     pub after: Option<&'a [u8]>,
-    /// How much of the file lies between.
-    pub bytes: u64,
+    /// How many bytes of records may be taken though nothing shows them to be committed.
+    pub unproven_bytes: u64,
 }
 
 impl Finder {
@@ -90,12 +90,12 @@ impl Finder {
     }
 
     /// Entries of a gap that no checksum covers, in order. An entry names the term of the one before it, so those that lead
-    /// up to the gap's end are certain. Otherwise they are the last that followed its start, and may not have been saved.
+    /// up to the gap's end are certain. Otherwise they are those that followed its start, as far as they are committed.
     pub fn fill<E>(&mut self, gap: Gap<'_>, read: impl Read<E>) -> Result<Vec<Entry>, E> {
         while self.read_on(read)?.is_some() {}
         let [before, after] = [gap.before, gap.after].map(|it| Block::parse(it?).ok());
         let missing = before.map_or(0, |it| it.end_offset())..after.map_or(Offset::MAX, |it| it.first_offset);
-        let Directory { entries, committed } = &self.directory;
+        let entries = &self.directory.entries;
         let listed = |index: u64| {
             let is_missing =
                 |it: &std::ops::Range<Offset>| missing.start <= it.start && it.end <= missing.end;
@@ -112,16 +112,16 @@ impl Finder {
             }
         }
         if found.is_empty()
-            && let Some(mut index) = self.index_of(gap.before, read)?
+            && let Some(start) = self.index_of(gap.before, read)?
         {
+            let follows = |index: &u64| listed(*index).is_some_and(|it| it.follows(&entries[&(index - 1)]));
+            let run = (start + 1..).take_while(follows);
+            let committed = run.clone().map(|index| self.directory.committed_up_to(index)).max();
             let mut bytes = 0;
-            while let Some(later) = listed(index + 1).filter(|it| it.follows(&entries[&index]))
-                && let Some(entry) = later.read(read)?
-            {
-                index += 1;
+            for index in run {
+                let Some(entry) = entries[&index].read(read)? else { break };
                 bytes += Block::parse(&entry.block).map_or(0, |it| it.records.len() as u64);
-                // A segment ends with its last stub, and not with the hole that would follow.
-                if bytes > gap.bytes && index > *committed {
+                if Some(index) > committed && bytes > gap.unproven_bytes {
                     break;
                 }
                 found.push_back(entry);
@@ -163,6 +163,17 @@ pub struct LastResort {
 impl LastResort {
     pub fn new(first_shared: Option<u64>) -> Self {
         Self { first_shared, finder: None }
+    }
+
+    /// Does all the searching that a replay of `chunks` needs. It then reads only the entries that it has found.
+    pub fn search_ahead(mut self, file: &SegmentFile, chunks: &[Chunk]) -> Result<Self, Fatal> {
+        for (number, chunk) in chunks.iter().enumerate() {
+            if self.entries(file, chunks[..number].last(), chunk)?.is_none() {
+                break;
+            }
+        }
+        self.finder.get_or_insert_with(|| Finder::new(file.partition, [])).unread.clear();
+        Ok(self)
     }
 
     pub fn entries(

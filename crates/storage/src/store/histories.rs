@@ -25,7 +25,7 @@ pub struct History {
 pub enum Verdict {
     /// The partition has all that the log knows to be committed.
     Shared,
-    /// It has the entries up to this index, and not the next, which the log knows to be committed.
+    /// It has the entries up to this index, and not the next, which the log knows to be committed or which is past the end.
     ForkedAfter(u64),
     /// It has those up to this index, and may have more.
     UnknownAfter(u64),
@@ -62,9 +62,11 @@ impl Store {
         let History { terms, last, has_ended } = history;
         let (content, known) = (&log.state().content, if terms.is_empty() { &[*last][..] } else { terms });
         match last_index_in(content, known, *last) {
-            index if index >= content.outline.committed || *has_ended && index == last.index => {
-                Verdict::Shared
+            // No record follows a seal, unless that was forced.
+            index if *has_ended && index == last.index && index < log.last_index() => {
+                Verdict::ForkedAfter(index)
             }
+            index if index >= content.outline.committed => Verdict::Shared,
             index if !terms.is_empty() && index < last.index => Verdict::ForkedAfter(index),
             index => Verdict::UnknownAfter(index),
         }

@@ -99,6 +99,8 @@ pub enum Event {
         /// What it has committed, as far as is known here.
         history: History,
     },
+    /// The answer to [`Store::search_for_lost_stubs`].
+    Searched(PartitionId),
     /// The answer to [`Store::set_aside`].
     SetAside(PartitionId),
     /// The partition's sealed file was not this cluster's, and is now an orphan.

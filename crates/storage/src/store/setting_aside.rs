@@ -9,10 +9,11 @@ use tidelog_protocol::{Ending, LogId, LogPosition, Offset, PartitionId, marks};
 use super::merging::{Merging, READ_BYTES};
 use super::{Event, Store, Verdict};
 use crate::content::Content;
+use crate::dump::{Wanted, dump_records};
 use crate::error::if_intact;
 use crate::lines::{append_lines, offset_of};
 use crate::segment::{Chunk, Footer, LastResort, SegmentFile, digest_without_footer, intact_blocks};
-use crate::{Disk, Entry, Fatal, FileName, Lane, WriteError, dump};
+use crate::{Disk, Entry, Fatal, FileName, Lane, WriteError};
 
 /// What a partition has kept.
 #[derive(Clone, Debug)]
@@ -261,7 +262,8 @@ impl Remainder {
                         Some(FileName::Orphan(..)) => Ok(Vec::new()),
                         _ => Ok(file.disk.read(beside.unwrap_or(file.name), at, bytes)?),
                     };
-                    dump(file.partition, file.disk.size(file.name)?, &file.disk.list()?, read, |lines| {
+                    let (size, folder) = (file.disk.size(file.name)?, file.disk.list()?);
+                    dump_records(Wanted::PerhapsSaved, file.partition, size, &folder, read, |lines| {
                         add(lines, 0..kept.offset)
                     })?;
                     return Ok(true);

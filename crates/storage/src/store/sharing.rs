@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::{LogId, LogPosition, PartitionId, marks};
 
-use super::Store;
 use super::segments::end_of;
+use super::{Event, Store};
 use crate::basics::{Basics, References};
 use crate::log::State;
-use crate::segment::{Appending, LastResort};
+use crate::segment::{Appending, LastResort, SegmentFile};
 use crate::wal::{Location, Manifest, Op, WalFile};
 use crate::{Disk, Entry, Fatal, FileName, Lane};
 
@@ -147,10 +147,35 @@ impl Store {
     }
 
     /// Has [`Log::entries`](crate::Log::entries) search the shared files for any chunk whose stub is lost, however long
-    /// that blocks. It is for a log that no other can repair.
+    /// that blocks. It is for a caller that runs no jobs.
     pub fn try_everything(&mut self, partition: PartitionId) {
         let reader = self.last_resort(partition);
         self.log(LogId::Partition(partition)).change(|state, _| _ = state.last_resort.get_or_insert(reader));
+    }
+
+    /// Has a job do that search, once, if a chunk of the log has been found unreadable. Returns whether
+    /// [`Event::Searched`] will follow. It is for a log that no other can repair.
+    pub fn search_for_lost_stubs(&mut self, partition: PartitionId) -> bool {
+        let log = self.log(LogId::Partition(partition));
+        let is_due = |state: &State| state.last_resort.is_none() && !state.unreadable.is_empty();
+        if is_due(&log.state()) && !log.state().is_being_searched && self.references(partition).is_some() {
+            let (reader, file) =
+                (self.last_resort(partition), SegmentFile::open(&self.shared.disk, partition));
+            let (serial, chunks) = (log.state().serial, log.state().content.outline.chunks.clone());
+            log.change(|state, _| state.is_being_searched = true);
+            let work = move || reader.search_ahead(&file, &chunks);
+            self.spawn(Lane::Read, work, move |store, reader| {
+                let reader = Some(reader?);
+                if let Some(log) = store.logs.get(&partition.into()).filter(|it| it.state().serial == serial)
+                {
+                    log.change(|state, _| (state.last_resort, state.is_being_searched) = (reader, false));
+                }
+                marks::reached("storage: a job searched for a log's lost stubs");
+                store.events.push_back(Event::Searched(partition));
+                Ok(())
+            });
+        }
+        log.state().is_being_searched
     }
 
     /// Changes the partition's references, if it has any.

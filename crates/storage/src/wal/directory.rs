@@ -29,13 +29,18 @@ pub struct Directory {
     pub entries: BTreeMap<u64, Listed>,
     /// The highest commit index in any of the writes.
     pub committed: u64,
+    /// The same for each term that the log had reached by then, and each owner.
+    commits: BTreeMap<(u64, Option<NodeId>), u64>,
+}
+
+fn are_strangers(one: Option<NodeId>, other: Option<NodeId>) -> bool {
+    one.zip(other).is_some_and(|(one, other)| one != other)
 }
 
 impl Listed {
     /// Whether it was appended to a log that ended with `previous`.
     pub fn follows(&self, previous: &Self) -> bool {
-        let is_anothers = self.owner.zip(previous.owner).is_some_and(|(ours, theirs)| ours != theirs);
-        self.previous_term == previous.term && !is_anothers
+        self.previous_term == previous.term && !are_strangers(self.owner, previous.owner)
     }
 
     pub fn read<E>(
@@ -47,6 +52,20 @@ impl Listed {
 }
 
 impl Directory {
+    /// How much of the log that ends with the entry at `index` is shown to be committed. Two logs that have reached one term
+    /// are the same as far as both go. What replaced an entry need not be in a shared file.
+    pub fn committed_up_to(&self, index: u64) -> u64 {
+        let Listed { term, owner, .. } = self.entries[&index];
+        let commits = self.commits.range((term, None)..(term + 1, None));
+        let ours = commits.filter(|((_, theirs), _)| !are_strangers(owner, *theirs));
+        ours.map(|(_, committed)| index.min(*committed)).max().unwrap_or(0)
+    }
+
+    fn note_commit(&mut self, term: u64, owner: Option<NodeId>, index: u64) {
+        let known = self.commits.entry((term, owner)).or_default();
+        *known = index.max(*known);
+    }
+
     /// Takes in a file that is later than all before it, and says how large it is.
     pub fn add<E>(
         &mut self,
@@ -79,11 +98,17 @@ impl Directory {
         let places = BTreeMap::from_iter(places.map(|(_, it, within)| ((it.index, it.term), within)));
         let owner = batch.ops.iter().rev().find_map(Op::owner);
         for op in &batch.ops {
+            if let Op::Settled { log, last_term, chunks, .. } = op
+                && let Some(last) = chunks.last().filter(|_| *log == ours)
+            {
+                self.note_commit(*last_term, owner, last.last_index);
+            }
             let Op::Append { log, previous_term, committed, entries } = op else { continue };
             if *log != ours {
                 continue;
             }
             self.committed = self.committed.max(*committed);
+            self.note_commit(*previous_term, owner, *committed);
             let previous_terms = std::iter::once(*previous_term).chain(entries.iter().map(|it| it.term));
             for (Entry { index, term, block, .. }, previous_term) in entries.iter().zip(previous_terms) {
                 let location = places.get(&(*index, *term)).and_then(|it| Location::new(0, at, it.clone()));
