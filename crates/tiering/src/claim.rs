@@ -167,7 +167,7 @@ async fn race(bucket: &dyn Bucket, name: &str) -> Result<(), Error> {
     failure.filter(|_| winners == 0).unwrap_or(deleted)
 }
 
-fn belongs_to(cluster: ClusterId) -> Error {
+pub(crate) fn belongs_to(cluster: ClusterId) -> Error {
     Error::Failed(format!(
         "it belongs to cluster {cluster}: give another prefix, or take over from that cluster with --restore"
     ))

@@ -26,7 +26,7 @@ pub enum Look {
     Found(Vec<(Name, bool)>),
     /// "Does it have the catalogue of this number that begins so?"
     ForCatalogue(u64, Vec<u8>),
-    /// The answer, unless the store fails or has no catalogue at all.
+    /// The answer, unless the store fails, has no catalogue at all, or is an unrelated cluster's.
     FoundCatalogue(u64, Option<bool>),
 }
 

@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_control::{AT_ODDS_ON_THE_STORE, Map, STRAYS_FROM_THE_STORE, Standing};
-use tidelog_protocol::{NodeId, PartitionId};
+use tidelog_protocol::{ClusterId, NodeId, PartitionId};
 
-use crate::{Bucket, Error, Name, catalogue, record};
+use crate::{Bucket, Catalogue, Error, Name, catalogue, record};
 
 #[derive(Default)]
 pub(crate) struct Strays {
@@ -76,10 +76,28 @@ impl Strays {
     }
 }
 
-/// Whether this store has the catalogue that begins so, unless it fails or has none at all.
-pub(crate) async fn finds(bucket: &dyn Bucket, number: u64, heading: &[u8]) -> Result<bool, Error> {
+/// What a node finds when it looks for the leader's catalogue.
+pub(crate) enum Finding {
+    There,
+    /// The store is the cluster's, or was until a restore. Either it or the leader's is a replica of the bucket.
+    Absent,
+    /// The store is an unrelated cluster's. It cannot be the real one, so no file need be kept for its sake.
+    Foreign(ClusterId),
+}
+
+/// Looks for the catalogue of `cluster` that begins so. It fails if the store does, or has none at all.
+pub(crate) async fn find(
+    bucket: &dyn Bucket,
+    cluster: ClusterId,
+    (number, heading): (u64, &[u8]),
+) -> Result<Finding, Error> {
     if record::begins_with(bucket, Name::Catalogue(number), heading).await? {
-        return Ok(true);
+        return Ok(Finding::There);
     }
-    catalogue::numbers(bucket).await?.first().map(|_| false).ok_or_else(catalogue::none_found)
+    let newest = *catalogue::numbers(bucket).await?.last().ok_or_else(catalogue::none_found)?;
+    let is_foreign =
+        |it: &Catalogue| it.cluster != cluster && it.restored.as_ref().is_none_or(|it| it.cluster != cluster);
+    // One that cannot be read may be the cluster's.
+    let foreign = Catalogue::read(bucket, newest).await.ok().filter(is_foreign);
+    Ok(foreign.map_or(Finding::Absent, |it| Finding::Foreign(it.cluster)))
 }

@@ -18,8 +18,9 @@ use crate::keys::Turns;
 use crate::pages::{Loaded, PageCache};
 use crate::reads::{Fetched, Key, Reads};
 use crate::second_look::{self, Look, MAX_LOOKS};
+use crate::strays::{self, Finding};
 use crate::uploads::{Failure, Uploaded, Uploads};
-use crate::{Ask, Bucket, Error, Keys, Lookup, Name, Pinned, Stored, claim, strays};
+use crate::{Ask, Bucket, Error, Keys, Lookup, Name, Pinned, Stored, claim};
 
 const MAY_BE_A_BACKUP: &str = "its folder is a copy or is new, so the cluster may be a backup, and leaves the store alone. \
     If it is the real one, run `tidelog init --take-over-store`";
@@ -86,6 +87,7 @@ enum Outcome {
     Uploaded(Uploaded),
     Retried((Name, bool)),
     Looked(NodeId, Look),
+    LookedForCatalogue(NodeId, u64, Option<Finding>),
     Fetched(Fetched),
     Keys(u64, Result<Keys, Error>),
     Part(PartitionId, Part, Result<Bytes, Error>),
@@ -217,11 +219,14 @@ impl Tiering {
                 };
                 self.jobs.spawn_blocking(answer).aim_at(url);
             }
-            (Look::ForCatalogue(number, heading), Some(url)) if self.looks < MAX_LOOKS => {
+            (Look::ForCatalogue(number, heading), Some(url))
+                if self.looks < MAX_LOOKS
+                    && let Some(&Bootstrap { cluster, .. }) = map.bootstrap() =>
+            {
                 self.looks += 1;
                 let answer = async move |it: Arc<dyn Bucket>| {
-                    let has = strays::finds(&*it, number, &heading).await.ok();
-                    Outcome::Looked(from, Look::FoundCatalogue(number, has))
+                    let finding = strays::find(&*it, cluster, (number, &heading)).await.ok();
+                    Outcome::LookedForCatalogue(from, number, finding)
                 };
                 self.jobs.spawn(answer).aim_at(url);
             }
@@ -298,8 +303,21 @@ impl Tiering {
             }
             Outcome::Looked(leader, answer) => {
                 self.looks -= 1;
-                self.outvoted.take_if(|_| matches!(answer, Look::FoundCatalogue(_, Some(true))));
                 self.events.push_back(Event::Look(leader, answer));
+            }
+            Outcome::LookedForCatalogue(leader, number, finding) => {
+                self.looks -= 1;
+                let has = match finding {
+                    Some(Finding::There) => Some(true),
+                    Some(Finding::Absent) => Some(false),
+                    Some(Finding::Foreign(cluster)) => {
+                        self.doubt(now, claim::belongs_to(cluster));
+                        None
+                    }
+                    None => None,
+                };
+                self.outvoted.take_if(|_| has == Some(true));
+                self.events.push_back(Event::Look(leader, Look::FoundCatalogue(number, has)));
             }
             Outcome::Fetched((object, key, result)) => {
                 result
