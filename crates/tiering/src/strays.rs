@@ -11,15 +11,20 @@ use tidelog_protocol::{ClusterId, NodeId, PartitionId};
 
 use crate::{Bucket, Catalogue, Error, Name, catalogue, record};
 
+/// For how many rounds a voter that has not said what it finds may yet disagree. Its store may be down for good.
+const ROUNDS_TO_ANSWER: u32 = 6;
+
 #[derive(Default)]
 pub(crate) struct Strays {
+    /// The voters that have yet to answer this leader, or that disagreed until their store failed. Each has its rounds left.
+    awaited: BTreeMap<NodeId, u32>,
     /// Whether each node last found the leader's catalogue. One that cannot use a store at all says so itself.
     answers: BTreeMap<NodeId, bool>,
     /// Those that have found it since another last began not to. Until then the leader may have seen another store.
     backers: BTreeSet<NodeId>,
     /// The partitions whose objects have been missed since the last questions.
     pub missed: BTreeSet<PartitionId>,
-    /// The catalogue that those were about.
+    /// The catalogue that those were about. It is 0 before the first.
     asked_about: u64,
     is_outvoted: bool,
     is_backed: bool,
@@ -29,7 +34,12 @@ impl Strays {
     /// Whom to ask about the catalogue `number`, of which `lookers` are asked about every new one.
     pub fn whom_to_ask(&mut self, map: &Map, number: u64, lookers: Vec<NodeId>) -> BTreeSet<NodeId> {
         self.answers.retain(|id, _| map.node(*id).is_some_and(|it| !it.superseded));
+        self.awaited.retain(|_, rounds| std::mem::replace(rounds, rounds.saturating_sub(1)) > 1);
+        if self.asked_about == 0 {
+            self.awaited.extend(lookers.iter().map(|id| (*id, ROUNDS_TO_ANSWER)));
+        }
         let mut nodes = BTreeSet::from_iter(self.answers.iter().filter(|it| !it.1).map(|it| *it.0));
+        nodes.extend(self.awaited.keys());
         if std::mem::replace(&mut self.asked_about, number) != number || !nodes.is_empty() {
             nodes.extend(lookers);
         }
@@ -42,8 +52,14 @@ impl Strays {
     }
 
     pub fn on_answer(&mut self, map: &Map, node: NodeId, has_found: Option<bool>) {
-        if self.answers.remove(&node) != Some(false) && has_found == Some(false) {
+        let has_disagreed = self.answers.remove(&node) == Some(false);
+        if !has_disagreed && has_found == Some(false) {
             self.backers.clear();
+        }
+        if has_found.is_some() {
+            self.awaited.remove(&node);
+        } else if has_disagreed {
+            self.awaited.insert(node, ROUNDS_TO_ANSWER);
         }
         self.backers.extend(has_found.filter(|it| *it).map(|_| node));
         let backers = map.voters().iter().filter(|id| self.backers.contains(id));
@@ -58,9 +74,10 @@ impl Strays {
         self.is_outvoted
     }
 
-    /// Whether a voter that is up sees another store. The controller learns of that only with its next report.
+    /// Whether a voter that is up sees another store, or may be about to say so. The controller learns of that only with its next report.
     pub fn is_disputed(&self, map: &Map) -> bool {
-        map.voters().iter().any(|id| self.answers.get(id) == Some(&false) && !map.silent().contains(id))
+        let may_disagree = |id| self.answers.get(id) == Some(&false) || self.awaited.contains_key(id);
+        map.voters().iter().any(|id| may_disagree(id) && !map.silent().contains(id))
     }
 
     /// What to say of another node, if it does, or may.

@@ -22,7 +22,8 @@ fn give_the_leader_a_replica_of_the_bucket(s: &mut Stage, partitions: u64) {
     s.wait(secs(8));
     s.share_store(leader);
     for id in ids {
-        until_released(s, id);
+        let is_released = s.comes_true(secs(60), |world| world.is_released(id));
+        s.expect(Promise::Recovery, is_released, format_args!("p{id} is never released"));
         expect_in_store(s, id);
     }
 }

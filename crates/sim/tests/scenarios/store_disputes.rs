@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidelog_protocol::wire::{AdminChange, Bootstrap, Request, StorePlan};
 use tidelog_protocol::{ClusterId, PartitionId, Version, Versions};
+use tidelog_sim::Service;
 use tidelog_tiering::Name;
 
 use crate::object_store::{archiving, until_released};
@@ -366,6 +367,41 @@ fn nothing_is_released_to_a_replica_of_the_bucket_that_the_leader_and_another_vo
             expect_kept_until_voters_agree(s, &[P1], secs(60));
         });
     }
+}
+
+/// The replica answers sooner, so the second look is over before the third voter has said what it finds.
+#[test]
+fn a_new_leader_waits_to_hear_from_the_voter_that_sees_the_real_store() {
+    without_pages(3, 1).play(|s| {
+        s.save_everywhere();
+        let third = give_two_voters_a_replica_of_the_bucket(s);
+        s.rolled(P1);
+        s.until("they have archived it", |world| world.map().is_archived(P1));
+        s.set_store(Service { delay: ms(100), ..Service::GOOD });
+        s.wait(secs(3));
+        let leader = s.leader(METADATA);
+        s.kill(leader);
+        s.start(leader);
+        s.wait(secs(3));
+        let successor = s.leader(METADATA);
+        s.assume(successor != third);
+        expect_kept_until_voters_agree(s, &[P1], secs(60));
+    });
+}
+
+#[test]
+fn a_brief_failure_of_the_real_store_does_not_end_the_dispute() {
+    without_pages(3, 1).play(|s| {
+        s.save_everywhere();
+        give_two_voters_a_replica_of_the_bucket(s);
+        s.rolled(P1);
+        s.until("they have archived it", |world| world.map().is_archived(P1));
+        s.wait(secs(3));
+        s.set_store(Service::DOWN);
+        s.wait(ms(700));
+        s.set_store(Service::GOOD);
+        expect_kept_until_voters_agree(s, &[P1], secs(60));
+    });
 }
 
 #[test]
