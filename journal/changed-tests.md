@@ -80,3 +80,13 @@ A second reader ran each skipped seed by itself, at `a5beb17c`. That the chosen 
 | `a_node_whose_witnesses_are_evenly_divided_asks_more` | 11 | all pass |
 | `a_merge_is_not_rolled_back_while_its_pieces_work_off_a_large_batch` | 1 | it passes |
 | `known_issue_a_merge_under_heavy_writes_can_take_over_fifteen_seconds` | 13 | Twelve pass. 91617484 fails as the test expects, with "it has not resharded", and was not traced. |
+
+## Four tests of a stray follower
+
+They demanded a release while one voter saw a replica of the bucket, and changed with [the fix](bugs/a-leader-released-files-to-a-replica-of-the-bucket.md#two-voters-on-one-replica), which names them. They are now in `store_disputes.rs`.
+
+**The old ones were wrong.** Swap the names of the two stores, and each is the run in which the leader and another voter release files to a replica. Every node gets the same answers in both,
+so a system that passes them has that bug. No promise needs that release. Promise 75 forbids its mirror. The old bug of one node *without* the store does not come back: its reproductions pass, and the variants `dead`, `hung` and `empty` are unchanged.
+
+**The new ones were not quite as strict.** The old had 40 or 60 s for archiving and release together. The new had that for archiving, and 60 s more for each release or page. One did not forbid a release during the dispute.
+The second reader made all four forbid it, and gave both steps one limit again, the old one, apart from the 10 s for which they watch the dispute. They pass on 100 seeds.

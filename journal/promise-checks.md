@@ -11,8 +11,8 @@ The verdicts of older runs below counted only what their scenarios saw. These re
 
 | verdict | promises |
 |---|---|
-| held (69) | 1, 7 to 11, 13 to 15, 17, 23, 25 to 29, 31, 32, 34, 37, 38, 41, 42, 44, 45, 49, 51, 52, 54, 56, 57, 60, 62 to 65, 67 to 69, 71 to 73, 76, 84 to 86, 90, 91, 94 to 97, 102 to 104, 107, 108, 110 to 114, 116 to 118, 122, 125, 127, 128 |
-| broken (56) | 2 to 6, 12, 16, 18 to 22, 24, 30, 33, 35, 36, 39, 40, 43, 46 to 48, 50, 53, 55, 58, 59, 61, 66, 70, 75, 77 to 83, 87, 89, 92, 98 to 101, 105, 106, 109, 115, 119 to 121, 123, 124, 126 |
+| held (70) | 1, 7 to 11, 13 to 15, 17, 23, 25 to 29, 31, 32, 34, 37, 38, 41, 42, 44, 45, 49, 51, 52, 54, 56, 57, 60, 62 to 65, 67 to 69, 71 to 73, 76, 77, 84 to 86, 90, 91, 94 to 97, 102 to 104, 107, 108, 110 to 114, 116 to 118, 122, 125, 127, 128 |
+| broken (55) | 2 to 6, 12, 16, 18 to 22, 24, 30, 33, 35, 36, 39, 40, 43, 46 to 48, 50, 53, 55, 58, 59, 61, 66, 70, 75, 78 to 83, 87, 89, 92, 98 to 101, 105, 106, 109, 115, 119 to 121, 123, 124, 126 |
 | mostly not checked (3) | 74 (the examples and the demo), 88 (that a client cannot speak Raft) and 93. What is checked of them held |
 
 Held in part: 15 at its count was last run at c5236875, and 17 at a tenth of its rate on a quiet machine at 23d386bb. 127 is checked through a model of the KPL. 128 is new, and only `long-first-requests` checks it.
@@ -35,14 +35,13 @@ A promise becomes held when all that is beside it below has gone, in every row t
 | 24, 92 | ways past `--memory`; a flood of new connections; the soak's rise |
 | 30, 101 | a checkpoint or a first contact at another cluster; a Kafka consumer behind retention and a jump; `dump` of an old orphan; X24 |
 | 33 | X26: an `ExplicitHashKey` |
-| 36, 77 | an overwritten object that is put back in mid-read |
 | 39, 43, 79 | a young group after a restore, or one that was deleted before it |
 | 40 | a pipe that is shared |
 | 53 | a third node that trickles; X11 |
 | 55 | a copy of a sole replica |
 | 58, 59 | stubs in a last copy |
 | 70, 106 | a partition that waits for its ancestors' keys, or for a topic's others; alike batches that fail after a loss |
-| 75, 78, 99 | a replica of the bucket that two voters see; a clone of a stopped cluster |
+| 75, 78, 99 | a replica of the bucket that every voter which answers sees; a clone of a stopped cluster |
 | 81 | KafkaJS's records that are taken for retries, and its retries that are not |
 | 82, 115 | an old key in a second slot; the 65,000 keys |
 | 83 | librdkafka's pause; overloaded disks; a frozen node; 120 nodes. Seen: their scripts |

@@ -71,3 +71,23 @@ Each request gets the same answer in both, and so does each message. So any rule
 
 To release in neither is to release nothing while one voter is down, and nothing ever in a cluster of one node, or indeed of any size, since all may be led to the copy together.
 Test: `known_issue_files_are_released_to_a_replica_of_the_bucket_that_every_voter_which_is_up_sees`. The records are then in the replica, and can be copied back.
+
+### A second reading of that fix
+
+It found three bugs, which are fixed. Each test fails without its fix. [The four tests that changed](../changed-tests.md#four-tests-of-a-stray-follower) were wrong.
+
+- **A voter that saw an unrelated cluster's store stopped all releases for good,** which it had not done before. It showed on real processes too. That store cannot be the real one, and its catalogues say so.
+  The voter now reads the newest, reports whose it is, and disputes nothing: `a_voter_that_sees_another_clusters_store_holds_up_no_release`.
+  A store that was restored from this cluster may be the real one, and still counts: `a_voter_that_sees_the_store_of_the_clusters_heir_holds_releases_up`.
+- **An election ended the dispute.** The new leader released as soon as the other voter on the replica had looked, if the real store took up to 100 ms longer over a request.
+  It now gives each voter that is up six rounds to say what it finds: `a_new_leader_waits_to_hear_from_the_voter_that_sees_the_real_store`.
+- **So did one failed request to the real store.** A voter that has disagreed now gets six rounds again: `a_brief_failure_of_the_real_store_does_not_end_the_dispute`.
+
+The wait must end, or one voter without a store would fill the disks. One that has no answer for longer is the case above, which has no fix.
+
+**Cost.** After an election, releases and pages wait for the slowest voter, and for about 30 s if one that is up cannot use the store or runs release 0.2. A stray reads one catalogue in each round.
+
+**Two mutants had survived** the first fix. That of the leader's own check now has the test of the election. That of the second look below version 3 now shows as a release that never comes, which its test calls a broken promise.
+
+**One audit scenario of eleven failed,** before the last two fixes: `salvage-of-an-older-cluster`, seed 1, on R3. A node of release 0.2 "deleted" two old catalogues 0.7 s after the restore, and 1.6 s after it had been killed.
+The audit's store holds some requests for 12 s, and dates each when it is carried out. 12 s earlier that fault was on, and the node had just written a catalogue. So the check is at fault. It was not run again.

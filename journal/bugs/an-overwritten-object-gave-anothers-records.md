@@ -40,3 +40,13 @@ and the other's index may also hide the reader's hash. It fails without the chec
 **In an object from before version 3 it now takes five GETs and the whole 16 MiB, where it took about 30 KB,** and damage anywhere in that chunk stops it. Such objects are not rewritten.
 
 **Rejected.** ETags: a folder has only a file's time and size for one, and a sound copy that is put back may get another. Seeding the pieces' own checksums with the digest: `dump` finds an object's records without its footer, and so without the digest.
+
+### A second reading of ties
+
+It found no bug. These ran on real processes, with release 0.2's own program where it is named.
+
+- **0.2 cannot meet an object with ties.** This build writes none at version 2, and 0.2 restored such a store. After `upgrade --to 3`, 0.2 refuses both the node's folder and the store's catalogue.
+- **Memory.** 64 readers of one key each, in 60 MB that 0.2 had archived, all got their records. A node with `--memory 256MiB` peaked at 168 MiB.
+- **A thin link still serves them, slowly.** Ten such readers of a 30 MB object took 105 s at 3 MB/s. They wanted 3 MB and the node fetched 315 MB, since **readers of different keys do not share a chunk.**
+- A restore of a stream with an object of each kind gave every record, to a wide reader and a narrow one. `dump` read all of an object with ties.
+- By reading only: two holders that differ for a moment on the cluster's version make different bytes. Each attempt has its own name, and nothing compares two of them.
