@@ -13,3 +13,16 @@
 
 **A second reader** found no fault. `the_objects_of_dropped_children_outlast_later_restores` restores three times. The first two each roll back a reshard, beside a failed try's note. Just those two children's objects are left
 once the stream is deleted. It fails both if every note of a child counts and if none does, and each of those is now a mutant.
+
+## A restore from release 0.2
+
+**Found by** seed 8101097, with the search's clusters [held below version 3](../searches.md). It still failed when a second reader played it, and the cluster that leaked was at version 3.
+A restore raises the version to what its nodes speak, but it asked for the version just before that. So it kept no record of itself whenever the store was of release 0.2, and every try's notes counted.
+
+**Fix.** It asks afterwards. That costs nothing. The seed passes, and still loses its race twice.
+
+**Tests.** `a_restore_from_the_last_release_keeps_nothing_for_its_first_try` and `a_restore_that_raises_the_version_keeps_just_the_objects_of_its_dropped_children`. Both failed before.
+
+**What is left.** A restore onto nodes of which one is of release 0.2 stays below version 3, and that map has no field for this: `known_issue_a_restore_that_stays_below_version_3_keeps_objects_for_its_first_try`.
+An attempt had the winner delete the other tries' notes, just after its claim. That passed these steps, and the seed with old builds on the new nodes, which fails without it. But it leaves them if the node dies in between.
+It was dropped: those notes guard last copies, and a new way to delete them is a greater risk than a few objects that stay.

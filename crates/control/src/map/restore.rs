@@ -183,9 +183,6 @@ impl Map {
         self.last_intent = old.last_intent;
         // Its objects may be in the formats of that version.
         (self.version, self.safeguards) = (old.version, old.safeguards);
-        if self.has_safeguards() {
-            self.safeguards.restored_from.push((old.last_partition, archive.last_attempt, Vec::new()));
-        }
         // They go by the map's index, which begins again.
         self.safeguards.stamps = Default::default();
         (self.safeguards.takeover.asked_at, self.safeguards.takeover.superseded) = (None, None);
@@ -194,6 +191,10 @@ impl Map {
         // A producer that knows the old routes takes only those of a later epoch.
         self.streams.values_mut().for_each(|lineage| lineage.epoch += JUMP);
         self.apply_bootstrap(bootstrap);
+        // That may have raised the version.
+        if self.has_safeguards() {
+            self.safeguards.restored_from.push((old.last_partition, archive.last_attempt, Vec::new()));
+        }
     }
 }
 

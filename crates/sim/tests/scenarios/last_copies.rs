@@ -1,6 +1,7 @@
 //! The store has, or is about to have, the last copy of some records.
 
 use tidelog_control::Attempt;
+use tidelog_protocol::Versions;
 use tidelog_sim::{Host, Service};
 use tidelog_tiering::Name;
 
@@ -9,6 +10,10 @@ use crate::script::*;
 
 fn without_pages() -> Scenario {
     archiving(3, 1).with_nodes(|config| config.control.page_partitions = 1000)
+}
+
+fn of_the_last_release() -> Scenario {
+    without_pages().with_nodes(|config| config.storage.versions = Versions::OF_THE_LAST_RELEASE)
 }
 
 /// Flips a bit of an object's first chunk.
@@ -79,7 +84,16 @@ fn a_restored_cluster_keeps_the_object_of_a_child_that_was_only_planned_in_its_m
 /// Each restore rolls back a reshard that its old cluster went on to finish, and has the notes of a failed try beside its own.
 #[test]
 fn the_objects_of_dropped_children_outlast_later_restores() {
-    let scenario = without_pages().with_nodes(|config| config.control.catalogue_every = secs(5));
+    restore_three_times(without_pages());
+}
+
+#[test]
+fn a_restore_that_raises_the_version_keeps_just_the_objects_of_its_dropped_children() {
+    restore_three_times(of_the_last_release());
+}
+
+fn restore_three_times(scenario: Scenario) {
+    let scenario = scenario.with_nodes(|config| config.control.catalogue_every = secs(5));
     scenario.losing_records().play(|s| {
         let mut kept = Vec::new();
         for restore in 0..3 {
@@ -103,7 +117,7 @@ fn the_objects_of_dropped_children_outlast_later_restores() {
                 s.replace_object(&format!("restored-from/only-{open}-{attempt}"), Some(Vec::new()));
             }
             s.nodes().for_each(|node| s.cut_power(node));
-            s.restore_beside(3);
+            s.restore_beside_with(3, |new| new.install(Versions::OF_THIS_BUILD));
             s.add_gateway(&[STREAM], Default::default(), None);
         }
         s.administer(tidelog_protocol::wire::AdminChange::DeleteStream(STREAM.into()));
@@ -225,14 +239,30 @@ fn a_restore_that_is_tried_again_keeps_nothing_for_a_child_that_only_its_first_t
 /// The first try has noted where its map ended, and then lost the race for the store to the old cluster.
 #[test]
 fn a_restore_that_is_tried_again_keeps_nothing_for_its_first_try() {
-    without_pages().losing_records().play(|s| {
+    restore_after_a_failed_try(without_pages(), Versions::OF_THIS_BUILD);
+}
+
+#[test]
+fn a_restore_from_the_last_release_keeps_nothing_for_its_first_try() {
+    restore_after_a_failed_try(of_the_last_release(), Versions::OF_THIS_BUILD);
+}
+
+/// Its map has no field that could say which try has won.
+#[test]
+#[should_panic(expected = "a deleted stream's object stays")]
+fn known_issue_a_restore_that_stays_below_version_3_keeps_objects_for_its_first_try() {
+    restore_after_a_failed_try(of_the_last_release(), Versions::OF_THE_LAST_RELEASE);
+}
+
+fn restore_after_a_failed_try(scenario: Scenario, build: Versions) {
+    scenario.losing_records().play(|s| {
         s.save_everywhere();
         s.rolled(P1);
         until_released(s, P1);
         s.wait(secs(1));
         s.nodes().for_each(|node| s.cut_power(node));
         s.replace_object("restored-from/0-0", Some(Vec::new()));
-        s.restore_beside(3);
+        s.restore_beside_with(3, |new| new.install(build));
         s.administer(tidelog_protocol::wire::AdminChange::DeleteStream(STREAM.into()));
         let is_swept = s.comes_true(secs(5), |world| world.objects_in("data/").is_empty());
         s.expect(Promise::Recovery, is_swept, "a deleted stream's object stays");
