@@ -38,7 +38,21 @@ Another reader went through those that are weaker.
 | The narrow window's allowance | It stays. A consumer cannot read faster than its window carries, so a fixed time for any backlog cannot be met. |
 | `check/objects.rs` | It stays. The old check demanded that what may be the last copy of saved records be deleted. Runs with a stray node are new, so no old run lost a check by them. |
 
-The last four rest on these arguments, and were not run in their old form. The first three changes have had no second reader.
+The last four rest on these arguments, and were not run in their old form.
+
+A second reader checked the first three against their forms at `0aab3ce`, and ran them.
+
+- **The two that cut the power** have their old steps, limits and seeds, and differ from those only by `trust_disk`. That is still less than the old demand, which was wrong. Their forms that kill are unchanged.
+- **`upgrades.rs` is stricter.** Its step from 1 to 2 is the old test, line for line, and the other two steps stay.
+- **The search is stricter.** A run that ended early now goes on to every final check, and no other run changes. None of CI's 230 seeds comes to that case, and all of them pass.
+
+## A group whose coordinator has no majority
+
+`random/lasting.rs` demanded that groups get on once the nodes that writes need were healed. In seed 8100475 a vote was being moved from n1 to n4. The metadata group had made the move, and the coordinators had not, when only n2 and n4 were healed.
+They had one voter of three. A group cannot commit without a majority, so the demand was wrong.
+
+The same nodes are healed, and groups get the same time. They are let off only if, at the end of it, a coordinator's voters have no majority among those nodes. Writes and readers without a group are demanded even then,
+and so are groups once all is healed. The seed fails without that and passes with it. None of CI's 230 seeds is let off. This change has had no second reader.
 
 ## Later changes, for keys and ends that are rebuilt
 

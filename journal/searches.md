@@ -81,9 +81,10 @@ None failed of 4,000 from 7400000 on `305ff096`. Nor did any of 1,000 from 74100
 Seed 770000468 failed on `01cffc5d`: [a late copy of a request passed for KafkaJS's retry](bugs/a-late-copy-passed-for-a-retry.md). It passes there with the fix. Later commits had only moved its timing.
 Of 1,200 from 771000000 with that fix, one failed. In 771000533 [a batch was refused for a copy that never committed](bugs/a-batch-was-refused-for-a-copy-that-never-committed.md). It passes now.
 
-Of 1,200 from 8100000 on `94cb045d`, with every cluster held at version 1 or 2 by a change to the search, two failed. Neither lost or doubled anything, and neither was mended.
-In 8100475 the check is wrong: it demands that a group gets on while faults last, though two of its coordinator's three voters are down. Their votes were being moved, and the healed nodes are chosen without regard to coordinators.
-In 8101097 an object is never deleted, because [below version 3 the note of a restore's failed try counts](bugs/a-failed-try-at-a-restore-kept-objects.md).
+Of 1,200 from 8100000 on `94cb045d`, with every cluster held at version 1 or 2 by a change to the search, two failed. Neither lost or doubled anything.
+In 8100475 the check is wrong: it demands that a group gets on while faults last, though two of its coordinator's three voters are down. Their votes were being moved, and the healed nodes are chosen without regard to coordinators. [The check has been mended](changed-tests.md#a-group-whose-coordinator-has-no-majority).
+In 8101097 an object is never deleted, because [a restore from release 0.2 did not note which try had won](bugs/a-failed-try-at-a-restore-kept-objects.md#a-restore-from-release-02).
+Both pass now. To hold a cluster back, have `Upgrade::bootstrap` always take the old build, with `next_at` never.
 
 **3010076 could not be traced.** It was once reported to fail, but its commit, its rates and its message were not kept.
 It passes on `c5236875`, and on `2a2d221d` with 60 mixes of the rates above.

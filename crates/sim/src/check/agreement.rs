@@ -12,8 +12,8 @@ pub(crate) struct Agreement {
     /// By group and index: the term of the entry, and the content up to it.
     applied: FastMap<(LogId, u64), (u64, (Offset, Digest))>,
     furthest: FastMap<LogId, ReplicaState>,
-    /// The metadata group's voters, and while they are changing, the earlier ones too.
-    pub electorates: Vec<Vec<NodeId>>,
+    /// The voters of the metadata group and of each coordinator shard, and while they are changing, the earlier ones too.
+    electorates: FastMap<LogId, Vec<Vec<NodeId>>>,
 }
 
 impl Agreement {
@@ -51,12 +51,17 @@ impl Agreement {
         );
         if applied.index > furthest.applied.index {
             *furthest = replica.clone();
-            if log == LogId::Metadata {
-                self.electorates.retain(|voters| !replica.has_settled_voters && *voters != replica.voters);
-                self.electorates.push(replica.voters.clone());
+            if !matches!(log, LogId::Partition(_)) {
+                let electorates = self.electorates.entry(log).or_default();
+                electorates.retain(|voters| !replica.has_settled_voters && *voters != replica.voters);
+                electorates.push(replica.voters.clone());
             }
         }
         Ok(())
+    }
+
+    pub fn electorates(&self, log: LogId) -> &[Vec<NodeId>] {
+        self.electorates.get(&log).map_or(&[], Vec::as_slice)
     }
 
     /// What `log` held up to `position`, if a replica was seen just after applying that entry.

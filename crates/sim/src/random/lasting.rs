@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use rand::Rng;
 use tidelog_protocol::{Random, marks};
 
-use super::majorities::{Needs, RESUME_WITHIN, late_writes};
+use super::majorities::{Needs, RESUME_WITHIN, holds_coordinators, late_writes};
 use super::workload::Workload;
 use crate::dice::{Dice, ms, secs};
 use crate::world::RECOVERY_TIME;
@@ -35,7 +35,7 @@ pub(super) fn test(
     for round in 0..ROUNDS {
         world.run_for(random.up_to(secs(8)))?;
         let late = late_writes(world, workload, RESUME_WITHIN, random)?;
-        let is_read = late.is_empty() && have_readers_caught_up(world)?;
+        let is_read = late.is_empty() && have_readers_caught_up(world, core)?;
         if is_excused(world) {
             return Ok(());
         }
@@ -47,11 +47,16 @@ pub(super) fn test(
     Ok(())
 }
 
-fn have_readers_caught_up(world: &mut World) -> Checked<bool> {
+/// Groups get the same time as readers. They are let off only if a coordinator has no majority at the end of it.
+fn have_readers_caught_up(world: &mut World, core: &BTreeSet<usize>) -> Checked<bool> {
     let deadline = world.now() + RECOVERY_TIME;
     while world.consumer_lag().is_some() {
         if world.now() >= deadline {
-            return Ok(false);
+            let is_excused = world.reader_lag().is_none() && !holds_coordinators(core, world);
+            if is_excused {
+                marks::reached("sim: a group's coordinator had no majority while faults lasted");
+            }
+            return Ok(is_excused);
         }
         world.run_for(ms(200))?;
     }

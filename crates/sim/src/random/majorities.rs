@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tidelog_client::machine::PoolOptions;
-use tidelog_protocol::{NodeId, Random, marks};
+use tidelog_protocol::{LogId, NodeId, Random, marks};
 
 use super::workload::Workload;
 use crate::check::Fate;
@@ -162,6 +162,13 @@ impl Needs {
     }
 }
 
+/// Writes need no coordinator, so the core is chosen without them. Their votes follow the metadata group's, but later.
+pub(super) fn holds_coordinators(core: &BTreeSet<usize>, world: &World) -> bool {
+    let shards = (0..world.map().coordinator_shards().len() as u32).map(LogId::CoordinatorShard);
+    let mut electorates = shards.flat_map(|shard| world.checker.agreement.electorates(shard));
+    electorates.all(|voters| holds_majority(core, voters, world))
+}
+
 fn holds_majority(core: &BTreeSet<usize>, group: &[NodeId], world: &World) -> bool {
     let inside = group.iter().filter(|id| world.node_of(**id).is_some_and(|node| core.contains(&node)));
     inside.count() > group.len() / 2
@@ -173,7 +180,7 @@ fn groups(world: &World) -> Vec<Vec<NodeId>> {
         world.checker.lineage.iter().filter(|known| matches!(known.fate, Fate::Reserved | Fate::Opened));
     let mut groups: Vec<_> = alive.map(|known| known.partition.replicas.clone()).collect();
     groups.push(world.map().voters().to_vec());
-    for voters in &world.checker.agreement.electorates {
+    for voters in world.checker.agreement.electorates(LogId::Metadata) {
         // On the way from old to new, a newcomer votes beside the one that it replaces.
         let newcomers = world.map().voters().iter().filter(|wanted| !voters.contains(wanted));
         groups.extend(newcomers.map(|newcomer| [voters.as_slice(), &[*newcomer]].concat()));

@@ -170,10 +170,14 @@ impl World {
 
     /// What some consumer is still waiting for.
     pub fn consumer_lag(&self) -> Option<String> {
-        let of_readers = self.consumers.iter().find_map(|consumer| consumer.lag(&self.checker));
-        of_readers
+        self.reader_lag()
             .or_else(|| self.workers.iter().find_map(|worker| worker.lag(&self.checker)))
             .or_else(|| self.kafka_group_lag())
+    }
+
+    /// The same, of those that are in no group.
+    pub(crate) fn reader_lag(&self) -> Option<String> {
+        self.consumers.iter().find_map(|consumer| consumer.lag(&self.checker))
     }
 
     /// Runs the checks that need the whole history.
