@@ -17,3 +17,19 @@ All that a node keeps or fetches is now known by its upload. The tests are `no_r
 
 **An heir that rebuilds its keys from records had the same mistake.** It went on at the same chunk of the new object, missed keys, and stored a resend again. It now begins that ancestor anew: `a_rebuilding_begins_again_if_its_object_is_uploaded_again`, which failed before.
 The tests get their different chunks from a setting, and not from two holders. The cost is to read again what was read of the lost object.
+
+## A reading of that
+
+No fault was found. `readers_of_several_uploads_get_every_record_whatever_the_order_of_their_fetches` has wide and narrow readers ask at random of three uploads, with small caches, and fetches that end in any order or fail.
+The same mistake was looked for wherever a place in an object is kept from one fetch to the next, by reading:
+
+| where | why it is safe |
+|---|---|
+| Native, Kafka and Kinesis readers | They keep offsets, which every upload shares, and reach objects only through the caches above. |
+| An upload's check, rereading, and retries of a bad object | Each reads one name with its own footer. |
+| A restore and a salvage | They keep no place in an object. Each salvage has its own attempt. |
+| The comparison of a forked log | It keeps a footer, but reads an object only once that is released, and then there is no other upload. It begins again when it turns from holders to the store. |
+| Repairs, and an heir's pieces of a table | They read holders' files, which give the same bytes. |
+| Pages of the map | They are kept by their attempt. |
+
+Since all holders cut their files alike, two uploads' chunks hold different records only if their nodes have different sizes for an object's chunks. So the bug was rarer than is said above.

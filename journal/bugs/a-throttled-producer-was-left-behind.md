@@ -73,6 +73,9 @@ What else was tried:
 - **A light producer that shares a throttled pool with a large backlog** waited 20 to 29 s while 64 or 200 partitions rolled. It waited longer before the fix, and [no longer does](#a-light-producer-beside-a-backlog).
 - **Larger crowds stall with or without the fix:** 200 gateways of 32 producers on those nodes, or 20 with records of 1 kB at 1 µs a byte. That is [the limit of any least window](starved-clusters-stall.md#what-is-left).
 
+**Another reader** found no fault in the allowance. Only a late ack halves it, and a timeout does not, while the crowd's test began with pools that had earned nothing. So each of the twenty now also saves 150 kB before the nodes are starved, which earns all of it:
+`a_crowd_that_was_busy_before_does_not_stall_a_starved_cluster` meets the same limit. By reading, the allowance never falls below the least window, and decides only when a batch is sent, not its order or its outcome.
+
 ## A light producer beside a backlog
 
 A backlog's batch fills a narrow window by itself, so the line moved by one queue in each round trip, and a light producer's queue waited for a batch of every partition.

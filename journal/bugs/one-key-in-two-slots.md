@@ -249,3 +249,6 @@ By reading, no key of Kafka's can get into the key table: a record with an expli
 **A producer without an id can be reordered when native producers first come.** The slot refuses a batch that was queued already, and the gateway claims the keys of the next, which then overtakes it.
 `test_a_producer_without_an_id_keeps_its_order_when_native_producers_first_come` is expected to fail. A fix is possible, and was not tried: the writer would have to hold the slot's queue while the refused batch's keys are claimed.
 Only to refuse later batches, as after the gateway's own refusals, would miss those that are queued by then.
+
+**A second reader** found no fault in those two mends, by reading alone. A van that is let in unlisted is in the key table, which keeps Kafka's producers off it. If its key expires before the next read, they are still refused all unknown keys,
+and that read lists it if any of its records is left. The count has each key once, since a stray's claim is either refused or granted.

@@ -63,3 +63,6 @@ Both are unit tests, and failed before. Neither case was run with a real client.
 - **More than the node can remember: no.** A retry is known only by what is remembered of its records, and any number of producers may have records in doubt. To stop answering instead makes the client hang up and send them all again.
   `known_issue_a_record_that_there_is_no_room_to_remember_is_not_known_when_it_comes_again`.
 - **Other clients: in part, and it was not tried.** A retry with new times is the same bytes as a new reading that is just like the old, so KafkaJS and Sarama need a contest or a guess. But any client whose retries are unchanged could be added by its name, once it has been run.
+
+**A second reader** found no fault in those two. A large request waits for room in only the one place that now stops the clock. The clock runs again afterwards, so a producer without retries is not shut out:
+`a_producer_without_retries_is_not_refused_for_good_after_a_wait_for_room`. A connection whose trouble is forgotten is in the state of a new one. No real client was run.

@@ -32,6 +32,9 @@ Test: `a_slow_disk_is_not_called_healthy_while_the_others_are_flooded_too`, whic
 
 The cost is that a cluster of equal disks is not healthy, and may not spare a node, while a flood keeps their writes over 200 ms. If nothing is written afterwards, that lasts up to 6 s longer.
 
+**A fifth reading** found no fault in that, by reading and with the tests as they were. Every node that the old rule blamed still has a flaw, in the same words or as one of the overloaded, so no answer has turned from no to yes.
+Only `status` and `safe-to-stop` go by it, so a flood holds up no repair or drain. The flaw ends 6 s after a node's last long write.
+
 ## Disks that are all slow
 
 Without an overload, a slow disk still counted if every node's last write was long, as with syncs of 412, 110 and 110 ms. That was so that a cluster of slow disks could be upgraded, but the answer was wrong.

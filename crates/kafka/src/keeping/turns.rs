@@ -69,6 +69,18 @@ async fn a_producer_that_once_seemed_to_give_up_is_kept_in_order_in_later_troubl
     assert!(is_held_back(keeper, "second"), "it overtakes the first");
 }
 
+/// The wait stops the clock only while it lasts.
+#[tokio::test]
+async fn a_producer_without_retries_is_not_refused_for_good_after_a_wait_for_room() {
+    let (keeper, rooms) = (Mutex::new(keeper()), Rooms::of_node(1 << 20));
+    refuse(&mut lock(&keeper), "first", &rooms.retries);
+    let (request, own) = (vec![0; 60_000], rooms.for_connection());
+    receive(&mut &request[..], request.len(), &rooms, &own, &keeper).await.unwrap();
+    assert!(is_held_back(&mut lock(&keeper), "second"));
+    tokio::time::sleep(Duration::from_millis(4100)).await;
+    assert!(!is_held_back(&mut lock(&keeper), "third"));
+}
+
 #[tokio::test]
 async fn a_refusal_keeps_its_turn_while_the_next_request_waits_for_room() {
     let (keeper, rooms) = (Mutex::new(keeper()), Rooms::of_node(1 << 20));

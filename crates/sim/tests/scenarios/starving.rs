@@ -213,20 +213,30 @@ fn a_producer_keeps_up_with_many_rolling_partitions_on_nodes_that_run_in_snatche
 /// The same entry. Each has a backlog for every partition, and its batches grow with that.
 #[test]
 fn a_crowd_of_throttled_gateways_with_backlogs_does_not_stall_a_starved_cluster() {
-    Scenario::of(3, 32).reaches("pool throttled itself").play(|s| starve_under_a_crowd(s, 20, 1));
+    Scenario::of(3, 32).reaches("pool throttled itself").play(|s| starve_under_a_crowd(s, 20, 1, 0));
+}
+
+/// Each has earned its whole allowance by then.
+#[test]
+fn a_crowd_that_was_busy_before_does_not_stall_a_starved_cluster() {
+    Scenario::of(3, 32).reaches("pool throttled itself").play(|s| starve_under_a_crowd(s, 20, 1, 150));
 }
 
 /// Their least windows together hold more than the nodes work off before a request's timeout.
 #[test]
 #[should_panic(expected = "it saves")]
 fn known_issue_hundreds_of_throttled_gateways_stall_a_starved_cluster() {
-    Scenario::of(3, 32).play(|s| starve_under_a_crowd(s, 200, 32));
+    Scenario::of(3, 32).play(|s| starve_under_a_crowd(s, 200, 32, 0));
 }
 
-fn starve_under_a_crowd(s: &mut Stage, gateways: usize, producers_each: usize) {
+fn starve_under_a_crowd(s: &mut Stage, gateways: usize, producers_each: usize, earlier_kb: u32) {
     let streams = vec![STREAM; producers_each];
     let producers: Vec<_> =
         (0..gateways).flat_map(|_| s.add_gateway(&streams, Default::default(), None)).collect();
+    for van in (0..earlier_kb).map(Van) {
+        producers.iter().for_each(|it| _ = s.write(*it, Reading { padding_bytes: 1000, ..van.into() }, None));
+        s.wait(ms(20));
+    }
     s.wait(secs(5));
     s.nodes().for_each(|node| s.starve(node, Duration::from_micros(20)));
     let (mut turns, mut writes) = ((0..).zip(producers.iter().cycle().step_by(7)), Vec::<WriteId>::new());

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 
 use async_trait::async_trait;
 use futures_util::FutureExt;
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use tidelog_control::{Attempt, Object};
 use tidelog_protocol::{
     BlockWriter, Digest, Ending, KeyHash, LogId, LogPosition, Partition, Random, Record, StreamId, Timestamp,
@@ -183,6 +183,51 @@ fn no_record_is_skipped_if_an_object_is_uploaded_again_in_smaller_chunks() {
 #[test]
 fn an_object_that_is_uploaded_again_in_larger_chunks_stops_no_node() {
     read_on_after_another_upload([3000, 4000]);
+}
+
+/// Questions about all of them are open at once, fetches end in any order, and many fail.
+#[test]
+fn readers_of_several_uploads_get_every_record_whatever_the_order_of_their_fetches() {
+    let mut uploads = [3000, 4000, 7000].map(|it| object_in_chunks((Version::SAFEGUARDS, OURS, 0), 10, it));
+    (1..).zip(&mut uploads).for_each(|(attempt, (it, _))| it.object.attempt = Attempt(attempt));
+    let half = HashRange::new(KeyHash(0), KeyHash(u64::MAX / RECORDS * (RECORDS / 2 - 1))).unwrap();
+    let readers = [(HashRange::ALL, RECORDS), (HashRange::ALL, RECORDS), (half, RECORDS / 2)];
+    for seed in 0..100 {
+        let random = &mut Random::seed_from_u64(seed);
+        let (small_bytes, cache_bytes) = ([64, 1 << 20][seed as usize % 2], 16 << (10 + seed % 5));
+        let mut reads =
+            Reads::new(&Options { small_bytes, cache_bytes, page_bytes: 500, ..Options::default() });
+        let (mut jobs, mut events) = (Jobs::new(Arc::default()), VecDeque::new());
+        let (mut idle, mut positions, mut counts) = (vec![0, 1, 2], [0; 3], [0; 3]);
+        for step in 0..20_000 {
+            let now = Instant(0) + std::time::Duration::from_millis(10 * step);
+            for reader in idle.drain(..).filter(|it| positions[*it] < RECORDS) {
+                let ask = Ask::Records(readers[reader].0, positions[reader], random.random_range(1..2000));
+                reads.ask(reader as u64, uploads[random.random_range(0..3)].0, ask);
+            }
+            reads.turn(now, &mut jobs, &mut events);
+            if !jobs.ready.is_empty() {
+                let job = jobs.ready.swap_remove(random.random_range(0..jobs.ready.len()));
+                // The others are missing for now.
+                let (stored, content) = &uploads[random.random_range(0..3)];
+                let bucket = Changing(stored.name().to_string(), Mutex::new([content.clone()].into()));
+                let (_, key, result) = job.run(Arc::new(bucket)).now_or_never().unwrap();
+                reads.finish(now, key, result, &mut events);
+            }
+            for event in events.drain(..) {
+                let Event::Read(reader, page) = event else { unreachable!() };
+                idle.push(reader as usize);
+                let Ok(page) = page else { continue };
+                let count = &mut counts[reader as usize];
+                for record in page.iter() {
+                    assert_eq!(record.unwrap().offset, *count, "seed {seed}");
+                    *count += 1;
+                }
+                positions[reader as usize] = page.next;
+            }
+        }
+        assert_eq!(counts, readers.map(|(_, count)| count), "seed {seed}");
+    }
 }
 
 #[test]
