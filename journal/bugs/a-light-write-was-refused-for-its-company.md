@@ -32,6 +32,7 @@ So the light gateway's resend of under 2 kB was refused nine times in a row, wit
 - **The light writer's margin is thin with 256 gateways.** Ten more seeds of the test passed. But in those five longer floods, with four more gateways, it waited 2.8 to 5.2 s (4.0 to 7.2 s without the rule).
 - **On real processes,** at `455be6a9` and a load average of about 200, the audit's `overload` and `overload-by-many` passed. `overload-under-fire` failed its pace, with 6,223 of 7,680 records saved in 120 s and no gap or repeat.
   [Earlier builds on a loaded machine](../promise-checks.md) saved 6,218 to 6,380. Its records of 50 kB are too large to be spared, or to pass another queue.
+  To compare them, that seed was then played once with this build and once with one from before these fixes, side by side. Both passed, in 88 and 99 s. The failure stands.
 
 ## A light Kafka producer: two attempts
 
