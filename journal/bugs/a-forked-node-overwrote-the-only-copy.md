@@ -68,8 +68,13 @@ A second reader found three faults in that, each with a test in [`dropped_tails.
 `tidelog dump` also called such a file damaged and empty, and now says that it is not a partition's.
 The files are not emptied by retention or by a stream's deletion, which the limits now say. Their lines name only a partition, and a node's map forgets those.
 
-**Left.** Nothing warns: `known_issue_a_fork_after_the_last_known_commit_is_not_reported`. Later tails push the records out in the end. None are kept on a full disk, or if the node dies between dropping
-and copying them. To wait for the copy would add two syncs to a failover.
+**Left.** Nothing warns: `known_issue_a_fork_after_the_last_known_commit_is_not_reported`. Later tails push the records out in the end. None are kept if the node dies between dropping
+and copying them: `known_issue_a_crash_just_after_a_tail_is_dropped_leaves_no_copy`.
+
+A full disk used to keep none either. A file's worth now waits in memory until there is room: `a_tail_that_is_dropped_on_a_full_disk_is_kept_once_there_is_room`. One whose write is itself refused is still lost.
+
+For the crash, a prototype started no write-ahead write while a copy was being made. It was run on only 50 scenarios, of forks, full disks and slowness: 49 passed, and one was stopped unfinished. So it has not been seen to fail, and a fix may be possible.
+It was left out, with no time to test it further. Every ack of the node would wait behind the lane of seals and copies, and it does nothing for a log that is deleted or for a full disk.
 
 No rule can warn of just these. Take a leader A that sends an entry to B and is killed. Either B never got it, or B saved it, A answered the producer, and B went back with its memory. Every disk and every memory is then the same in both,
 and only the producer knows. The one way out is to answer only once a majority has the commit index on disk. That doubles every write's wait, and would save no record: it buys a warning.

@@ -68,3 +68,34 @@ fn a_line_that_a_crash_has_torn_does_not_spoil_the_next() {
     settle(&mut store);
     assert!(kept(&disk).lines().any(|line| line.starts_with(r#"{"partition":0,"#)));
 }
+
+#[test]
+fn a_tail_that_is_dropped_on_a_full_disk_is_kept_once_there_is_room() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut store = with_tails(&disk, 1, &entries(1, 1, 10, &mut seeded(0)));
+    disk.set_capacity(Some(disk.used_bytes() * 11 / 10));
+    store.tick();
+    settle(&mut store);
+    assert!(store.is_full());
+    replace(&mut store, 0);
+    settle(&mut store);
+    disk.set_capacity(None);
+    store.tick();
+    settle(&mut store);
+    assert_eq!(kept(&disk).lines().count(), 1);
+}
+
+/// The write that replaces the tail does not wait for the copy.
+#[test]
+#[should_panic(expected = "the tail is nowhere")]
+fn known_issue_a_crash_just_after_a_tail_is_dropped_leaves_no_copy() {
+    let disk = Arc::new(MemoryDisk::new());
+    let (mut store, mut jobs) = (with_tails(&disk, 1, &entries(1, 1, 10, &mut seeded(0))), Vec::new());
+    replace(&mut store, 0);
+    store.take_jobs(&mut jobs).unwrap();
+    jobs.into_iter().filter(|job| job.lane() != Lane::Write).for_each(|job| drop(job.run()));
+    drop(store);
+    let mut store = with_tails(&disk, 0, &[]);
+    let is_replaced = store.log(LogId::Partition(PartitionId(0))).term(1) == Some(2);
+    assert!(!is_replaced || !kept(&disk).is_empty(), "the tail is nowhere");
+}

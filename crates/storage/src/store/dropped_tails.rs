@@ -15,7 +15,7 @@ use crate::{Disk, FileName, Lane, WriteError};
 const NEWER: FileName = FileName::Dropped(0);
 const OLDER: FileName = FileName::Dropped(1);
 
-/// Blocks that wait for their job. There is one at a time, or a failover of many logs would fill the lane with syncs.
+/// Blocks that wait for their job, or for room. There is one job at a time, or a failover of many logs would fill the lane with syncs.
 #[derive(Default)]
 pub(super) struct DroppedTails {
     blocks: Vec<(PartitionId, Bytes)>,
@@ -33,6 +33,7 @@ impl Store {
 
     pub(super) fn write_dropped_tails(&mut self) {
         let file_bytes = (self.shared.options.wal_bytes / 4).min(self.room.total_bytes / 64);
+        let is_full = self.is_full();
         let waiting = &mut self.dropped_tails;
         for (partition, block) in self.shared.dropped.take() {
             if waiting.bytes < file_bytes {
@@ -40,13 +41,10 @@ impl Store {
                 waiting.blocks.push((partition, block));
             }
         }
-        if waiting.blocks.is_empty() || waiting.has_job {
+        if waiting.blocks.is_empty() || waiting.has_job || is_full {
             return;
         }
         let DroppedTails { blocks, .. } = std::mem::take(waiting);
-        if self.is_full() {
-            return;
-        }
         self.dropped_tails.has_job = true;
         let (disk, room_bytes) = (self.shared.disk.clone(), self.free_bytes() / 2);
         let work = move || write(&*disk, &blocks, file_bytes, room_bytes);
