@@ -97,6 +97,21 @@ fn known_issue_an_undeclared_clone_of_a_stopped_cluster_that_starts_first_has_th
     });
 }
 
+/// The original has stored no catalogue since the copy was made, so the store cannot tell that it has gone on.
+#[test]
+#[should_panic(expected = "the copy has taken the store")]
+fn known_issue_an_undeclared_clone_of_a_running_cluster_has_the_store_if_it_stamps_it_first() {
+    scenario().with_nodes(|config| config.control.catalogue_every = secs(60)).play(|s| {
+        s.save_everywhere();
+        s.wait(secs(1));
+        let backups = Vec::from_iter(s.nodes().map(|node| s.back_up(node)));
+        s.start_backup_beside(&backups);
+        s.wait(secs(130));
+        let is_archiving = s.old().map().is_archiving();
+        s.expect(Promise::Saved, is_archiving, "the copy has taken the store");
+    });
+}
+
 #[test]
 fn folders_that_are_moved_one_at_a_time_need_no_operator() {
     scenario().play(|s| {

@@ -75,6 +75,24 @@ fn a_deposed_leaders_tail_is_set_aside_and_so_is_what_the_lost_nodes_bring_back(
     });
 }
 
+/// Its disk is that of a leader whose last record never left it, and such a record may have been replaced.
+#[test]
+#[should_panic(expected = "p1 ends at")]
+fn known_issue_a_forced_seal_sets_aside_a_saved_record_that_was_not_known_to_be_committed() {
+    Scenario::of(7, 1).losing_records().play(|s| {
+        let [a, b, c] = members(s);
+        s.write_through(a);
+        s.save(Van(1));
+        s.wait(secs(2));
+        s.save(Van(1));
+        [a, b, c].into_iter().for_each(|node| s.cut_power(node));
+        s.start(a);
+        force(s, P1);
+        expect_set_aside(s, a, P1, 1);
+        expect_end(s, P1, 2);
+    });
+}
+
 #[test]
 fn a_survivor_with_no_room_keeps_its_tail_until_it_can_set_it_aside() {
     Scenario::of(7, 1).losing_records().play(|s| {

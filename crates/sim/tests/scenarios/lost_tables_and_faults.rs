@@ -140,6 +140,19 @@ fn a_wait_for_a_missing_object_ends_with_its_stream() {
     });
 }
 
+/// It could only guess whether a numbered record is a repeat.
+#[test]
+#[should_panic(expected = "the heir waits for its keys")]
+fn known_issue_an_heir_takes_no_write_while_an_ancestors_object_is_missing() {
+    without_pages(archiving(3, 1)).play(|s| {
+        let (name, bytes) = restore_without_p1(s);
+        let write = s.send(numbered(0, 1));
+        s.wait(secs(5));
+        s.expect(Promise::Majority, s.answer(write).is_some(), "the heir waits for its keys");
+        s.replace_object(&name, Some(bytes));
+    });
+}
+
 /// The object is put back, so the reading is in the log.
 #[test]
 #[should_panic(expected = "is stored, and not repeat")]
