@@ -292,6 +292,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A flipped bit took gigabytes](bugs/a-flipped-bit-took-gigabytes.md)
   - [A forced seal moved, hid and dropped records](bugs/a-forced-seal-moved-hid-and-dropped-records.md)
   - [A forked node overwrote the only copy, or went on beside its fork](bugs/a-forked-node-overwrote-the-only-copy.md)
+  - [A saved record was lost beside a node that had it, and could not lead](bugs/a-holder-that-could-not-lead-kept-its-tail.md)
   - [A frozen node held Kafka's clients for a minute](bugs/a-frozen-node-held-kafka-clients.md)
   - [A huge key expiry forgot keys at once](bugs/a-huge-key-expiry-meant-none-at-all.md)
   - [A key's failed first reading could never be stored](bugs/a-failed-first-reading-was-locked-out.md)

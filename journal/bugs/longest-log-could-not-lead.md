@@ -33,11 +33,8 @@ A review asked that, since the design said never to vote for a log behind the be
   disks has it, so waiting for it costs them nothing. A scenario lost a saved record in this way:
   `a_member_that_cannot_be_elected_knows_of_a_commit_that_the_majority_lacks`.
 
-So an answer now gives the last entry known to be committed, and that counts whoever reports it. What is left is an entry whose holder had
-not yet noted the commit: `known_issue_a_snapshot_loses_a_record_whose_only_holder_has_a_hung_disk`.
-
-With a hung disk that has no fix. The holder may be unable to read the entry, so it is as good as away, and the others see the same as when the entry was never committed.
-A holder that is only full, or linked to too few, could [pass its last entries on](an-old-disk-voted.md#a-second-reader) as one in doubt does. That was not tried.
+So an answer now gives the last entry known to be committed, and that counts whoever reports it. That left an entry whose holder had
+not yet noted the commit, which [it now passes on](a-holder-that-could-not-lead-kept-its-tail.md).
 
 ## When the record is lost all the same
 The holder comes back to a group that has committed other entries in the same places. The library answers an append below its own commit

@@ -21,11 +21,14 @@ use tidelog_protocol::timing::{BACKOFF, REQUEST_TIMEOUT};
 use tidelog_protocol::{Instant, LogPosition, NodeId, Random, marks};
 use tidelog_storage::Lost;
 
-use crate::Membership;
+use crate::{Membership, Peers};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 /// A member that has not asked again by then has caught up, or has gone.
 pub(crate) const DEMAND_LASTS: Duration = ASK_EVERY.saturating_mul(5);
+
+/// How often it asks for the tail of a member that cannot lead, before it does without. That may never have been committed.
+const TAIL_REQUESTS: u8 = 4;
 
 /// More terms than a disk is likely to have forgotten. The number is drawn, since it may have forgotten a skip too.
 pub(crate) const SKIPPED_TERMS: Range<u64> = 1 << 12..1 << 16;
@@ -50,6 +53,11 @@ pub enum Trust {
 /// Tells one boot's inquiries apart. It is the time at which each began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct InquiryId(u64);
+
+impl InquiryId {
+    /// A report that answers no inquiry asks for the entries that its sender lacks.
+    pub const NONE: Self = Self(u64::MAX);
+}
 
 /// A member's answer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -109,6 +117,7 @@ pub(crate) struct Inquiry {
     vouched_by: Option<NodeId>,
     /// The term that it moves the others on to, if it must do without some of them.
     fence: Option<u64>,
+    tail_requests: u8,
     /// Enough members have answered for the replica to follow a leader.
     pub concluded: bool,
 }
@@ -137,6 +146,7 @@ impl Inquiry {
             unmet_witnesses: Vec::new(),
             vouched_by: None,
             fence: None,
+            tail_requests: 0,
             concluded: false,
         }
     }
@@ -325,6 +335,23 @@ impl Inquiry {
             if self.doubted || could_lead(*node, answer) { answer.last } else { answer.committed }
         };
         self.answers.iter().map(demand).max().unwrap_or_default()
+    }
+
+    /// The members whose logs go beyond `last`, and that cannot lead but may still pass their tails on.
+    pub fn tails_beyond(&self, last: LogPosition, peers: &dyn Peers) -> Vec<NodeId> {
+        let is_patient = self.concluded && !self.doubted && self.tail_requests < TAIL_REQUESTS;
+        let has_tail = |node: &NodeId| {
+            let is_stuck = |it: &LogReport| it.last > last && (it.is_stranded || peers.has_stalled(*node));
+            is_patient && self.answers.get(node).is_some_and(is_stuck) && peers.is_reachable(*node)
+        };
+        self.members().filter(has_tail).collect()
+    }
+
+    /// Whom to ask for a tail in this round of questions, given that its log ends at `own`.
+    pub fn ask_for_tails(&mut self, own: LogPosition, peers: &dyn Peers) -> Vec<NodeId> {
+        let holders = self.tails_beyond(own, peers);
+        self.tail_requests += u8::from(!holders.is_empty());
+        holders
     }
 
     /// The least log that doubt alone lets this replica back. Nothing will do until it has heard enough members,

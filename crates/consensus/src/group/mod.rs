@@ -30,7 +30,7 @@ pub use self::confirming::Round;
 use self::leading::Tenure;
 pub use self::progress::Committed;
 use self::progress::Unsynced;
-use crate::inquiry::{Footing, Inquiry};
+use crate::inquiry::{Footing, Inquiry, InquiryId};
 use crate::log::{Image, RaftLog, memberships_after};
 use crate::message::{Body, Raft};
 use crate::{Membership, Message, Peers, Surroundings, Trust};
@@ -163,6 +163,7 @@ impl Group {
         }
         match body {
             Body::Inquire { demand, id } => self.on_inquire(from, demand, id, around),
+            Body::LogReport(InquiryId::NONE, report) => self.on_tail_request(from, &report, around.peers),
             Body::LogReport(id, report) => self.on_log_report(from, id, *report, Footing::Unknown),
             Body::SoundReport { id, report, has_settled_members } => {
                 let footing = if has_settled_members { Footing::Settled } else { Footing::Sound };

@@ -162,7 +162,13 @@ impl Group {
         if self.is_leader() {
             return;
         }
-        for member in inquiry.ask(around.now.instant) {
+        let asked = inquiry.ask(around.now.instant);
+        if !asked.is_empty() {
+            for holder in inquiry.ask_for_tails(self.last(), around.peers) {
+                self.ask_for_tail(holder, around.peers);
+            }
+        }
+        for member in asked {
             if let Some(term) = inquiry.fence_for(member) {
                 self.send(member, Body::Fence(term), around.peers);
             }
@@ -226,6 +232,7 @@ impl Group {
         let allows = |inquiry: &Inquiry| {
             inquiry.concluded
                 && last >= inquiry.floor(|node| is_able(node, peers))
+                && inquiry.tails_beyond(last.max(self.last()), peers).is_empty()
                 && !inquiry.shows_loss_after(last)
         };
         self.inquiry.as_ref().is_none_or(allows)

@@ -2,7 +2,8 @@
 //!
 //! One in doubt cannot lead until it has heard every member, so a cut link would have the others go on without its last
 //! entries. Those may be saved ones, if a snapshot has taken a member back together with its memory. And one that reaches
-//! no majority votes for no shorter log, though the only member that does reach one may need its vote.
+//! no majority votes for no shorter log, though the only member that does reach one may need its vote. One that
+//! cannot lead for any other reason is asked for its tail by members that have just started, and is given a moment.
 //!
 //! Its log is a prefix of that of the leader which made its last entry. So what it sends in that term is an append that
 //! the leader could have sent, and Raft is safe with one of those however late it comes.
@@ -13,6 +14,7 @@ use tidelog_protocol::{LogPosition, NodeId, codec, marks};
 
 use super::{Group, MAX_APPEND_BYTES};
 use crate::Peers;
+use crate::inquiry::{InquiryId, LogReport};
 use crate::log::Command;
 use crate::message::{Body, Raft};
 
@@ -52,6 +54,32 @@ impl Group {
             marks::reached("a replica that reaches no majority passed its last entries on");
             self.send(candidate, Body::Raft(last.term, append), peers);
             self.send(candidate, Body::Resigned, peers);
+        }
+    }
+
+    pub(super) fn ask_for_tail(&self, holder: NodeId, peers: &mut dyn Peers) {
+        if self.leader().is_none() {
+            let log = &self.raw.raft.raft_log;
+            let committed = LogPosition { term: log.term(log.committed).unwrap_or(0), index: log.committed };
+            let report = LogReport { last: self.last(), committed, ..LogReport::default() };
+            self.send(holder, Body::LogReport(InquiryId::NONE, Box::new(report)), peers);
+        }
+    }
+
+    /// A stalled disk is not read. Entries that are not known to be committed are in memory.
+    pub(super) fn on_tail_request(&self, from: NodeId, theirs: &LogReport, peers: &mut dyn Peers) {
+        let (last, is_stored) =
+            (self.last(), |at: &LogPosition| self.raw.store().term(at.index) == Ok(at.term));
+        if theirs.last < last
+            && !self.is_leader()
+            && is_stored(&last)
+            && let Some(after) = [theirs.last, theirs.committed].into_iter().find(is_stored)
+            && (after.index >= self.raw.raft.raft_log.committed || !peers.has_stalled(self.me))
+            && let Some(append) = self.tail_after(after)
+        {
+            marks::reached("a replica that cannot lead was asked for its last entries");
+            self.send(from, Body::Raft(last.term, append), peers);
+            self.send(from, Body::Resigned, peers);
         }
     }
 

@@ -334,9 +334,11 @@ fn a_member_that_cannot_be_elected_knows_of_a_commit_that_the_majority_lacks() {
         s.cut_power(dead);
         s.restore(b, &backup, Restoration::Blocks);
         s.cut(&[Host::Node(a)], &[Host::Node(c), Host::Node(d)]);
+        let tail = s.hold(appends(P1).from(a));
         [a, b, c, d].into_iter().for_each(|node| s.start(node));
         let is_led = s.comes_true(secs(6), |world| world.leader_of(P1.into()).is_some());
         s.expect(Promise::Agreement, !is_led, "it has a leader that lacks a saved record");
+        s.lift(tail);
     });
 }
 

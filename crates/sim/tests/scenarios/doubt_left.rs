@@ -72,10 +72,10 @@ fn expect_writes_through(s: &mut Stage, node: usize) {
     s.expect(Promise::Majority, s.answer(write).is_some(), "it waits for the dead");
 }
 
-/// To `b` and `c`, it is a replica with a hung disk and an entry that was never committed. They may not wait for that.
+/// To `b` and `c`, it has an entry that was never committed, and that may never come. They may not wait for that.
 #[test]
 #[should_panic(expected = "it has a leader that lacks a saved record")]
-fn known_issue_a_snapshot_loses_a_record_whose_only_holder_has_a_hung_disk() {
+fn known_issue_a_snapshot_loses_a_record_whose_only_holder_can_neither_lead_nor_pass_it_on() {
     Scenario::of(3, 1).losing_records().play(|s| {
         s.allow_forks();
         let [a, b, c] = s.members(P1);
@@ -87,6 +87,7 @@ fn known_issue_a_snapshot_loses_a_record_whose_only_holder_has_a_hung_disk() {
         s.start(a);
         s.wait(secs(2));
         s.stall_disk(a, secs(60));
+        s.hold(appends(P1).from(a));
         [b, c].into_iter().for_each(|node| s.start(node));
         let is_led = s.comes_true(secs(10), |world| world.leader_of(P1.into()).is_some_and(|it| it != a));
         s.expect(Promise::Agreement, !is_led, "it has a leader that lacks a saved record");

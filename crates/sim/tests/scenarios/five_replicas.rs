@@ -187,8 +187,11 @@ fn the_only_member_that_reaches_a_majority_restarts_just_after_a_split() {
 
 #[test]
 fn the_only_member_that_reaches_a_majority_needs_the_vote_of_a_longer_log() {
-    for restarts in [false, true] {
-        five().reaches("a replica that reaches no majority passed its last entries on").play(|s| {
+    for (restarts, mark) in [
+        (false, "a replica that reaches no majority passed its last entries on"),
+        (true, "a replica that cannot lead was asked for its last entries"),
+    ] {
+        five().reaches(mark).play(|s| {
             let [longest, hub, other, ..] = s.members::<5>(P1);
             lengthen(s, longest, &[]);
             s.isolate(longest);

@@ -422,3 +422,66 @@ fn a_node_that_was_given_up_keeps_its_tail_if_it_returns_while_a_seal_is_being_f
         s.wipe(a);
     });
 }
+
+/// `a` alone has a saved record, and does not know it to be committed. `b` has gone back with its memory.
+fn leave_one_holder(s: &mut Stage, a: usize, b: usize, lagging: &[usize]) {
+    s.allow_forks();
+    s.write_through(a);
+    lagging.iter().for_each(|node| s.kill(*node));
+    let backup = s.back_up(b);
+    s.save(Van(1));
+    s.kill(a);
+    s.restore(b, &backup, Restoration::Blocks);
+}
+
+fn expect_the_record(s: &mut Stage, through: usize) {
+    s.write_through(through);
+    let write = s.send(Van(2));
+    let answer = s.answer_to(write);
+    s.expect(
+        Promise::Saved,
+        matches!(answer, Answer::Saved(P1, Some(1))),
+        format_args!("the next is {answer:?}"),
+    );
+}
+
+#[test]
+fn a_holder_that_is_linked_to_too_few_passes_a_saved_record_on() {
+    for linked in 0..3 {
+        let scenario = Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5);
+        scenario.variant(format!("linked to {linked}")).play(|s| {
+            let [a, b, dead, c, d] = s.members(P1);
+            leave_one_holder(s, a, b, &[c, d]);
+            s.kill(dead);
+            let mut others = vec![Host::Node(b), Host::Node(c), Host::Node(d)];
+            others.remove(linked);
+            s.cut(&[Host::Node(a)], &others);
+            [a, b, c, d].into_iter().for_each(|node| s.start(node));
+            expect_the_record(s, b);
+        });
+    }
+}
+
+#[test]
+fn a_holder_whose_disk_is_full_or_stalled_passes_a_saved_record_on() {
+    for is_full in [true, false] {
+        Scenario::of(3, 1).variant(format!("full: {is_full}")).play(|s| {
+            let [a, b, c] = s.members(P1);
+            leave_one_holder(s, a, b, &[c]);
+            s.start(a);
+            s.wait(secs(2));
+            if is_full {
+                // Its write-ahead log needs a new file, so it cannot even vote for itself.
+                let files = s.back_up(a).list().unwrap().into_iter();
+                for file in files.filter(|it| matches!(it, FileName::Wal(_) | FileName::Spare)) {
+                    s.damage(a, Some(file), tidelog_sim::Damage::Lose);
+                }
+                s.fill_disk(a, 0);
+            } else {
+                s.stall_disk(a, secs(60));
+            }
+            [b, c].into_iter().for_each(|node| s.start(node));
+            expect_the_record(s, b);
+        });
+    }
+}
