@@ -335,38 +335,52 @@ fn known_issue_an_old_folder_that_is_not_declared_lets_a_deposed_leaders_tail_be
     });
 }
 
-/// The same in a forced seal. The third replica has committed other records at those offsets.
+/// The same in a forced seal. Gives the third replica, which has committed other records at those offsets.
+fn force_with_a_false_majority(s: &mut Stage) -> (usize, tidelog_protocol::NodeId) {
+    s.allow_forks();
+    let [a, b, c] = members(s);
+    s.save(Van(1));
+    s.wait(secs(2));
+    let lost = s.id_of(c).unwrap();
+    // No other node learns of a write that would expose the backup.
+    let outsiders: Vec<_> = s.nodes().filter(|it| ![a, b, c].contains(it)).map(Host::Node).collect();
+    s.cut(&[Host::Node(b)], &outsiders);
+    s.hold(appends(P1).from(a));
+    s.wait(secs(2));
+    let backup = s.back_up(b);
+    s.write_through(a);
+    for _ in 0..8 {
+        s.send(Van(1));
+        s.wait(ms(20));
+    }
+    s.cut_power(a);
+    let (gateway, nodes): (_, Vec<_>) = (s.gateway(), s.nodes().map(Host::Node).collect());
+    s.cut(&[gateway], &nodes);
+    s.write_through(c);
+    (0..2).for_each(|_| _ = s.save(Van(2)));
+    s.wait(secs(2));
+    [b, c].into_iter().for_each(|node| s.cut_power(node));
+    s.restore(b, &backup, Restoration::Rebooted);
+    s.reconnect_all();
+    s.cut(&[gateway], &nodes);
+    [a, b].into_iter().for_each(|node| s.start(node));
+    force(s, P1);
+    (c, lost)
+}
+
+#[test]
+#[should_panic(expected = "p1 ends at Some")]
+fn known_issue_an_old_folder_that_is_not_declared_lets_a_forced_seal_keep_a_deposed_leaders_tail() {
+    Scenario::of(7, 1).losing_records().on_seeds(20).play(|s| {
+        force_with_a_false_majority(s);
+        expect_end(s, P1, 1);
+    });
+}
+
 #[test]
 fn records_that_lose_their_place_to_a_deposed_leaders_tail_are_set_aside() {
     Scenario::of(7, 1).losing_records().play(|s| {
-        s.allow_forks();
-        let [a, b, c] = members(s);
-        s.save(Van(1));
-        s.wait(secs(2));
-        let lost = s.id_of(c).unwrap();
-        // No other node learns of a write that would expose the backup.
-        let outsiders: Vec<_> = s.nodes().filter(|it| ![a, b, c].contains(it)).map(Host::Node).collect();
-        s.cut(&[Host::Node(b)], &outsiders);
-        s.hold(appends(P1).from(a));
-        s.wait(secs(2));
-        let backup = s.back_up(b);
-        s.write_through(a);
-        for _ in 0..8 {
-            s.send(Van(1));
-            s.wait(ms(20));
-        }
-        s.cut_power(a);
-        let (gateway, nodes): (_, Vec<_>) = (s.gateway(), s.nodes().map(Host::Node).collect());
-        s.cut(&[gateway], &nodes);
-        s.write_through(c);
-        (0..2).for_each(|_| _ = s.save(Van(2)));
-        s.wait(secs(2));
-        [b, c].into_iter().for_each(|node| s.cut_power(node));
-        s.restore(b, &backup, Restoration::Rebooted);
-        s.reconnect_all();
-        s.cut(&[gateway], &nodes);
-        [a, b].into_iter().for_each(|node| s.start(node));
-        force(s, P1);
+        let (c, lost) = force_with_a_false_majority(s);
         let ending = if let Standing::Sealed(it) = s.map().standing(P1) { it.ending } else { None };
         s.assume(ending.is_some_and(|it| it.offset > 1));
 
