@@ -47,6 +47,7 @@ pub(crate) struct Keeper {
     slots: BTreeMap<Slot, Account>,
     /// How many of a slot's batches have yet to be answered, as the count of a pointer that each has.
     unanswered: BTreeMap<Slot, Weak<()>>,
+    unclaimed: BTreeMap<Slot, unclaimed::Unclaimed>,
     hearing: Hearing,
     swept_at: Instant,
 }
@@ -84,6 +85,7 @@ impl Keeper {
             has_given_up,
             slots,
             unanswered,
+            unclaimed: BTreeMap::new(),
             hearing,
             swept_at: Instant::now(),
         }
@@ -103,6 +105,7 @@ impl Keeper {
             let now = self.now();
             self.slots.values_mut().for_each(|it| it.retries.expire(now));
             self.slots.retain(|_, it| it.retries.len() > 0);
+            self.unclaimed.retain(|_, it| !it.is_over());
             // A retry that went to another node looks the same, so that is believed only while the trouble lasts.
             self.has_given_up &= !self.slots.is_empty();
             self.unanswered.retain(|_, it| it.strong_count() > 0);
@@ -303,3 +306,4 @@ impl Kept {
 mod tests;
 #[cfg(test)]
 mod turns;
+mod unclaimed;

@@ -229,6 +229,7 @@ async fn append_and_keep(
 ) -> Result<Queued> {
     let mut ours = SlotBatch::new(topic.slots, slot).ok_or(ResponseError::UnknownTopicOrPartition)?;
     let (theirs, slot_id) = (theirs.as_ref().map_err(|error| *error)?, (topic.stream.id, slot));
+    let follows_unclaimed = lock(&connection.keeper).follows_unclaimed(slot_id, &session.rooms.retries);
     let (mut kept, refusal) = {
         let mut keeper = lock(&connection.keeper);
         let mut kept = keeper.begin(slot_id);
@@ -242,6 +243,9 @@ async fn append_and_keep(
         Err(refusal.into())
     } else if !kept.new.is_empty() && redials::should_prompt(cx) {
         Err(ResponseError::NotLeaderOrFollower.into())
+    } else if follows_unclaimed {
+        ours.leave_unclaimed();
+        Ok(())
     } else if ours.strays().is_empty() {
         Ok(())
     } else {
@@ -251,7 +255,11 @@ async fn append_and_keep(
     let mut keeper = lock(&connection.keeper);
     if admitted.is_ok() && !kept.new.is_empty() {
         ours.overtime = overtime;
+        let is_unclaimed = ours.is_unclaimed();
         keeper.queue(&mut kept, &topic.stream, ours);
+        if is_unclaimed {
+            keeper.on_unclaimed(&kept);
+        }
     }
     keeper.keep(slot_id, overtime);
     let wait = match admitted {

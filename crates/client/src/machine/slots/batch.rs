@@ -135,6 +135,11 @@ impl SlotBatch {
         self.has_unclaimed_keys = true;
     }
 
+    /// Whether that has been said.
+    pub fn is_unclaimed(&self) -> bool {
+        self.has_unclaimed_keys
+    }
+
     /// Says that each of its strays has been claimed from its home in the routes of this `epoch`. Its slot then refuses it
     /// if a later forced seal may have lost those claims.
     pub fn date_claims(&mut self, epoch: u64) {

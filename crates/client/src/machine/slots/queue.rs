@@ -205,12 +205,13 @@ impl<T> Queue<T> {
         };
         while let Some(place) = self.next_to_number()
             && batch.records.len() + self.unnumbered[place].records.len() <= JOINED_BYTES
+            // Or it would be refused for another's keys, and its producer's next batch would pass it.
+            && batch.has_unclaimed_keys == self.unnumbered[place].has_unclaimed_keys
             && let Some(next) = self.unnumbered.remove(place)
         {
             batch.joined.push((next.token, batch.count));
             batch.records.extend(next.records);
             batch.keepers.extend(next.keepers);
-            batch.has_unclaimed_keys |= next.has_unclaimed_keys;
             batch.claimed_in = batch.claimed_in.into_iter().chain(next.claimed_in).min();
             (batch.count, batch.deadline) = (batch.count + next.count, batch.deadline.min(next.deadline));
         }
