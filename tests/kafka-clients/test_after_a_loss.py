@@ -1,5 +1,7 @@
 """Idempotent producers whose unanswered batch may have been read, and then lost in a forced seal."""
 
+import struct
+
 import pytest
 from by_hand import Connection, batch
 from programs import wait_for
@@ -29,18 +31,22 @@ def lose_a_batch(site, name, has_latest_time):
     pytest.fail("each partition was moved before its node was killed")
 
 
-@pytest.mark.parametrize("name", ["sarama", None])
-def test_a_lost_batch_is_not_stored_again_though_sarama_gives_it_a_new_time(site, name):
-    """A Sarama that does not name itself is known by its batches' lack of a latest time."""
-    topic, producer = lose_a_batch(site, name, has_latest_time=bool(name))
+@pytest.mark.parametrize("name, has_latest_time", [("sarama", True), (None, False), (None, True)])
+def test_a_lost_batch_is_not_stored_again_though_sarama_gives_it_a_new_time(site, name, has_latest_time):
+    """A Sarama that does not name itself gives its batches no latest time, or asks for no ApiVersions."""
+    topic, producer = lose_a_batch(site, f"{name}-{has_latest_time}", has_latest_time)
     connection = Connection(site.nodes).name_library(name) if name else Connection(site.nodes)
+    if not has_latest_time:
+        connection.ask(18, 0, b"")
 
     def send(value, epoch):
         errors = []
 
         def is_answered_for_good():
-            records = batch(value, producer, 0, epoch, has_latest_time=bool(name))
-            errors.append(connection.produce(topic, records)[0])
+            records = batch(value, producer, 0, epoch, has_latest_time=has_latest_time)
+            # KafkaJS does not know this version.
+            connection.begin_produce(topic, records, version=8)
+            errors.append(struct.unpack_from(">h", connection.receive(), 14 + len(topic))[0])
             return errors[-1] in (0, UNKNOWN_SERVER_ERROR)
 
         wait_for(is_answered_for_good, lambda: errors)

@@ -9,9 +9,11 @@ import time
 from pathlib import Path
 
 import pytest
+from by_hand import Connection, batch
 from confluent_kafka import KafkaException, Producer
 from nodes import Nodes
-from programs import Site, wait_for
+from programs import Site, read, wait_for
+from test_answers import values
 from test_failover import is_open, paused
 
 
@@ -86,6 +88,34 @@ def test_a_partition_that_is_stuck_doubles_and_reorders_nothing(site, padding):
         writer.write(12)
     writer.write(2)
     writer.check(site)
+
+
+def test_a_partition_that_is_stuck_doubles_and_reorders_nothing_of_franz_go(site):
+    """Only its slot's node is awake. If that leads the partition, it has the first try in its log."""
+    topic = site.create("stuck", 1)
+    (broker,) = Writer(site.settings(), topic, []).leaders()
+    writer = site.client("franz", "write", topic, {"enable.idempotence": "false", "bootstrap.servers": broker})
+    writer.send(["van 0"])
+    read(writer, 1)
+    with paused(*[it for it in site.nodes.nodes if it["kafka"] != broker]):
+        for n in range(1, 100):
+            writer.send([f"van {n}"])
+            time.sleep(0.2)
+    acks = writer.finish().records()
+    assert values(site, topic) == [it.value for it in acks] == [str(n) for n in range(100)]
+    assert all(it.offset in (-1, int(it.value)) for it in acks)
+
+
+def test_franz_go_keeps_its_order_through_a_timeout(site):
+    topic = site.create("timed-out", 1, "--replicas", 1)
+    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
+    connection, first = Connection(site.nodes, (holder + 1) % 3).name_library("kgo"), batch("first")
+    with paused(site.nodes.nodes[holder]):
+        assert connection.produce(topic, first)[0] != 0
+    for each in (batch("second"), first):
+        wait_for(lambda each=each: connection.produce(topic, each)[0] == 0, lambda: "no write is taken")
+    assert values(site, topic) == ["first", "second"]
 
 
 def test_its_pause_before_a_dial_does_not_outlast_a_node_that_has_ended(site):

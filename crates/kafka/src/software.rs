@@ -5,9 +5,12 @@
 pub(crate) enum Software {
     Librdkafka,
     Java,
+    Franz,
     Sarama,
-    #[default]
     Other,
+    /// It has not asked for ApiVersions.
+    #[default]
+    Silent,
 }
 
 impl Software {
@@ -24,17 +27,22 @@ impl Software {
             *self = Self::Librdkafka;
         } else if says(b"sarama") {
             *self = Self::Sarama;
+        } else if says(b"\x04kgo") {
+            // With its length, since so short a name could be part of another.
+            *self = Self::Franz;
+        } else if *self == Self::Silent {
+            *self = Self::Other;
         }
     }
 
     /// Whether its retry has the same records down to their times. KafkaJS and Sarama set new ones.
     pub fn retries_unchanged(self) -> bool {
-        matches!(self, Self::Librdkafka | Self::Java)
+        matches!(self, Self::Librdkafka | Self::Java | Self::Franz)
     }
 
-    /// A Sarama that does not name itself leaves out a batch's latest time.
+    /// A Sarama that does not name itself asks for no ApiVersions, or leaves out a batch's latest time.
     pub fn may_be_sarama(self, has_latest_time: bool) -> bool {
-        self == Self::Sarama || (self == Self::Other && !has_latest_time)
+        matches!(self, Self::Sarama | Self::Silent) || (self == Self::Other && !has_latest_time)
     }
 
     /// What it takes for a batch without an offset. librdkafka would count on from -1, and Java from any other number.
@@ -55,7 +63,7 @@ mod tests {
     #[test]
     fn a_client_is_known_by_its_library_and_not_by_its_id() {
         let software = |id: &str, name: &str| {
-            let (head, mut software) = ([0, 18, 0, 3, 0, 0, 0, 1, 0, id.len() as u8], Software::Other);
+            let (head, mut software) = ([0, 18, 0, 3, 0, 0, 0, 1, 0, id.len() as u8], Software::default());
             let length = [0, name.len() as u8 + 1];
             software.on_api_versions(
                 3,
@@ -65,6 +73,7 @@ mod tests {
         };
         assert_eq!(software("billing", "confluent-kafka-python"), Software::Librdkafka);
         assert_eq!(software("was-on-confluent-kafka", "sarama"), Software::Sarama);
-        assert_eq!(software("sarama", "kgo"), Software::Other);
+        assert_eq!(software("sarama", "kgo"), Software::Franz);
+        assert_eq!(software("sarama", "backgo"), Software::Other);
     }
 }

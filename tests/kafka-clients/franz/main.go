@@ -33,6 +33,9 @@ func main() {
 		credential := plain.Auth{User: user, Pass: settings["sasl.password"]}
 		options = append(options, kgo.DialTLSConfig(&tls.Config{}), kgo.SASL(credential.AsMechanism()))
 	}
+	if settings["enable.idempotence"] == "false" {
+		options = append(options, kgo.DisableIdempotentWrite())
+	}
 	if group, ok := settings["group.id"]; ok {
 		options = append(options, kgo.ConsumerGroup(group))
 	}
