@@ -93,9 +93,9 @@ def test_a_batch_that_timed_out_is_not_stored_beside_a_retry_that_the_node_canno
     expect(site, topic, ["reading", "next"])
 
 
-@known_issue("the slot refuses the first after it was queued, and nothing holds back what follows")
-def test_a_producer_without_an_id_keeps_its_order_when_native_producers_first_come(site):
-    topic, connection = site.create("shared", 1024), Connection(site.nodes).name_library("librdkafka")
+@known_issue("a refused batch whose retry may have new times cannot be given its turn")
+def test_any_producer_without_an_id_keeps_its_order_when_native_producers_first_come(site):
+    topic, connection = site.create("shared", 1024), Connection(site.nodes)
     zeroth, first, second = (batch(it, key="van") for it in ("zeroth", "first", "second"))
     wait_for(lambda: connection.produce(topic, zeroth)[0] == 0, lambda: "no write is taken")
     site.nodes.produce(topic, [("lorry", "native")])
