@@ -597,6 +597,18 @@ async fn a_restore_that_raises_the_version_is_not_healthy_until_its_topics_have_
     assert!(!is_unread().await && !Topic::of(&new).await.takes_native(&theirs).await);
 }
 
+/// The command has restored the cluster, and has yet to read.
+#[tokio::test]
+#[should_panic(expected = "a key is in two slots")]
+async fn known_issue_an_old_key_keeps_its_slot_before_a_restore_has_read_it() {
+    let (_old, url, theirs) = store_of_version_2().await;
+    let mut new = TestCluster::planned(1);
+    new.start(0).unwrap();
+    Client::new(&new.addresses()).unwrap().admin().restore(&url).await.unwrap();
+    Client::new(&new.addresses()).unwrap().admin().stream_afresh("s").await.unwrap();
+    assert!(!Topic::of(&new).await.takes_native(&theirs).await, "a key is in two slots");
+}
+
 /// It has one stray, whose key is given after its URL.
 async fn store_of_version_2() -> (TestCluster, String, String) {
     let mut old = at_version_2().await;

@@ -271,6 +271,18 @@ async fn known_issue_a_batch_that_was_read_and_then_lost_is_not_stored_again_wha
     assert!(send(&new, (id, 0, 1), (1, now())).await.is_err(), "a reader gets it twice");
 }
 
+/// KafkaJS retries concurrent sends in any order, and Sarama may cut a retry into many batches.
+#[tokio::test]
+#[should_panic(expected = "a reader gets it twice")]
+async fn known_issue_a_lost_batch_with_new_times_is_not_stored_again_behind_five_others() {
+    let Survivor { id, new, old: _store } = Survivor::whose_clock_says(now()).await;
+    for reading in 2..=6 {
+        let answer = send_with(Times::Unknown, &new, (id, 0, 1), (reading, now())).await;
+        assert_eq!(answer, Err(AppendError::MayBeStored));
+    }
+    assert!(send_with(Times::Unknown, &new, (id, 0, 1), (1, now())).await.is_err(), "a reader gets it twice");
+}
+
 /// Its second reading was stored, read and acknowledged before the loss. The third is just like it, and is new.
 #[tokio::test]
 #[should_panic(expected = "a new batch fails")]

@@ -231,6 +231,22 @@ fn known_issue_kafkas_producers_may_place_new_keys_beside_any_number_of_native_o
     assert!(partition.claim_key(&new, ClaimStep::Take).is_ok(), "a key that nobody has is refused");
 }
 
+/// Such a client does not ask which keys are refused, and could not read the answer.
+#[test]
+#[should_panic(expected = "the whole batch is refused")]
+fn known_issue_a_refused_key_takes_no_other_record_of_an_old_clients_batch_along() {
+    let (mut partition, vans) = (partition(true), vans(2));
+    partition.write_native(&vans[0]).unwrap();
+    partition.claim_key(&vans[1], ClaimStep::Take).unwrap();
+    let records = [record_in(0, &vans[0]), record_in(0, &vans[1])].concat();
+    let mut send = |wants_refused_keys| {
+        let batch = Batch { wants_refused_keys, ..batch(&records) };
+        partition.entry(|it, table, drafting| it.claims.admit_native(&batch, (slots(), table), drafting))
+    };
+    assert!(matches!(send(true), Err(AckStatus::KeysRefused(keys, _)) if keys.len() == 1));
+    assert!(!matches!(send(false), Err(AckStatus::Invalid(_))), "the whole batch is refused");
+}
+
 /// The older ancestor's table comes first, and fences every slot.
 #[test]
 fn an_heir_lists_its_strays_only_once_it_has_all_its_tables() {
