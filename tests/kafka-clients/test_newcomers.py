@@ -51,7 +51,9 @@ def test_librdkafka_on_its_defaults_stays_in_order(site):
             time.sleep(0.001)
 
     write(lambda: len(errors) >= 100)
-    native = threading.Thread(target=site.nodes.produce, args=(topic, [(f"l{n}", "native") for n in range(9)]))
+    native = threading.Thread(
+        target=site.nodes.produce, args=(topic, [(f"l{n}", "native") for n in range(9)])
+    )
     native.start()
     write(lambda: not native.is_alive())
     last = count + 500

@@ -94,7 +94,9 @@ def test_a_partition_that_is_stuck_doubles_and_reorders_nothing_of_franz_go(site
     """Only its slot's node is awake. If that leads the partition, it has the first try in its log."""
     topic = site.create("stuck", 1)
     (broker,) = Writer(site.settings(), topic, []).leaders()
-    writer = site.client("franz", "write", topic, {"enable.idempotence": "false", "bootstrap.servers": broker})
+    writer = site.client(
+        "franz", "write", topic, {"enable.idempotence": "false", "bootstrap.servers": broker}
+    )
     writer.send(["van 0"])
     read(writer, 1)
     with paused(*[it for it in site.nodes.nodes if it["kafka"] != broker]):

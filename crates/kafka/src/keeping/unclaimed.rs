@@ -39,10 +39,14 @@ impl Keeper {
         if !unclaimed.is_refused() {
             return !unclaimed.0.is_empty();
         }
-        for (_, new, _) in self.unclaimed.remove(&slot).unwrap_or_default().0 {
-            let mut batch = Kept { new, ..self.begin(slot) };
-            self.on_refused(&mut batch, ResponseError::NotEnoughReplicas, room);
-            self.on_failed(batch, room);
+        if let Some(Unclaimed(refused)) = self.unclaimed.remove(&slot).filter(|_| self.may_retry()) {
+            self.note(slot, room, |retries, now| {
+                retries.expire(now);
+                for (_, records, _) in refused {
+                    let refusal = retries.on_refused(now, &records);
+                    retries.on_told(now, refusal);
+                }
+            });
         }
         false
     }
