@@ -623,6 +623,20 @@ mod tests {
     }
 
     #[test]
+    fn a_batch_is_not_joined_to_one_that_may_be_refused_for_its_unclaimed_keys() {
+        let mut queue = Queue::new(StreamId(1), Place::new("readings", 0), KeyHash(0), 7);
+        let mut outcomes = Outcomes { answers: VecDeque::new(), held_bytes: 0, holes: Holes::default() };
+        for has_unclaimed_keys in [true, true, false] {
+            let mut batch = with_overtime(0);
+            batch.has_unclaimed_keys = has_unclaimed_keys;
+            queue.push((), (batch, None), Instant::NEVER, &mut outcomes);
+        }
+        let mut next =
+            || queue.next_to_send(Instant(0)).map(|it| (it.0.has_unclaimed_keys, it.0.joined.len()));
+        assert_eq!([next(), next()], [Some((true, 1)), Some((false, 0))]);
+    }
+
+    #[test]
     fn long_pauses_at_a_parent_are_not_carried_on_to_its_child() {
         let mut queue = Queue::<()>::new(StreamId(1), Place::new("readings", 0), KeyHash(0), 7);
         let (now, random) = (Instant(0), &mut Random::seed_from_u64(0));
