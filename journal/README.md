@@ -388,6 +388,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A mended node stayed in quarantine while the cluster was idle](bugs/a-mended-node-stayed-in-quarantine.md)
   - [A batch was doubled after 271 timeouts](bugs/a-batch-was-doubled-after-271-timeouts.md)
   - [Our own timeouts and refusals doubled and reordered records without a producer id](bugs/our-own-timeouts-doubled-kafka-records.md)
+  - [The first native producers of a topic reordered Kafka's that have no id](bugs/native-producers-reordered-kafkas-when-they-came.md)
   - [A slot that moved doubled the batches without a producer id that had timed out](bugs/a-moved-slot-doubled-a-batch-that-had-timed-out.md)
   - [A salvage that lost nothing failed five sends of each KafkaJS producer](bugs/a-salvage-that-lost-nothing-failed-kafkajs.md)
   - [librdkafka paused for up to 10 s before it dialled](bugs/librdkafka-paused-before-it-dialled.md)

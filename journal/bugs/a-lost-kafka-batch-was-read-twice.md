@@ -92,5 +92,28 @@ No answer was lost in that run. With ApiVersions off and an old `Version` it pas
 
 **Cost.** As for KafkaJS: a Sarama from before a loss has five batches fail in each slot that it writes to, however much later. So does any client but librdkafka and Java that leaves out the latest time.
 
-**What is left.** A recent Sarama with ApiVersions off and a `Version` later than KafkaJS's shows neither sign. And Sarama may cut a retry into over five batches. Both are from reading.
-A clock that is ahead by about the outage could be met in the same way, by failing five batches of every producer. That was not built: librdkafka and Java would lose much of their backlog at every loss, to spare a reader a repeat in a rare one.
+**What is left.** A recent Sarama with ApiVersions off and a `Version` later than KafkaJS's shows neither sign, until [a later fix](#sarama-with-apiversions-off). And Sarama may cut a retry into over five batches. Both are from reading.
+A clock that is ahead by about the outage could be met in the same way, by failing five batches of every producer. That was [tried, and not kept](#an-attempt-at-the-clock-that-is-ahead): librdkafka and Java would lose much of their backlog at every loss, to spare a reader a repeat in a rare one.
+
+### A second reading
+
+It could not be broken. The mark matters only where the map has a loss, and to a row it is the same as the default. Java and librdkafka, and so Connect and kcat, are known by their names first. Only the library's name is searched, and not the `client.id`.
+Idempotent Java, franz-go, librdkafka and Sarama 1.62 then wrote one record at a time across a forced seal that lost their partition. None had a failure before it, and the first three had none after.
+Sarama had five, or 16 if all its records were alike, and then went on. kcat and Connect were not run through the seal.
+
+The changed assertion in `a_client_is_known_by_its_library_and_not_by_its_id` is as strict. It still demands that a `client.id` with `confluent-kafka` in it makes no librdkafka, and a new line demands the same of `sarama`.
+That line's `kgo` has since become franz-go, and another has taken its place for a library that is not known.
+
+### Sarama with ApiVersions off
+
+That run showed the rest: such a Sarama had nothing doubted. But to ask for no ApiVersions is itself the sign, so a connection that has not asked is now taken for it. The real one then had five fail, and the other three clients none.
+The third form of `test_a_lost_batch_is_not_stored_again_though_sarama_gives_it_a_new_time` fails without that. All three forms now send a version that KafkaJS does not know, and the second asks for ApiVersions, so that each has only its own sign.
+It costs any other client that writes on such a connection five failed batches in each slot after a loss. Older versions of franz-go may be among those.
+
+### An attempt at the clock that is ahead
+
+The look at a batch's times was taken out, so that every producer from before a loss was doubted. In the same run Java, franz-go and librdkafka then each had five sends fail for good, all made seconds after the seal, where they had had none.
+That would close the case, as it does for Sarama. But it would fail five batches of every producer in every slot, however much later it wrote there, and the table above shows what a batch can hold. A caller that does not send them again has lost them.
+The bug needs a clock that is wrong by just the outage, leaves the log right, and gives a reader one repeat. So the change was withdrawn. Nothing narrower can be exact: that retry and a new batch from a true clock are the same bytes at the same moment.
+
+`known_issue_a_lost_batch_with_new_times_is_not_stored_again_behind_five_others` shows what is left of KafkaJS and Sarama.

@@ -130,7 +130,7 @@ By reading, an inherited loss is passed on through further restores too.
 
 Strays used to share a list with the keys whose home they landed in, which is why 25,000 was the limit when librdkafka came first. They no longer do, and native producers now get into 64 slots after 55,000: `a_stray_takes_no_room_from_the_keys_whose_home_it_lands_in`.
 
-To lift the bound itself was not tried. It is a refusal that says why, and never a second slot. A slot cannot tell a new key from one of the other side's without remembering all of one side's, and it cannot know which side will stay small.
+To lift the bound itself was [tried later](#an-attempt-to-lift-the-bound). It is a refusal that says why, and never a second slot. A slot cannot tell a new key from one of the other side's without remembering all of one side's, and it cannot know which side will stay small.
 A Bloom filter would still refuse some keys that nobody has. The sound design is to keep these lists as the table of `key_seq` is kept: bounded by `--memory`, and sent to children in pieces before writes pause.
 That charges every topic of native producers alone about 64 MB a replica for four million vans, for the sake of a producer that may never come, and the bound would only move.
 
@@ -247,8 +247,25 @@ By reading, no key of Kafka's can get into the key table: a record with an expli
 `test_a_refused_key_takes_no_other_record_of_its_batch_along` is expected to fail.
 
 **A producer without an id can be reordered when native producers first come.** The slot refuses a batch that was queued already, and the gateway claims the keys of the next, which then overtakes it.
-`test_a_producer_without_an_id_keeps_its_order_when_native_producers_first_come` is expected to fail. A fix is possible, and was not tried: the writer would have to hold the slot's queue while the refused batch's keys are claimed.
-Only to refuse later batches, as after the gateway's own refusals, would miss those that are queued by then.
+That is [now fixed](native-producers-reordered-kafkas-when-they-came.md) for the clients whose retries a node knows.
 
 **A second reader** found no fault in those two mends, by reading alone. A van that is let in unlisted is in the key table, which keeps Kafka's producers off it. If its key expires before the next read, they are still refused all unknown keys,
 and that read lists it if any of its records is left. The count has each key once, since a stray's claim is either refused or granted.
+
+## An attempt to lift the bound
+
+The count was taken out of the placer, so that only `--memory` bounded a list. Three real nodes then took four million native keys without a `key_seq`, in a topic of eight slots, on a busy machine.
+
+| | with the bound | without |
+|---|---|---|
+| new keys of Kafka's that were refused | 7 of 8 | none |
+| time to write the keys | 4 to 6 s | 20 to 22 s |
+| the nodes' peak memory | 102 to 124 MB | 143 to 238 MB |
+| a roll, and then a split | done at once, and no write waited 20 ms | neither was answered in 15 s, and a light writer had nothing saved for over 16 s |
+
+So it was withdrawn. The stall was not traced, but every piece that a child gets has its slots' whole lists, which were now about 40 MB. To send them in pieces, as the key table is, needs new formats in the transfer, the snapshots and the heirs' tables. That was not built.
+
+No design has no bound. There are more sets of keys than a slot of any fixed size has states, so two histories leave it the same though some key is native in one and new in the other. It must refuse that key in both,
+or give it a second slot in one, or read the topic for each new key. Only the number could be higher.
+
+`known_issue_a_refused_key_takes_no_other_record_of_an_old_clients_batch_along` and `known_issue_an_old_key_keeps_its_slot_before_a_restore_has_read_it` show two cases above that had no tests of their own.

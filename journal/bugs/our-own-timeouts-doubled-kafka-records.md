@@ -62,7 +62,18 @@ Both are unit tests, and failed before. Neither case was run with a real client.
   `known_issue_a_refused_batch_loses_its_turn_if_its_client_is_slow_to_retry`.
 - **More than the node can remember: no.** A retry is known only by what is remembered of its records, and any number of producers may have records in doubt. To stop answering instead makes the client hang up and send them all again.
   `known_issue_a_record_that_there_is_no_room_to_remember_is_not_known_when_it_comes_again`.
-- **Other clients: in part, and it was not tried.** A retry with new times is the same bytes as a new reading that is just like the old, so KafkaJS and Sarama need a contest or a guess. But any client whose retries are unchanged could be added by its name, once it has been run.
+- **Other clients: in part.** See below.
 
 **A second reader** found no fault in those two. A large request waits for room in only the one place that now stops the clock. The clock runs again afterwards, so a producer without retries is not shut out:
 `a_producer_without_retries_is_not_refused_for_good_after_a_wait_for_room`. A connection whose trouble is forgotten is in the state of a new one. No real client was run.
+
+## Other clients
+
+**franz-go is now known by its name.** It gives a record its time once. `test_a_partition_that_is_stuck_doubles_and_reorders_nothing_of_franz_go` runs version 1.22 without idempotence through 20 s with no majority, and had a record doubled before.
+`test_franz_go_keeps_its_order_through_a_timeout` sends the same by hand, and failed too. A first form of the real test froze a sole replica, and passed in two runs of three without the fix.
+It costs franz-go what it costs the other two. By a comment in its source, older versions ask for ApiVersions only on their first connection to a broker, so they may not be known where they write.
+
+**A client that sets new times has no exact fix.** Let a batch time out and then be stored, and let the same key and value come again with a later time. In one history that is the retry. In another the client has run out of retries,
+or will retry after it, and this is a new reading just like the old. The node gets the same bytes at the same moments. To store it doubles a record in the first, and to acknowledge it without that loses one in the second, if no retry follows.
+A contest asks whether times are set at each try, and they are in both. To give the batch up at its timeout does not help once it is at a leader. Only never to answer would, and then the client hangs up and sends it again.
+To guess by key and value would trade a double for a loss, and was not tried. Other libraries whose retries are unchanged could be added by name, and none has been run.

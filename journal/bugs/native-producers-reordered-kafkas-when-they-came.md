@@ -1,0 +1,21 @@
+# The first native producers of a topic reordered Kafka's that have no id
+
+**How it showed.** By reading, and then by hand. It was a cost of [keeping a key in one slot](one-key-in-two-slots.md).
+
+**Cause.** While Kafka's producers have a whole topic, their keys are left unclaimed. The first native write ends that, and a slot then refuses such a batch, which was queued already.
+The producer's next batch had its keys claimed, or had none to claim, and was stored ahead of the retry.
+
+**Fix.** [Whatever a connection queues behind an unclaimed batch goes as unclaimed too](../../crates/kafka/src/keeping/unclaimed.rs), so a slot that refuses the first refuses the rest.
+Once the first is refused they all get turns, as after [the node's own refusals](our-own-timeouts-doubled-kafka-records.md). The writer no longer joins a claimed batch to another producer's unclaimed one, whose fate it would share.
+To hold the queue while the keys are claimed was rejected on paper: claims travel in the same queues, and only the gateway can make them.
+
+**Tests.** `test_a_batch_that_is_sent_before_a_refusal_is_heard_does_not_overtake` is the one that was expected to fail. It and `test_a_batch_with_no_key_to_claim_does_not_overtake` fail without the fix.
+`test_librdkafka_on_its_defaults_stays_in_order` has the real client, but passed without the fix too. The joining has `a_batch_is_not_joined_to_one_that_may_be_refused_for_its_unclaimed_keys`.
+
+**Cost.** Eight bytes for each unclaimed record until it is stored. A producer that makes no retries has each slot's batches refused for 4 s, once. No format has changed. The fix has had no second reader.
+
+## What is left
+
+- Clients whose retries a node does not know. A turn is kept for records that come back unchanged. `test_any_producer_without_an_id_keeps_its_order_when_native_producers_first_come` is expected to fail.
+- A batch that the node refuses itself, for want of room or to prompt its client, while the slot's refusal of an earlier one is on its way. It gets the earlier turn. That is from reading.
+- A batch whose claims were lost or revoked is refused in the same way, and can still be overtaken. This fix does not carry over: the batches behind it may have later claims, or need none, and are then stored. No other was tried.
