@@ -45,8 +45,18 @@ The audit's `kafka-stuck-partitions` had only its known finding in three runs, o
 Its acks without an offset vary from run to run: 854 and 2,273 with no hold, 1,349 with the wide one, and 2,541 to 3,136 now. `safe-to-stop`, `kafka-kills-and-pauses` and `kafka-reset-connections` passed.
 `kafka-planned-stops` (seed 8201) failed once: an idempotent producer, whose batches are never held, waited 5.01 s after a node's start. Three scenarios and a build shared five cores, at a load average of 172. That was not traced either.
 
+## A reading of the narrow hold
+
+**Held batches could shut other producers out of a partition that was well again.** One connection had 8 MB time out and sent no more. They filled the partition's share of the node's buffer, and another producer was refused there for 28 s.
+Now batches are held only while the buffer is at most a quarter full, so what is held can never take anyone's share by itself. `test_batches_whose_retries_go_elsewhere_do_not_keep_other_producers_out` fails without that.
+It costs the hold on a node that has more waiting, where a move doubles records as it did before. That change has had no second reader.
+
+By reading, nothing else was found. A batch that is arriving is counted before it is queued, so it is never held, and one that is dropped is queued anew when it comes again.
+The changed test is as strict: its old steps and its demand are kept as `[5]`, which is honestly expected to fail, and `[0]` demands the same log.
+
 ## What is left
 
+- A node whose buffer is over a quarter full.
 - A producer that has another request in flight for the slot, as a busy one always has. See above.
 - Up to five batches that were on their way to the leader when it went. They are sent again, since the leader may have stored them and only a resend can find that out.
   If it has, no node can tell the retry at another node from a new record. If it has not, they could be held too, but they share their numbers with other connections' batches, which would all have to wait. That was not built.

@@ -69,6 +69,24 @@ def test_a_request_that_still_waits_is_not_held_for_later_ones_to_overtake_it(si
     assert list(firsts) == ["first", "second", "third"]
 
 
+def test_batches_whose_retries_go_elsewhere_do_not_keep_other_producers_out(site):  # noqa: F811
+    topic, filler = site.create("filled", 1, "--replicas", 1), batch("x" * 500_000)
+    (holder,) = holders(site, topic)
+    other, old, third = (Connection(site.nodes, (holder + 1) % 3).name_library(JAVA) for _ in range(3))
+    site.nodes.kill(holder)
+    wait_for(lambda: not is_open(site.nodes.nodes[holder]["kafka"]), lambda: "it is still running")
+    for _ in range(12):
+        other.begin_produce(topic, batch("x"))
+        time.sleep(0.2)
+    for _ in range(34):
+        old.begin_produce(topic, filler)
+    assert all(old.produced()[0] != 0 for _ in range(34))
+    site.nodes.up()
+    save(Connection(site.nodes, holder), topic, batch("x"))
+    # A hold lasts twice as long.
+    wait_for(lambda: third.produce(topic, batch("x"))[0] == 0, lambda: "there is no room", seconds=15)
+
+
 def test_a_producer_that_retries_only_once_it_has_all_its_answers_keeps_its_order(site):  # noqa: F811
     """As when it has no room for another request. Java then sends the last first."""
     topic = site.create("stayed", 1, "--replicas", 1)

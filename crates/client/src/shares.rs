@@ -60,6 +60,11 @@ impl<K: Ord + Clone> Shares<K> {
         }
     }
 
+    /// Whether so little is held in all that everyone would have room, even if none of it were given back.
+    pub(crate) fn is_lightly_used(&self) -> bool {
+        self.lock().bytes <= crate::headroom().of_limit(self.buffer_bytes) / 4
+    }
+
     /// Takes some at once, however full the buffer is.
     pub fn take(self: &Arc<Self>, key: K, bytes: usize) -> Share<K> {
         let (mut held, bytes) = (self.lock(), bytes.max(1));

@@ -138,9 +138,11 @@ impl SlotWriter {
     }
 
     /// Has this keeper's batches for the slot wait, if they have never been sent, until it next [keeps](Self::keep) them.
-    /// Once one that waits so is no longer kept, it is given up.
+    /// Once one that waits so is no longer kept, it is given up. It does nothing if they might take the room that others need.
     pub fn hold(&self, keeper: u64, topic: StreamId, slot: u32) {
-        self.driver.with(|Dispatcher(it), _| it.hold(keeper, (topic, slot)));
+        if self.shares.is_lightly_used() {
+            self.driver.with(|Dispatcher(it), _| it.hold(keeper, (topic, slot)));
+        }
     }
 
     /// Stops keeping this keeper's batches for the slot, up to its number `last`, whatever it keeps later.
