@@ -10,7 +10,8 @@ Once the first is refused they all get turns, as after [the node's own refusals]
 To hold the queue while the keys are claimed was rejected on paper: claims travel in the same queues, and only the gateway can make them.
 
 **Tests.** `test_a_batch_that_is_sent_before_a_refusal_is_heard_does_not_overtake` is the one that was expected to fail. It and `test_a_batch_with_no_key_to_claim_does_not_overtake` fail without the fix.
-`test_librdkafka_on_its_defaults_stays_in_order` has the real client, but passed without the fix too. The joining has `a_batch_is_not_joined_to_one_that_may_be_refused_for_its_unclaimed_keys`.
+`test_librdkafka_on_its_defaults_stays_in_order` has the real client, but passed without the fix too.
+With batches of three and several thousand records a second, run by hand, librdkafka had keys out of order in 5 topics of 12 before, and in none of 48 after. The joining has `a_batch_is_not_joined_to_one_that_may_be_refused_for_its_unclaimed_keys`.
 
 **Cost.** Eight bytes for each unclaimed record until it is stored. A producer that makes no retries has each slot's batches refused for 4 s, once. No format has changed. The fix has had no second reader.
 
