@@ -309,6 +309,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A reader of another topic could seize a Kafka group](bugs/a-stranger-seized-a-kafka-group.md)
   - [A reader waited in silence on a holder that gave nothing](bugs/a-reader-waited-on-a-holder-that-gave-nothing.md)
   - [A restore said that less was lost than was](bugs/a-restore-said-that-less-was-lost-than-was.md)
+  - [Any writer of a topic could speak for the read of its old keys](bugs/a-writer-could-speak-for-the-read.md)
   - [A revoked administrator took the cluster, or its store](bugs/a-revoked-administrator-took-the-cluster.md)
   - [A revoked credential kept its connections](bugs/a-revoked-credential-kept-its-connections.md)
   - [A slow member was given the same batch for ever](bugs/a-slow-member-repeated-its-batches.md)

@@ -60,7 +60,7 @@ and so are groups once all is healed. The seed fails without that and passes wit
 |---|---|
 | `a_key_that_had_expired_is_not_rebuilt` | **Weaker, on purpose, and rightly.** It demanded that a key be forgotten by its record's date alone, which [a slow clock](bugs/a-slow-clock-made-rebuilt-keys-expire.md#a-clock-that-was-only-a-little-slow) cannot be told from. Its old history is a new test, in which no new reading is called saved and the key expires again. |
 | `a_consumer_is_told_of_old_records_that_expired_before_the_topic_was_read` | Stricter in its demands: it has no late read to help it, and checks both sides of the slot's end. **Easier in its timing,** since it waits for the heir. That race was a real bug, and [retention now waits](bugs/kafka-consumers-never-reached-the-end-after-a-restore.md#retention-came-before-the-read), with a test of its own. |
-| That one, and `an_heir_finds_where_a_quiet_slot_ended_though_its_keys_have_expired` | Their reader changed them too, so this row is no second opinion. They now tell the map that the topic has been read, without reading it, or nothing would expire. Their demands are the same. |
+| That one, and `an_heir_finds_where_a_quiet_slot_ended_though_its_keys_have_expired` | **As strict,** says a reader who wrote neither change. They now tell the map that the topic has been read, without reading it, or nothing would expire. That tells the slots nothing, so only the heir can pass them, as before. Their records, waits and demands are the same. The interrupted restore that they no longer play has a test of its own. |
 
 ## The tests that changed with four shorter waits
 

@@ -66,7 +66,9 @@ and `a_read_does_not_move_the_start_of_a_jump_past_one_that_is_forgotten`.
 
 **Cost.** Nothing tells such a jump from records that had expired before the rebuilding, so [as above](#what-has-no-fix) a consumer that is behind those is served, and not told. That takes a slot that has jumped before, or has had 2^31 records.
 
-**Left, by reading.** Whoever may write a topic may also tell a slot where it ended, at any time, and so could have its consumers told the same.
+Any writer of a topic could also tell a slot where it ended. [That is fixed](a-writer-could-speak-for-the-read.md).
+
+**Another reader** went through the rebuilding of jumps, and found no way to make a consumer skip that has missed nothing. That was by reading, and by running its tests again.
 
 ## Retention came before the read
 
@@ -78,3 +80,22 @@ The heir's ends did not cover three cases: retention that is faster than the hei
 
 **Left, and not tried.** Retention does not wait after a forced seal in a cluster that was never restored, which may have no store, nor for a topic that is to be read *again*, which is only a warning. Either could fill the disks.
 There, a slot whose last record is in a file of version 2 that only holders have, or that expires before the heir gets to it, does not tell a consumer that is behind. That consumer misses only what no longer exists.
+
+## Retention could wait for ever
+
+Another reader tried to break that wait.
+
+- **It could have no end.** No read gets past a lost page of the map, and only retention removes one. So each waited for the other: the topic grew in the store for good, and its old keys were never claimed.
+- **`status` did not say so.** It was not healthy, and asked for the command, but named only the harm to keys or consumers.
+
+It is the store that would fill, since local files go by `--local-retention`.
+
+**Fix.** The wait ends once an operator has let one of the topic's heirs go on without an object or a page. `status` says that retention deletes nothing while it lasts.
+
+**Tests.** `retention_does_not_wait_for_a_read_of_history_that_an_operator_has_gone_on_without` failed without it. It damages objects, since a real node makes its first page at 8,192 partitions: the page is by reading.
+`retention_waits_for_the_read_that_follows_a_restore_from_version_2` now checks `status` too.
+
+**Cost.** For such a topic retention can come before the read again, as before the wait.
+
+**Left, by reading.** The wait goes on if no heir needs the lost page, as when it is lost after they have read it and before an interrupted read is run again. It also comes back if that heir has closed by the time that another is let go on.
+`status` says so in both cases. Only putting the page back, or deleting the topic, then ends it.

@@ -229,8 +229,16 @@ and `consume --key` gave all its records. `a_key_is_taken_back_though_the_node_d
 One thing broke. Where both kinds had too many keys, the read took back the strays that it had kept and counted none, so the command no longer warned, though the others were still native producers'.
 It now counts them as it did before: `the_read_warns_if_both_kinds_had_too_many_keys_to_list` failed without that. The number is then no count of keys.
 
-By reading: the new steps need the right to write the topic, like any claim. Such a writer can reclaim a key only until the read has ended, and a revocation costs gateways one retry.
-A command that is run again revokes only if it still finds a native record in that slot, so a remembered claim can outlive an interrupted one until its home next rolls.
+By reading: the new steps needed only the right to write the topic. [That is fixed](a-writer-could-speak-for-the-read.md).
+
+A third reader found nothing wrong in the restored warning, by reading only.
+
+### A claim can outlive an interrupted read
+
+A command that is run again revokes only if it still finds a native record in that slot. If those have all expired, a claim that a gateway remembers is honoured until its home next rolls, though native producers have the key again.
+`known_issue_a_claim_is_revoked_though_the_native_records_expire_between_two_reads` shows it.
+
+**Open, and no fix was tried.** It was found too late. The read could ask every slot whether Kafka's producers have the rest of its keys, and not only those with native records. It would then also roll topics that only they write.
 
 ## A reading of those four fixes
 

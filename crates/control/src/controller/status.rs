@@ -151,16 +151,17 @@ pub(super) fn problems(survey: &Survey, census: &Census) -> Vec<String> {
         }
     }
     problems.extend(census.problems(survey));
-    problems.extend(map.unread_topics().map(unread));
+    problems.extend(map.unread_topics().map(|it| unread(it, map.keeps_records_for_a_read(it.id))));
     problems
 }
 
-fn unread(topic: &Stream) -> String {
+fn unread(topic: &Stream, keeps_records: bool) -> String {
     let harm = match topic.hash.slots().map(|slots| slots.count()) {
         Some(1) => format!("a consumer of topic `{}` can miss expired records and not be told", topic.name),
         _ => format!("an old key of topic `{}` can be put in a second slot", topic.name),
     };
-    format!("{harm} until `tidelog upgrade --to {}` has been run to its end", Version::SAFEGUARDS)
+    let cost = if keeps_records { ", and retention deletes nothing of it," } else { "" };
+    format!("{harm}{cost} until `tidelog upgrade --to {}` has been run to its end", Version::SAFEGUARDS)
 }
 
 /// It is no problem, since no key gets a second slot meanwhile.

@@ -115,6 +115,12 @@ impl Map {
         self.safeguards.heirs.waivers.get(&heir).into_iter().flatten().copied()
     }
 
+    /// Whether an operator has let an heir in this stream go on without an object or a page.
+    pub(super) fn has_waived_history(&self, stream: StreamId) -> bool {
+        let mut own = self.safeguards.heirs.waivers.iter().filter(|it| self.stream_of(*it.0) == Some(stream));
+        own.any(|(_, waivers)| waivers.iter().any(|(lack, _)| *lack != Lack::Table))
+    }
+
     /// To its keys and its Kafka producers, it is then as if records had been lost.
     pub(super) fn waive(&mut self, waits: &[Wait], applied: &mut Applied) {
         let mut waivers = std::mem::take(&mut self.safeguards.heirs.waivers);

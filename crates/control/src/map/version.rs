@@ -73,10 +73,10 @@ impl Map {
     }
 
     /// Whether retention must wait for a topic's read. After a restore from an older store, only its records say where
-    /// its slots ended. The cluster is not healthy meanwhile.
+    /// its slots ended. The cluster is not healthy meanwhile. No read gets past lost history, so that must expire.
     pub(crate) fn keeps_records_for_a_read(&self, topic: StreamId) -> bool {
         let is_restored = self.bootstrap().is_some_and(|it| it.restore_from.is_some());
-        is_restored && self.has_safeguards() && self.may_be_unread(topic)
+        is_restored && self.has_safeguards() && self.may_be_unread(topic) && !self.has_waived_history(topic)
     }
 
     /// Those that have been told, and may have forgotten.

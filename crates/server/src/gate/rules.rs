@@ -6,8 +6,8 @@
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::wire::kafka_group::{Action, Rights};
 use tidelog_protocol::wire::{
-    Ack, AckStatus, Acks, AdminChange, AdminRequest, Batch, Batches, ClientFrame, GroupChange, GroupRequest,
-    NodeFrame, Push, Refusal, Request,
+    Ack, AckStatus, Acks, AdminChange, AdminRequest, Batch, Batches, ClaimStep, ClientFrame, GroupChange,
+    GroupRequest, NodeFrame, Push, Refusal, Request,
 };
 use tidelog_protocol::{Credential, CredentialId, Instant, KinesisChange, PartitionId, Right, StreamId};
 
@@ -118,7 +118,8 @@ impl<'a> Bearer<'a> {
         if !self.map.has_deleted(batch.stream) {
             self.on_stream(Right::Produce, batch.stream)?;
         }
-        self.on_partition(Right::Produce, batch.partition)
+        self.on_partition(Right::Produce, batch.partition)?;
+        if tells_of_a_read(batch) { self.on_name(Right::Admin, None) } else { Ok(()) }
     }
 
     fn may_ask(&self, request: &Request) -> Result<(), Refusal> {
@@ -243,6 +244,12 @@ impl<'a> Bearer<'a> {
         let unknown = || Refusal::Unavailable("this node has not heard of that credential".into());
         self.map.credential(self.id).ok_or_else(unknown)
     }
+}
+
+/// Whether it is a claim that only the read of a topic's old keys makes. A slot takes those on trust.
+fn tells_of_a_read(batch: &Batch<'_>) -> bool {
+    let is_a_gateways = matches!(ClaimStep::of(batch), ClaimStep::Ask | ClaimStep::Take | ClaimStep::Confirm);
+    batch.for_slot && batch.claimed_slot().is_some() && !is_a_gateways
 }
 
 fn right_for(action: &Action) -> Right {

@@ -6,8 +6,8 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::Serialize;
 use tidelog_protocol::wire::{
-    AdminRequest, Batch, CallId, ClientFrame, Greeting, GroupChange, GroupKey, GroupRequest, NodeFrame,
-    Refusal, Request, Role, Subscription, SubscriptionId, Tag,
+    AckStatus, AdminRequest, Batch, CallId, ClaimStep, ClientFrame, Greeting, GroupChange, GroupKey,
+    GroupRequest, NodeFrame, Refusal, Request, Role, Subscription, SubscriptionId, Tag,
 };
 use tidelog_protocol::{
     HashFunction, HashRange, Hidden, PartitionId, ProducerId, RangeMap, Record, StreamId, frame,
@@ -114,6 +114,45 @@ fn a_client_cannot_reach_another_stream_by_naming_its_partition() {
     assert!(format!("{:?}", acks.iter().next()).contains("lacks the right produce:s"));
     assert!(format!("{:?}", connection.receive().unwrap()).contains("Elsewhere"));
     assert_eq!(cluster.tidelog("consume s --until-end").succeeds(), "van\tprivate");
+}
+
+#[test]
+fn only_the_clusters_administrator_may_tell_a_slot_what_a_read_has_found() {
+    use ClaimStep::{Ask, Confirm, Leave, NoteEnds, Recall, Reclaim, Revoke, Take};
+    let cluster = secured(1);
+    cluster.tidelog("stream create t --slots 2 --partitions 1 --replicas 1").succeeds();
+    let (gateway, ops) = (issue(&cluster, "gateway", "--produce t"), issue(&cluster, "ops", "--admin *"));
+    run_as(&cluster, "gateway", "produce t").input("van 1\n").succeeds();
+    let described = &cluster.tidelog("stream describe t --json").lines()[0];
+    let native = Batch {
+        tag: Tag::default(),
+        producer: ProducerId(1),
+        partition: PartitionId(described["partitions"][0]["id"].as_u64().unwrap()),
+        stream: cluster.place_at_end("t").stream,
+        epoch: 0,
+        first_seq: 0,
+        unsettled: 0,
+        fresh: true,
+        for_slot: false,
+        follows_gaps: false,
+        wants_refused_keys: false,
+        claimed_in: None,
+        records: &[],
+    };
+    let is_denied = |credentials, step, for_slot| {
+        let batch = Batch { first_seq: step as u64, for_slot, ..native.claiming(0) };
+        let mut connection = Connection::open(&cluster.nodes()[0].listen, credentials).unwrap();
+        connection.send(&ClientFrame::Produce([batch].into_iter().collect())).unwrap();
+        let Ok(NodeFrame::Acks(acks)) = connection.receive() else { panic!("no acks came") };
+        acks.iter().any(|ack| matches!(ack.status, AckStatus::Denied(_)))
+    };
+    for step in [NoteEnds, Leave, Recall, Reclaim, Revoke] {
+        assert!(is_denied(&gateway, step, true), "a writer may send {step:?}");
+        assert!(!is_denied(&ops, step, true));
+        assert!(!is_denied(&gateway, step, false), "a native producer's id may have any bits");
+    }
+    assert!([Ask, Take, Confirm].into_iter().all(|step| !is_denied(&gateway, step, true)));
+    run_as(&cluster, "ops", "upgrade --to 3").succeeds();
 }
 
 #[test]

@@ -310,6 +310,31 @@ async fn a_claim_to_a_key_that_the_read_has_taken_back_is_not_honoured() {
     }
 }
 
+/// The first read has taken the key back, and was interrupted before it revoked the claim.
+#[tokio::test]
+#[should_panic(expected = "a key is in two slots")]
+async fn known_issue_a_claim_is_revoked_though_the_native_records_expire_between_two_reads() {
+    let (cluster, topic, [ours, theirs @ ..]) = old_topic_with_short_lists().await;
+    assert!(topic.takes_native(&ours).await);
+    cluster.reshard(&format!("roll s {}", cluster.open()[0]["id"]));
+    topic.switch_version_on().await;
+    for key in &theirs {
+        assert_eq!(topic.claim(0, Some(key), ClaimStep::Take).await, SlotClaim::Granted);
+    }
+    let batch = topic.claimed_batch(&ours).await;
+    assert_eq!(topic.claim(0, Some(&ours), ClaimStep::Leave).await, SlotClaim::GrantedEverywhere);
+    cluster.tidelog("stream configure s --retention 1s").succeeds();
+    eventually("its record expires", || {
+        let read = cluster.tidelog("consume s --until-end").run();
+        (read.code == Some(0) && read.stdout.is_empty()).then_some(())
+    });
+    cluster.tidelog("stream configure s --retention off").succeeds();
+    cluster.tidelog("upgrade --to 3").succeeds();
+    assert!(topic.takes_native(&ours).await);
+    let put = topic.writer.append(&topic.stream, batch, None, PATIENCE).await;
+    assert_eq!(put, Err(AppendError::Unclaimed), "a key is in two slots");
+}
+
 /// The command is run again after each, and the node restarts once more before the gateway uses its claim.
 #[tokio::test]
 async fn a_key_is_taken_back_though_the_node_dies_at_any_point_of_the_read() {

@@ -156,8 +156,25 @@ async fn retention_waits_for_the_read_that_follows_a_restore_from_version_2() {
         (read.code == Some(0) && read.stdout.is_empty()).then_some(())
     });
     assert_eq!(new.tidelog("consume s --until-end").succeeds().lines().count(), 20, "they expire unread");
+    assert!(new.tidelog("status").succeeds().contains("retention deletes nothing"), "nobody is told");
     new.tidelog("upgrade --to 3").succeeds();
     expect_only_those_behind_to_be_told(&new).await;
+}
+
+/// The read cannot end while that history is there. If it were in a page, nothing but retention could remove it.
+#[tokio::test]
+async fn retention_does_not_wait_for_a_read_of_history_that_an_operator_has_gone_on_without() {
+    let (old, url) = store_of_version_2(2).await;
+    for path in files_in(&old.folder().join("store/data")) {
+        std::fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
+    }
+    let new = restore_without_a_read(&url).await;
+    let oldest = || new.tidelog("stream describe s --lineage --json").json()["partitions"][0]["id"].clone();
+    let id = oldest();
+    give_up_table(&new, &id);
+    new.tidelog("stream configure s --retention 1s").succeeds();
+    eventually("it expires", || (oldest() != id).then_some(()));
+    new.tidelog("upgrade --to 3").succeeds();
 }
 
 /// Slot 0 had ten records before the jump.
