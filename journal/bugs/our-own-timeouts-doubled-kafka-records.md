@@ -69,8 +69,10 @@ Both are unit tests, and failed before. Neither case was run with a real client.
 
 ## Other clients
 
-**franz-go is now known by its name.** It gives a record its time once. `test_a_partition_that_is_stuck_doubles_and_reorders_nothing_of_franz_go` runs version 1.22 without idempotence through 20 s with no majority, and had a record doubled before.
-`test_franz_go_keeps_its_order_through_a_timeout` sends the same by hand, and failed too. A first form of the real test froze a sole replica, and passed in two runs of three without the fix.
+**franz-go is now known by its name.** It gives a record its time once. `test_a_partition_that_is_stuck_doubles_and_reorders_nothing_of_franz_go` runs version 1.22 without idempotence while its partition's only node is frozen for 20 s. It failed in six runs of six before, and in none of ten after.
+`test_franz_go_keeps_its_order_through_a_timeout` sends the same by hand, and failed too.
+Two earlier forms of the real test were wrong. One asked who leads under another `client.id`, and so often froze the client's own node. The other froze both peers of that node, which then hung up.
+It failed with the fix in three runs of nine, by the known issue of a lost answer, as the client's log showed. The test demands the same as they did, and its replacement has had no second reader.
 It costs franz-go what it costs the other two. By a comment in its source, older versions ask for ApiVersions only on their first connection to a broker, so they may not be known where they write.
 
 **A client that sets new times has no exact fix.** Let a batch time out and then be stored, and let the same key and value come again with a later time. In one history that is the retry. In another the client has run out of retries,

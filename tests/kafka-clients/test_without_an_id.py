@@ -91,15 +91,23 @@ def test_a_partition_that_is_stuck_doubles_and_reorders_nothing(site, padding):
 
 
 def test_a_partition_that_is_stuck_doubles_and_reorders_nothing_of_franz_go(site):
-    """Only its slot's node is awake. If that leads the partition, it has the first try in its log."""
-    topic = site.create("stuck", 1)
-    (broker,) = Writer(site.settings(), topic, []).leaders()
+    """Its own node must stay well, and so needs a peer: one that is alone hangs up."""
+
+    def holder_of(topic):
+        (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+        return next(it for it in site.nodes.nodes if it["listen"] == partition["leader"])
+
+    topics = (site.create(f"stuck-{n}", 1, "--replicas", 1) for n in range(40))
+    as_franz = site.settings() | {"client.id": "kgo"}
+    topic = next(it for it in topics if Writer(as_franz, it, []).leaders() != [holder_of(it)["kafka"]])
+    holder = holder_of(topic)
+    others = ",".join(it["kafka"] for it in site.nodes.nodes if it is not holder)
     writer = site.client(
-        "franz", "write", topic, {"enable.idempotence": "false", "bootstrap.servers": broker}
+        "franz", "write", topic, {"enable.idempotence": "false", "bootstrap.servers": others}
     )
     writer.send(["van 0"])
     read(writer, 1)
-    with paused(*[it for it in site.nodes.nodes if it["kafka"] != broker]):
+    with paused(holder):
         for n in range(1, 100):
             writer.send([f"van {n}"])
             time.sleep(0.2)
