@@ -52,7 +52,13 @@ A second reader checked the first three against their forms at `0aab3ce`, and ra
 They had one voter of three. A group cannot commit without a majority, so the demand was wrong.
 
 The same nodes are healed, and groups get the same time. They are let off only if, at the end of it, a coordinator's voters have no majority among those nodes. Writes and readers without a group are demanded even then,
-and so are groups once all is healed. The seed fails without that and passes with it. None of CI's 230 seeds is let off. This change has had no second reader.
+and so are groups once all is healed. The seed fails without that and passes with it. None of CI's 230 seeds is let off.
+
+A second reader checked it by reading, and did not play that seed. The old demand was wrong. No limit, seed or random draw has changed, and the metadata group's electorates are as they were.
+It is looser than it need be in one way: one coordinator without a majority lets off every group, even those of another that has one.
+
+That reader also read the three lines that moved in `map/restore.rs`, and found no fault. A note is judged only by the record of its own restore, so those of earlier restores that have none still count.
+The two tests in `last_copies.rs` that became functions have their old steps and limits.
 
 ## Later changes, for keys and ends that are rebuilt
 
@@ -81,6 +87,10 @@ A second reader, who wrote none of them, read those of `455be6a9`.
 | `an_ending_alone_shows_no_fork` | Changed by the second reader. It called a log shared that had a committed record past the ending, [which was the bug](bugs/a-given-up-node-kept-a-fork-to-itself.md#a-second-reading). That case has its own test. |
 | `world/giving_up.rs` | Changed by the second reader, [as the command was](bugs/giving-up-a-witness-forced-a-needless-seal.md). No limit was eased, so the 150 ms count against the five seconds. |
 
+Another reader checked the second reader's changes, by reading them against their old forms and running the new. All are as strict.
+`…does_not_pass_for_whole` has both its cases. The case that left `an_ending_alone_shows_no_fork` did assert the bug, and its new test demands the opposite, with and without a commit past the ending.
+The operator takes the command's steps in the command's order, with the same 15 s, which now include the extra look. The witness scenario only gained seeds.
+
 ## The seeds that six new scenarios skip
 
 All six came with [the five seeds that waited](bugs/five-seeds-that-waited.md), and have skipped the same seeds ever since. Five start at the very seed on which they showed their bug as known issues. The sixth starts at one where its open bug showed. No seed was changed to get a pass.
@@ -104,3 +114,5 @@ so a system that passes them has that bug. No promise needs that release. Promis
 
 **The new ones were not quite as strict.** The old had 40 or 60 s for archiving and release together. The new had that for archiving, and 60 s more for each release or page. One did not forbid a release during the dispute.
 The second reader made all four forbid it, and gave both steps one limit again, the old one, apart from the 10 s for which they watch the dispute. They pass on 100 seeds.
+
+Another reader compared those limits with the tests from before the fix, and agrees. Line by line, the split of `other_stores.rs` into three files lost nothing but the lines that were tightened.

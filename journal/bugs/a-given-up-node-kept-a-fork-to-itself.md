@@ -27,3 +27,14 @@ It found two ways in which a node was told that it had nothing to keep, though a
 These held, and are now scenarios in [`forks.rs`](../../crates/sim/tests/scenarios/forks.rs): a loss of power at eight points of the departure, a full disk, and holders that are down or damaged.
 The rest was only read. The peer closes the connection after 20 s, so answers cannot keep the node for ever. Only a connection with a node's certificate can carry the new messages, and none is sent below version 3.
 A full disk shows only in the node's log, so read that before the folder is wiped.
+
+## A return just before the forced seal
+
+A reader of those two fixes played their leftover. **It is real, and stays open:** `known_issue_a_node_that_returns_just_before_the_forced_seal_keeps_nothing_apart`.
+The holders of the open partition vouch for all that the node knows to be committed, and that ends the matter. What follows may have been saved too, and an operator who finds no file might wipe it.
+The log is unchanged, and `a_node_that_returned_just_before_the_forced_seal_sets_its_tail_aside_at_its_next_start`.
+
+**A mend was written, and worked, but was too late for a whole run of the tests.** In `Departure::on_frame`, a log that has all of an open partition's history, and more, stays unjudged from there on, so the rest goes to `unchecked-P`.
+That test and every other scenario passed with it. Such a node would stop up to two seconds later.
+
+The two earlier fixes were otherwise only read, and their scenarios run. No fault was found. Only the departure judges a log by an ending, so the stricter verdict stops no other node.

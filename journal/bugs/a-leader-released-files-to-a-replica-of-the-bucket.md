@@ -91,3 +91,12 @@ The wait must end, or one voter without a store would fill the disks. One that h
 
 **One audit scenario of eleven failed,** before the last two fixes: `salvage-of-an-older-cluster`, seed 1, on R3. A node of release 0.2 "deleted" two old catalogues 0.7 s after the restore, and 1.6 s after it had been killed.
 The audit's store holds some requests for 12 s, and dates each when it is carried out. 12 s earlier that fault was on, and the node had just written a catalogue. So the check is at fault. It was not run again.
+
+### A reading of those three fixes
+
+**One case was found, by test, and stays open.** A catalogue names only the last cluster that had the store. After two restores, the real store passes for an unrelated cluster's, and the voter that sees it disputes nothing.
+If the first cluster still runs, with two voters on a replica, it releases files to that: `known_issue_files_are_released_to_a_replica_of_the_bucket_once_the_real_store_has_been_restored_twice`.
+The records are then in the replica, where a salvage does not look. No mend was tried, for lack of time. The catalogue would have to name all its forebears, since to count every restored store would let a stranger's fill the disks again.
+
+**The rest was only read,** and its tests run. The six rounds cannot last for ever under one leader, and a node of release 0.2 is sent no question. But they are rounds, so the 30 s grow with a map of several megabytes, up to twelve times.
+They also begin again at each election, so while a live voter has no store, elections that keep coming sooner than that hold releases up.

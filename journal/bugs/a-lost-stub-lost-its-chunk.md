@@ -40,3 +40,9 @@ It found two faults. Each of the tests below was seen to fail before its fix, ex
 
 All that is served or salvaged passes the chunk's checksum. One shared file of another cluster among a node's own did not get past that, or into a dump (`one_shared_file_of_another_cluster_does_not_fill_the_gap`).
 `an_orphan_keeps_the_shared_files_that_only_its_lost_stub_needs` is the test that was missing. An orphan's lost first stub is sure of only one earlier file.
+
+**A reader of those two fixes** found no fault. That was by reading, and by running their tests. No new case was played.
+
+- The commit index of an append never passes the entry before it, whose term it is filed under. So it cannot vouch for an entry that was replaced.
+- A log has one search, whose end always wakes the partition. A log that replaces it begins unsearched. So the forced seal cannot wait for ever, unless the disk hangs.
+- The replay before the search already tries a stub's copies, so a log without shared files loses nothing by having no search.

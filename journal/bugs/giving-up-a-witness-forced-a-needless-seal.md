@@ -10,3 +10,12 @@ The controller takes a replica that is still catching up, beside one that was gi
 **Test.** That scenario, which now plays the seventeen seeds. It passed on 600.
 
 **Cost.** Giving a node up takes 150 ms longer. If the replicas take longer than that to hear from each other, the seal may still be forced, as the command has warned.
+
+## A second reading
+
+**That leftover is real, and stays open.** With seven nodes, and 200 ms for each disk job of the two replicas, the seal is forced: `known_issue_giving_up_a_witness_forces_a_needless_seal_on_slow_replicas`.
+So it is if their messages to each other are held. It did not show with 50 ms, nor with three nodes, on eight seeds each. No mend was tried, for lack of time. A longer pause would only move the limit.
+
+The opposite fault would be worse: a second look that drops a partition which is stuck, so that the command succeeds and writes wait for ever. None was found.
+`what_is_stuck_is_sealed_though_the_survivors_are_slow` tries that with sending that takes 40 and 200 ms longer. These play the simulator's operator. The command's own code was only read.
+A node that fails during the new look now fails the command before any seal is forced. It can be run again.

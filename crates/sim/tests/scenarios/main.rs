@@ -73,6 +73,7 @@ mod store_faults;
 mod thin_holders;
 mod thin_links;
 mod topics;
+mod untimely_give_ups;
 mod upgrades;
 mod votes_and_zones;
 mod waiting_heirs;

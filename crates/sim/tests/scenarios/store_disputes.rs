@@ -511,3 +511,26 @@ fn a_voter_that_sees_the_store_of_the_clusters_heir_holds_releases_up() {
         s.until("it knows", |world| world.map().replaced_by() == Some(cluster));
     });
 }
+
+/// A catalogue names only the last cluster that had the store, so this one passes for an unrelated cluster's.
+#[test]
+#[should_panic(expected = "it is released to the replica")]
+fn known_issue_files_are_released_to_a_replica_of_the_bucket_once_the_real_store_has_been_restored_twice() {
+    without_pages(3, 1).losing_records().play(|s| {
+        s.save_everywhere();
+        s.wait(secs(1));
+        let third = give_two_voters_a_replica_of_the_bucket(s);
+        s.connect_operator(Some(third));
+        for cluster in [7, 8].map(ClusterId) {
+            let url = String::from(s.map().store_url().unwrap());
+            let restore_from = Some(url.clone());
+            let bootstrap = Bootstrap { cluster, restore_from, ..s.map().bootstrap().unwrap().clone() };
+            s.demand(Request::PrepareStore(StorePlan { url, bootstrap, claim: true }));
+        }
+        s.connect_operator(None);
+        s.rolled(P1);
+        let is_released = s.comes_true(secs(10), |world| world.is_released(P1));
+        s.expect(Promise::Saved, !is_released, "it is released to the replica");
+        s.nodes().for_each(|node| s.share_store(node));
+    });
+}
