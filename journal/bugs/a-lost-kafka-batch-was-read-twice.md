@@ -92,7 +92,7 @@ No answer was lost in that run. With ApiVersions off and an old `Version` it pas
 
 **Cost.** As for KafkaJS: a Sarama from before a loss has five batches fail in each slot that it writes to, however much later. So does any client but librdkafka and Java that leaves out the latest time.
 
-**What is left.** A recent Sarama with ApiVersions off and a `Version` later than KafkaJS's shows neither sign, until [a later fix](#sarama-with-apiversions-off). And Sarama may cut a retry into over five batches. Both are from reading.
+**What is left.** A recent Sarama with ApiVersions off and a `Version` later than KafkaJS's shows neither sign, and [a fix for that was undone](#sarama-with-apiversions-off). And Sarama may cut a retry into over five batches. Both are from reading.
 A clock that is ahead by about the outage could be met in the same way, by failing five batches of every producer. That was [tried, and not kept](#an-attempt-at-the-clock-that-is-ahead): librdkafka and Java would lose much of their backlog at every loss, to spare a reader a repeat in a rare one.
 
 ### A second reading
@@ -106,9 +106,14 @@ That line's `kgo` has since become franz-go, and another has taken its place for
 
 ### Sarama with ApiVersions off
 
-That run showed the rest: such a Sarama had nothing doubted. But to ask for no ApiVersions is itself the sign, so a connection that has not asked is now taken for it. The real one then had five fail, and the other three clients none.
-The third form of `test_a_lost_batch_is_not_stored_again_though_sarama_gives_it_a_new_time` fails without that. All three forms now send a version that KafkaJS does not know, and the second asks for ApiVersions, so that each has only its own sign.
-It costs any other client that writes on such a connection five failed batches in each slot after a loss. Older versions of franz-go may be among those.
+That run showed the rest: such a Sarama had nothing doubted. So a connection that had not asked for ApiVersions was taken for it. The real one then had five fail, and the other three clients none.
+
+**A second reader undid that.** franz-go before 1.21 asks only on its first connection to a broker, which need not be the one where it writes, and never is after a reconnection.
+Twelve producers of version 1.19.5, on their defaults, each sent 800 new records seconds after a forced seal, 100 at a time. Eight had 400 or 500 of them fail for good, among them all six whose node had been restarted. Before the change none had any.
+That is worse than one repeat for a reader, from a Sarama that is not on its defaults. Their `client.id`s might tell the two apart, but those are the application's to set, and that was not tried.
+
+`test_a_new_batch_is_stored_though_an_old_franz_go_asks_for_no_api_versions` fails with the change, and `test_a_lost_batch_is_not_stored_again_by_a_sarama_with_api_versions_off` is expected to fail without it.
+The two forms of `test_a_lost_batch_is_not_stored_again_though_sarama_gives_it_a_new_time`, which had been changed with it, are as they were.
 
 ### An attempt at the clock that is ahead
 

@@ -1,11 +1,13 @@
 """Idempotent producers whose unanswered batch may have been read, and then lost in a forced seal."""
 
 import struct
+import time
 
 import pytest
 from by_hand import Connection, batch
 from programs import wait_for
 from test_answers import values
+from test_known_issues import expect, known_issue
 from test_partitioners import child_of, force_seal, is_listening
 
 UNKNOWN_SERVER_ERROR = -1
@@ -31,22 +33,18 @@ def lose_a_batch(site, name, has_latest_time):
     pytest.fail("each partition was moved before its node was killed")
 
 
-@pytest.mark.parametrize("name, has_latest_time", [("sarama", True), (None, False), (None, True)])
-def test_a_lost_batch_is_not_stored_again_though_sarama_gives_it_a_new_time(site, name, has_latest_time):
-    """A Sarama that does not name itself gives its batches no latest time, or asks for no ApiVersions."""
-    topic, producer = lose_a_batch(site, f"{name}-{has_latest_time}", has_latest_time)
+@pytest.mark.parametrize("name", ["sarama", None])
+def test_a_lost_batch_is_not_stored_again_though_sarama_gives_it_a_new_time(site, name):
+    """A Sarama that does not name itself is known by its batches' lack of a latest time."""
+    topic, producer = lose_a_batch(site, name, has_latest_time=bool(name))
     connection = Connection(site.nodes).name_library(name) if name else Connection(site.nodes)
-    if not has_latest_time:
-        connection.ask(18, 0, b"")
 
     def send(value, epoch):
         errors = []
 
         def is_answered_for_good():
-            records = batch(value, producer, 0, epoch, has_latest_time=has_latest_time)
-            # KafkaJS does not know this version.
-            connection.begin_produce(topic, records, version=8)
-            errors.append(struct.unpack_from(">h", connection.receive(), 14 + len(topic))[0])
+            records = batch(value, producer, 0, epoch, has_latest_time=bool(name))
+            errors.append(connection.produce(topic, records)[0])
             return errors[-1] in (0, UNKNOWN_SERVER_ERROR)
 
         wait_for(is_answered_for_good, lambda: errors)
@@ -56,3 +54,34 @@ def test_a_lost_batch_is_not_stored_again_though_sarama_gives_it_a_new_time(site
     # It raises its epoch after each failure. A new leader may refuse a few more.
     taken = next(str(epoch) for epoch in range(1, 20) if send(str(epoch), epoch) == 0)
     assert values(site, topic) == [taken]
+
+
+def send_unannounced(site, topic, records):
+    """With no ApiVersions, in a version that KafkaJS does not know. Gives the error that is not retried."""
+    connection, errors = Connection(site.nodes), []
+
+    def is_answered_for_good():
+        connection.begin_produce(topic, records, version=8)
+        errors.append(struct.unpack_from(">h", connection.receive(), 14 + len(topic))[0])
+        return errors[-1] in (0, UNKNOWN_SERVER_ERROR)
+
+    wait_for(is_answered_for_good, lambda: errors)
+    return errors[-1]
+
+
+def test_a_new_batch_is_stored_though_an_old_franz_go_asks_for_no_api_versions(site):
+    topic, producer = lose_a_batch(site, "franz", has_latest_time=True)
+    # By now writes have gone on, so the next batch's time is later.
+    assert send_unannounced(site, topic, batch("other")) == 0
+    time.sleep(2)
+    assert send_unannounced(site, topic, batch("new", producer, 1)) == 0
+    assert values(site, topic) == ["other", "new"]
+
+
+@known_issue("it shows no more of itself than an old franz-go, whose new batches must not fail")
+def test_a_lost_batch_is_not_stored_again_by_a_sarama_with_api_versions_off(site):
+    topic, producer = lose_a_batch(site, "unannounced", has_latest_time=True)
+    assert send_unannounced(site, topic, batch("other")) == 0
+    time.sleep(2)
+    send_unannounced(site, topic, batch("read", producer, 0))
+    expect(site, topic, ["other"])

@@ -7,10 +7,8 @@ pub(crate) enum Software {
     Java,
     Franz,
     Sarama,
-    Other,
-    /// It has not asked for ApiVersions.
     #[default]
-    Silent,
+    Other,
 }
 
 impl Software {
@@ -30,8 +28,6 @@ impl Software {
         } else if says(b"\x04kgo") {
             // With its length, since so short a name could be part of another.
             *self = Self::Franz;
-        } else if *self == Self::Silent {
-            *self = Self::Other;
         }
     }
 
@@ -40,9 +36,10 @@ impl Software {
         matches!(self, Self::Librdkafka | Self::Java | Self::Franz)
     }
 
-    /// A Sarama that does not name itself asks for no ApiVersions, or leaves out a batch's latest time.
+    /// A Sarama that does not name itself leaves out a batch's latest time.
+    /// To ask for no ApiVersions is no sign of it: franz-go before 1.21 asks only on its first connection to a broker.
     pub fn may_be_sarama(self, has_latest_time: bool) -> bool {
-        matches!(self, Self::Sarama | Self::Silent) || (self == Self::Other && !has_latest_time)
+        self == Self::Sarama || (self == Self::Other && !has_latest_time)
     }
 
     /// What it takes for a batch without an offset. librdkafka would count on from -1, and Java from any other number.
