@@ -41,7 +41,7 @@ A promise becomes held when all that is beside it below has gone, in every row t
 | 55 | a copy of a sole replica |
 | 58, 59 | stubs in a last copy |
 | 70, 106 | a partition that waits for its ancestors' keys, or for a topic's others; alike batches that fail after a loss |
-| 75, 78, 99 | a replica of the bucket that every voter which answers sees, or beside a store that was restored twice; a clone of a stopped cluster |
+| 75, 78, 99 | a replica of the bucket that every voter which answers sees; a clone of a stopped cluster |
 | 81 | KafkaJS's records that are taken for retries, and its retries that are not |
 | 82, 115 | an old key in a second slot; the 65,000 keys |
 | 83 | librdkafka's pause; overloaded disks; a frozen node; 120 nodes. Seen: their scripts |

@@ -30,11 +30,11 @@ A full disk shows only in the node's log, so read that before the folder is wipe
 
 ## A return just before the forced seal
 
-A reader of those two fixes played their leftover. **It is real, and stays open:** `known_issue_a_node_that_returns_just_before_the_forced_seal_keeps_nothing_apart`.
-The holders of the open partition vouch for all that the node knows to be committed, and that ends the matter. What follows may have been saved too, and an operator who finds no file might wipe it.
+A reader of those two fixes played their leftover. **It was real, and is fixed:** `a_node_that_returns_just_before_the_forced_seal_leaves_its_tail_as_unchecked`.
+The holders of the open partition vouch for all that the node knows to be committed, and that ended the matter. What follows may have been saved too, and an operator who finds no file might wipe it.
 The log is unchanged, and `a_node_that_returned_just_before_the_forced_seal_sets_its_tail_aside_at_its_next_start`.
 
-**A mend was written, and worked, but was too late for a whole run of the tests.** In `Departure::on_frame`, a log that has all of an open partition's history, and more, stays unjudged from there on, so the rest goes to `unchecked-P`.
-That test and every other scenario passed with it. Such a node would stop up to two seconds later.
+**The fix.** In `Departure::on_frame`, a log that has all of an open partition's history, and more, stays unjudged from there on, so the rest goes to `unchecked-P`.
+Such a node stops up to two seconds later. Another reader read the fix, and found no fault.
 
 The two earlier fixes were otherwise only read, and their scenarios run. No fault was found. Only the departure judges a log by an ending, so the stricter verdict stops no other node.

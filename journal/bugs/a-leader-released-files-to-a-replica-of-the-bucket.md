@@ -94,9 +94,10 @@ The audit's store holds some requests for 12 s, and dates each when it is carrie
 
 ### A reading of those three fixes
 
-**One case was found, by test, and stays open.** A catalogue names only the last cluster that had the store. After two restores, the real store passes for an unrelated cluster's, and the voter that sees it disputes nothing.
-If the first cluster still runs, with two voters on a replica, it releases files to that: `known_issue_files_are_released_to_a_replica_of_the_bucket_once_the_real_store_has_been_restored_twice`.
-The records are then in the replica, where a salvage does not look. No mend was tried, for lack of time. The catalogue would have to name all its forebears, since to count every restored store would let a stranger's fill the disks again.
+**One case was found, by test, and is fixed.** A catalogue names only the last cluster that had the store. After two restores, the real store passed for an unrelated cluster's, and the voter that saw it disputed nothing.
+If the first cluster still ran, with two voters on a replica, it released files to that: `no_file_is_released_to_a_replica_of_the_bucket_once_the_real_store_has_been_restored_twice`.
+Now any store that has been restored may be the cluster's. The mend has had no second reader.
+**Cost.** A voter that sees a stranger's store holds releases up if that store was ever restored, until its endpoint is mended or it is stopped. `status` warns meanwhile.
 
 **The rest was only read,** and its tests run. The six rounds cannot last for ever under one leader, and a node of release 0.2 is sent no question. But they are rounds, so the 30 s grow with a map of several megabytes, up to twelve times.
 They also begin again at each election, so while a live voter has no store, elections that keep coming sooner than that hold releases up.

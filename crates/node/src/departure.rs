@@ -62,6 +62,10 @@ impl Departure {
                 {
                     match store.judge_log(id, &history) {
                         Verdict::UnknownAfter(index) => _ = unjudged.insert(id, index.max(known)),
+                        // A seal may yet be forced, and leave out what it has beyond the holder's commits.
+                        Verdict::Shared if goes_past(store, id, &history) => {
+                            unjudged.insert(id, history.last.index.max(known));
+                        }
                         verdict => self.setting_aside.extend(store.act_on(id, verdict).then_some(id)),
                     }
                 }
@@ -113,4 +117,10 @@ impl Departure {
 fn committed_logs(store: &mut Store) -> BTreeMap<PartitionId, u64> {
     let logs = store.logs().into_iter().filter(|log| store.log(*log).committed() > 0);
     logs.filter_map(|log| if let LogId::Partition(id) = log { Some((id, 0)) } else { None }).collect()
+}
+
+/// Whether the log has all of an open partition's `history`, and more.
+fn goes_past(store: &mut Store, id: PartitionId, History { last, has_ended, .. }: &History) -> bool {
+    let log = store.log(LogId::Partition(id));
+    !has_ended && log.last_index() > last.index && log.term(last.index) == Some(last.term)
 }

@@ -96,7 +96,7 @@ impl Strays {
 /// What a node finds when it looks for the leader's catalogue.
 pub(crate) enum Finding {
     There,
-    /// The store is the cluster's, or was until a restore. Either it or the leader's is a replica of the bucket.
+    /// The store is the cluster's, or may have been until a restore. Either it or the leader's is a replica of the bucket.
     Absent,
     /// The store is an unrelated cluster's. It cannot be the real one, so no file need be kept for its sake.
     Foreign(ClusterId),
@@ -112,8 +112,8 @@ pub(crate) async fn find(
         return Ok(Finding::There);
     }
     let newest = *catalogue::numbers(bucket).await?.last().ok_or_else(catalogue::none_found)?;
-    let is_foreign =
-        |it: &Catalogue| it.cluster != cluster && it.restored.as_ref().is_none_or(|it| it.cluster != cluster);
+    // A catalogue names only the last cluster before its own. So one that was restored may have been this one's.
+    let is_foreign = |it: &Catalogue| it.cluster != cluster && it.restored.is_none();
     // One that cannot be read may be the cluster's.
     let foreign = Catalogue::read(bucket, newest).await.ok().filter(is_foreign);
     Ok(foreign.map_or(Finding::Absent, |it| Finding::Foreign(it.cluster)))

@@ -512,10 +512,9 @@ fn a_voter_that_sees_the_store_of_the_clusters_heir_holds_releases_up() {
     });
 }
 
-/// A catalogue names only the last cluster that had the store, so this one passes for an unrelated cluster's.
+/// A catalogue names only the last cluster that had the store, so this one could pass for an unrelated cluster's.
 #[test]
-#[should_panic(expected = "it is released to the replica")]
-fn known_issue_files_are_released_to_a_replica_of_the_bucket_once_the_real_store_has_been_restored_twice() {
+fn no_file_is_released_to_a_replica_of_the_bucket_once_the_real_store_has_been_restored_twice() {
     without_pages(3, 1).losing_records().play(|s| {
         s.save_everywhere();
         s.wait(secs(1));

@@ -77,8 +77,7 @@ fn start_in_vain(s: &mut Stage, node: usize) {
 }
 
 #[test]
-#[should_panic(expected = "it has not kept its tail apart")]
-fn known_issue_a_node_that_returns_just_before_the_forced_seal_keeps_nothing_apart() {
+fn a_node_that_returns_just_before_the_forced_seal_leaves_its_tail_as_unchecked() {
     Scenario::of(3, 1).losing_records().play(|s| {
         let node = return_before_the_seal(s);
         let file = s.back_up(node).read(FileName::Unchecked(P1), 0, usize::MAX).unwrap();
