@@ -3,7 +3,7 @@
 //! That view calls a dead node and a frozen one alike down, and takes a second to. A dial tells them apart at once.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::Mutex;
 use std::time::Instant;
 
@@ -53,15 +53,22 @@ impl Probes {
 }
 
 async fn dial(node: Address) -> Presence {
-    match TcpStream::connect(node.as_str()).await {
-        Ok(mut socket) => {
-            _ = socket.shutdown().await;
-            _ = socket.read(&mut [0]).await;
-            Presence::Running
+    // A process that is killed may close its listener last. That resets what it had not accepted, and refuses the next.
+    for _ in 0..2 {
+        match call_and_hang_up(&node).await.map_err(|error| error.kind()) {
+            Ok(()) => return Presence::Running,
+            Err(ErrorKind::ConnectionRefused) => return Presence::Ended,
+            Err(ErrorKind::ConnectionReset) => {}
+            Err(_) => return Presence::Unknown,
         }
-        Err(error) if error.kind() == ErrorKind::ConnectionRefused => Presence::Ended,
-        Err(_) => Presence::Unknown,
     }
+    Presence::Running
+}
+
+async fn call_and_hang_up(node: &Address) -> io::Result<()> {
+    let mut socket = TcpStream::connect(node.as_str()).await?;
+    _ = socket.shutdown().await;
+    socket.read(&mut [0]).await.map(drop)
 }
 
 #[cfg(test)]
@@ -75,5 +82,16 @@ mod tests {
         assert_eq!(probes.of(&node, Instant::now()).await, Presence::Unknown);
         // No program can listen there.
         assert_eq!(probes.of(&"127.0.0.1:0".into(), Instant::now()).await, Presence::Ended);
+    }
+
+    #[tokio::test]
+    async fn a_node_that_ends_before_it_accepts_the_dial_has_ended() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let node = listener.local_addr().unwrap().to_string().as_str().into();
+        let ending = async move {
+            tokio::time::sleep(RETRY).await;
+            drop(listener);
+        };
+        assert_eq!(tokio::join!(dial(node), ending).0, Presence::Ended);
     }
 }
