@@ -49,7 +49,8 @@ Its acks without an offset vary from run to run: 854 and 2,273 with no hold, 1,3
 
 **Held batches could shut other producers out of a partition that was well again.** One connection had 8 MB time out and sent no more. They filled the partition's share of the node's buffer, and another producer was refused there for 28 s.
 Now batches are held only while the buffer is at most a quarter full, so what is held can never take anyone's share by itself. `test_batches_whose_retries_go_elsewhere_do_not_keep_other_producers_out` fails without that.
-It costs the hold on a node that has more waiting, where a move doubles records as it did before. That change has had no second reader.
+It costs the hold on a node that has more waiting, where a move doubles records as it did before.
+A second reader found no fault in that, by reading: a hold that is skipped leaves the queue in its order, and no more than a quarter is ever held. Its test passed, and failed on an earlier build.
 
 By reading, nothing else was found. A batch that is arriving is counted before it is queued, so it is never held, and one that is dropped is queued anew when it comes again.
 The changed test is as strict: its old steps and its demand are kept as `[5]`, which is honestly expected to fail, and `[0]` demands the same log.

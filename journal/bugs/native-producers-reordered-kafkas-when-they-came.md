@@ -13,10 +13,19 @@ To hold the queue while the keys are claimed was rejected on paper: claims trave
 `test_librdkafka_on_its_defaults_stays_in_order` has the real client, but passed without the fix too.
 With batches of three and several thousand records a second, run by hand, librdkafka had keys out of order in 5 topics of 12 before, and in none of 48 after. The joining has `a_batch_is_not_joined_to_one_that_may_be_refused_for_its_unclaimed_keys`.
 
-**Cost.** Eight bytes for each unclaimed record until it is stored. A producer that makes no retries has each slot's batches refused for 4 s, once. No format has changed. The fix has had no second reader.
+**Cost.** Eight bytes for each unclaimed record until it is stored. A producer that makes no retries has each slot's batches refused for 4 s, once. No format has changed.
+
+## A second reading
+
+It was not broken. **By test:** three real librdkafka producers wrote to each of twelve topics of 4 to 64 slots, in batches of 1 to 20, some with repeated values, while the first native records came.
+Ten topics had keys out of order before the fix, and none after. No record was lost, doubled or failed. The two tests by hand fail without the fix, and the first has the steps and the demand of the one that was expected to fail.
+
+**By reading:** turns only refuse, so they cannot have a record taken for a retry, and they lapse 4 s after a refusal. A batch that follows an unclaimed one is checked by its slot like any from a gateway that has yet to hear of native producers.
+There is one more cost, which was not measured. Where unclaimed and other batches without an id alternate in a slot, as librdkafka's and Java's may, they are not joined, and only five are in flight at a time.
 
 ## What is left
 
 - Clients whose retries a node does not know. A turn is kept for records that come back unchanged. `test_any_producer_without_an_id_keeps_its_order_when_native_producers_first_come` is expected to fail.
 - A batch that the node refuses itself, for want of room or to prompt its client, while the slot's refusal of an earlier one is on its way. It gets the earlier turn. That is from reading.
+- The 4 s run from when the connection next writes to the slot, and not from when its producer hears of the refusal. If that answer waits longer behind a stuck partition's, the turns lapse. That is from reading too.
 - A batch whose claims were lost or revoked is refused in the same way, and can still be overtaken. This fix does not carry over: the batches behind it may have later claims, or need none, and are then stored. No other was tried.

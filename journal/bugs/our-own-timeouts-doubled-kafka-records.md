@@ -72,8 +72,16 @@ Both are unit tests, and failed before. Neither case was run with a real client.
 **franz-go is now known by its name.** It gives a record its time once. `test_a_partition_that_is_stuck_doubles_and_reorders_nothing_of_franz_go` runs version 1.22 without idempotence while its partition's only node is frozen for 20 s. It failed in six runs of six before, and in none of ten after.
 `test_franz_go_keeps_its_order_through_a_timeout` sends the same by hand, and failed too.
 Two earlier forms of the real test were wrong. One asked who leads under another `client.id`, and so often froze the client's own node. The other froze both peers of that node, which then hung up.
-It failed with the fix in three runs of nine, by the known issue of a lost answer, as the client's log showed. The test demands the same as they did, and its replacement has had no second reader.
-It costs franz-go what it costs the other two. By a comment in its source, older versions ask for ApiVersions only on their first connection to a broker, so they may not be known where they write.
+It failed with the fix in three runs of nine, by the known issue of a lost answer, as the client's log showed. The test demands the same as they did.
+It costs franz-go what it costs the other two. Versions before 1.21 ask for ApiVersions only on their first connection to a broker, so they are often not known where they write.
+
+**A second reader** found by reading no record that is wrongly taken for a retry: franz-go sets a time once, and each record that timed out stands for only one that comes.
+The replaced test was wrong, and the new one is as strict. With the client's own node alone, the old form failed in six runs of six, and a like run's log showed the node hanging up after 1.2 s.
+The new one has the same records, pause and demands. It passed in 39 runs of 39, and failed in two of two without the fix.
+
+**With `MaxProduceRequestsInflightPerBroker` above 1, franz-go still doubles records.** It ignores the ack of a batch that was in flight behind one that timed out, and sends both again.
+Version 1.22 left `1 2 2` in the log in two runs of two, and `1 2 1 2` before the fix. With its default of 1 it left `1 2`. To answer the later batch with a timeout too might mend it, and was not tried, for want of time.
+`test_franz_go_with_several_requests_in_flight_doubles_nothing_at_a_timeout` sends that by hand, and is expected to fail.
 
 **A client that sets new times has no exact fix.** Let a batch time out and then be stored, and let the same key and value come again with a later time. In one history that is the retry. In another the client has run out of retries,
 or will retry after it, and this is a new reading just like the old. The node gets the same bytes at the same moments. To store it doubles a record in the first, and to acknowledge it without that loses one in the second, if no retry follows.

@@ -93,6 +93,21 @@ def test_a_batch_that_timed_out_is_not_stored_beside_a_retry_that_the_node_canno
     expect(site, topic, ["reading", "next"])
 
 
+@known_issue("franz-go ignores the ack of a batch that was in flight behind one that failed")
+def test_franz_go_with_several_requests_in_flight_doubles_nothing_at_a_timeout(site):
+    topic = site.create("several", 1, "--replicas", 1)
+    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
+    connection = Connection(site.nodes, (holder + 1) % 3).name_library("kgo")
+    first, second = batch("first"), batch("second")
+    with paused(site.nodes.nodes[holder]):
+        assert connection.produce(topic, first)[0] != 0
+    # The second was sent before it had heard of the first.
+    for each in (second, first, second):
+        wait_for(lambda each=each: connection.produce(topic, each)[0] == 0, lambda: "no write is taken")
+    expect(site, topic, ["first", "second"])
+
+
 @known_issue("a refused batch whose retry may have new times cannot be given its turn")
 def test_any_producer_without_an_id_keeps_its_order_when_native_producers_first_come(site):
     topic, connection = site.create("shared", 1024), Connection(site.nodes)
