@@ -116,3 +116,16 @@ so a system that passes them has that bug. No promise needs that release. Promis
 The second reader made all four forbid it, and gave both steps one limit again, the old one, apart from the 10 s for which they watch the dispute. They pass on 100 seeds.
 
 Another reader compared those limits with the tests from before the fix, and agrees. Line by line, the split of `other_stores.rs` into three files lost nothing but the lines that were tightened.
+
+## Three tests of a holder that cannot lead
+
+They changed with [the fix](bugs/a-holder-that-could-not-lead-kept-its-tail.md), the first two after failing. A second reader ran the mutants that are named here.
+
+| test | verdict |
+|---|---|
+| `a_member_that_cannot_be_elected_knows_of_a_commit_that_the_majority_lacks` | The old one was wrong to take any leader for a loss. The new one still fails under the mutant "a commit counts, whoever reports it". But the old faults, with nothing held up, were no longer played. `…passes_on_the_commit_that_the_majority_lacks` now plays them, and demands the next offset within five seconds. It fails without the asking. |
+| `the_only_member_that_reaches_a_majority_needs_the_vote_of_a_longer_log` | The same faults and limit. Only the mark of the variant with restarts differs. The test still fails under its mutant. |
+| `known_issue_…can_neither_lead_nor_pass_it_on` | By reading: it shows the narrower case that is left, with the same assertion. Its old faults are, in substance, the stalled variant of `a_holder_whose_disk_is_full_or_stalled_passes_a_saved_record_on`. |
+| the mutant of `pass_tail_on` | It fails the test that it now names. |
+
+Two other mutants survived their tests, with that fix and [the sixth of five replicas](bugs/five-replicas-elected-nobody.md) both in: the fix's own, and "a candidate does not count on a member that has refused it". Each now names a test that it was seen to fail.

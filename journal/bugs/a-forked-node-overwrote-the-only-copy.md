@@ -72,6 +72,8 @@ The files are not emptied by retention or by a stream's deletion, which the limi
 and copying them: `known_issue_a_crash_just_after_a_tail_is_dropped_leaves_no_copy`.
 
 A full disk used to keep none either. A file's worth now waits in memory until there is room: `a_tail_that_is_dropped_on_a_full_disk_is_kept_once_there_is_room`. One whose write is itself refused is still lost.
+A second reader found no fault in that, by reading only: what waits is bounded as before, nothing waits for it, and no job is started while the disk is full.
+There is one try, with half of the room above the reserve, so a disk that has only just ceased to be full may keep a part. While a file's worth waits, later tails are not kept.
 
 For the crash, a prototype started no write-ahead write while a copy was being made. It was run on only 50 scenarios, of forks, full disks and slowness: 49 passed, and one was stopped unfinished. So it has not been seen to fail, and a fix may be possible.
 It was left out, with no time to test it further. Every ack of the node would wait behind the lane of seals and copies, and it does nothing for a log that is deleted or for a full disk.

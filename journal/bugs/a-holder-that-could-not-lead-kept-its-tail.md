@@ -24,3 +24,20 @@ B and C have the same disks and inputs as when no disk went back and the entry w
 
 Three narrower cases were not tried. A tail that would overwrite entries is not taken once a later term has begun, and none is passed beyond a change of the metadata group's members.
 And a replica asks only while its inquiry lasts, so one whose memory came back from long after its start asks nobody.
+
+## A second reading
+
+It found no way to break Raft's safety.
+
+**By test.** `a_tail_that_was_asked_for_arrives_after_the_election` delivers the tail after other entries have been committed in its place, to a member that leads, has lost its majority, or has restarted. It passed on 150 seeds.
+`members_restart_and_ask_for_tails_that_are_held_up` strands leaders of a partition and of the metadata group, among five, under traffic. It passed on 40. A random search of 3,000 fresh seeds had no failure.
+Five replicas [could elect nobody beside a bad disk](five-replicas-elected-nobody.md), which this fix gives one more way into. That failed with the asking switched off too, and is fixed unless the logs conflict.
+The fix's mutant survived the test that it named, and now names the one that it fails. [The changed tests were checked](../changed-tests.md#three-tests-of-a-holder-that-cannot-lead).
+
+**By reading only.**
+
+- The tail is a prefix of one leader's log, whether or not its holder is in doubt or has gone back. It overwrites only in a term that the asker has not left, as that leader could. In a later term it only lengthens, and is not acknowledged.
+- It carries no commit and no change of members. An ack goes to a replica that can no longer lead in that term.
+- Release 0.2 drops a report whose id is not its inquiry's, and never asks. A newer asker waits out its four requests. No mixed cluster was run.
+- The wait is bounded, since all holders share one count. It ends as the fourth request leaves, so a tail has 0.3 s, and the documents had said 0.4.
+- That is three answers of about 256 kB, and fewer on a slow link. A longer tail may be passed only in part. Requests are also used up while the asker still believes in a leader. Both are cases of the known issue.

@@ -244,7 +244,7 @@ impl Group {
                 return false;
             }
             self.give_way_to(candidate, last, now, peers);
-            self.help_candidate(candidate, last, peers);
+            self.help_candidate(candidate, last, now, peers);
         } else {
             // An election is under way, so think afresh about when to start another.
             self.campaign_at = Instant::NEVER;

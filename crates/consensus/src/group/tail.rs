@@ -10,7 +10,7 @@
 
 use raft::eraftpb::{self, MessageType};
 use raft::{GetEntriesContext, StateRole, Storage};
-use tidelog_protocol::{LogPosition, NodeId, codec, marks};
+use tidelog_protocol::{Instant, LogPosition, NodeId, codec, marks};
 
 use super::{Group, MAX_APPEND_BYTES};
 use crate::Peers;
@@ -41,12 +41,21 @@ impl Group {
     }
 
     /// Sends a `candidate` that it is about to refuse what that lacks, if its log ends at `theirs` and this one only goes on.
-    pub(super) fn help_candidate(&self, candidate: NodeId, theirs: LogPosition, peers: &mut dyn Peers) {
+    pub(super) fn help_candidate(
+        &self,
+        candidate: NodeId,
+        theirs: LogPosition,
+        now: Instant,
+        peers: &mut dyn Peers,
+    ) {
+        // To win itself it needs a third member's vote, which a full or hung disk may never give.
+        let is_stuck =
+            self.is_adrift(now) && !self.members.has_majority(|node| node == self.me || node == candidate);
         let (last, is_stored) =
             (self.last(), |at: LogPosition| self.raw.store().term(at.index) == Ok(at.term));
         if theirs < last
             && self.leader().is_none()
-            && !self.reaches_a_majority(peers)
+            && (is_stuck || !self.reaches_a_majority(peers))
             && is_stored(last)
             && is_stored(theirs)
             && let Some(append) = self.tail_after(theirs)

@@ -320,25 +320,48 @@ fn the_only_observer_restarts_in_other_ways() {
     }
 }
 
+/// The first of those returned alone has two saved records, and is linked only to the second. The four have yet to be started.
+fn strand_the_only_holder(s: &mut Stage) -> [usize; 4] {
+    let [a, b, dead, c, d] = s.members(P1);
+    s.write_through(a);
+    s.kill(c);
+    s.kill(d);
+    let backup = s.back_up(b);
+    (0..2).for_each(|_| _ = s.save(Van(1)));
+    s.cut_power(a);
+    s.cut_power(dead);
+    s.restore(b, &backup, Restoration::Blocks);
+    s.cut(&[Host::Node(a)], &[Host::Node(c), Host::Node(d)]);
+    [a, b, c, d]
+}
+
 /// Its word is the only evidence, since it has restarted and forgotten `b`'s watermarks.
 #[test]
 fn a_member_that_cannot_be_elected_knows_of_a_commit_that_the_majority_lacks() {
     Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5).play(|s| {
-        let [a, b, dead, c, d] = s.members(P1);
-        s.write_through(a);
-        s.kill(c);
-        s.kill(d);
-        let backup = s.back_up(b);
-        (0..2).for_each(|_| _ = s.save(Van(1)));
-        s.cut_power(a);
-        s.cut_power(dead);
-        s.restore(b, &backup, Restoration::Blocks);
-        s.cut(&[Host::Node(a)], &[Host::Node(c), Host::Node(d)]);
+        let [a, b, c, d] = strand_the_only_holder(s);
         let tail = s.hold(appends(P1).from(a));
         [a, b, c, d].into_iter().for_each(|node| s.start(node));
         let is_led = s.comes_true(secs(6), |world| world.leader_of(P1.into()).is_some());
         s.expect(Promise::Agreement, !is_led, "it has a leader that lacks a saved record");
         s.lift(tail);
+    });
+}
+
+/// The same faults, with no message held up.
+#[test]
+fn a_member_that_cannot_be_elected_passes_on_the_commit_that_the_majority_lacks() {
+    Scenario::of(5, 1).with_stream(|stream| stream.replicas = 5).play(|s| {
+        let nodes = strand_the_only_holder(s);
+        nodes.into_iter().for_each(|node| s.start(node));
+        s.write_through(nodes[1]);
+        let write = s.send(Van(2));
+        let answer = s.answer_to(write);
+        s.expect(
+            Promise::Saved,
+            matches!(answer, Answer::Saved(P1, Some(2))),
+            format_args!("the next is {answer:?}"),
+        );
     });
 }
 

@@ -300,3 +300,126 @@ fn a_longer_log_is_passed_on_over_a_link_that_is_full() {
         s.expect(Promise::Majority, s.answer(write).is_some(), "nobody leads while the link is full");
     });
 }
+
+/// `longer` has the last entry of `holder`, whose disk does not let it vote. Only `hub` reaches a majority that can.
+fn a_longer_log_counts_on_a_bad_disk(is_full: bool, asks: bool) {
+    five().play(|s| {
+        let [holder, longer, hub, other, _] = s.members(P1);
+        lengthen(s, holder, if asks { &[] } else { std::slice::from_ref(&longer) });
+        s.isolate(holder);
+        keep_only(s, &[(hub, other)]);
+        s.wait(secs(2));
+        if is_full {
+            let files = s.back_up(holder).list().unwrap().into_iter();
+            for file in files.filter(|it| matches!(it, FileName::Wal(_) | FileName::Spare)) {
+                s.damage(holder, Some(file), Damage::Lose);
+            }
+            s.fill_disk(holder, 0);
+        } else {
+            s.stall_disk(holder, secs(60));
+        }
+        if asks {
+            restart(s, &[longer]);
+        }
+        s.reconnect(&[Host::Node(longer)], &[Host::Node(holder), Host::Node(hub)]);
+        s.write_through(hub);
+        s.save(Van(2));
+    });
+}
+
+#[test]
+fn a_longer_log_reaches_a_majority_only_with_a_hung_disk() {
+    [false, true].into_iter().for_each(|asks| a_longer_log_counts_on_a_bad_disk(false, asks));
+}
+
+#[test]
+fn a_longer_log_reaches_a_majority_only_with_a_full_disk() {
+    [false, true].into_iter().for_each(|asks| a_longer_log_counts_on_a_bad_disk(true, asks));
+}
+
+/// The others go on without the tail, and commit other entries in its place. Then it arrives.
+#[test]
+fn a_tail_that_was_asked_for_arrives_after_the_election() {
+    for (restarts, is_leaderless) in [(false, false), (false, true), (true, true)] {
+        five().reaches("a replica that cannot lead was asked for its last entries").play(|s| {
+            let [longest, hub, a, b, c] = s.members(P1);
+            lengthen(s, longest, &[]);
+            s.isolate(longest);
+            keep_only(s, &[(hub, a), (hub, b)]);
+            let tail = s.hold(appends(P1).from(longest));
+            s.hold(raft_to(Purpose::Campaign, P1).to(longest).or(appends(P1).to(longest)));
+            restart(s, &[longest, hub, a, b]);
+            s.reconnect(&[Host::Node(longest)], &[Host::Node(hub)]);
+            s.catch(tail);
+            s.write_through(hub);
+            s.save(Van(2));
+            if is_leaderless {
+                s.cut(&[Host::Node(hub)], &[Host::Node(b)]);
+            }
+            if restarts {
+                restart(s, &[hub]);
+            }
+            s.wait(secs(2));
+            s.release(tail);
+            s.wait(secs(1));
+            [a, b].into_iter().for_each(|node| s.kill(node));
+            s.reconnect(&[Host::Node(hub)], &[Host::Node(c)]);
+            s.wait(secs(2));
+            [a, b].into_iter().for_each(|node| s.start(node));
+        });
+    }
+}
+
+/// Every round leaves a tail with a member that cannot lead, and restarts others, whose answers come late.
+#[test]
+fn members_restart_and_ask_for_tails_that_are_held_up() {
+    five().reaches("a replica that cannot lead was asked for its last entries").play(|s| {
+        s.start_traffic();
+        let mut random = Random::seed_from_u64(s.now().0);
+        for _ in 0..8 {
+            s.reconnect_all();
+            s.wait(ms(random.random_range(500..2000)));
+            let mut nodes = s.members::<5>(if random.random_bool(0.8) { P1.into() } else { METADATA });
+            nodes[1..].shuffle(&mut random);
+            let [holder, hub, a, b, c] = nodes;
+            s.isolate(holder);
+            s.wait(ms(random.random_range(20..300)));
+            if random.random_bool(0.3) {
+                s.stall_disk(holder, secs(3));
+            }
+            restart(s, &nodes[1..random.random_range(3..=5)]);
+            s.reconnect_all();
+            keep_only(s, &[(holder, hub), (hub, a), (hub, b), (a, c), (b, c)][..random.random_range(2..=5)]);
+            let tail = s.hold(appends(P1).or(appends(METADATA)).from(holder));
+            s.wait(ms(random.random_range(0..3000)));
+            if s.has_caught(tail) {
+                s.release(tail)
+            } else {
+                s.lift(tail)
+            }
+            s.wait(ms(random.random_range(0..1000)));
+        }
+    });
+}
+
+/// `hub` has an entry that `later` lacks, so the later log cannot be passed on to it. Nor can that win.
+#[test]
+#[should_panic(expected = "is not answered within 5 s")]
+fn known_issue_a_log_of_a_later_term_reaches_a_majority_only_with_a_hung_disk() {
+    five().play(|s| {
+        let [hub, later, hung, b, c] = s.members(P1);
+        lengthen(s, hub, &[]);
+        let rivals = [hung, b, c].map(|node| s.hold(raft_to(Purpose::Campaign, P1).from(node)));
+        let first_entry = s.hold(appends(P1).from(later));
+        s.catch(first_entry);
+        s.wait(ms(50));
+        s.isolate(later);
+        s.stall_disk(hung, secs(60));
+        s.wait(secs(2));
+        s.reconnect_all();
+        keep_only(s, &[(hub, b), (hub, later), (later, hung)]);
+        rivals.into_iter().chain([first_entry]).for_each(|trap| s.lift(trap));
+        s.write_through(hub);
+        s.save(Van(2));
+    });
+}
