@@ -11,8 +11,8 @@ The verdicts of older runs below counted only what their scenarios saw. These re
 
 | verdict | promises |
 |---|---|
-| held (70) | 1, 7 to 11, 13 to 15, 17, 23, 25 to 29, 31, 32, 34, 37, 38, 41, 42, 44, 45, 49, 51, 52, 54, 56, 57, 60, 62 to 65, 67 to 69, 71 to 73, 76, 77, 84 to 86, 90, 91, 94 to 97, 102 to 104, 107, 108, 110 to 114, 116 to 118, 122, 125, 127, 128 |
-| broken (55) | 2 to 6, 12, 16, 18 to 22, 24, 30, 33, 35, 36, 39, 40, 43, 46 to 48, 50, 53, 55, 58, 59, 61, 66, 70, 75, 78 to 83, 87, 89, 92, 98 to 101, 105, 106, 109, 115, 119 to 121, 123, 124, 126 |
+| held (69) | 1, 7 to 11, 13 to 15, 17, 23, 25 to 29, 31, 32, 34, 37, 38, 41, 42, 44, 45, 50 to 52, 54, 56, 57, 60 to 69, 71 to 73, 77, 84 to 86, 90, 91, 94 to 97, 102 to 104, 108, 110 to 114, 117, 118, 122, 125, 127, 128 |
+| broken (56) | 2 to 6, 12, 16, 18 to 22, 24, 30, 33, 35, 36, 39, 40, 43, 46 to 49, 53, 55, 58, 59, 70, 75, 76, 78 to 83, 87, 89, 92, 98 to 101, 105 to 107, 109, 115, 116, 119 to 121, 123, 124, 126 |
 | mostly not checked (3) | 74 (the examples and the demo), 88 (that a client cannot speak Raft) and 93. What is checked of them held |
 
 Held in part: 15 at its count was last run at c5236875, and 17 at a tenth of its rate on a quiet machine at 23d386bb. 127 is checked through a model of the KPL. 128 is new, and only `long-first-requests` checks it.
@@ -22,38 +22,66 @@ A promise becomes held when all that is beside it below has gone, in every row t
 
 | broken | by |
 |---|---|
-| 2, 46, 47 | a snapshot with memory; every copy gone alike; a foreign `wal-N`; and the stubs, replicas of the bucket and clones below. Seen: `documented-loss` |
+| 2, 46, 47 | a snapshot with memory, and a tail that is not passed on; every copy gone alike; a foreign `wal-N`; and the stubs, replicas of the bucket and clones below. Seen: `documented-loss` |
 | 3, 5 | retries without a Kafka id; Kinesis calls that are made again; KafkaJS's retries. Seen: `kafka-reset-connections` and others, whose checks allow it |
 | 4, 19, 35, 80, 105 | a snapshot with memory; an old folder that is not declared |
 | 6 | X15: through Kinesis it is up to the consumer |
-| 12, 48 | starved nodes; stalled or narrow disks; thin links; a shut window; a backlog; 1,000 nodes; a clean stop or a loss of power beside a dead replica. Seen: `life-after-giving-a-node-up`, which demands that wait |
+| 12, 48 | starved nodes, and hundreds of gateways at them; stalled or narrow disks; thin links; a shut window; a backlog; five replicas with cut links and a bad disk; 1,000 nodes; a clean stop or a loss of power beside a dead replica. Seen: `life-after-giving-a-node-up`, which demands that wait |
 | 16, 36, 98 | a changing group beside a thin holder |
 | 18 | X16: `unknown` without a deadline, if keys expire |
 | 19, 87 | the word `unknown` as a sequence number |
 | 20 | a record that was given up, behind the next producer's |
-| 21, 22, 61, 126 | a first reading that failed elsewhere; an ancestor's keys that are given up |
+| 21, 22, 126 | a first reading that failed elsewhere; an ancestor's keys that are given up |
 | 24, 92 | ways past `--memory`; a flood of new connections; the soak's rise |
 | 30, 101 | a checkpoint or a first contact at another cluster; a Kafka consumer behind retention and a jump; `dump` of an old orphan; X24 |
 | 33 | X26: an `ExplicitHashKey` |
 | 39, 43, 79 | a young group after a restore, or one that was deleted before it |
 | 40 | a pipe that is shared |
+| 49 | new producers that wait for a roll, at a node whose producers have twice their share of its memory |
 | 53 | a third node that trickles; X11 |
 | 55 | a copy of a sole replica |
 | 58, 59 | stubs in a last copy |
 | 70, 106 | a partition that waits for its ancestors' keys, or for a topic's others; alike batches that fail after a loss |
-| 75, 78, 99 | a replica of the bucket that every voter which answers sees; a clone of a stopped cluster |
+| 75, 78, 99 | a replica of the bucket that every voter which answers sees; a clone that stamps the store first |
+| 76 | after a loss, a partition's writes wait for the object with its ancestors' keys |
 | 81 | KafkaJS's records that are taken for retries, and its retries that are not |
-| 82, 115 | an old key in a second slot; the 65,000 keys |
+| 82, 115 | an old key in a second slot; a claim that outlives an interrupted read; the 65,000 keys |
 | 83 | librdkafka's pause; overloaded disks; a frozen node; 120 nodes. Seen: their scripts |
 | 89 | a revoked credential, at a node without a seed or at nodes that are cut off |
 | 100 | changes of settings below version 3 |
-| 105 | a given-up node that returns just before the seal; a needless seal on slow replicas |
+| 105 | a needless seal on slow replicas |
+| 107 | a restore that is tried again below version 3; retention that waits for a lost page |
 | 109 | a fork that is not noticed; zeros at the end of every log |
-| 119 | a merge that its writes outrun |
+| 116 | an empty shard that is left out of a list by time, while its page is missing |
+| 119 | writes that outrun a merge |
 | 120 | new records in a batch with retries. **Seen: `kafka-stuck-partitions` fails** |
 | 121 | a Kafka retry that looks new after a loss |
 | 123 | an SDK's retry after its receipts have gone |
 | 124 | a planned stop of a starved node |
+
+## 455be6a9, seed 4100401
+
+All 244 scenarios were run once, 12 at a time on 32 cores, and 238 passed. **The machine was starved throughout,** by builds and tests. The scenarios' highest load averages were 108 to 263, and half were over 170.
+No check found a saved record lost, doubled or reordered, but for the losses that scenarios bring about, and what a Kafka producer without an id may do at a fault.
+Only two of the six failed records were still there to be judged, those of `every-api-power-losses` and `delayed-syncs-large`. The others' verdicts rest on what the checks printed.
+
+| failed | promise | whose | what was seen |
+|---|---|---|---|
+| `kafka-stuck-partitions` | 120 | the system's, and a known issue | 1,751 acks had no offset. It had no other finding. |
+| `secured-crowd` | 12, 98 | the system's when starved, a known issue | After a node's start, a write waited 17.5 s and a group 17.8 s, at a load average of 263. It was not traced. |
+| `overload-under-fire` | 24 | the system's pace when starved | 6,223 of 7,680 records were saved in 120 s, with no gap or repeat. The finding "each record is stored once" is only that shortfall. [Earlier builds did the same](bugs/a-light-write-was-refused-for-its-company.md#a-second-reading). |
+| `deep-lineage` | 16 | starvation, or the known thin holder | None of the eight crowds of readers was done after 90 s, at 199, as at c5236875. They were stopped, so what they had read was not checked. |
+| `every-api-power-losses` | 12, 18, 29 | the starved machine's, as far as the record shows | After two starts, writes waited up to 6.5 and 7.4 s. The first acks came within 3 s of each, and the harness itself then stood still for over 3 s of each wait. The late deadlines (1.7 s) and checkpoints (up to 2.9 s) fall in the same spells. |
+| `delayed-syncs-large` | 18 | the same | 23 records with a deadline were answered after 2.0 s, and the harness stood still for 1.4 s of that. |
+
+### Two single runs that failed
+
+Both were played by second readers of fixes. Neither record was kept, so these verdicts rest on their notes and on the audit's code. Neither seed was run again, and no check was changed.
+
+- **`salvage-of-an-older-cluster`, seed 1: the check's fault.** Two old catalogues were deleted 0.7 s after the restore, by a node of release 0.2 that had been killed 1.6 s before. So it had asked while the store was still its cluster's.
+  The audit's store can hold a request for 12 s, and `a_replaced_cluster_deletes_nothing` goes by when that is carried out. It should go by when it came. Until it does, it can fail so again.
+- **`kafka-planned-stops`, seed 8201: 83 was missed, and the cause is not known.** An idempotent producer waited 5.01 s after a node's start, while three scenarios and a build shared five cores, at a load average of 172.
+  Starvation would explain it, but nothing shows that it did. It counts against the system.
 
 ## 4379d870: workloads and new scenarios
 
