@@ -86,6 +86,8 @@ In 8100475 the check is wrong: it demands that a group gets on while faults last
 In 8101097 an object is never deleted, because [a restore from release 0.2 did not note which try had won](bugs/a-failed-try-at-a-restore-kept-objects.md#a-restore-from-release-02).
 Both pass now. To hold a cluster back, have `Upgrade::bootstrap` always take the old build, with `next_at` never.
 
+None failed of 3,000 from 9400000, nor of 5,000 from 9410000, on `627ede0b`.
+
 **3010076 could not be traced.** It was once reported to fail, but its commit, its rates and its message were not kept.
 It passes on `c5236875`, and on `2a2d221d` with 60 mixes of the rates above.
 

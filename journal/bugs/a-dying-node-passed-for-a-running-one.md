@@ -9,4 +9,6 @@ A dial in between was taken by the kernel and then reset, and any end of the con
 
 **Test.** `a_node_that_ends_before_it_accepts_the_dial_has_ended` fails without the fix. With 24 copies at once on six cores, the client's case failed 5 times of 120 before, and none of 192 after. That test is unchanged.
 
-**Cost.** A second dial. The fix has had no second reader.
+**Cost.** A second dial.
+
+**A second reader** found no fault, by reading only. Only a refused dial counts as an end, so no running node is taken for one. Both dials share one time limit, and two resets count as life, as one did before.

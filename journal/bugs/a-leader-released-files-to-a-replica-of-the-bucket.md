@@ -96,7 +96,7 @@ The audit's store holds some requests for 12 s, and dates each when it is carrie
 
 **One case was found, by test, and is fixed.** A catalogue names only the last cluster that had the store. After two restores, the real store passed for an unrelated cluster's, and the voter that saw it disputed nothing.
 If the first cluster still ran, with two voters on a replica, it released files to that: `no_file_is_released_to_a_replica_of_the_bucket_once_the_real_store_has_been_restored_twice`.
-Now any store that has been restored may be the cluster's. The mend has had no second reader.
+Now any store that has been restored may be the cluster's. A second reader found no fault, by reading only: the change can only hold files back, and every later catalogue keeps the mark of a restore.
 **Cost.** A voter that sees a stranger's store holds releases up if that store was ever restored, until its endpoint is mended or it is stopped. `status` warns meanwhile.
 
 **The rest was only read,** and its tests run. The six rounds cannot last for ever under one leader, and a node of release 0.2 is sent no question. But they are rounds, so the 30 s grow with a map of several megabytes, up to twelve times.

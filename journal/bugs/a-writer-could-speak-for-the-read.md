@@ -11,4 +11,7 @@ Only `upgrade` and `init --restore` run the read, and they need that already, as
 **Test.** `only_the_clusters_administrator_may_tell_a_slot_what_a_read_has_found` failed without it. It also checks that a native batch is not taken for a claim, whatever its producer's id, and that the upgrade still works.
 It shows the refusal, and not the consumer's skip.
 
-**Cost.** None in formats or speed. Without credentials anybody may send these, like any other request. The fix has had no second reader.
+**Cost.** None in formats or speed. Without credentials anybody may send these, like any other request.
+
+**A second reader** found nobody who is now refused wrongly, by reading only. A gateway sends just its three steps. The slot writer marks only a batch without records as a claim, and refuses such a batch from a Kafka client.
+The gate and the slot read the step with the same function, which takes an unknown number for `Ask`.
