@@ -20,7 +20,9 @@ Scenarios: `the_only_member_that_reaches_a_majority_…`.
 **A sixth,** which a second reader found. The longer log did reach a majority, but only with a member whose disk was hung or full. So it passed nothing on, and could not win.
 Now a replica that has had no leader for 0.4 s passes its tail on too, unless it and the candidate are a majority by themselves. So two voters of three behave as before. The message is the same, and so is the argument for its safety.
 To count only members that have not stalled was tried first, and left the full disk waiting. `a_longer_log_reaches_a_majority_only_with_a_hung_disk` and `…_a_full_disk` fail without the fix.
-It costs up to 256 kB for each pre-vote that is refused in a slow election among four or more. All scenarios and 1,000 fresh random seeds passed. **It has had no second reader,** and its author ran no real processes.
+It costs up to 256 kB for each pre-vote that is refused in a slow election among four or more. All scenarios and 1,000 fresh random seeds passed. Its author ran no real processes.
+**A second reader** found it safe, by reading only: it changes when the append is sent, and not what is in it. The append ends the candidate's round of pre-votes, which costs one round for each 256 kB.
+If the tail begins with a change of members the append is empty, so it can end every round in which it comes before the others' pre-votes. That was so before where the holder reached no majority. It has not been played.
 
 **Left.** Such a log still blocks the election if the candidate's is not a prefix of it: `known_issue_a_log_of_a_later_term_reaches_a_majority_only_with_a_hung_disk`, which passes with a sound disk.
 By reading, so it does if it goes on with a change of members. There was no time to try a fix for either.
