@@ -7,7 +7,7 @@ Each run before f03cd7d had nine or ten scenarios at once on eight cores, which 
 ## Where each promise stands
 
 A promise is broken if any [known issue](../README.md#known-issues), or [exception](../audit/CHECKLIST.md#exceptions-that-the-documents-claim) (X), takes something from it, though its scenarios pass.
-The verdicts of older runs below counted only what their scenarios saw. These rest on the last whole run, 45b5f3dd's, and on [the later runs at 4379d870](#4379d870-workloads-and-new-scenarios).
+The verdicts of older runs below counted only what their scenarios saw. These rest on [the last whole run](#2b7cc887-seed-5520417), and on [the workloads at 4379d870](#4379d870-workloads-and-new-scenarios).
 
 | verdict | promises |
 |---|---|
@@ -16,6 +16,7 @@ The verdicts of older runs below counted only what their scenarios saw. These re
 | mostly not checked (3) | 74 (the examples and the demo), 88 (that a client cannot speak Raft) and 93. What is checked of them held |
 
 Held in part: 15 at its count was last run at c5236875, and 17 at a tenth of its rate on a quiet machine at 23d386bb. 127 is checked through a model of the KPL. 128 is new, and only `long-first-requests` checks it.
+29 was missed at 455be6a9, while the harness itself stood still. Where all disks are slow, 50 says that a stop loses nothing, and not how long the failover takes.
 
 **To confirm this after a run:** every scenario must pass but `kafka-stuck-partitions`, and that must have no finding but `KA1 an ack has an offset`. Any other failure breaks the promises that name it in the checklist.
 A promise becomes held when all that is beside it below has gone, in every row that has it.
@@ -26,7 +27,7 @@ A promise becomes held when all that is beside it below has gone, in every row t
 | 3, 5 | retries without a Kafka id; Kinesis calls that are made again; KafkaJS's retries. Seen: `kafka-reset-connections` and others, whose checks allow it |
 | 4, 19, 35, 80, 105 | a snapshot with memory; an old folder that is not declared |
 | 6 | X15: through Kinesis it is up to the consumer |
-| 12, 48 | starved nodes, and hundreds of gateways at them; stalled or narrow disks; thin links; a shut window; a backlog; five replicas with cut links and a bad disk; 1,000 nodes; a clean stop or a loss of power beside a dead replica. Seen: `life-after-giving-a-node-up`, which demands that wait |
+| 12, 48 | starved nodes, and hundreds of gateways at them; stalled or narrow disks; thin links; a shut window; a backlog; five replicas with cut links and a bad disk; 1,000 nodes; a clean stop or a loss of power beside a dead replica. Seen: `life-after-giving-a-node-up`, which demands that wait. **Seen: `one-thin-link` failed once** |
 | 16, 36, 98 | a changing group beside a thin holder |
 | 18 | X16: `unknown` without a deadline, if keys expire |
 | 19, 87 | the word `unknown` as a sequence number |
@@ -38,7 +39,7 @@ A promise becomes held when all that is beside it below has gone, in every row t
 | 39, 43, 79 | a young group after a restore, or one that was deleted before it |
 | 40 | a pipe that is shared |
 | 49 | new producers that wait for a roll, at a node whose producers have twice their share of its memory |
-| 53 | a third node that trickles; X11 |
+| 53 | a third node that trickles; a leader that kept its partitions for 5.7 s on a thin link; X11 |
 | 55 | a copy of a sole replica |
 | 58, 59 | stubs in a last copy |
 | 70, 106 | a partition that waits for its ancestors' keys, or for a topic's others; alike batches that fail after a loss |
@@ -58,6 +59,32 @@ A promise becomes held when all that is beside it below has gone, in every row t
 | 121 | a Kafka retry that looks new after a loss |
 | 123 | an SDK's retry after its receipts have gone |
 | 124 | a planned stop of a starved node |
+
+## 2b7cc887, seed 5520417
+
+All 244 scenarios were run once, 12 at a time on 32 cores, and 242 passed. CI and the review's reproductions ran beside them, and the scenarios' highest load averages were 36 to 183.
+No check found a saved record lost, doubled or reordered, but for the losses that scenarios bring about, and what a Kafka producer without an id may do at a fault.
+**One later commit changes the program, and has not been audited:** 618d36cb, by which a replica passes its tail to a candidate in more cases. The workloads were not run.
+
+| failed | promise | whose | what was seen |
+|---|---|---|---|
+| `one-thin-link` | 12, 48, 53 | **the system's, and new** | A node's link fell to 100 kbit/s, 0.4 s after another's had ceased to be thin. Writes waited up to 5.68 s, and 547 over 5 s. All were then saved, once and in order. The load average was 36, and the harness was never late. The node led partition 31, and had just begun to reshard it. Another took that over 5.6 s later. Meanwhile its peers called it down, slow and up by turns. **The cause was not traced, and no fix was tried.** The five whole runs before it passed, with waits of up to 2.5 s. |
+| `kafka-stuck-partitions` | 120 | the system's, and a known issue | Of 62,594 acks, 2,134 had no offset, though their records had not timed out. It had no other finding. The 2,114 that had waited under 7.9 s were all of producers without an id, and each came with the ack of a record that had timed out. |
+
+The other five that failed at 455be6a9 passed, as did the two scenarios of the single runs below. That does not show them mended: the seed was another, and the machine was less busy.
+
+### The review's reproductions
+
+All 171 were run once, and 165 showed no bug. The others are [the six that a right fix cannot pass](#cb27d75-the-reviews-reproductions), and each one's log was read. No amended copy was run this time.
+
+| reproduction | what its log shows |
+|---|---|
+| a lost disk and a moved folder, in three forms | The groups wait, and `status` names `node give-up`, which the script does not know. |
+| a new producer of a deleted stream | Its set-up stops, since the name cannot be used again while the old stream may still take records. |
+| a reader of one key beside librdkafka | Its set-up stops, since the native writes that would put keys in a second slot are refused. |
+| the KPL at reshards | 203 of 11,050 records were read twice. Its proxy drops the `User-Agent` by which a node knows the KPL, so **behind such a proxy the KPL still doubles records.** |
+
+One that passed was slow all the same: beside three slow disks, a write waited 8 s.
 
 ## 455be6a9, seed 4100401
 
