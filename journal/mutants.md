@@ -100,6 +100,18 @@ All were run in one go on `a5beb17c`, twelve at a time on a busy machine. **487 
 | a leader whose disk is behind waits for its followers' disks | **It fails with its rule** on seed 18: a small write waits 5.14 s after a death. | The mutant gets four seeds. The bug has [since been fixed](bugs/a-death-after-a-long-flood-held-a-write.md). |
 | a relay that has refused is passed over | Scouts find a relay that works, for up to sixteen partitions at a time, and its test had one. | A scenario with 1,024 partitions. Without the rule a write has no answer after 5 s. |
 
+## The run of 546, which was not finished
+
+The first try did not compile: two entries quoted half an expression, which `--check` does not notice. They are mended.
+The second had the code of `618d36cb` and four cores, and took the 72 entries that were new or changed since the last run first. All of those were killed.
+**When this was written 398 had been tried, and 395 killed.**
+
+| the rule | why it survived | what we did |
+|---|---|---|
+| nobody waits for a stalled node | Its scenario now passes without it, probably since a stalled holder is asked for its tail. | It names another, which fails without the rule and passes on 30 seeds with it. |
+| a removed voter says what it knows to be committed | Not traced. Its scenario passes on 100 seeds without it, and the others of memberships on ten. | Nothing. **No test is known to need this rule.** |
+| nothing is kept for a restore that lost its race | **Its scenario fails with the rule** on seed 23, where a restore's heir has "opened before its parents were sealed". Such an heir is born open. By reading, the check is wrong: it asks the newest map, which forgets that once the script has deleted the stream. | Nothing: the check and the seeds are unchanged. Without the rule it fails on seed 0, as it should. |
+
 ## Assertions
 
 The core had twelve assertions. We added 31, in the replica, consensus, the map, consumer groups and the write-ahead log. A node aborts on a panic, and one
