@@ -23,6 +23,20 @@ The same again, once most of the second batch was in. No run had an error.
 
 By the medians the wait is 0.5 ms longer, and a CPU-second saves 1% fewer records.
 
+And with all but the last of the fixes. No run lost, doubled or reordered a record, but **two of each build's three missed the workload's expectations.**
+The machine was shared this time, as the last row shows.
+
+| | 0aab3ce | 41fc24cb |
+|---|---|---|
+| reshard wait p99, ms | 47.4, 62.7, 87.0 | 164.9, 40.7, 37.1 |
+| records a server CPU-second | 27,700, 26,100, 26,800 | 22,300, 23,200, 27,500 |
+| disk bytes a saved byte | 5.91, 5.93, 6.17 | 5.93, 6.12, 6.11 |
+| worst phase's ack p99, ms | 48, 83, 48 | 3,572, 57, 38 |
+| time that its cores waited for the host, s | 22, 30, 29 | 337, 118, 3 |
+
+By the medians a CPU-second saves 14% fewer records, and the wait is no longer. The two slow runs are those whose cores waited most, and the undisturbed one is as fast as 0.2.
+So this does not tell the fixes' cost from the noise. It was not repeated, and nothing was tuned.
+
 ## Under faults and floods
 
 The same way, with the second batch of fixes. Every run met its workload's limits, and none lost, doubled or reordered a record.
