@@ -60,6 +60,22 @@ A promise becomes held when all that is beside it below has gone, in every row t
 | 123 | an SDK's retry after its receipts have gone |
 | 124 | a planned stop of a starved node |
 
+## 2b7cc887: workloads
+
+Each was run once and unchanged, beside a soak and some mutants. **All eight passed, and none lost, doubled or reordered a record.** The three at the peak had their folders in memory.
+
+| workload | what was seen, for what limit |
+|---|---|
+| `chaos.toml` | Writes resumed within 1.9 s, for 5. |
+| `crash-at-peak.toml` | Within 0.35 s, for 1. |
+| `pause-at-peak.toml`, `cut-at-peak.toml` | Within 1.2 s, for 2. |
+| `overload.toml` | The p99 after the flood was 17 ms, for 50, and the largest node took 296 MB, for 512. |
+| `stale-maps.toml` | The longest ack took 0.6 s, for 5. |
+| `deep-history.toml` | History was read in 35 s, for 90. Live delivery had a p99 of 36 ms, for 50. |
+| `slow-parent.toml` | History was read in 1 s, for 2. |
+
+`day.toml` [missed its expectations twice in three runs](the-cost-of-the-safeguards.md), as release 0.2 did on that machine.
+
 ## 2b7cc887, seed 5520417
 
 All 244 scenarios were run once, 12 at a time on 32 cores, and 242 passed. CI and the review's reproductions ran beside them, and the scenarios' highest load averages were 36 to 183.
