@@ -104,11 +104,12 @@ All were run in one go on `a5beb17c`, twelve at a time on a busy machine. **487 
 
 The first try did not compile: two entries quoted half an expression, which `--check` does not notice. They are mended.
 The second had the code of `618d36cb` and four cores, and took the 72 entries that were new or changed since the last run first. All of those were killed.
-**When this was written 471 of the 546 had been tried, and 467 killed.** So `scripts/mutants` fails.
+**In all, 541 of the 546 were killed.** So `scripts/mutants` fails.
 
 | the rule | why it survived | what we did |
 |---|---|---|
 | nobody waits for a stalled node | Its scenario now passes without it, probably since a stalled holder is asked for its tail. | It names another, which fails without the rule and passes on 30 seeds with it. |
+| a read of a topic tells its slots where they ended before a jump | Its test passes without the rule, perhaps since an heir now rebuilds those ends. | Nothing. It is not traced. |
 | a silent child holds no writes up | Its scenario cannot go on as written on seed 36, even with the rule: the message that it holds up never came. No promise was seen to break. | Nothing. It is not traced. |
 | a removed voter says what it knows to be committed | Not traced. Its scenario passes on 100 seeds without it, and the others of memberships on ten. | Nothing. **No test is known to need this rule.** |
 | nothing is kept for a restore that lost its race | **Its scenario fails with the rule** on seed 23, where a restore's heir has "opened before its parents were sealed". Such an heir is born open. By reading, the check is wrong: it asks the newest map, which forgets that once the script has deleted the stream. | Nothing: the check and the seeds are unchanged. Without the rule it fails on seed 0, as it should. |

@@ -107,3 +107,8 @@ One run of `soak.toml`, unchanged, on `c5236875`. The data was in memory-backed 
 | all disks, MB | 1,821, 2,136, 2,166 |
 
 **Memory still rises in the last third,** by 9.6%, where the bound is 10%. Letting go of entries that were read back has not ended that. The machine grew quieter in that third, and its last five minutes have no restarts. This run was not profiled.
+
+## Another whole hour
+
+`soak.toml` again, unchanged, on `627ede0b`, with its data in memory-backed folders on a busy machine. **It passed.** No record was lost, doubled or reordered through 216 faults, and writes resumed within 1.3 s.
+The worst growth of the footprint was 6.4%, against a bound of 10%, and memory peaked at 119 MB.
