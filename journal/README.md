@@ -394,7 +394,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A salvage that lost nothing failed five sends of each KafkaJS producer](bugs/a-salvage-that-lost-nothing-failed-kafkajs.md)
   - [librdkafka paused for up to 10 s before it dialled](bugs/librdkafka-paused-before-it-dialled.md)
   - [a dying node passed for a running one](bugs/a-dying-node-passed-for-a-running-one.md)
-  - [`status` went unanswered without a majority of the metadata group](bugs/status-went-unanswered-without-a-metadata-majority.md)
+  - [A client left each node just before it answered](bugs/status-went-unanswered-without-a-metadata-majority.md)
   - [A search for an offset crept below a jump](bugs/a-search-crept-below-a-jump.md)
   - [A stub without its first sector was not set aside](bugs/a-stub-without-its-first-sector-was-not-set-aside.md)
   - [A stub that lost its whole page lost its chunk](bugs/a-lost-stub-lost-its-chunk.md)

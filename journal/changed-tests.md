@@ -129,3 +129,8 @@ They changed with [the fix](bugs/a-holder-that-could-not-lead-kept-its-tail.md),
 | the mutant of `pass_tail_on` | It fails the test that it now names. |
 
 Two other mutants survived their tests, with that fix and [the sixth of five replicas](bugs/five-replicas-elected-nobody.md) both in: the fix's own, and "a candidate does not count on a member that has refused it". Each now names a test that it was seen to fail.
+
+## The billing example's lock
+
+`test_the_totals_come_out_exactly_right` failed once, with every worker waiting for the database. The test stops a worker while it holds SQLite's write lock itself. That worker takes a read lock at each try, and if it is stopped with that, nobody can ever commit.
+A process that does nothing but try held one at 141 of 200 stops under `BEGIN IMMEDIATE`, and at none under `BEGIN EXCLUSIVE`, which the test now uses. Its faults, limits and assertions are unchanged.

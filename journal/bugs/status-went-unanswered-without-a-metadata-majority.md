@@ -1,10 +1,15 @@
-# `status` went unanswered without a majority of the metadata group
+# A client left each node just before it answered
 
-**Open, and not traced.** Found by CI, once, at 6a13ee3c, in `records_flow_while_the_metadata_group_is_down`.
+**Found by** CI, where `records_flow_while_the_metadata_group_is_down` and `a_node_that_is_behind_says_so_and_lends_no_settings_to_a_change` each failed now and then. A review of bfbccf96 traced it.
 
-**How it showed.** Three of five voters were killed, in a cluster of nine nodes. Writes went on. But `tidelog status` got no answer in 15 s, where it should have said that the cluster is not healthy.
-Its error named only the dead first node. The survivors' logs have no warning.
+**How it showed.** Without a majority of the metadata group, one `status`, `stream describe` or `ListShards` in fifty never got an answer. With syncs of 1.5 s no reader learnt where a partition ends,
+and between nodes that are 300 ms apart some `safe-to-stop` commands went unanswered.
 
-**Cause.** Not known. One guess is that a survivor passes the call on to a dead voter that it has not seen go down, and so never answers from its own map.
+**Cause.** A client leaves a node that has owed an answer for 0.8 to 1.2 s, a figure that it draws for life. The work begins again at the next node, and the wait never grew.
+A node looks for the controller for 1 s before it answers from its own map, so a client with a low draw had always just left.
 
-**What was tried.** No fix, for lack of time. The test is unchanged. It passed 24 more runs that were meant to catch the fault again, so there is no test that is expected to fail, and this one may fail again.
+**Fix.** [A call](../../crates/client/src/machine/endpoints/calls.rs) that a node has said nothing of gives the next one longer: about 2, 3, 5, 9 and 17 s, and then 31. A node that refuses it gets the usual time.
+
+**Test.** `an_answer_comes_however_long_it_takes_each_node`, with answers that take up to 8 s.
+
+**Cost.** After several silent nodes in a row, one that answers pings and says nothing of the call is left later. Writes have their own wait, which is unchanged. Clients of earlier builds keep the bug.

@@ -79,7 +79,8 @@ class Depot:
     @contextlib.contextmanager
     def database_locked(self):
         with contextlib.closing(sqlite3.connect(self.database, timeout=60)) as database:
-            database.execute("BEGIN IMMEDIATE")
+            # Under a lesser lock, a worker takes a read lock at each try, and could be stopped with it.
+            database.execute("BEGIN EXCLUSIVE")
             yield
 
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::timing::{ACK_TIMEOUT, RETRY};
+use tidelog_protocol::timing::{ACK_TIMEOUT, DOWN_AFTER, IDLE_TIMEOUT, REQUEST_TIMEOUT, RETRY};
 use tidelog_protocol::wire::{CallId, ClientFrame, Refusal, Request, Response};
 use tidelog_protocol::{Instant, Random};
 
@@ -37,6 +37,11 @@ struct OpenCall {
     asked_at: Option<Instant>,
     /// It has been asked, and not refused since.
     is_awaited: bool,
+    /// The present node has refused it, so that one is not at work on it.
+    was_refused: bool,
+    /// How much longer than usual a node may say nothing of it. The work begins again at each node, so an answer that
+    /// takes longer than the wait would never come.
+    grace: Duration,
 }
 
 impl Calls {
@@ -49,6 +54,8 @@ impl Calls {
             backoff: Backoff::default(),
             asked_at: None,
             is_awaited: false,
+            was_refused: false,
+            grace: Duration::ZERO,
         };
         self.open.insert(id, call);
         id
@@ -78,8 +85,8 @@ impl Calls {
 
     /// The node cannot answer just now, so there is no point in waiting for it to.
     pub fn retry_soon(&mut self, now: Instant, id: CallId, random: &mut Random) {
-        if let Some(OpenCall { due, backoff, is_awaited, .. }) = self.open.get_mut(&id) {
-            *is_awaited = false;
+        if let Some(OpenCall { due, backoff, is_awaited, was_refused, .. }) = self.open.get_mut(&id) {
+            (*is_awaited, *was_refused) = (false, true);
             *due = (*due).min(now + backoff.clone().next(random));
         }
     }
@@ -102,7 +109,7 @@ impl Calls {
 
     /// Since when the present node has owed an answer.
     pub fn owed_since(&self) -> Option<Instant> {
-        self.open.values().filter_map(|call| call.asked_at).min()
+        self.open.values().filter_map(OpenCall::owed_since).min()
     }
 
     /// Asks whatever is due, and says when something next is.
@@ -115,9 +122,7 @@ impl Calls {
         net: &mut dyn Network,
     ) -> Instant {
         if self.conn.replace(conn) != Some(conn) {
-            for call in self.open.values_mut() {
-                (call.due, call.asked_at, call.is_awaited) = (Instant(0), None, false);
-            }
+            self.open.values_mut().for_each(|call| call.move_on(now));
         }
         let awaited =
             self.open.values().filter(|call| call.askings() > 1 && call.is_awaited && call.due > now);
@@ -140,6 +145,20 @@ impl Calls {
 }
 
 impl OpenCall {
+    fn owed_since(&self) -> Option<Instant> {
+        self.asked_at.map(|at| if self.was_refused { at } else { at + self.grace })
+    }
+
+    /// After nodes that say nothing, the next gets about 2, 3, 5, 9 and 17 s. The first few may only be cut off.
+    fn move_on(&mut self, now: Instant) {
+        let silence = self.asked_at.filter(|_| !self.was_refused).map_or(Duration::ZERO, |at| now - at);
+        if silence > DOWN_AFTER {
+            let longer = silence + silence.saturating_sub(2 * REQUEST_TIMEOUT);
+            self.grace = longer.clamp(self.grace, IDLE_TIMEOUT);
+        }
+        (self.due, self.asked_at, self.is_awaited, self.was_refused) = (Instant(0), None, false, false);
+    }
+
     fn askings(&self) -> u8 {
         self.backoff.failures()
     }

@@ -41,6 +41,13 @@ impl Network for Net {
     }
 }
 
+fn members() -> NodeFrame {
+    let contact = |it: &str| Contact { address: it.into(), zone: String::new(), is_in_reach: true };
+    let contacts = ["a", "b", "c"].map(contact).into();
+    let members = Members { move_to: None, zone: String::new(), is_cut_off: false, contacts };
+    NodeFrame::Reply(MEMBERS_CALL, Ok(Response::Members(members)))
+}
+
 impl Rig {
     fn new(seeds: &[&str]) -> Self {
         let seeds: Vec<_> = seeds.iter().copied().map(Address::from).collect();
@@ -55,14 +62,7 @@ impl Rig {
     fn connected() -> Self {
         let mut rig = Self::new(&["a"]);
         rig.wait(1, true);
-        let contact = |it: &str| Contact { address: it.into(), zone: String::new(), is_in_reach: true };
-        let members = Members {
-            move_to: None,
-            zone: String::new(),
-            is_cut_off: false,
-            contacts: ["a", "b", "c"].map(contact).into(),
-        };
-        rig.hear(ConnId(1), &NodeFrame::Reply(MEMBERS_CALL, Ok(Response::Members(members))));
+        rig.hear(ConnId(1), &members());
         rig
     }
 
@@ -193,4 +193,40 @@ fn a_dead_node_is_dialled_once_however_often_it_is_named() {
     rig.endpoints.on_closed(rig.now, ConnId(2), &mut rig.net);
     rig.refer(ConnId(1), "b");
     assert_eq!(rig.net.dialled.len(), 2);
+}
+
+/// Every node answers pings at once, and the call after so long on one connection. `refuser` refuses it instead.
+fn time_to_an_answer(seed: u64, takes: Duration, refuser: &str) -> Option<Duration> {
+    let mut rig = Rig::connected();
+    rig.endpoints.entry.patience = patience::Patience::new(&mut Random::seed_from_u64(seed));
+    let (id, start) = (rig.endpoints.call(Request::Identify), rig.now.instant);
+    let mut asked = (ConnId(1), start);
+    while rig.now.instant - start < Duration::from_secs(60) {
+        rig.wait(10, false);
+        let Some(conn) = rig.endpoints.entry.conn else { continue };
+        if asked.0 != conn {
+            asked = (conn, rig.now.instant);
+        }
+        rig.hear(conn, &NodeFrame::Pong);
+        if rig.net.dialled[conn.0 as usize - 1].as_str() == refuser {
+            rig.hear(conn, &NodeFrame::Reply(id, Err(Refusal::Unavailable(String::new()))));
+        } else if rig.now.instant - asked.1 >= takes {
+            return Some(rig.now.instant - start);
+        }
+        rig.hear(conn, &members());
+    }
+    None
+}
+
+#[test]
+fn an_answer_comes_however_long_it_takes_each_node() {
+    for (takes_ms, refuser, within_s) in [(1000, "", 3), (1500, "", 4), (8000, "", 30), (3500, "b", 20)] {
+        for seed in 0..10 {
+            let waited = time_to_an_answer(seed, Duration::from_millis(takes_ms), refuser);
+            assert!(
+                waited.is_some_and(|it| it.as_secs() < within_s),
+                "{takes_ms} ms, seed {seed}: {waited:?}"
+            );
+        }
+    }
 }
