@@ -134,3 +134,8 @@ Two other mutants survived their tests, with that fix and [the sixth of five rep
 
 `test_the_totals_come_out_exactly_right` failed once, with every worker waiting for the database. The test stops a worker while it holds SQLite's write lock itself. That worker takes a read lock at each try, and if it is stopped with that, nobody can ever commit.
 A process that does nothing but try held one at 141 of 200 stops under `BEGIN IMMEDIATE`, and at none under `BEGIN EXCLUSIVE`, which the test now uses. Its faults, limits and assertions are unchanged.
+
+## A mark that one seed in ten never reached
+
+`kafka_producers_keep_their_order_while_only_light_batches_are_taken` failed on seed 0 once [a call's wait grew](bugs/status-went-unanswered-without-a-metadata-majority.md). It broke no promise, but never reached its mark, which takes a light and a heavy batch in one request.
+At bfbccf96 two of its first twenty seeds miss that too, and five do now, so any change of timing could fail it. It still plays seeds 0 to 2 with every check, and now goes on until three seeds have reached the mark, or fails after nine.

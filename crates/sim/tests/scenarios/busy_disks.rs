@@ -525,7 +525,7 @@ fn known_issue_a_death_in_a_large_fleets_flood_can_hold_a_small_write() {
 /// Their batches are on both sides of what is spared, so a later one can be taken when an earlier one was refused.
 #[test]
 fn kafka_producers_keep_their_order_while_only_light_batches_are_taken() {
-    at_full_size(3, 2).with_slots(8).reaches("light caller was spared").play(|s| {
+    at_full_size(3, 2).with_slots(8).reaches_by_chance("light caller was spared").play(|s| {
         s.nodes().for_each(|node| s.throttle_disk(node, 2000));
         for padding_bytes in [0, 300, 1000, 3000, 6000, 12_000] {
             for habits in [Habits::Java, Habits::Librdkafka] {

@@ -13,6 +13,8 @@ use super::stage::BOOTSTRAP_NODES;
 const TAKES: usize = 3;
 /// How many seeds may be tried in order to see a check fail.
 const TAKES_TO_FAIL: usize = 30;
+/// How many seeds may be played for each that must reach a mark by chance.
+const TAKES_FOR_EACH_CHANCE: usize = 3;
 /// A script that finds no cluster to suit it among this many seeds asks too much.
 const SEEDS: u64 = 300;
 
@@ -36,6 +38,7 @@ pub struct Scenario {
     takes: usize,
     skipped_seeds: u64,
     expected_marks: Vec<&'static str>,
+    chance_mark: Option<&'static str>,
 }
 
 impl Scenario {
@@ -54,6 +57,7 @@ impl Scenario {
             takes: TAKES,
             skipped_seeds: 0,
             expected_marks,
+            chance_mark: None,
         }
     }
 
@@ -135,12 +139,19 @@ impl Scenario {
         self
     }
 
+    /// The same, for a mark that the script can only make likely. A seed that misses it must keep every promise too, but
+    /// does not count, and another is played.
+    pub fn reaches_by_chance(self, mark: &'static str) -> Self {
+        Self { chance_mark: Some(mark), ..self }
+    }
+
     /// Plays the script, heals everything, and reads the stream back.
     #[track_caller]
     pub fn play(self, script: impl Fn(&mut Stage)) {
         let takes = std::env::var("TAKES").ok().and_then(|takes| takes.parse().ok()).unwrap_or(self.takes);
         let (name, mut passed, mut misses) = (&self.name, 0, Vec::new());
-        for (seed, run) in self.runs(&script).take(takes) {
+        let most = if self.chance_mark.is_some() { takes * TAKES_FOR_EACH_CHANCE } else { takes };
+        for (seed, run) in self.runs(&script).take(most) {
             let at = run.ended_at.0;
             match run.verdict {
                 Err(violation) if violation.promise != Promise::Scenario => {
@@ -151,8 +162,11 @@ impl Scenario {
                 Ok(_) => {
                     let unreached = self.expected_marks.iter().filter(|mark| !run.marks.contains_key(*mark));
                     misses.extend(unreached.map(|mark| format!("seed {seed} never reached `{mark}`")));
-                    passed += 1;
+                    passed += usize::from(self.chance_mark.is_none_or(|mark| run.marks.contains_key(mark)));
                 }
+            }
+            if passed == takes {
+                break;
             }
         }
         assert!(misses.is_empty(), "{name}{}", misses.join("\n"));
