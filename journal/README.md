@@ -384,6 +384,9 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Wrong clocks deleted records and forgot keys](bugs/wrong-clocks-together-deleted-records.md)
   - [`--range 0..7f` read almost nothing, and succeeded](bugs/a-short-range-read-almost-nothing.md)
   - [`consume` committed lines that nobody had read, and repeated those that it had printed](bugs/consume-committed-what-nobody-had-read.md)
+  - [`consume --group` committed lines that waited in a socket](bugs/consume-committed-lines-in-a-socket.md)
+  - [`consume --group` repeated lines behind a reader that was slow, or had ended](bugs/consume-repeated-lines-behind-a-slow-reader.md)
+  - [Members on one pipe tore each other's long lines](bugs/members-tore-each-others-long-lines.md)
   - [`healthy` was said beside a hung disk or a cut-off replica](bugs/healthy-beside-a-useless-replica.md)
   - [`init` after a cut restore wiped the store](bugs/init-after-a-cut-restore-wiped-the-store.md)
   - [A mended node stayed in quarantine while the cluster was idle](bugs/a-mended-node-stayed-in-quarantine.md)

@@ -139,3 +139,8 @@ A process that does nothing but try held one at 141 of 200 stops under `BEGIN IM
 
 `kafka_producers_keep_their_order_while_only_light_batches_are_taken` failed on seed 0 once [a call's wait grew](bugs/status-went-unanswered-without-a-metadata-majority.md). It broke no promise, but never reached its mark, which takes a light and a heavy batch in one request.
 At bfbccf96 two of its first twenty seeds miss that too, and five do now, so any change of timing could fail it. It still plays seeds 0 to 2 with every check, and now goes on until three seeds have reached the mark, or fails after nine.
+
+## The tests of a shared pipe
+
+A member [now waits for the reader of a shared pipe](bugs/consume-repeated-lines-behind-a-slow-reader.md), where it gave up after 6 s. So in `a_member_that_shares_its_pipe_…` the reader goes, and in `a_writer_that_waits_for_room_…` it reads, before the member's exit is awaited. Their assertions are the same.
+The expected failure of a late reader is a plain test. Three unit tests of taking back beside another writer are gone with that code: `nothing_is_taken_back_from_a_pipe_that_another_program_could_write_to` and `a_reader_that_is_in_mid_line_…` cover them on real processes.

@@ -41,3 +41,5 @@ Other programs take no such lock, and nothing can be taken from a pipe's end alo
 
 **The repeat on a shared pipe has no fix.** When the member must exit, a reader that will take its lines later looks like one that will die first. To commit them loses them in the second case, and not to repeats them in the first.
 To take them back would take another writer's bytes too. `known_issue_lines_that_are_read_late_from_a_shared_pipe_are_printed_again` is expected to fail.
+
+**Both of those cases have [since been fixed](consume-repeated-lines-behind-a-slow-reader.md),** by waiting, and their tests replaced.

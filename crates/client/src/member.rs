@@ -108,7 +108,7 @@ impl GroupMember {
     /// [`leave`](Self::leave), commits them. This is for an application without
     /// [`auto_commit`](GroupOptions::auto_commit) that finishes records later than it takes them.
     pub fn done_with(&mut self, place: &Checkpoint) {
-        self.driver.with(|member, _| member.done_with(place));
+        self.driver.with(|member, now| member.done_with(now.instant, place));
     }
 
     /// Gives its hashes to the other members. With [`auto_commit`](GroupOptions::auto_commit), it first commits

@@ -1,92 +1,188 @@
-//! Finding which of our lines are still in a pipe that we write to, and taking them back.
+//! What a writer can learn of its output: whether there is room, whether the reader is there, and what that has yet to take.
 //!
 //! Linux lets a process open the other end of its own pipe, through `/proc`, and copy what is there without taking it.
 
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileTypeExt;
+use std::time::Duration;
 
-use rustix::fs::{Mode, OFlags};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{FlockOperation, Mode, OFlags, fcntl_lock, flock};
+use rustix::io::{ioctl_fionread, retry_on_intr};
+use rustix::ioctl::{Getter, Opcode, ioctl};
+use rustix::param::page_size;
 use rustix::pipe::{SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe, tee};
 
-/// While this is kept, no writer learns that the pipe's reader has gone.
-pub struct ReadEnd(File);
+/// A pipe takes this much whole or not at all.
+pub const ATOMIC_BYTES: usize = 4096;
+const ROOM_CHECK: Duration = Duration::from_millis(50);
+/// Nothing wakes a writer that needs more than a page of room, so it looks again: soon at first, and then less often.
+const FIRST_ROOM_CHECK: Duration = Duration::from_micros(100);
 
-/// A lock on a pipe, until it is dropped. None of our commands writes to one while another takes lines back.
-pub struct Turn {
-    _locked: File,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Pipe,
+    /// Some languages give a child one of these for a pipe.
+    Socket,
+    /// A file or a terminal. What is written has arrived.
+    Other,
 }
 
-impl Turn {
-    /// Any number may write at once. It waits for the moment that taking back needs.
-    pub fn to_write(write_end: &File) -> io::Result<Self> {
-        let own = reopen(write_end, OFlags::WRONLY)?;
-        own.lock_shared().map(|()| Self { _locked: own })
-    }
-
-    /// It fails if another is writing, or waiting for room.
-    fn to_take_back(end: &File) -> io::Result<Self> {
-        let own = reopen(end, OFlags::WRONLY)?;
-        own.try_lock()?;
-        Ok(Self { _locked: own })
-    }
+/// Standard output.
+#[derive(Debug)]
+pub struct Outlet {
+    file: File,
+    kind: Kind,
+    /// The pipe, opened again, since processes that have inherited one descriptor would share its `flock`.
+    own: Option<File>,
 }
 
-/// Processes that have inherited one descriptor would share its locks.
-fn reopen(end: &File, access: OFlags) -> io::Result<File> {
-    let path = format!("/proc/self/fd/{}", end.as_raw_fd());
-    Ok(rustix::fs::open(path, access | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?.into())
-}
-
-impl ReadEnd {
-    pub fn of(write_end: &File) -> io::Result<Self> {
-        reopen(write_end, OFlags::RDONLY).map(Self)
+impl Outlet {
+    pub fn new(file: File) -> io::Result<Self> {
+        let kind = match file.metadata()?.file_type() {
+            it if it.is_fifo() => Kind::Pipe,
+            it if it.is_socket() => Kind::Socket,
+            _ => Kind::Other,
+        };
+        let own = (kind == Kind::Pipe).then(|| reopen(&file, OFlags::WRONLY).ok()).flatten();
+        Ok(Self { file, kind, own })
     }
 
-    /// All that is in the pipe, where it stays.
+    /// Writes short lines, or one long one, so that none of our commands gets into the middle. It gives false, and writes
+    /// nothing, if it is told to stop before there is room.
+    pub fn write_whole(&self, bytes: &[u8], stops: impl Fn() -> bool) -> io::Result<bool> {
+        while self.kind != Kind::Other && !stops() && self.events(ROOM_CHECK).is_empty() {}
+        let is_long = bytes.len() > ATOMIC_BYTES;
+        self.lock(if is_long { FlockOperation::LockExclusive } else { FlockOperation::LockShared });
+        // A write that has to wait may be cut short by a kill, and the next writer's line would be joined to it.
+        let mut pause = FIRST_ROOM_CHECK;
+        while is_long && !stops() && !self.has_room_for(bytes.len()) && !self.is_deserted() {
+            std::thread::sleep(pause);
+            pause = ROOM_CHECK.min(pause + pause / 2);
+        }
+        let outcome = if stops() { Ok(false) } else { (&self.file).write_all(bytes).map(|()| true) };
+        self.lock(FlockOperation::Unlock);
+        outcome.map_err(|error| match error.kind() {
+            io::ErrorKind::ConnectionReset => io::ErrorKind::BrokenPipe.into(),
+            _ => error,
+        })
+    }
+
+    /// At least as many bytes as wait for the reader, whoever wrote them. `None` if there is no telling.
+    pub fn waiting(&self) -> io::Result<Option<u64>> {
+        Ok(match self.kind {
+            Kind::Pipe => Some(ioctl_fionread(&self.file)?),
+            // A socket is emptied when its reader goes, so that is looked for afterwards.
+            Kind::Socket => Some(send_queue_bytes(&self.file)?).filter(|_| !self.is_deserted()),
+            Kind::Other => Some(0),
+        })
+    }
+
+    /// All that is in the pipe, where it stays. It fails for a socket, and for another user's pipe.
     pub fn peek(&self) -> io::Result<Vec<u8>> {
-        let (capacity, (from_copy, to_copy)) = (fcntl_getpipe_size(&self.0)?, pipe()?);
+        self.own.as_ref().ok_or(io::ErrorKind::Unsupported)?;
+        let read_end = reopen(&self.file, OFlags::RDONLY)?;
+        let (capacity, (from_copy, to_copy)) = (fcntl_getpipe_size(&read_end)?, pipe()?);
         fcntl_setpipe_size(&to_copy, capacity)?;
-        let length = or_nothing(tee(&self.0, &to_copy, capacity, SpliceFlags::NONBLOCK).map_err(Into::into))?;
+        let length = match tee(&read_end, &to_copy, capacity, SpliceFlags::NONBLOCK) {
+            Err(rustix::io::Errno::AGAIN) => 0,
+            length => length?,
+        };
         let mut bytes = vec![0; length];
         File::from(from_copy).read_exact(&mut bytes)?;
         Ok(bytes)
     }
 
-    /// Takes the whole lines out of the pipe, if it has nothing but the end of `ours`, and says how many bytes they were.
-    /// No writer may be waiting for room. It would go on at once, ahead of the rest of a line that the reader has begun.
-    pub fn take_back(&mut self, ours: &[u8], mut write_end: impl Write) -> io::Result<usize> {
-        let _turn = Turn::to_take_back(&self.0)?;
-        if !ours.ends_with(&self.peek()?) {
-            return Ok(0);
+    /// Takes the whole lines out of the pipe, and says how many bytes they were. It does so only if the pipe has nothing but
+    /// the end of `ours`, and the kernel says that nobody else can write to it. Nothing more may be printed after a try.
+    pub fn take_back(&mut self, ours: &[u8]) -> io::Result<Option<usize>> {
+        let has_no_name = std::fs::read_link(path_of(&self.file))?.to_string_lossy().starts_with("pipe:");
+        if !has_no_name || !self.is_the_only_writer()? || !ours.ends_with(&self.peek()?) {
+            return Ok(None);
         }
         // One read gets it all, so the reader can take nothing from the middle.
-        let mut got = vec![0; fcntl_getpipe_size(&self.0)?];
-        let length = or_nothing(self.0.read(&mut got))?;
-        got.truncate(length);
-        // The reader may have begun a line, and must get the rest. Or another writer has just come.
-        let whole = if ours.ends_with(&got) { unread_bytes(ours, &got) } else { 0 };
-        write_end.write_all(&got[..length - whole])?;
-        Ok(whole)
+        let mut got = vec![0; fcntl_getpipe_size(&self.file)?];
+        let mut read_end = reopen(&self.file, OFlags::RDONLY)?;
+        let length = read_end.read(&mut got).unwrap_or(0);
+        // The reader may have begun a line, and must get the rest.
+        let is_begun = ours[..ours.len() - length].last().is_some_and(|byte| *byte != b'\n');
+        let rest = if is_begun { got[..length].split_inclusive(|byte| *byte == b'\n').next() } else { None };
+        self.file.write_all(rest.unwrap_or_default())?;
+        Ok(Some(length - rest.map_or(0, <[u8]>::len)))
+    }
+
+    /// It closes every end that it writes through, for a moment. A pipe then hangs up, unless somebody else has one.
+    fn is_the_only_writer(&mut self) -> io::Result<bool> {
+        let read_end = reopen(&self.file, OFlags::RDONLY)?;
+        rustix::stdio::dup2_stdout(File::options().write(true).open("/dev/null")?)?;
+        (self.file, self.own) = (read_end, None);
+        let is_alone = self.events(Duration::ZERO).contains(PollFlags::HUP);
+        self.file = reopen(&self.file, OFlags::WRONLY)?;
+        self.own = Some(self.file.try_clone()?);
+        Ok(is_alone)
+    }
+
+    /// Whether nobody can read any more.
+    pub fn is_deserted(&self) -> bool {
+        self.kind != Kind::Other && self.events(Duration::ZERO).intersects(PollFlags::ERR | PollFlags::HUP)
+    }
+
+    /// Whoever can have no lock writes all the same.
+    fn lock(&self, operation: FlockOperation) {
+        _ = retry_on_intr(|| match (&self.own, operation) {
+            _ if self.kind == Kind::Other => Ok(()),
+            (Some(own), _) => flock(own, operation),
+            // This kind of lock belongs to the process. To share it takes the right to read.
+            (None, FlockOperation::Unlock) => fcntl_lock(&self.file, operation),
+            (None, _) => fcntl_lock(&self.file, FlockOperation::LockExclusive),
+        });
+    }
+
+    /// Whether waiting would make no more room for so many bytes. A pipe that is too small is enlarged, if it may be.
+    fn has_room_for(&self, bytes: usize) -> bool {
+        let (Ok(capacity), Ok(waiting)) = (fcntl_getpipe_size(&self.file), ioctl_fionread(&self.file)) else {
+            return true;
+        };
+        let capacity =
+            if capacity < bytes { fcntl_setpipe_size(&self.file, bytes).unwrap_or(0) } else { capacity };
+        // Any two neighbouring pages of a pipe hold more than one page's worth, but for the first, which may be half read.
+        waiting == 0 || capacity >= bytes + 2 * waiting as usize + 4 * page_size()
+    }
+
+    /// Waits up to so long for room, or for an error.
+    fn events(&self, wait: Duration) -> PollFlags {
+        let mut polled = [PollFd::new(&self.file, PollFlags::OUT)];
+        let wait = Timespec { tv_sec: 0, tv_nsec: wait.subsec_nanos().into() };
+        retry_on_intr(|| poll(&mut polled, Some(&wait))).map_or(PollFlags::ERR, |_| polled[0].revents())
     }
 }
 
-/// Lets any writer that waits for room go on, and so show itself.
-pub fn enlarge(pipe: &File) -> io::Result<()> {
-    fcntl_setpipe_size(pipe, 2 * fcntl_getpipe_size(pipe)?)?;
-    Ok(())
+fn path_of(end: &File) -> String {
+    format!("/proc/self/fd/{}", end.as_raw_fd())
 }
 
-fn or_nothing(length: io::Result<usize>) -> io::Result<usize> {
-    length.or_else(|error| if error.kind() == io::ErrorKind::WouldBlock { Ok(0) } else { Err(error) })
+fn reopen(end: &File, access: OFlags) -> io::Result<File> {
+    Ok(rustix::fs::open(path_of(end), access | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?.into())
 }
 
-/// How much of the end of `ours` is whole lines that are among those `in_pipe`.
+/// For a Unix socket, the memory of all that its reader has not finished, which is more than the bytes.
+#[allow(unsafe_code, reason = "this request has no safe wrapper")]
+fn send_queue_bytes(socket: &File) -> io::Result<u64> {
+    const SIOCOUTQ: Opcode = libc::TIOCOUTQ as Opcode;
+    // SAFETY: the kernel writes one `int` for this request, and reads nothing.
+    let bytes = unsafe { ioctl(socket, Getter::<SIOCOUTQ, libc::c_int>::new()) }?;
+    Ok(bytes.unsigned_abs().into())
+}
+
+/// How much of the end of `ours` is lines of which any part is among those `in_pipe`.
 pub fn unread_bytes(ours: &[u8], in_pipe: &[u8]) -> usize {
     let is_end = |byte: &u8| *byte == b'\n';
     let mut waiting = in_pipe.split_inclusive(is_end).rev();
-    let unread = ours.split_inclusive(is_end).rev().take_while(|line| waiting.any(|other| other == *line));
-    unread.map(<[u8]>::len).sum()
+    // The reader may have begun the first, and another program may have left a line unfinished before any.
+    let is_in = |line: &&[u8]| waiting.any(|other| line.ends_with(other) || other.ends_with(line));
+    ours.split_inclusive(is_end).rev().take_while(is_in).map(<[u8]>::len).sum()
 }
 
 #[cfg(test)]
@@ -95,66 +191,13 @@ mod tests {
 
     #[test]
     fn our_lines_are_found_among_another_writers() {
-        assert_eq!(unread_bytes(b"a1\na2\na3\n", b"1\nb1\na2\nb2\na3\nb3\n"), 6);
+        assert_eq!(unread_bytes(b"a1\na2\na3\n", b"b0\nb1\na2\nb2\na3\nb3\n"), 6);
         assert_eq!(unread_bytes(b"a1\na2\n", b"b1\n"), 0);
+        assert_eq!(unread_bytes(b"a1\na2\n", b"unfinished a2\n"), 3);
     }
 
     #[test]
-    fn a_line_that_the_reader_has_begun_is_left_for_it() {
-        let (mut reader, writer) = pipe().map(|(from, to)| (File::from(from), File::from(to))).unwrap();
-        let ours = b"first\nsecond\nthird\n";
-        (&writer).write_all(ours).unwrap();
-        reader.read_exact(&mut [0; 8]).unwrap();
-        assert_eq!(ReadEnd::of(&writer).unwrap().take_back(ours, &writer).unwrap(), 6);
-        drop(writer);
-        assert_eq!(io::read_to_string(reader).unwrap(), "cond\n");
-    }
-
-    /// Runs something just before each write.
-    struct Preceded<'a, F>(&'a File, F);
-
-    impl<F: FnMut()> Write for Preceded<'_, F> {
-        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-            self.1();
-            self.0.write(bytes)
-        }
-
-        fn flush(&mut self) -> io::Result<()> {
-            Ok(())
-        }
-    }
-
-    /// `intrude` begins when the pipe has been emptied, and the rest of the reader's line is not back yet.
-    fn expect_no_line_to_be_torn_by(intrude: fn(&File)) {
-        let (mut reader, writer) = pipe().map(|(from, to)| (File::from(from), File::from(to))).unwrap();
-        let ours = b"first\nsecond\nthird\n";
-        (&writer).write_all(ours).unwrap();
-        reader.read_exact(&mut [0; 8]).unwrap();
-        std::thread::scope(|scope| {
-            let (done, is_done) = std::sync::mpsc::channel();
-            let begin = || {
-                let (done, writer) = (done.clone(), &writer);
-                scope.spawn(move || (intrude(writer), done.send(())));
-                _ = is_done.recv_timeout(std::time::Duration::from_secs(3));
-            };
-            ReadEnd::of(&writer).unwrap().take_back(ours, Preceded(&writer, begin)).unwrap();
-        });
-        drop(writer);
-        assert_eq!(io::read_to_string(reader).unwrap(), "cond\nother\n", "a line is torn");
-    }
-
-    #[test]
-    fn a_member_that_begins_to_write_while_lines_are_taken_back_tears_none() {
-        expect_no_line_to_be_torn_by(|mut pipe| {
-            let _turn = Turn::to_write(pipe).unwrap();
-            pipe.write_all(b"other\n").unwrap();
-        });
-    }
-
-    /// A pipe has no lock that every writer must take, and nothing can be taken from its end alone.
-    #[test]
-    #[should_panic(expected = "a line is torn")]
-    fn known_issue_another_program_that_writes_while_lines_are_taken_back_tears_one() {
-        expect_no_line_to_be_torn_by(|mut pipe| pipe.write_all(b"other\n").unwrap());
+    fn a_line_that_the_reader_has_only_begun_is_unread() {
+        assert_eq!(unread_bytes(b"first\nsecond\nthird\n", b"cond\nother\nthird\n"), 13);
     }
 }

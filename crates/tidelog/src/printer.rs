@@ -3,43 +3,41 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileTypeExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::ioctl_fionread;
 use serde::Serialize;
+use tokio::task::JoinHandle;
 
 use crate::interrupt::Interrupt;
-use crate::pipe::{ReadEnd, Turn, enlarge, unread_bytes};
-
-/// A pipe takes this much whole or not at all.
-const ATOMIC_BYTES: usize = 4096;
-const INTERRUPT_CHECK_MS: i64 = 50;
+use crate::pipe::{ATOMIC_BYTES, Outlet, unread_bytes};
 
 /// Gathers lines, and writes them on another thread so that a slow reader stalls no connection.
 ///
-/// Short lines reach a pipe whole, even if the process is killed or shares the pipe with others.
+/// Lines reach a pipe whole, even if the process is killed or shares the pipe with others of ours.
 #[derive(Debug)]
 pub struct Printer {
-    stdout: Arc<File>,
-    is_pipe: bool,
+    stdout: Arc<Outlet>,
     lines: Vec<u8>,
-    written: u64,
-    /// The last lines that it has written, if it keeps them: all that may still be in the pipe.
+    /// The flush that is under way. It gives its buffer back.
+    writing: Option<JoinHandle<io::Result<Vec<u8>>>>,
+    written: Arc<AtomicU64>,
+    /// How much is known to have been read. It is the end of a line if there is `recent`.
+    taken: u64,
+    /// All that it has begun to write since then, if it keeps that.
     recent: Option<Vec<u8>>,
 }
 
 impl Printer {
     pub fn new() -> io::Result<Self> {
-        let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-        let is_pipe = stdout.metadata()?.file_type().is_fifo();
-        Ok(Self { stdout: Arc::new(stdout), is_pipe, lines: Vec::new(), written: 0, recent: None })
+        let stdout = Arc::new(Outlet::new(File::from(io::stdout().as_fd().try_clone_to_owned()?))?);
+        let (lines, writing, written, taken, recent) = Default::default();
+        Ok(Self { stdout, lines, writing, written, taken, recent })
     }
 
-    /// From now on it can tell its own lines from others in the pipe.
+    /// Call this before the first line, to use [`taken`](Self::taken).
     pub fn keep_recent_lines(&mut self) {
-        self.recent = self.is_pipe.then(Vec::new);
+        self.recent = Some(Vec::new());
     }
 
     pub fn json(&mut self, value: &impl Serialize) {
@@ -51,112 +49,94 @@ impl Printer {
         writeln!(self.lines, "{line}").expect("a vector takes any write");
     }
 
-    /// Where the next line will begin, among all the bytes that it has been given.
+    /// Where the next line will begin, among all the bytes that it has been given. Ask only between flushes.
     pub fn position(&self) -> u64 {
-        self.written + self.lines.len() as u64
+        self.written() + self.lines.len() as u64
     }
 
-    /// How much it has written.
+    /// How much it has written, in whole lines.
     pub fn written(&self) -> u64 {
-        self.written
+        self.written.load(Ordering::Acquire)
     }
 
-    /// How much of that is known to have left the pipe, if it writes to one.
-    pub fn taken(&self) -> io::Result<u64> {
-        Ok(self.written.saturating_sub(self.waiting()?))
-    }
-
-    /// The same, where others may write to the pipe too. A line counts once its first byte has left. This looks into the
-    /// pipe, if it may.
-    pub fn lines_taken(&self) -> io::Result<u64> {
-        if let Some(recent) = &self.recent
-            && let Ok(in_pipe) = ReadEnd::of(&self.stdout).and_then(|end| end.peek())
+    /// How much of that the reader is known to have taken, in whole lines. With `looks_inside` it tells its own lines from
+    /// those of a pipe's other writers, if it may, which costs a copy of the pipe.
+    pub fn taken(&mut self, looks_inside: bool) -> io::Result<u64> {
+        // What is written after this is read only makes the answer lower.
+        let written = (self.written() - self.taken) as usize;
+        let (Some(recent), Some(waiting)) = (&mut self.recent, self.stdout.waiting()?) else {
+            return Ok(self.taken);
+        };
+        let gone = recent[..written.saturating_sub(waiting as usize)].iter().rposition(|byte| *byte == b'\n');
+        let mut gone = gone.map_or(0, |end| end + 1);
+        if looks_inside
+            && gone < written
+            && let Ok(in_pipe) = self.stdout.peek()
         {
-            return Ok(self.written - unread_bytes(recent, &in_pipe) as u64);
+            gone = written - unread_bytes(&recent[gone..written], &in_pipe);
         }
-        self.taken()
+        recent.drain(..gone);
+        self.taken += gone as u64;
+        Ok(self.taken)
     }
 
-    /// Call this some time before [`take_back`](Self::take_back), which leaves a full pipe alone.
-    pub fn make_room(&self) {
-        _ = enlarge(&self.stdout);
-    }
-
-    /// Takes back the lines that are still in the pipe, if it may and nobody else writes to it. They were never written.
+    /// Ends its output early, if it is its pipe's only writer. Whole lines that are still there were then never written,
+    /// and one that the reader has begun counts as taken. Nothing more may be printed after a try.
     pub fn take_back(&mut self) {
-        if let Some(recent) = &mut self.recent
-            && events(&self.stdout, 0).contains(PollFlags::OUT)
-            && let Ok(bytes) =
-                ReadEnd::of(&self.stdout).and_then(|mut end| end.take_back(recent, &*self.stdout))
+        if let (Some(recent), Some(stdout)) = (&mut self.recent, Arc::get_mut(&mut self.stdout))
+            && let Ok(Some(bytes)) = stdout.take_back(recent)
         {
-            recent.truncate(recent.len() - bytes);
-            self.written -= bytes as u64;
+            recent.clear();
+            self.taken = self.written.fetch_sub(bytes as u64, Ordering::AcqRel) - bytes as u64;
         }
     }
 
-    /// How much is in the pipe, whoever wrote it.
-    fn waiting(&self) -> io::Result<u64> {
-        Ok(if self.is_pipe { ioctl_fionread(&*self.stdout)? } else { 0 })
-    }
-
-    /// Whether it writes to a pipe that nobody can read any more.
+    /// Whether it writes to a pipe or a socket that nobody can read any more.
     pub fn is_deserted(&self) -> bool {
-        self.is_pipe && events(&self.stdout, 0).contains(PollFlags::ERR)
+        self.stdout.is_deserted()
     }
 
-    /// Returns once every line so far is written. Do not cancel it.
+    /// Returns once every line so far is written. If it is cancelled the writing goes on, and it can be called again.
     pub async fn flush(&mut self) -> io::Result<()> {
         self.flush_until(None).await
     }
 
     /// The same, but it stops between two lines if it is interrupted, and drops the rest.
     pub async fn flush_until(&mut self, interrupt: Option<Interrupt>) -> io::Result<()> {
-        if self.lines.is_empty() {
-            return Ok(());
+        if self.writing.is_none() && !self.lines.is_empty() {
+            let (stdout, written) = (self.stdout.clone(), self.written.clone());
+            let lines = std::mem::take(&mut self.lines);
+            self.recent.iter_mut().for_each(|recent| recent.extend(&lines));
+            let stops = move || interrupt.as_ref().is_some_and(Interrupt::is_raised);
+            let write = move || write_lines(&stdout, &lines, &written, stops).map(|()| lines);
+            self.writing = Some(tokio::task::spawn_blocking(write));
         }
-        let (stdout, lines, is_pipe) = (self.stdout.clone(), std::mem::take(&mut self.lines), self.is_pipe);
-        let write = move || {
-            // Whoever may not open the pipe again writes all the same.
-            let _turn = is_pipe.then(|| Turn::to_write(&stdout));
-            let may_go_on = || interrupt.as_ref().is_none_or(|it| wait_for_room(&stdout, is_pipe, it));
-            write_lines(&stdout, &lines, may_go_on).map(|written| (written, lines))
-        };
-        let written;
-        (written, self.lines) = tokio::task::spawn_blocking(write).await??;
-        self.written += written as u64;
-        let waiting = if self.recent.is_some() { self.waiting()? as usize } else { 0 };
-        if let Some(recent) = &mut self.recent {
-            recent.extend(&self.lines[..written]);
-            let gone = recent[..recent.len().saturating_sub(waiting)].iter().rposition(|byte| *byte == b'\n');
-            recent.drain(..gone.map_or(0, |end| end + 1));
-        }
+        let Some(writing) = &mut self.writing else { return Ok(()) };
+        let outcome = writing.await;
+        self.writing = None;
+        let written = (self.written() - self.taken) as usize;
+        self.recent.iter_mut().for_each(|recent| recent.truncate(written));
+        self.lines = outcome??;
         self.lines.clear();
         Ok(())
     }
 }
 
-/// Says how many bytes it wrote.
-fn write_lines(mut out: &File, all: &[u8], may_go_on: impl Fn() -> bool) -> io::Result<usize> {
-    let mut lines = all;
-    while !lines.is_empty() && may_go_on() {
+fn write_lines(
+    out: &Outlet,
+    mut lines: &[u8],
+    written: &AtomicU64,
+    stops: impl Fn() -> bool,
+) -> io::Result<()> {
+    while !lines.is_empty() {
         let is_end = |byte: &u8| *byte == b'\n';
         let last_that_fits = lines[..lines.len().min(ATOMIC_BYTES)].iter().rposition(is_end);
         let end = last_that_fits.or_else(|| lines.iter().position(is_end)).unwrap_or(lines.len() - 1);
-        out.write_all(&lines[..=end])?;
+        if !out.write_whole(&lines[..=end], &stops)? {
+            break;
+        }
+        written.fetch_add(end as u64 + 1, Ordering::Release);
         lines = &lines[end + 1..];
     }
-    Ok(all.len() - lines.len())
-}
-
-/// Gives false if it is interrupted first.
-fn wait_for_room(out: &File, is_pipe: bool, interrupt: &Interrupt) -> bool {
-    while is_pipe && !interrupt.is_raised() && events(out, INTERRUPT_CHECK_MS).is_empty() {}
-    !interrupt.is_raised()
-}
-
-/// Waits up to so long for room, or for an error.
-fn events(out: &File, wait_ms: i64) -> PollFlags {
-    let mut polled = [PollFd::new(out, PollFlags::OUT)];
-    let wait = Timespec { tv_sec: 0, tv_nsec: (wait_ms * 1_000_000) as _ };
-    poll(&mut polled, Some(&wait)).map_or(PollFlags::empty(), |_| polled[0].revents())
+    Ok(())
 }

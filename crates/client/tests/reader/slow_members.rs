@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidelog_client::machine::Member;
 use tidelog_client::{GroupEvent, GroupOptions};
 use tidelog_protocol::net::Endpoint;
-use tidelog_protocol::{HashRange, Instant};
+use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset};
 
 use crate::lineage::Lineage;
 use crate::world::{App, Output, World};
@@ -51,4 +51,48 @@ fn a_slow_member_gets_batches_that_it_can_finish_in_time() {
     // It is told of an expulsion only when it next asks.
     world.run_ms(120_000);
     assert!(world.clients[&slow].app.output.is_all_of(HashRange::ALL, &world.cluster.lineage));
+}
+
+/// It takes one batch, and is then done with a record a second.
+struct Trickling {
+    member: Member,
+    batch: Option<(Vec<Checkpoint>, Vec<Offset>)>,
+    busy_until: Instant,
+}
+
+impl App for Trickling {
+    fn endpoint(&mut self) -> &mut dyn Endpoint {
+        &mut self.member
+    }
+
+    fn work(&mut self, now: Instant) -> bool {
+        while self.batch.is_none()
+            && let (before, Poll::Ready(event)) = (self.member.checkpoints(), self.member.poll(now))
+        {
+            if let Some(GroupEvent::Records(records)) = event.unwrap() {
+                self.batch = Some((before, records.iter().map(|saved| saved.offset).collect()));
+            }
+        }
+        if let Some((before, offsets)) = self.batch.as_mut().filter(|_| self.busy_until <= now) {
+            let place = before[0].towards(&self.member.checkpoints()[0], offsets.remove(0));
+            self.member.done_with(now, &place);
+            self.busy_until = now + Duration::from_secs(1);
+        }
+        self.member.wants_turn(now)
+    }
+}
+
+#[test]
+fn a_member_that_is_done_with_more_records_is_not_stuck_though_it_asks_for_none() {
+    let mut world = World::new(1, Lineage::new(1, 1, 64));
+    world.cluster.lineage.write(2000);
+    let longest_processing = Duration::from_secs(3);
+    let options = GroupOptions { longest_processing, auto_commit: false, ..Default::default() };
+    let slow = world.start(|endpoints| Trickling {
+        member: Member::new(endpoints, "readings", "billing", options),
+        batch: None,
+        busy_until: Instant(0),
+    });
+    world.run_ms(12_000);
+    assert!(world.app(slow).member.confirmed().lowest(HashRange::ALL) >= 8);
 }

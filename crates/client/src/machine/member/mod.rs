@@ -99,8 +99,8 @@ impl Member {
     }
 
     /// Lets later heartbeats commit those of the records that have been handed out which `place` covers.
-    pub fn done_with(&mut self, place: &Checkpoint) {
-        self.session.iter_mut().for_each(|session| session.done_with(place));
+    pub fn done_with(&mut self, now: Instant, place: &Checkpoint) {
+        self.session.iter_mut().for_each(|session| session.done_with(now, place));
     }
 
     /// Leaves the group. With [`auto_commit`](GroupOptions::auto_commit), it commits what has been handed out.

@@ -17,7 +17,8 @@ pub struct GroupOptions {
     /// Asking for the next event, or leaving, says that all records so far are processed, and may be
     /// committed. Without this, nothing but [`commit`](crate::GroupMember::commit) says so.
     pub auto_commit: bool,
-    /// A member that is not asked for its next event for this long lets itself be replaced.
+    /// A member that is not asked for its next event for this long, and is [done with](crate::GroupMember::done_with) no
+    /// more records, lets itself be replaced.
     pub longest_processing: Duration,
     /// What to call the member when the group is described.
     pub label: String,

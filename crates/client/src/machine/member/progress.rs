@@ -95,13 +95,18 @@ impl Progress {
         self.has_uncommitted = false;
     }
 
-    /// The same, for no more than `place` covers.
-    pub fn commit_up_to(&mut self, place: &Checkpoint) {
+    /// The same, for no more than `place` covers. It says whether that was any further.
+    pub fn commit_up_to(&mut self, place: &Checkpoint) -> bool {
+        let mut is_further = false;
         for (run, next) in self.owned.ranges_within(place.range).flat_map(|range| place.next.within(range)) {
-            self.handed_out.within(run).for_each(|(run, most)| self.processed.raise(run, *next.min(most)));
+            for (run, most) in self.handed_out.within(run) {
+                is_further |= self.processed.lowest(run) < *next.min(most);
+                self.processed.raise(run, *next.min(most));
+            }
         }
         let mut handed_out = self.owned.ranges().flat_map(|range| self.handed_out.within(range));
         self.has_uncommitted &= handed_out.any(|(run, next)| self.processed.lowest(run) < *next);
+        is_further
     }
 
     /// Brings the last change of owner into force, if there is one.

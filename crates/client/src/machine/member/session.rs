@@ -47,6 +47,8 @@ pub(super) struct Session {
     /// The heartbeat that carries the last commit that the application asked for.
     commit_seq: u64,
     last_polled: Instant,
+    /// When the application was last done with more records. It is not stuck, though it may not be asking for more.
+    last_progress: Instant,
     stay: Stay,
     creation: Option<Creation>,
     landmark: Landmark,
@@ -71,6 +73,7 @@ impl Session {
             offered: None,
             commit_seq: 0,
             last_polled: now,
+            last_progress: now,
             stay: Stay::Staying,
             creation: None,
             landmark: Landmark::default(),
@@ -149,9 +152,9 @@ impl Session {
         }
     }
 
-    pub fn done_with(&mut self, place: &Checkpoint) {
-        if self.stay == Stay::Staying && place.is_of(&self.stream) {
-            self.progress.commit_up_to(place);
+    pub fn done_with(&mut self, now: Instant, place: &Checkpoint) {
+        if self.stay == Stay::Staying && place.is_of(&self.stream) && self.progress.commit_up_to(place) {
+            self.last_progress = now;
         }
     }
 
@@ -245,7 +248,7 @@ impl Session {
 
     fn heartbeat_due(&self, now: Instant) -> Instant {
         let is_stuck = self.stay == Stay::Staying
-            && now - self.last_polled > self.options.longest_processing
+            && now - self.last_polled.max(self.last_progress) > self.options.longest_processing
             && self.membership.is_answered(self.commit_seq);
         let is_out = matches!(self.stay, Stay::Expelled | Stay::Left { .. });
         if is_stuck || is_out || self.creation.is_some() { Instant::NEVER } else { self.membership.due() }

@@ -1,9 +1,10 @@
 //! Reading as a member of a group, which keeps the place.
 
+use std::io;
+
 use anyhow::{Context, Result};
-use tidelog_client::{Client, GroupEvent, GroupOptions};
+use tidelog_client::{Client, GroupEvent, GroupMember, GroupOptions};
 use tidelog_protocol::HashRange;
-use tokio::time::sleep;
 
 use super::lines::Lines;
 use super::unread::{Batch, LOOK_INTERVAL, Unread};
@@ -37,9 +38,26 @@ pub async fn run(
     };
     lines.on_opened(member.stream());
     lines.printer().keep_recent_lines();
-    let (mut unread, mut wait_notes) = (Unread::default(), every(WAIT_NOTE_INTERVAL));
+    let mut unread = Unread::default();
+    let printed = print(&mut member, &mut lines, &mut unread, interrupt).await;
+    // The member's errors are final, so it could commit nothing more.
+    if printed.as_ref().is_err_and(|error| !error.is::<io::Error>()) {
+        return printed;
+    }
+    unread.hand_over(interrupt, &mut member, lines.printer()).await?;
+    member.leave().await.context("the last records that were printed may not be committed")?;
+    printed
+}
+
+async fn print(
+    member: &mut GroupMember,
+    lines: &mut Lines,
+    unread: &mut Unread,
+    interrupt: &Interrupt,
+) -> Result<()> {
+    let (mut looks, mut wait_notes) = (every(LOOK_INTERVAL), every(WAIT_NOTE_INTERVAL));
     loop {
-        unread.commit_taken(&mut member, lines.printer())?;
+        unread.commit_taken(lines.printer().taken(false)?, member);
         let before = member.checkpoints();
         if unread.is_empty() {
             // It may have got further without finding a record.
@@ -47,35 +65,39 @@ pub async fn run(
         }
         let event = tokio::select! {
             biased;
-            () = interrupt.raised() => break,
+            () = interrupt.raised() => return Ok(()),
             _ = wait_notes.tick() => {
                 member.waiting_for().into_iter().for_each(output::note);
                 continue;
             }
+            _ = looks.tick(), if !unread.is_empty() => {
+                if lines.printer().is_deserted() {
+                    return Ok(());
+                }
+                unread.commit_taken(lines.printer().taken(true)?, member);
+                continue;
+            }
             event = member.next() => event?,
-            () = sleep(LOOK_INTERVAL), if !unread.is_empty() => continue,
         };
         let goes_on = match event {
             Some(GroupEvent::Records(records)) => {
                 let starts = lines.records(&records);
                 let end = lines.printer().position();
                 unread.push(Batch { starts, end, before, after: member.checkpoints() });
-                lines.flush(interrupt).await?.is_none()
+                unread.flush(interrupt, member, lines).await?
             }
             Some(GroupEvent::Expelled) => {
                 output::note("the group took this member for dead, so some records may be printed twice");
                 true
             }
             Some(GroupEvent::Gained { .. }) => true,
-            Some(GroupEvent::Lost(_)) => unread.hand_over(interrupt, &mut member, lines.printer()).await?,
+            Some(GroupEvent::Lost(_)) => unread.hand_over(interrupt, member, lines.printer()).await?,
             // With lines to commit, it has only got to the end of its own share.
             None if unread.is_empty() => false,
-            None => unread.hand_over(interrupt, &mut member, lines.printer()).await?,
+            None => unread.hand_over(interrupt, member, lines.printer()).await?,
         };
         if !goes_on {
-            break;
+            return Ok(());
         }
     }
-    unread.hand_over(interrupt, &mut member, lines.printer()).await?;
-    member.leave().await.context("the last records that were printed may not be committed")
 }

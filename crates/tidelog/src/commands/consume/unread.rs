@@ -1,4 +1,6 @@
 //! A member commits a line only once its reader has taken it. A pipe holds hundreds, and they are lost if the reader dies.
+//!
+//! So it commits what the reader has taken, while waiting for it to take the rest.
 
 use std::collections::VecDeque;
 use std::io;
@@ -6,18 +8,17 @@ use std::time::Duration;
 
 use tidelog_client::GroupMember;
 use tidelog_protocol::{Checkpoint, Offset};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::lines::Lines;
 use crate::interrupt::Interrupt;
 use crate::output;
 use crate::printer::Printer;
 
 /// How often the pipe is looked at while it has lines.
 pub const LOOK_INTERVAL: Duration = Duration::from_millis(20);
-/// After a signal, how long its reader gets to empty it before the lines are taken back.
+/// After a signal, how long its reader gets to empty it before the lines are taken back, if they can be.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// The same for lines that cannot be. Leaving the group needs the rest of the signal's grace.
-const LAST_CHANCE: Duration = Duration::from_secs(6);
 
 /// The batches that have been printed and not committed.
 #[derive(Debug, Default)]
@@ -44,59 +45,66 @@ impl Unread {
         self.0.push_back(batch);
     }
 
-    pub fn commit_taken(&mut self, member: &mut GroupMember, printer: &Printer) -> io::Result<()> {
-        self.commit_batches(printer.taken()?, member);
-        Ok(())
+    /// Commits as far as whole lines have been taken.
+    pub fn commit_taken(&mut self, taken: u64, member: &mut GroupMember) {
+        while let Some(batch) = self.0.pop_front_if(|batch| batch.end <= taken) {
+            batch.after.iter().for_each(|place| member.done_with(place));
+        }
+        let Some(Batch { starts, before, after, .. }) = self.0.front() else { return };
+        let Some((_, offset)) = starts[..starts.partition_point(|(at, _)| *at <= taken)].last() else {
+            return;
+        };
+        for after in after {
+            before.iter().for_each(|place| member.done_with(&place.towards(after, *offset)));
+        }
+    }
+
+    /// Writes the last batch, and gives false if a signal cuts that short.
+    pub async fn flush(
+        &mut self,
+        interrupt: &Interrupt,
+        member: &mut GroupMember,
+        lines: &mut Lines,
+    ) -> io::Result<bool> {
+        loop {
+            if let Ok(flushed) = timeout(LOOK_INTERVAL, lines.flush(interrupt)).await {
+                return Ok(flushed?.is_none());
+            }
+            // The writing thread goes on whatever is returned here, and may yet be read.
+            if let Ok(taken) = lines.printer().taken(true) {
+                self.commit_taken(taken, member);
+            }
+            interrupt.renew_grace();
+        }
     }
 
     /// Before hashes go to another member, which would print again whatever is not committed. It waits for the reader to
-    /// take the rest, as it would for room in a full pipe. It gives false if the reader goes instead, or a signal ends the wait.
+    /// take the rest, as it would for room in a full pipe. It gives false if the reader goes instead.
     pub async fn hand_over(
         &mut self,
         interrupt: &Interrupt,
         member: &mut GroupMember,
         printer: &mut Printer,
     ) -> io::Result<bool> {
-        let mut interrupted_at = None;
-        while !self.is_empty() {
-            if interrupted_at.is_none() && interrupt.is_raised() {
-                interrupted_at = Some(Instant::now());
-                printer.make_room();
-            }
-            let waited = interrupted_at.map_or(Duration::ZERO, |at| at.elapsed());
-            let is_deserted = printer.is_deserted();
-            if waited >= PATIENCE && !is_deserted {
+        let (mut interrupted_at, mut has_said_so) = (None, false);
+        loop {
+            let is_overdue = interrupt.is_raised()
+                && interrupted_at.get_or_insert_with(Instant::now).elapsed() >= PATIENCE;
+            if is_overdue && !printer.is_deserted() {
                 printer.take_back();
             }
-            // A reader that has gone has not finished the line that it began.
-            let taken = if is_deserted { printer.taken()? } else { printer.lines_taken()? };
-            self.commit_batches(taken, member);
-            if is_deserted || taken == printer.written() || waited >= LAST_CHANCE {
-                self.commit_lines(taken, member);
-                if !is_deserted && taken < printer.written() {
-                    output::note(
-                        "some lines are still in the pipe, and not committed: they will be printed again",
-                    );
-                }
-                break;
+            let (is_deserted, taken) = (printer.is_deserted(), printer.taken(true)?);
+            self.commit_taken(taken, member);
+            if is_deserted || taken == printer.written() {
+                return Ok(std::mem::take(&mut self.0).is_empty());
             }
+            if is_overdue && !std::mem::replace(&mut has_said_so, true) {
+                output::note(
+                    "waiting for the reader to take the last lines. A second signal leaves them for the next member",
+                );
+            }
+            interrupt.renew_grace();
             sleep(LOOK_INTERVAL).await;
-        }
-        Ok(std::mem::take(&mut self.0).is_empty())
-    }
-
-    fn commit_batches(&mut self, taken: u64, member: &mut GroupMember) {
-        while let Some(batch) = self.0.pop_front_if(|batch| batch.end <= taken) {
-            batch.after.iter().for_each(|place| member.done_with(place));
-        }
-    }
-
-    /// As far as whole lines of the first batch have been taken.
-    fn commit_lines(&self, taken: u64, member: &mut GroupMember) {
-        let Some(Batch { starts, before, after, .. }) = self.0.front() else { return };
-        let Some((_, offset)) = starts.iter().rfind(|(at, _)| *at <= taken) else { return };
-        for after in after {
-            before.iter().for_each(|place| member.done_with(&place.towards(after, *offset)));
         }
     }
 }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Read, Write};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::net::UnixStream;
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
@@ -11,6 +13,9 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::support::{TestCluster, eventually};
+
+/// Longer than other commands get after a signal.
+const PAST_THE_GRACE: Duration = Duration::from_secs(11);
 
 /// Starts one whose output nobody reads yet, and waits until there is so much.
 fn unread(cluster: &TestCluster, flags: &[&str], bytes: u64) -> Child {
@@ -126,7 +131,6 @@ fn a_reader_that_is_in_mid_line_at_a_signal_gets_whole_lines_and_none_is_repeate
     assert_eq!((all.len(), distinct.len()), (20_000, 20_000));
 }
 
-/// Its lines cannot be taken back from among the other's.
 #[test]
 fn a_member_that_shares_its_pipe_commits_just_the_lines_that_were_taken() {
     let cluster = TestCluster::with_stream(1, 1);
@@ -141,16 +145,17 @@ fn a_member_that_shares_its_pipe_commits_just_the_lines_that_were_taken() {
     }
     other.write_all(b"another's\n").unwrap();
     terminate(&member);
+    let pipe = format!("/proc/self/fd/{}", other.as_raw_fd());
+    drop(reader);
     assert!(member.wait().unwrap().success());
     assert_eq!(cluster.tidelog("consume s --json --group g --until-end").lines().len(), 9);
+    let reader = std::fs::File::open(pipe).unwrap();
     drop((command, other));
     assert!(std::io::read_to_string(reader).unwrap().contains("another's\n"));
 }
 
-/// A reader that is only slow looks like one that will never read.
 #[test]
-#[should_panic(expected = "lines are printed twice")]
-fn known_issue_lines_that_are_read_late_from_a_shared_pipe_are_printed_again() {
+fn lines_that_are_read_late_from_a_shared_pipe_are_not_printed_again() {
     let cluster = TestCluster::with_stream(1, 1);
     cluster.save_numbers(0..10);
     let (mut reader, mut other) = std::io::pipe().unwrap();
@@ -161,14 +166,14 @@ fn known_issue_lines_that_are_read_late_from_a_shared_pipe_are_printed_again() {
     reader.read_exact(&mut taken).unwrap();
     other.write_all(b"{}\n").unwrap();
     terminate(&member);
-    assert!(member.wait().unwrap().success());
+    std::thread::sleep(PAST_THE_GRACE);
     drop((command, other));
     reader.read_to_end(&mut taken).unwrap();
+    assert!(member.wait().unwrap().success());
     let again = cluster.tidelog("consume s --json --group g --until-end").lines().len();
     assert_eq!(taken.lines().count() - 1 + again, 10, "lines are printed twice");
 }
 
-/// The other writer would go on as soon as the lines were taken back, ahead of the rest of the reader's line.
 #[test]
 fn a_writer_that_waits_for_room_does_not_get_into_the_middle_of_a_line() {
     let cluster = TestCluster::with_stream(1, 1);
@@ -184,9 +189,10 @@ fn a_writer_that_waits_for_room_does_not_get_into_the_middle_of_a_line() {
     let writer =
         std::thread::spawn(move || other.write_all(format!("{}{{}}\n", " ".repeat(4000)).as_bytes()));
     terminate(&member);
-    assert!(member.wait().unwrap().success());
+    std::thread::sleep(Duration::from_secs(3));
     drop(command);
     reader.read_to_end(&mut taken).unwrap();
+    assert!(member.wait().unwrap().success());
     writer.join().unwrap().unwrap();
     assert!(
         taken.lines().all(|line| serde_json::from_str::<Value>(&line.unwrap()).is_ok()),
@@ -194,13 +200,13 @@ fn a_writer_that_waits_for_room_does_not_get_into_the_middle_of_a_line() {
     );
 }
 
-/// The test holds the lock that a member does while it takes lines back.
+/// The test holds the lock that a member does while it writes a long line.
 #[test]
-fn a_member_writes_nothing_while_another_takes_lines_back() {
+fn a_member_writes_nothing_while_another_writes_a_long_line() {
     let cluster = TestCluster::with_stream(1, 1);
     cluster.save_numbers(0..10);
     let (reader, writer) = std::io::pipe().unwrap();
-    let reader = std::fs::File::from(std::os::fd::OwnedFd::from(reader));
+    let reader = std::fs::File::from(OwnedFd::from(reader));
     reader.lock().unwrap();
     let args = ["consume", "s", "--json", "--group", "g", "--until-end"];
     let mut member = cluster.command().args(args).stdout(writer).spawn().unwrap();
@@ -209,4 +215,153 @@ fn a_member_writes_nothing_while_another_takes_lines_back() {
     reader.unlock().unwrap();
     assert_eq!(BufReader::new(reader).lines().count(), 10);
     assert!(member.wait().unwrap().success());
+}
+
+fn member_on(cluster: &TestCluster, output: impl Into<OwnedFd>) -> Child {
+    cluster.command().args(["consume", "s", "--json", "--group", "g"]).stdout(output.into()).spawn().unwrap()
+}
+
+fn save_long_records(cluster: &TestCluster, count: usize, bytes: usize) {
+    let line = |n| format!("{{\"key\": \"van-{n}\", \"value\": \"{}\"}}\n", "x".repeat(bytes));
+    let mut producer = cluster.command();
+    let producer = producer.args(["produce", "s"]).stdin(Stdio::piped()).stdout(Stdio::null());
+    let mut producer = producer.spawn().unwrap();
+    producer.stdin.take().unwrap().write_all((0..count).map(line).collect::<String>().as_bytes()).unwrap();
+    assert!(producer.wait().unwrap().success());
+}
+
+fn left_for_the_next_member(cluster: &TestCluster) -> usize {
+    cluster.tidelog("consume s --json --group g --until-end").lines().len()
+}
+
+/// Takes so many lines, and not a byte more.
+fn take_lines(reader: impl Read, count: usize) {
+    assert_eq!(BufReader::with_capacity(1, reader).lines().take(count).count(), count);
+}
+
+fn key_of(line: std::io::Result<String>) -> String {
+    serde_json::from_str::<Value>(&line.unwrap()).expect("a line is torn")["key"].to_string()
+}
+
+#[test]
+fn members_that_share_a_pipe_or_a_socket_tear_no_long_line() {
+    let (pipe, sockets) = (std::io::pipe().unwrap(), UnixStream::pair().unwrap());
+    let outputs: [(OwnedFd, OwnedFd, _); 2] =
+        [(pipe.0.into(), pipe.1.into(), 6_000), (sockets.0.into(), sockets.1.into(), 300_000)];
+    for (reader, writer, bytes) in outputs {
+        let cluster = TestCluster::with_stream(1, 4);
+        let members = [writer.try_clone().unwrap(), writer].map(|it| member_on(&cluster, it));
+        eventually("both have hashes", || {
+            let group = cluster.tidelog("group describe s g --json").run().stdout.concat();
+            let group: Value = serde_json::from_str(&group).ok()?;
+            let has_hashes = |member: &&Value| member["ranges"].get(0).is_some();
+            (group["members"].as_array()?.iter().filter(has_hashes).count() == 2).then_some(())
+        });
+        save_long_records(&cluster, 100, bytes);
+        let lines = BufReader::new(std::fs::File::from(reader)).lines().take(100);
+        let slowly = lines.inspect(|_| std::thread::sleep(Duration::from_millis(2)));
+        assert_eq!(slowly.map(key_of).collect::<BTreeSet<_>>().len(), 100);
+        for mut member in members {
+            terminate(&member);
+            member.wait().unwrap();
+        }
+    }
+}
+
+/// Kills a member whose output is full, and reads that once another line has followed.
+fn expect_no_line_to_be_torn_by_a_kill(reader: OwnedFd, writer: OwnedFd, bytes: usize) {
+    let cluster = TestCluster::with_stream(1, 1);
+    save_long_records(&cluster, 20, bytes);
+    let mut member = member_on(&cluster, writer.try_clone().unwrap());
+    eventually("it prints", || (ioctl_fionread(&reader).unwrap() > 0).then_some(()));
+    std::thread::sleep(Duration::from_secs(1));
+    member.kill().unwrap();
+    member.wait().unwrap();
+    std::thread::spawn(|| std::fs::File::from(writer).write_all(b"{}\n"));
+    BufReader::new(std::fs::File::from(reader)).lines().for_each(|line| drop(key_of(line)));
+}
+
+#[test]
+fn a_member_that_is_killed_leaves_no_half_of_a_long_line_in_its_pipe() {
+    for bytes in [10_000, 200_000] {
+        let (reader, writer) = std::io::pipe().unwrap();
+        expect_no_line_to_be_torn_by_a_kill(reader.into(), writer.into(), bytes);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a line is torn")]
+fn known_issue_a_member_that_is_killed_leaves_half_of_a_line_that_its_socket_cannot_hold() {
+    let (reader, writer) = UnixStream::pair().unwrap();
+    rustix::net::sockopt::set_socket_send_buffer_size(&writer, 100_000).unwrap();
+    expect_no_line_to_be_torn_by_a_kill(reader.into(), writer.into(), 1_000_000);
+}
+
+#[test]
+fn lines_that_a_dead_reader_left_in_a_socket_are_not_committed() {
+    let cluster = TestCluster::with_stream(1, 1);
+    cluster.save_numbers(0..10);
+    let (reader, writer) = UnixStream::pair().unwrap();
+    let mut member = member_on(&cluster, writer);
+    take_lines(&reader, 10);
+    cluster.save_numbers(10..20);
+    eventually("it prints", || (ioctl_fionread(&reader).unwrap() > 0).then_some(()));
+    std::thread::sleep(Duration::from_secs(1));
+    drop(reader);
+    terminate(&member);
+    member.wait().unwrap();
+    let rest = cluster.tidelog("consume s --json --group g --until-end").lines();
+    assert!(rest.len() >= 10, "lines that nobody read were committed");
+}
+
+#[test]
+fn lines_are_committed_as_they_are_taken_from_a_batch_that_is_still_being_written() {
+    let cluster = TestCluster::with_stream(1, 1);
+    cluster.save_numbers(0..20_000);
+    let mut member = unread(&cluster, &["--group", "g"], 1);
+    take_lines(member.stdout.as_mut().unwrap(), 1000);
+    eventually("the lines that were taken are committed", || {
+        (cluster.tidelog("group describe s g --json").json()["lag"] == 19_000).then_some(())
+    });
+    member.kill().unwrap();
+    member.wait().unwrap();
+    assert_eq!(left_for_the_next_member(&cluster), 19_000);
+}
+
+#[test]
+fn what_a_reader_had_taken_when_it_ended_is_not_printed_again() {
+    let cluster = TestCluster::with_stream(1, 1);
+    cluster.save_numbers(0..20_000);
+    let mut member = unread(&cluster, &["--group", "g"], 1);
+    take_lines(member.stdout.take().unwrap(), 1000);
+    assert!(member.wait().unwrap().success());
+    assert_eq!(left_for_the_next_member(&cluster), 19_000);
+}
+
+#[test]
+fn a_signal_beside_a_busy_reader_neither_tears_nor_repeats_long_lines() {
+    let cluster = TestCluster::with_stream(1, 1);
+    save_long_records(&cluster, 100, 10_000);
+    let mut member = unread(&cluster, &["--group", "g"], 20_000);
+    std::thread::sleep(Duration::from_millis(500));
+    terminate(&member);
+    assert!(member.wait().unwrap().success());
+    assert_eq!(all_lines(&mut member).len() + left_for_the_next_member(&cluster), 100);
+}
+
+/// That one could write in the moment when the lines were out, ahead of the rest of the reader's line.
+#[test]
+fn nothing_is_taken_back_from_a_pipe_that_another_program_could_write_to() {
+    let cluster = TestCluster::with_stream(1, 1);
+    cluster.save_numbers(0..10);
+    let (mut reader, other) = std::io::pipe().unwrap();
+    let mut member = member_on(&cluster, other.try_clone().unwrap());
+    reader.read_exact(&mut [0]).unwrap();
+    let waiting = ioctl_fionread(&reader).unwrap();
+    terminate(&member);
+    std::thread::sleep(Duration::from_secs(4));
+    assert!(ioctl_fionread(&reader).unwrap() >= waiting, "lines were taken back");
+    drop(other);
+    assert!(member.wait().unwrap().success());
+    assert_eq!(BufReader::new(reader).lines().count() + left_for_the_next_member(&cluster), 10);
 }

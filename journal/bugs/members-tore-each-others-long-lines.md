@@ -1,0 +1,15 @@
+# Members on one pipe tore each other's long lines, and committed them
+
+**Found by** a review of bfbccf96. With two `consume --group` on one pipe and records of 6 kB, up to 284 of 1,500 never arrived whole. There was no fault.
+
+**Cause.** A pipe keeps only 4 kB of a write together, and writers shared their lock.
+
+**Fix.** A longer line [holds the lock alone](../../crates/tidelog/src/pipe.rs). A socket cannot be opened again, so there it is the kind of lock that belongs to a process.
+A kill in mid-write would tear the next writer's line as well. So a long line waits until it fits in the pipe, which is enlarged if need be.
+
+**Tests.** `members_that_share_a_pipe_or_a_socket_tear_no_long_line` and `a_member_that_is_killed_leaves_no_half_of_a_long_line_in_its_pipe`.
+
+**Cost.** Two more system calls for each write. A member that is paused while it waits with a long line holds up the pipe's other members.
+
+**Left.** A kill can still cut a line that its output cannot hold. A socket does not say whether a write will fit, and a pipe grows beyond 1 MB only for root:
+`known_issue_a_member_that_is_killed_leaves_half_of_a_line_that_its_socket_cannot_hold`.
