@@ -333,6 +333,8 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Intact folders could not be salvaged without a store](bugs/intact-folders-could-not-be-salvaged-without-a-store.md)
   - [Kafka's consumers never reached the end after a restore](bugs/kafka-consumers-never-reached-the-end-after-a-restore.md)
   - [Kafka's consumers used up the descriptors, and the node exited](bugs/kafka-consumers-used-up-the-descriptors.md)
+  - [A consumer of two topics hung or skipped in silence](bugs/a-fetch-named-a-topic-twice.md)
+  - [A fetch said that a slot ended before saved records](bugs/a-slot-ended-before-saved-records.md)
   - [KafkaJS had records acknowledged and dropped](bugs/kafkajs-reused-its-numbers.md)
   - [Kinesis answered with a number that was not the record's, and listed half of the hashes](bugs/kinesis-named-the-wrong-record.md)
   - [Kinesis checkpoints were refused after a restore](bugs/kinesis-checkpoints-were-refused-after-a-restore.md)

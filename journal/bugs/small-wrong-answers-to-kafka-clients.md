@@ -9,4 +9,4 @@
 | an empty fetch gave an end of -1, or an old one | it was answered before the reader had heard | it asks the leaders first, if it has no end or has waited under 50 ms | `test_a_fetch_that_does_not_wait_is_told_the_true_end` |
 
 **Cost.** Such a fetch takes a round trip to the leaders, and up to half a second if one is down. Its end is then still -1, which clients take for unknown.
-A fetch that has waited longer trusts its subscriptions, so its end can be as old as a lagging replica's. ListOffsets is always confirmed.
+A fetch that had waited longer trusted its subscriptions, [which was wrong](a-slot-ended-before-saved-records.md). ListOffsets is always confirmed.

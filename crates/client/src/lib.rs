@@ -40,8 +40,8 @@ pub use driver::Driver;
 pub use error::Error;
 pub use groups::{GroupDescription, GroupSummary};
 pub use machine::{
-    AppendError, Fetch, FetchError, Fetched, Found, Full, GroupEvent, GroupOptions, Mark, PoolOptions,
-    PoolStats, ProducerHandle, ReaderOptions, Records, SlotBatch, Start, TooLarge, Waiting,
+    AppendError, EndsTicket, Fetch, FetchError, Fetched, Found, Full, GroupEvent, GroupOptions, Mark,
+    PoolOptions, PoolStats, ProducerHandle, ReaderOptions, Records, SlotBatch, Start, TooLarge, Waiting,
 };
 pub use member::GroupMember;
 pub use pool::ProducerPool;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidelog_protocol::wire::Refusal;
 use tidelog_protocol::{Now, Stream};
 
-use crate::machine::{self, Fetch, FetchError, Fetched, Found, Mark, SearchId};
+use crate::machine::{self, EndsTicket, Fetch, FetchError, Fetched, Found, Mark, SearchId};
 use crate::reader_memory::Metered;
 use crate::{Client, Driver, Error, ReaderMemory};
 
@@ -53,6 +53,30 @@ impl SlotReader {
     /// Waits until any of these slots has records or an error.
     pub async fn wait(&self, fetches: &[Fetch]) {
         self.until(|reader, now| reader.is_ready(now.instant, fetches).then_some(())).await
+    }
+
+    /// Asks the leaders where these slots end.
+    pub fn ask_ends(&self, fetches: &[Fetch]) -> EndsTicket {
+        self.driver.with(|it, _| it.reader.ask_ends(fetches))
+    }
+
+    /// Waits for their answers, for at most `patience`. A partition that has been silent for that long is not waited
+    /// for again, so one that is down does not slow every call.
+    pub async fn wait_for_ends(&self, fetches: &[Fetch], ticket: EndsTicket, patience: Duration) {
+        let mut left = fetches.iter().peekable();
+        let all = self.until(|reader, now| {
+            let is_done = |Fetch { slot, .. }: &&Fetch| {
+                reader.end(*slot, ticket).is_some() || reader.is_end_overdue(now.instant, *slot, patience)
+            };
+            while left.next_if(is_done).is_some() {}
+            left.peek().is_none().then_some(())
+        });
+        _ = tokio::time::timeout(patience, all).await;
+    }
+
+    /// The ends that have been confirmed since then. Each is after all that had been saved when it was asked for.
+    pub fn ends(&self, fetches: &[Fetch], ticket: EndsTicket) -> Vec<Option<u64>> {
+        self.driver.peek(|it| fetches.iter().map(|fetch| it.reader.end(fetch.slot, ticket)).collect())
     }
 
     /// What is at each of these places. It waits out any outage. A slot's end is one that its leader has just confirmed.

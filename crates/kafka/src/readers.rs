@@ -69,6 +69,8 @@ pub(crate) struct OpenReader {
     reader: SlotReader,
     /// Which slots have been paid for, and with what.
     paid: Mutex<(Vec<bool>, Vec<Space>)>,
+    /// When an answer last had records of it.
+    served_at: Mutex<Option<Instant>>,
 }
 
 impl ReaderRooms {
@@ -168,6 +170,7 @@ impl ReaderSupply {
                 .client
                 .slot_reader(&topic.stream, self.rooms.memory.part(LEAST_BYTES + more_bytes))?,
             paid: Mutex::new((vec![false; topic.slots.count() as usize], spaces)),
+            served_at: Mutex::default(),
         })
     }
 }
@@ -209,6 +212,14 @@ impl Readers {
 }
 
 impl OpenReader {
+    pub fn served_at(&self) -> Option<Instant> {
+        *lock(&self.served_at)
+    }
+
+    pub fn on_served(&self) {
+        *lock(&self.served_at) = Some(Instant::now());
+    }
+
     fn pay_for(&self, slots: impl Iterator<Item = usize> + Clone, supply: &ReaderSupply) -> Result<()> {
         let (is_paid, spaces) = &mut *lock(&self.paid);
         let new = slots.clone().filter(|slot| is_paid.get(*slot) == Some(&false)).count().min(is_paid.len());

@@ -19,7 +19,7 @@ pub use pool::{Full, Pool, PoolOptions, PoolStats, ProducerHandle};
 pub use read::{Reader, ReaderOptions, Records, Start, Waiting};
 pub(crate) use read::{Resolver, Search, Seeker};
 pub use slots::{
-    AppendError, Fetch, FetchError, Fetched, Found, Mark, SearchId, SlotBatch, SlotReader, SlotWriter,
-    TooLarge,
+    AppendError, EndsTicket, Fetch, FetchError, Fetched, Found, Mark, SearchId, SlotBatch, SlotReader,
+    SlotWriter, TooLarge,
 };
 pub use stakes::Stakes;

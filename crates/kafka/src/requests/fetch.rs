@@ -1,5 +1,6 @@
 //! Reading records. No fetch session is ever granted, so each request names all its slots.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,9 +11,9 @@ use kafka_protocol::ResponseError::{self, UnknownTopicOrPartition};
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{FetchRequest, FetchResponse, TopicName};
-use tidelog_client::{Fetch, FetchError, Fetched, Mark, headroom};
-use tidelog_protocol::timing::{BACKOFF, RETRY};
-use tidelog_protocol::{FastSet, Slots, StreamId};
+use tidelog_client::{Fetch, FetchError, Fetched, headroom};
+use tidelog_protocol::timing::{BACKOFF, RECENT, RETRY};
+use tidelog_protocol::{FastSet, Slots};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::context::Context;
@@ -37,19 +38,20 @@ pub(super) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
     if request.session_id != 0 {
         return FetchResponse::default().with_error_code(ResponseError::FetchSessionIdNotFound.code());
     }
-    let began = Instant::now();
-    let deadline = began + Duration::from_millis(size(request.max_wait_ms) as u64).min(PATIENCE);
-    let (mut topics, mut seen) = (Vec::with_capacity(request.topics.len()), FastSet::default());
-    for topic in request.topics {
-        topics.push(Wanted::new(cx, topic, &mut seen).await);
+    let deadline = Instant::now() + Duration::from_millis(size(request.max_wait_ms) as u64).min(PATIENCE);
+    let mut topics = Vec::new();
+    for (name, partitions) in by_topic(request.topics) {
+        topics.push(Wanted::new(cx, name, partitions).await);
     }
+    // An answer has room for only so much, and a backlog in one topic must not keep the others out.
+    topics.sort_by_cached_key(|topic| topic.reader.as_ref().map(|reader| reader.served_at()));
     if let Some(topic) =
         topics.iter_mut().find(|it| !it.fetches.is_empty()).filter(|_| should_refuse_fetch(cx))
     {
         let last = topic.fetches.pop().map(|it| refusal(it.slot as i32, ResponseError::NotLeaderOrFollower));
         topic.refused.extend(last);
     }
-    drop((request.forgotten_topics_data, seen));
+    drop(request.forgotten_topics_data);
     // Refusals take room, and are answered at once.
     let is_all_served = topics.iter().all(|topic| topic.refused.is_empty() && !topic.fetches.is_empty());
     if is_all_served {
@@ -62,8 +64,7 @@ pub(super) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
     let min_bytes = size(request.min_bytes).min(max_bytes);
     let may_wait = min_bytes > 0 && is_all_served;
     if may_wait {
-        let mut waits: FuturesUnordered<_> = topics.iter().flat_map(Wanted::wait).collect();
-        _ = timeout_at(deadline, waits.next()).await;
+        _ = timeout_at(deadline, wait_for_any(&topics)).await;
     }
     let (mut found, bytes) = loop {
         let (found, bytes) = take(&topics, max_bytes).await;
@@ -73,13 +74,6 @@ pub(super) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
         }
         sleep_until(deadline.min(Instant::now() + RETRY)).await;
     };
-
-    if bytes == 0 && is_all_served {
-        // What was saved before this fetch began may still be on its way to the reader.
-        let is_hasty = began.elapsed() < RETRY;
-        join_all(topics.iter().zip(&mut found).map(|(topic, found)| topic.confirm_ends(found, is_hasty)))
-            .await;
-    }
 
     // Records are held once as batches, and once in the frame.
     let slots: usize = topics.iter().map(|topic| topic.fetches.len()).sum();
@@ -99,11 +93,56 @@ pub(super) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
             found = take(&topics, bytes).await.0;
         }
     }
-    let answer = |(Wanted { name, fetches, refused, .. }, found): (Wanted, Vec<_>)| {
-        let slots = fetches.iter().zip(found).map(|(fetch, found)| describe(fetch.slot as i32, found));
-        FetchableTopicResponse::default().with_topic(name).with_partitions(slots.chain(refused).collect())
+    let is_idle = may_wait && found.iter().flatten().all(|it| it.as_ref().is_ok_and(Fetched::is_empty));
+    let ends = confirm_ends(&topics, is_idle).await;
+    let answers =
+        topics.into_iter().zip(found).zip(ends).map(|((topic, found), ends)| topic.answer(found, ends));
+    FetchResponse::default().with_responses(answers.collect())
+}
+
+/// Java and KafkaJS name a topic many times in one request, and its reader must be given all its slots at once.
+fn by_topic(entries: Vec<FetchTopic>) -> BTreeMap<TopicName, Vec<FetchPartition>> {
+    let mut topics = BTreeMap::<_, Vec<_>>::new();
+    for FetchTopic { topic, partitions, .. } in entries {
+        topics.entry(topic).or_default().extend(partitions);
+    }
+    topics
+}
+
+/// Until some slot has records or an error.
+async fn wait_for_any(topics: &[Wanted]) {
+    let waits = topics.iter().filter_map(|topic| Some(topic.reader.as_ref()?.wait(&topic.fetches)));
+    waits.collect::<FuturesUnordered<_>>().next().await;
+}
+
+/// Where each topic's slots end, if their leaders say so in time. A consumer takes an end as a promise that nothing lies
+/// beyond it, and Streams that nothing there is older than the answer's records. So they are asked for after those.
+async fn confirm_ends(topics: &[Wanted], is_idle: bool) -> Vec<Vec<Option<u64>>> {
+    let asked: Vec<_> = topics
+        .iter()
+        .map(|Wanted { reader, fetches, .. }| reader.as_ref().map(|it| (it, fetches, it.ask_ends(fetches))))
+        .collect();
+    let answers = |patience| {
+        join_all(
+            asked
+                .iter()
+                .flatten()
+                .map(move |(it, fetches, ticket)| it.wait_for_ends(fetches, *ticket, patience)),
+        )
     };
-    FetchResponse::default().with_responses(topics.into_iter().zip(found).map(answer).collect())
+    answers(BACKOFF).await;
+    // Slow leaders can be waited for while that holds up no record.
+    if is_idle {
+        tokio::select! {
+            biased;
+            _ = answers(RECENT) => {}
+            () = wait_for_any(topics) => {}
+        }
+    }
+    asked
+        .iter()
+        .map(|it| it.map_or_else(Vec::new, |(it, fetches, ticket)| it.ends(fetches, ticket)))
+        .collect()
 }
 
 /// What each topic's slots have now, and the size of it all.
@@ -121,22 +160,17 @@ async fn take(topics: &[Wanted], max_bytes: usize) -> (Vec<Vec<Result<Fetched, F
 }
 
 impl Wanted {
-    async fn new(
-        cx: &Context,
-        FetchTopic { topic: name, partitions, .. }: FetchTopic,
-        seen: &mut FastSet<(StreamId, u32)>,
-    ) -> Self {
+    async fn new(cx: &Context, name: TopicName, partitions: Vec<FetchPartition>) -> Self {
         let topic = cx.session.topic(&name).await;
         let slots = partitions.iter().map(|it| it.partition as usize);
         let opened = topic
             .and_then(|topic| Ok((cx.connection.readers.of(&topic, slots, &cx.session.readers)?, topic)));
         let (mut fetches, mut refused) = (Vec::with_capacity(partitions.len()), Vec::new());
+        let mut seen = FastSet::default();
         for partition in partitions {
             let fetch = opened.as_ref().map_err(for_consumer).and_then(|(_, topic)| {
                 let fetch = check(&partition, topic.slots)?;
-                seen.insert((topic.stream.id, fetch.slot))
-                    .then_some(fetch)
-                    .ok_or(ResponseError::InvalidRequest)
+                seen.insert(fetch.slot).then_some(fetch).ok_or(ResponseError::InvalidRequest)
             });
             match fetch {
                 Ok(fetch) => fetches.push(fetch),
@@ -146,23 +180,18 @@ impl Wanted {
         Self { name, reader: opened.ok().map(|(reader, _)| reader), fetches, refused }
     }
 
-    /// Asks the leaders where the slots end, for all of them or for those that have no end. An answer without records
-    /// tells a consumer whether it has read everything. What the leaders do not say in time is left as unknown.
-    async fn confirm_ends(&self, found: &mut [Result<Fetched, FetchError>], is_for_all: bool) {
-        let slots =
-            self.fetches.iter().zip(found).filter_map(|(fetch, it)| Some((fetch.slot, it.as_mut().ok()?)));
-        let (places, answers): (Vec<_>, Vec<_>) = slots
-            .filter(|(_, it)| is_for_all || it.end.is_none())
-            .map(|(slot, it)| ((slot, Mark::Latest), it))
-            .unzip();
-        let Some(reader) = self.reader.as_ref().filter(|_| !places.is_empty()) else { return };
-        for (answer, end) in answers.into_iter().zip(reader.offsets_within(&places, BACKOFF).await) {
-            answer.end = end.and_then(Result::ok).map(|end| end.offset);
+    fn answer(
+        self,
+        found: Vec<Result<Fetched, FetchError>>,
+        ends: Vec<Option<u64>>,
+    ) -> FetchableTopicResponse {
+        let Self { name, reader, fetches, refused } = self;
+        if let Some(reader) = reader.filter(|_| found.iter().flatten().any(|it| !it.is_empty())) {
+            reader.on_served();
         }
-    }
-
-    fn wait(&self) -> Option<impl Future<Output = ()>> {
-        self.reader.as_ref().map(|reader| reader.wait(&self.fetches))
+        let slots =
+            fetches.iter().zip(found).zip(ends).map(|((fetch, found), end)| describe(fetch, found, end));
+        FetchableTopicResponse::default().with_topic(name).with_partitions(slots.chain(refused).collect())
     }
 }
 
@@ -177,10 +206,12 @@ fn check(partition: &FetchPartition, slots: Slots) -> Result<Fetch, ResponseErro
     })
 }
 
-fn describe(slot: i32, found: Result<Fetched, FetchError>) -> PartitionData {
+fn describe(fetch: &Fetch, found: Result<Fetched, FetchError>, end: Option<u64>) -> PartitionData {
+    let slot = fetch.slot as i32;
     match found {
+        Ok(_) if end.is_some_and(|end| end < fetch.offset) => refusal(slot, ResponseError::OffsetOutOfRange),
         Ok(fetched) => {
-            let end = fetched.end.map_or(-1, |end| end as i64);
+            let end = end.map_or(-1, |end| end as i64);
             let batch = fetched
                 .gap_end
                 .map_or_else(|| records::encode(fetched.iter(), fetched.bytes()), records::encode_gap);

@@ -30,6 +30,8 @@ pub(super) struct Cursor {
     /// The number of the reader's last fetch that named it, and whether any has left it out since its search began.
     pub last_fetch: u64,
     pub was_left_out: bool,
+    /// Its last search found that the slot ends below its offset.
+    pub is_beyond_end: bool,
     /// It holds all of the slot's records with these slot offsets. The first is what was last asked for.
     pub offsets: Range<u64>,
     /// Each has consecutive slot offsets.
@@ -49,8 +51,6 @@ pub(super) struct Cursor {
 /// Records of one slot, with consecutive slot offsets.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Fetched {
-    /// The slot had got at least this far. It is `None` until a leader has been heard from.
-    pub end: Option<u64>,
     /// If there are no records because a forced seal or a restore has left a gap, the slot offset to go on from.
     pub gap_end: Option<u64>,
     from: u64,
@@ -83,6 +83,7 @@ impl Cursor {
             fetched_at: now,
             last_fetch: 0,
             was_left_out: false,
+            is_beyond_end: false,
             offsets: offset..offset,
             runs,
             open,
@@ -140,7 +141,7 @@ impl Cursor {
     }
 
     /// Its first records, up to the run that reaches `max_bytes`, or a jump in their slot offsets.
-    pub fn fetch(&mut self, max_bytes: usize, end: Option<u64>) -> Fetched {
+    pub fn fetch(&mut self, max_bytes: usize) -> Fetched {
         self.close_run();
         let (mut pages, mut bytes, mut next) = (Vec::new(), 0, None);
         for (run, page) in &self.runs {
@@ -151,12 +152,7 @@ impl Cursor {
             pages.push(page.clone());
         }
         next.into_iter().for_each(|next| self.hand_out_to(next));
-        Fetched {
-            end: end.map(|end| end.max(self.offsets.end)),
-            gap_end: self.gap_end,
-            from: self.offsets.start,
-            pages,
-        }
+        Fetched { gap_end: self.gap_end, from: self.offsets.start, pages }
     }
 
     /// Drops its records. The walk that was reading for it had got to `next`.

@@ -12,7 +12,7 @@ use crate::machine::Endpoints;
 
 /// Counts calls. An answer is fresh enough for a ticket if its call came after that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Ticket(u64);
+pub struct Ticket(u64);
 
 /// Where one slot ended.
 #[derive(Clone, Copy, Debug)]
@@ -20,7 +20,6 @@ pub(super) struct SlotEnd {
     pub slot_offset: u64,
     /// Where its partition ended at that moment.
     pub offset: Offset,
-    pub heard_at: Instant,
     call: Ticket,
 }
 
@@ -31,7 +30,8 @@ pub(super) struct Ends {
     /// When the routes may next be looked up, if they should be.
     look_up_at: Instant,
     calls: Ticket,
-    open: BTreeMap<PartitionId, (CallId, Ticket)>,
+    /// With when each was first made.
+    open: BTreeMap<PartitionId, (CallId, Ticket, Instant)>,
     wanted: BTreeMap<u32, Ticket>,
     known: FastMap<u32, SlotEnd>,
     /// The calls after this one ask for jumps too. None does until a search needs them.
@@ -65,6 +65,13 @@ impl Ends {
         self.calls
     }
 
+    /// The same, for several.
+    pub fn want_all(&mut self, slots: impl Iterator<Item = u32>) -> Ticket {
+        let count = self.slots.count();
+        slots.filter(|slot| *slot < count).for_each(|slot| _ = self.want(slot));
+        self.calls
+    }
+
     /// Asks for the slots' jumps with their ends from now on.
     pub fn want_jumps(&mut self) {
         self.jumps_after.get_or_insert(self.calls);
@@ -77,8 +84,10 @@ impl Ends {
         Some(jumps.fold(offset, |next, it| if (it.from..it.to).contains(&next) { it.to } else { next }))
     }
 
-    pub fn is_wanted(&self, slot: u32) -> bool {
-        self.wanted.contains_key(&slot)
+    /// Since when the slot's partition has owed an answer.
+    pub fn owed_since(&self, slot: u32) -> Option<Instant> {
+        let partition = self.routing.partition(self.slots.range(slot).first())?;
+        self.open.get(&partition).map(|(_, _, asked_at)| *asked_at)
     }
 
     pub fn get(&self, slot: u32, ticket: Ticket) -> Option<SlotEnd> {
@@ -105,12 +114,12 @@ impl Ends {
             && !self.routing.is_looking_up()
             && std::mem::take(&mut self.has_news)
         {
-            self.ask(endpoints);
+            self.ask(now, endpoints);
         }
         Ok(self.look_up_at)
     }
 
-    fn ask(&mut self, endpoints: &mut Endpoints) {
+    fn ask(&mut self, now: Instant, endpoints: &mut Endpoints) {
         self.wanted.retain(|slot, ticket| self.known.get(slot).is_none_or(|end| end.call <= *ticket));
         for partition in
             self.wanted.keys().filter_map(|slot| self.routing.partition(self.slots.range(*slot).first()))
@@ -118,25 +127,25 @@ impl Ends {
             self.open.entry(partition).or_insert_with(|| {
                 self.calls.0 += 1;
                 let request = if self.jumps_after.is_some() { Request::SlotJumps } else { Request::SlotEnds };
-                (endpoints.call(request(partition)), self.calls)
+                (endpoints.call(request(partition)), self.calls, now)
             });
         }
     }
 
     fn take_answers(&mut self, now: Instant, endpoints: &mut Endpoints) -> Result<(), Error> {
-        let answer_to = |(id, (call, ticket)): (&PartitionId, &(_, _))| {
+        let answer_to = |(id, (call, ticket, _)): (&PartitionId, &(_, _, _))| {
             Some((*id, *ticket, endpoints.take_answer(*call)?))
         };
         for (partition, call, answer) in self.open.iter().filter_map(answer_to).collect::<Vec<_>>() {
             self.open.remove(&partition);
             self.has_news = true;
             match answer {
-                Ok(Response::SlotEnds(ends)) => self.on_ends(now, call, ends),
+                Ok(Response::SlotEnds(ends)) => self.on_ends(call, ends),
                 Ok(Response::SlotJumps(ends, jumps)) => {
                     for same in jumps.chunk_by(|a, b| a.0 == b.0) {
                         self.jumps.insert(same[0].0, same.iter().map(|(_, jump)| *jump).collect());
                     }
-                    self.on_ends(now, call, ends)
+                    self.on_ends(call, ends)
                 }
                 Ok(Response::End(End::Sealed(succession))) => {
                     let children = succession.children.iter().map(|it| (it.partition.range, it.partition.id));
@@ -155,13 +164,13 @@ impl Ends {
 
     /// The answers that were taken with a bad one are lost, so their calls must not be waited for.
     fn failure_of(&mut self, error: Error, endpoints: &mut Endpoints) -> Result<(), Error> {
-        std::mem::take(&mut self.open).into_values().for_each(|(call, _)| endpoints.cancel(call));
+        std::mem::take(&mut self.open).into_values().for_each(|(call, ..)| endpoints.cancel(call));
         Err(error)
     }
 
-    fn on_ends(&mut self, heard_at: Instant, call: Ticket, SlotEnds { offset, first_slot, next }: SlotEnds) {
+    fn on_ends(&mut self, call: Ticket, SlotEnds { offset, first_slot, next }: SlotEnds) {
         for (slot, slot_offset) in (first_slot..self.slots.count()).zip(next) {
-            let end = SlotEnd { slot_offset, offset, heard_at, call };
+            let end = SlotEnd { slot_offset, offset, call };
             let known = self.known.entry(slot).or_insert(end);
             if call > known.call {
                 *known = end;

@@ -21,6 +21,7 @@ mod writer;
 
 pub use batch::{AppendError, SlotBatch, TooLarge};
 pub use cursor::Fetched;
+pub use ends::Ticket as EndsTicket;
 pub use reader::{Fetch, FetchError, SlotReader};
 pub use search::{Found, Mark};
 pub use searches::SearchId;

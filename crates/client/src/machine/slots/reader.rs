@@ -4,8 +4,10 @@
 //! searched for once. One walk then reads ahead for them all, with one subscription for each run of neighbouring slots in
 //! a partition, and its records are dealt out to the cursors.
 
+use std::time::Duration;
+
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
-use tidelog_protocol::timing::{BACKOFF, RECENT, REQUEST_TIMEOUT};
+use tidelog_protocol::timing::{BACKOFF, RECENT};
 use tidelog_protocol::wire::Jump;
 use tidelog_protocol::{FastMap, HashRange, Instant, Now, RangeMap, Slots, Stream, marks};
 
@@ -132,28 +134,34 @@ impl SlotReader {
             let Some(cursor) = self.cursors.get_mut(&slot).filter(|it| it.offsets.start == offset) else {
                 return Ok(Fetched::default());
             };
-            match &cursor.source {
-                Source::Failed(error) if !cursor.has_records() => {
-                    let error = error.clone();
-                    self.cursors.remove(&slot);
-                    return Err(error);
-                }
-                // An end that is from before it was asked for could be below its offset.
-                Source::Searching(_) => return Ok(Fetched::default()),
-                _ => {}
+            if let Source::Failed(error) = &cursor.source
+                && !cursor.has_records()
+            {
+                let error = error.clone();
+                self.cursors.remove(&slot);
+                return Err(error);
             }
-            let end = self.ends.get(slot, Ticket::default());
-            let fetched = cursor.fetch(max_bytes.min(slot_max_bytes.max(1)), end.map(|end| end.slot_offset));
+            let fetched = cursor.fetch(max_bytes.min(slot_max_bytes.max(1)));
             max_bytes = max_bytes.saturating_sub(fetched.bytes());
-            // A consumer that is given nothing is at the end, and needs no leader to say so.
-            let is_stale = end.is_some_and(|end| now - end.heard_at >= REQUEST_TIMEOUT);
-            if is_stale && !fetched.is_empty() && !self.ends.is_wanted(slot) {
-                self.ends.want(slot);
-                self.wants_turn = true;
-            }
             Ok(fetched)
         };
         fetches.iter().map(fetch_one).collect()
+    }
+
+    /// Asks the leaders where these slots end. Nothing that the reader holds says so, since its walk may be far behind.
+    pub fn ask_ends(&mut self, fetches: &[Fetch]) -> Ticket {
+        self.wants_turn = true;
+        self.ends.want_all(fetches.iter().map(|fetch| fetch.slot))
+    }
+
+    /// Where a slot ends, once a leader has confirmed that since `ticket` was given.
+    pub fn end(&self, slot: u32, ticket: Ticket) -> Option<u64> {
+        self.ends.get(slot, ticket).map(|end| end.slot_offset)
+    }
+
+    /// Whether the slot's partition has left such a question unanswered for so long.
+    pub fn is_end_overdue(&self, now: Instant, slot: u32, patience: Duration) -> bool {
+        slot >= self.slots.count() || self.ends.owed_since(slot).is_some_and(|since| now - since >= patience)
     }
 
     /// The size of the records that it holds.
@@ -187,6 +195,7 @@ impl SlotReader {
             && let Some(place) = self.searches.take(id)
         {
             let end = place.as_ref().ok().map(|it| it.found).filter(|found| found.saved_at.is_none());
+            cursor.is_beyond_end = end.is_some_and(|end| end.offset < offset);
             cursor.source = source_of(offset, place);
             if cursor.source == Source::Unknown {
                 self.ends.want_jumps();
@@ -206,7 +215,10 @@ impl SlotReader {
             }
         }
         // The consumer has stopped asking meanwhile, and by now the slot may have got that far.
-        if cursor.was_left_out && cursor.source == Source::Failed(FetchError::OutOfRange) {
+        if cursor.was_left_out
+            && cursor.is_beyond_end
+            && cursor.source == Source::Failed(FetchError::OutOfRange)
+        {
             cursor.source = Source::Unknown;
         }
         let from = match cursor.source {

@@ -146,8 +146,7 @@ impl SlotConsumer {
                     let next = fetched
                         .iter()
                         .try_fold(offset, |next, it| Ok(checker.on_slot_record(slot, next, &it)? + 1))?;
-                    let is_sound =
-                        fetched.end.is_none_or(|end| end >= next) && fetched.is_empty() == (next == offset);
+                    let is_sound = fetched.is_empty() == (next == offset);
                     require!(
                         Checkpoints,
                         is_sound,
