@@ -38,7 +38,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, header};
+use axum::http::{Extensions, HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Router};
@@ -59,6 +59,9 @@ const PATIENCE: Duration = Duration::from_secs(20);
 /// A region means nothing here. It is only echoed in ARNs.
 const DEFAULT_REGION: &str = "us-east-1";
 
+/// Keeps a stopping node running until what it gives is dropped. It gives nothing if it is too late to begin a write.
+pub type BeginWrite = Arc<dyn Fn() -> Option<Box<dyn Send + Sync>> + Send + Sync>;
+
 struct Service {
     deputy: Deputy<Session>,
     /// With it, requests must be signed.
@@ -68,7 +71,7 @@ struct Service {
 
 /// Serves `POST /` through `client`. Given a node's identity, it checks each request's signature, and its
 /// response has the caller's [`CredentialId`] as an extension.
-/// A request should have the cluster's [`Version`] as an extension.
+/// A request is served only if it has the cluster's [`Version`] as an extension, and a write needs a [`BeginWrite`] too.
 pub fn routes(client: &Client, identity: Option<&NodeIdentity>, memory_bytes: usize) -> Router {
     let pool = PoolOptions { buffer_bytes: session::BUFFER_BYTES, ..PoolOptions::default() };
     let client = client.with(ClientOptions { call_timeout: PATIENCE, pool, credentials: None });
@@ -119,21 +122,30 @@ impl Service {
         };
         let target = text(&head.headers, "x-amz-target").unwrap_or_default();
         let attempt = calls::attempt_number(text(&head.headers, "amz-sdk-request"));
-        let may_be_stored = attempt > 1 && target.contains("PutRecord");
-        let admitted = self.arrivals.run(admit).await;
-        let (_space, (caller, session), body) =
-            admitted.map_err(|it| if may_be_stored { it.in_doubt() } else { it })?;
+        let is_put = target.contains("PutRecord");
+        let doubted = |error: Error| if is_put && attempt > 1 { error.in_doubt() } else { error };
+        let (_space, (caller, session), body) = self.arrivals.run(admit).await.map_err(doubted)?;
+        // Without it, nobody could say whether records are to have receipts.
+        let unjoined =
+            || Kind::ServiceUnavailable.because("this node is starting, or has not joined a cluster");
+        let has_receipts = *head.extensions.get::<Version>().ok_or_else(unjoined)? >= Version::SAFEGUARDS;
+        let write = is_put.then(|| begin_write(&head.extensions)).transpose().map_err(doubted)?;
         let operation = Operation::decode(target, encoding, &body)?;
         let subject: Subject = encoding.decode(&body)?;
         let call = text(&head.headers, "amz-sdk-invocation-id").map(|id| CallId::of(caller, id, &body));
-        let has_receipts = head.extensions.get::<Version>().is_some_and(|it| *it >= Version::SAFEGUARDS);
         let is_from_kpl = text(&head.headers, header::USER_AGENT.as_str()).is_some_and(kpl::is_named_in);
         drop(body);
         let region = signature.map_or(DEFAULT_REGION, |signature| signature.region);
-        operation
-            .run(Context::new(session, subject, region, (call, attempt, has_receipts), is_from_kpl), encoding)
-            .await
+        let context = Context::new(session, subject, region, (call, attempt, has_receipts), is_from_kpl);
+        operation.run(context.holding(write), encoding).await
     }
+}
+
+/// A caller that gets no answer sends its records again, and the KPL does so as a new call.
+fn begin_write(extensions: &Extensions) -> Result<Box<dyn Send + Sync>> {
+    let why = "not stored: this node is stopping, or has just woken from a pause";
+    let write = extensions.get::<BeginWrite>().and_then(|begin| begin());
+    write.ok_or_else(|| Kind::ProvisionedThroughputExceeded.because(why))
 }
 
 fn text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {

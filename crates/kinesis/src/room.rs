@@ -53,17 +53,22 @@ impl Room {
 impl Space {
     /// Gives back what `answer` does not need, and keeps the rest until that has been sent.
     pub fn hold(mut self, answer: Vec<u8>) -> Bytes {
-        struct Held(Vec<u8>, #[expect(dead_code, reason = "it is only dropped")] Space);
-        impl AsRef<[u8]> for Held {
-            fn as_ref(&self) -> &[u8] {
-                &self.0
-            }
-        }
         for permit in &mut self.0 {
             drop(permit.split(permit.num_permits().saturating_sub(charge(answer.capacity()) as usize)));
         }
-        Bytes::from_owner(Held(answer, self))
+        with(answer, self)
     }
+}
+
+/// Keeps `kept` until `answer` has been sent.
+pub(crate) fn with(answer: Vec<u8>, kept: impl Send + 'static) -> Bytes {
+    struct Held<T>(Vec<u8>, T);
+    impl<T> AsRef<[u8]> for Held<T> {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+    Bytes::from_owner(Held(answer, kept))
 }
 
 /// Some is always left for what is small.

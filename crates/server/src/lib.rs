@@ -46,7 +46,7 @@ use handle::NodeHandle;
 
 pub use descriptors::spare_descriptors;
 pub use heap::{count_allocation, headroom};
-pub use http::Routes;
+pub use http::{BeginWrite, Routes};
 pub use identity_file::IdentityFile;
 pub use kafka::{KafkaConnection, KafkaNode, KafkaService};
 pub use salvage::salvage;

@@ -43,6 +43,7 @@ pub(crate) struct NodeLoop {
     pub commands: Receiver<Command>,
     pub gate: Gate,
     pub kafka_port: Option<kafka::Port>,
+    pub http_writes: crate::kafka_writes::Writes,
     /// `NEVER` until it is told to stop.
     pub stop_by: Instant,
     /// The time spent on anything but waiting. The loop is the limit once this nears all the time there is.
@@ -70,6 +71,7 @@ impl NodeLoop {
             self.busy += took;
             self.stalls.on_step(took);
             wait = self.gate.node.on_turn_ended(took);
+            self.http_writes.on_turn(std::time::Instant::now());
             if let Some(port) = &self.kafka_port {
                 port.follow(self.is_stopping(), self.node().is_isolated());
                 port.follow_revocations(self.node().map().revocations());
@@ -86,9 +88,10 @@ impl NodeLoop {
             if !self.is_stopping() {
                 continue;
             }
-            // Kafka's writes go on during the handover, but are left some time to end.
+            // Kafka's and Kinesis's writes go on during the handover, but are left some time to end.
             if self.node().may_stop() || now.instant + REQUEST_TIMEOUT >= self.stop_by {
-                let is_drained = self.kafka_port.as_ref().is_none_or(kafka::Port::drain);
+                let is_drained =
+                    self.kafka_port.as_ref().is_none_or(kafka::Port::drain) & self.http_writes.drain();
                 if is_drained && self.node().may_stop() || now.instant >= self.stop_by {
                     tracing::info!(handed_over = self.node().may_stop(), "stopped");
                     return Ok(());

@@ -65,8 +65,9 @@ pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Res
     side.block_on(async { process::on_stop_signals(move || signalled.post(Command::Stop)) })?;
     let identity_file = security.identity_file();
     identity_file.map(IdentityFile::watch).transpose()?;
-    let serve_http =
-        |socket| http::start(socket, http_places, identity_file, routes, NodeHandle(mailbox.clone()));
+    let http_writes = crate::kafka_writes::Writes::default();
+    let node = (NodeHandle(mailbox.clone()), http_writes.clone());
+    let serve_http = |socket| http::start(socket, http_places, identity_file, routes, node);
     // Dropping it would wait for any name look-up that a request has begun.
     std::mem::forget(http_listener.map(serve_http).transpose()?);
     let serve_kafka =
@@ -93,6 +94,7 @@ pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Res
         object_store: ObjectStore::new(&mailbox),
         commands,
         kafka_port,
+        http_writes,
         gate: Gate::new(node, identity.map(|identity| identity.cluster_key().clone())),
 
         stop_by: Instant::NEVER,
@@ -100,7 +102,7 @@ pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Res
         stalls: Default::default(),
     };
     node_loop.run()?;
-    if kafka.is_some() {
+    if kafka.is_some() || http.is_some() {
         kafka::linger();
     }
     Ok(())

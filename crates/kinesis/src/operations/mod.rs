@@ -24,7 +24,7 @@ use crate::calls::CallId;
 use crate::encoding::Encoding;
 use crate::error::{Kind, Result};
 use crate::names;
-use crate::room::Space;
+use crate::room::{self, Space};
 use crate::session::{Session, lock};
 
 const TARGET_PREFIX: &str = "Kinesis_20131202.";
@@ -142,6 +142,8 @@ pub(crate) struct Context {
     is_from_kpl: bool,
     /// For an answer that may be long.
     space: Mutex<Option<Space>>,
+    /// Keeps a stopping node running until the answer has been sent.
+    write: Option<Arc<dyn Send + Sync>>,
 }
 
 impl Context {
@@ -161,7 +163,12 @@ impl Context {
             has_receipts,
             is_from_kpl,
             space: Mutex::default(),
+            write: None,
         }
+    }
+
+    pub fn holding(self, write: Option<Box<dyn Send + Sync>>) -> Self {
+        Self { write: write.map(Into::into), ..self }
     }
 
     /// An operation calls this before it fetches what may make a long answer.
@@ -175,7 +182,7 @@ impl Context {
     fn hold(&self, answer: Vec<u8>) -> Bytes {
         match lock(&self.space).take() {
             Some(space) => space.hold(answer),
-            None => answer.into(),
+            None => room::with(answer, self.write.clone()),
         }
     }
 

@@ -23,7 +23,12 @@ impl Node {
 
     /// Whether it is part of a cluster, has a map, and is not stopping.
     pub fn is_ready(&self) -> bool {
-        self.map().node(self.cx.me).is_some() && !self.cx.is_stopping
+        self.has_joined() && !self.cx.is_stopping
+    }
+
+    /// Whether it is in its own map.
+    pub fn has_joined(&self) -> bool {
+        self.map().node(self.cx.me).is_some()
     }
 
     /// Whether its map may be from long before this start, and is likely to be current in a moment.

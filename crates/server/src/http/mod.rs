@@ -5,7 +5,7 @@ mod guard;
 mod health;
 mod listener;
 mod metrics;
-mod version;
+mod standing;
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -19,9 +19,12 @@ use tidelog_protocol::CredentialId;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
+use crate::kafka_writes::Writes;
 use crate::{IdentityFile, NodeHandle};
 use listener::Listener;
 pub(crate) use listener::Places;
+pub use standing::BeginWrite;
+use standing::Standing;
 
 /// What its threads are called. They hold nothing of the node's, so a panic on one ends only that connection.
 pub(crate) const THREAD_NAME: &str = "http";
@@ -33,8 +36,8 @@ pub struct Routes {
     /// Under [`Security::Tls`](crate::Security::Tls) a request reaches these only with a valid credential,
     /// which it carries as an extension of type [`tidelog_protocol::Credential`].
     pub guarded: Router,
-    /// These find out for themselves who is asking. A request has the cluster's [version](tidelog_protocol::Version) as an
-    /// extension.
+    /// These find out for themselves who is asking. A request has a [`BeginWrite`] as an extension, and the cluster's
+    /// [version](tidelog_protocol::Version) if the node knows it.
     pub self_guarding: Router,
     /// What the metadata group's leader adds to its `/metrics`.
     pub cluster_metrics: Option<ClusterMetrics>,
@@ -58,7 +61,7 @@ pub(crate) fn start(
     places: Places,
     identity_file: Option<&IdentityFile>,
     extra: Routes,
-    node: NodeHandle,
+    (node, writes): (NodeHandle, Writes),
 ) -> Result<Runtime> {
     let identity = identity_file.map(|file| file.identity.clone());
     let mut routes = Router::new()
@@ -71,7 +74,7 @@ pub(crate) fn start(
     }
     let checks = Router::new().route("/healthz", get(health::alive)).route("/readyz", get(health::ready));
     let self_guarding =
-        extra.self_guarding.layer(from_fn_with_state((node.clone(), Arc::default()), version::tell));
+        extra.self_guarding.layer(from_fn_with_state(Standing::of(node.clone(), writes), standing::tell));
     let checks = checks.with_state(node.clone());
     routes = checks.clone().merge(self_guarding).merge(routes).layer(from_fn(guard::refuse_other_sites));
     if identity.is_none() {
