@@ -337,6 +337,8 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A fetch said that a slot ended before saved records](bugs/a-slot-ended-before-saved-records.md)
   - [KafkaJS had records acknowledged and dropped](bugs/kafkajs-reused-its-numbers.md)
   - [Kinesis answered with a number that was not the record's, and listed half of the hashes](bugs/kinesis-named-the-wrong-record.md)
+  - [A node that was starting or stopping doubled Kinesis's records](bugs/a-starting-or-stopping-node-doubled-kinesis-records.md)
+  - [An SDK's retry was stored again once its receipt had made way](bugs/a-retry-was-stored-again-once-its-receipt-had-gone.md)
   - [Kinesis checkpoints were refused after a restore](bugs/kinesis-checkpoints-were-refused-after-a-restore.md)
   - [Kinesis ignored the fields that say "do not"](bugs/kinesis-ignored-its-safety-flags.md)
   - [Kinesis stored twice what it could have recognised](bugs/kinesis-doubled-what-it-could-have-stopped.md)

@@ -145,3 +145,8 @@ At bfbccf96 two of its first twenty seeds miss that too, and five do now, so any
 
 A member [now waits for the reader of a shared pipe](bugs/consume-repeated-lines-behind-a-slow-reader.md), where it gave up after 6 s. So in `a_member_that_shares_its_pipe_…` the reader goes, and in `a_writer_that_waits_for_room_…` it reads, before the member's exit is awaited. Their assertions are the same.
 The expected failure of a late reader is a plain test. Three unit tests of taking back beside another writer are gone with that code: `nothing_is_taken_back_from_a_pipe_that_another_program_could_write_to` and `a_reader_that_is_in_mid_line_…` cover them on real processes.
+
+## Two tests of receipts
+
+They changed with [the fix](bugs/a-retry-was-stored-again-once-its-receipt-had-gone.md). `known_issue_a_receipt_is_gone_after_a_tables_worth_of_others` is now a plain test, which demands that the call is doubted.
+`the_oldest_rows_make_way` demanded that rows fill all the room. The filter now takes some, so it demands that they fill half, and that both fit.

@@ -19,7 +19,7 @@ It also found that a retry at *another* node was stored again, and that a retrie
 ## Receipts
 
 From cluster version 3, each record goes to its partition with a *receipt*: a hash of the caller, the invocation id, the request's body and the record's place in it. The leader takes that off,
-and logs where the record went (`replica/src/receipts.rs`). A record whose receipt, key and value it has seen gets the first one's place. Snapshots have the table, and it travels to children with the keys, ahead of the seal.
+and logs where the record went (`replica/src/receipts`). A record whose receipt, key and value it has seen gets the first one's place. Snapshots have the table, and it travels to children with the keys, ahead of the seal.
 
 Tests: the simulator's `receipts.rs`, with four mutants; `test_a_call_that_an_sdk_retries_at_another_node_is_stored_once_through_a_reshard` and
 `test_records_that_were_given_up_in_doubt_are_stored_once_when_their_call_is_retried`, which both fail at cb27d75.

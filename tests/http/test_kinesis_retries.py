@@ -2,12 +2,21 @@
 
 import contextlib
 import os
+import shutil
 import signal
+import socket
+import subprocess
 import threading
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from botocore.exceptions import BotoCoreError, ClientError
 from nodes import Nodes, SecuredNodes
 from shards import iterator
+
+from cluster import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -141,3 +150,81 @@ def test_a_caller_that_may_only_write_gets_its_own_sequence_number_when_an_ack_i
             answer = writer.put_record(StreamName=name, PartitionKey="k", Data=b"%d" % attempt)
             read = kinesis.get_records(ShardIterator=iterator(kinesis, name, answer["ShardId"]))["Records"]
             assert answer["SequenceNumber"] == read[-1]["SequenceNumber"]
+
+
+def attempt(nodes, node, stream, call, number):
+    """One attempt at a call of one record. It gives the error's code, if it fails."""
+
+    def count(request, **_):
+        request.headers["amz-sdk-request"] = f"attempt={number}"
+
+    kinesis = as_one_call(nodes.kinesis(node), f"{stream} {call}")
+    kinesis.meta.events.register("before-send.kinesis", count)
+    answer = kinesis.put_records(StreamName=stream, Records=[{"PartitionKey": "k", "Data": call}])
+    return answer["Records"][0].get("ErrorCode")
+
+
+@pytest.mark.parametrize("shards", [1, 2], ids=["in its shard", "in a child"])
+def test_no_attempt_is_stored_twice_once_its_receipt_has_made_way(nodes, name, shards):
+    kinesis = nodes.kinesis()
+    kinesis.create_stream(StreamName=name, ShardCount=1)
+    assert attempt(nodes, 0, name, "unheard", 1) is None
+    assert attempt(nodes, 0, name, "overtaken", 2) is None
+    for _ in range(66):
+        kinesis.put_records(StreamName=name, Records=[{"PartitionKey": "k", "Data": b""}] * 500)
+    kinesis.update_shard_count(StreamName=name, TargetShardCount=shards, ScalingType="UNIFORM_SCALING")
+    assert attempt(nodes, 1, name, "unheard", 2) == "InternalFailure"
+    assert attempt(nodes, 1, name, "overtaken", 1) == "InternalFailure"
+    assert attempt(nodes, 1, name, "new", 2) is None
+    assert list(filter(None, values(nodes, name))) == ["unheard", "overtaken", "new"]
+
+
+def is_listening(node):
+    host, port = node["http"].split(":")
+    with socket.socket() as probe:
+        return probe.connect_ex((host, int(port))) == 0
+
+
+def test_a_retry_that_reaches_a_node_before_it_has_joined_is_stored_once(tmp_path, name):
+    with Nodes(tmp_path) as own, ThreadPoolExecutor() as threads, contextlib.ExitStack() as stack:
+        own.kinesis().create_stream(StreamName=name, ShardCount=1)
+        assert attempt(own, 0, name, "one", 1) is None
+        wait_until(lambda: own.json("status")[0]["healthy"], "every replica has it")
+        own.kill(2)
+        wait_until(lambda: not is_listening(own.nodes[2]), "it has gone")
+        argv = own.nodes[2]["argv"]
+        shutil.rmtree(argv[argv.index("--dir") + 1])
+        stack.callback(os.kill, own.nodes[0]["pid"], signal.SIGCONT)
+        stack.callback(os.kill, own.nodes[1]["pid"], signal.SIGCONT)
+        signal_all(own, signal.SIGSTOP, but=2)
+        empty = stack.enter_context(subprocess.Popen(argv, stderr=subprocess.DEVNULL))
+        stack.callback(empty.kill)
+        wait_until(lambda: is_listening(own.nodes[2]), "it has started")
+        kinesis = as_one_call(own.kinesis(2, retries={"total_max_attempts": 5}), f"{name} one")
+        records = [{"PartitionKey": "k", "Data": "one"}]
+        retry = threads.submit(kinesis.put_records, StreamName=name, Records=records)
+        time.sleep(1)
+        signal_all(own, signal.SIGCONT, but=2)
+        retry.result()
+        assert values(own, name) == ["one"]
+
+
+def test_a_node_that_is_told_to_stop_answers_the_records_that_it_stores(tmp_path, name):
+    with Nodes(tmp_path) as own, ThreadPoolExecutor(16) as threads:
+        own.kinesis().create_stream(StreamName=name, ShardCount=4)
+        wait_until(lambda: own.json("status")[0]["healthy"], "it is healthy")
+        kinesis, answered = own.kinesis(2, max_pool_connections=16), []
+        puts = [threads.submit(put_until_it_fails, kinesis, name, answered) for _ in range(16)]
+        try:
+            wait_until(lambda: len(answered) > 50, "records flow")
+        finally:
+            os.kill(own.nodes[2]["pid"], signal.SIGTERM)
+        unanswered = {put.result() for put in puts}
+        assert not unanswered.intersection(values(own, name))
+
+
+def put_until_it_fails(kinesis, stream, answered):
+    with contextlib.suppress(BotoCoreError, ClientError):
+        while value := str(uuid.uuid4()):
+            answered.append(kinesis.put_record(StreamName=stream, PartitionKey=value, Data=value))
+    return value

@@ -46,11 +46,14 @@ pub struct Write<'a> {
 }
 
 /// A number that every attempt at one record has, and that nobody else can guess. A partition and its children remember
-/// their latest, with where each record is.
+/// their latest, with where each record is. Those of one call should be [alike](tidelog_protocol::RECEIPTS_PER_CALL).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Receipt {
     /// Store the record, unless an earlier attempt has.
     Keep(u64),
+    /// The same, after an attempt that may have stored it. If the partition may have forgotten that, it stores nothing,
+    /// and the outcome is unknown. No outcome says that it is saved unless it has an offset.
+    Retry(u64),
     /// Store nothing, and only ask where the record is. No outcome says anything unless it has an offset.
     Find(u64),
 }

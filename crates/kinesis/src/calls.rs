@@ -38,9 +38,8 @@ impl CallId {
 
     /// Every node gives the call's record at this place the same.
     pub fn receipt(self, place: usize) -> u64 {
-        HashFunction::default()
-            .hash([self.0.0, self.1.0, place as u64].map(u64::to_le_bytes).as_flattened())
-            .0
+        HashFunction::default().hash([self.0.0, self.1.0].map(u64::to_le_bytes).as_flattened()).0
+            ^ place as u64
     }
 }
 
@@ -48,6 +47,10 @@ impl CallId {
 pub(crate) fn attempt_number(header: Option<&str>) -> u32 {
     let mut fields = header.unwrap_or_default().split(';');
     fields.find_map(|field| field.trim().strip_prefix("attempt=")?.parse().ok()).unwrap_or(1)
+}
+
+pub(crate) fn was_deleted(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Refused(Reason::StreamDeleted) | Outcome::Unknown(Reason::StreamDeleted))
 }
 
 /// One attempt at a time has it.
@@ -106,6 +109,8 @@ pub(crate) struct Call {
     on_their_way: Vec<Delivery>,
     answered: usize,
     attempts_seen: u32,
+    /// Some of its records have been sent as retries.
+    has_retried: bool,
 }
 
 impl Call {
@@ -113,6 +118,17 @@ impl Call {
     pub fn has_missed_any_before(&mut self, attempt: u32) -> bool {
         self.attempts_seen = self.attempts_seen.saturating_add(1);
         self.attempts_seen < attempt
+    }
+
+    /// Whether the records of this attempt must be [retries](tidelog_client::Receipt::Retry). They need not if all earlier
+    /// attempts came here, and none left any in doubt.
+    pub fn must_retry(&mut self, attempt: u32) -> bool {
+        let is_in_doubt = |it: &Outcome| matches!(it, Outcome::Unknown(_));
+        let may_be_stored = self.attempts_seen < attempt
+            || !self.on_their_way.is_empty()
+            || self.outcomes.iter().any(is_in_doubt);
+        self.has_retried |= attempt > 1 && may_be_stored;
+        self.has_retried
     }
 
     /// Whether an earlier attempt may have stored any record.
@@ -128,7 +144,8 @@ impl Call {
         producer: &Producer,
     ) -> Vec<Outcome> {
         self.outcomes.resize(writes.len(), Outcome::Refused(Reason::Deadline));
-        if self.settle().await {
+        // The producer would take them to the next stream of that name.
+        if self.settle().await && !self.outcomes.iter().any(was_deleted) {
             self.wanted =
                 (0..writes.len()).filter(|at| !self.outcomes[*at].is_saved() && !kept_back[*at]).collect();
             let writes: Vec<_> = self.wanted.iter().map(|at| writes[*at]).collect();

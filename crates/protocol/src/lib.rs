@@ -51,7 +51,7 @@ pub use page::{Page, PageWriter, SavedRecord};
 pub use prefetch::{prefetch, prefetch_room, warm};
 pub use range_map::RangeMap;
 pub use rate_limit::RateLimit;
-pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, Records};
+pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, RECEIPTS_PER_CALL, Record, Records};
 pub use slots::{LastLoss, Partitioner, Slots};
 pub use stream::{Autoscale, Retention, Stream, StreamSettings};
 pub use time::{Instant, Now, TimeOfDay, Timestamp};

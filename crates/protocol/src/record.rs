@@ -25,6 +25,9 @@ const HAS_TIME_OR_HEADERS: u8 = 64;
 const HAS_SLOT_OFFSET: u8 = 128;
 const FLAGS_AT: usize = size_of::<KeyHash>();
 
+/// The [receipts](Record::slot_offset) of one call differ only in their remainder by this.
+pub const RECEIPTS_PER_CALL: u64 = 1 << 18;
+
 /// A view of one record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Record<'a> {
@@ -41,6 +44,7 @@ pub struct Record<'a> {
     /// It stands in for a record that the producer gave up on. It uses a number and is not stored.
     pub filler: bool,
     /// It has a `key_seq`, and was sent before under another number, whose status the producer never heard.
+    /// Or it has a receipt, and is a retry.
     pub may_be_stored: bool,
     /// The key, which is empty, is what Kafka's clients call null.
     pub null_key: bool,

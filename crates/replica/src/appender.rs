@@ -4,7 +4,7 @@
 //! state plus this leader's own entries, and it holds because a log commits as a prefix: if an entry
 //! commits, so has everything that it was judged against.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use tidelog_consensus::{Group, Surroundings};
@@ -26,6 +26,8 @@ const MAX_SEQ: u64 = u64::MAX / 2;
 
 /// From one entry node, for one partition, in one batch interval.
 const USUAL_BATCHES: usize = 32;
+/// Of keys, receipts or producers with records in flight.
+const USUAL_ROWS_AHEAD: usize = 1024;
 
 /// Lives for one term of leadership.
 #[derive(Default)]
@@ -39,6 +41,8 @@ pub(crate) struct Appender {
     keys_ahead: FastMap<Box<[u8]>, (Span, Offset)>,
     /// The rows of the records in flight that came with a receipt.
     receipts_ahead: FastMap<u64, receipts::Row>,
+    /// The calls that a retry in flight is the first to store, and the offset of its first record.
+    retried_ahead: BTreeMap<receipts::Call, Offset>,
     /// The last number of each producer that was refused for want of memory, or may have been by an earlier leader.
     last_refusals: FastMap<ProducerId, u64>,
     /// For each row that earlier leaders made, whether its producer has yet to send this one a batch.
@@ -273,7 +277,7 @@ impl Appender {
         self.load.add(record.hash, encoded.len(), around.random);
     }
 
-    /// Appends a record that came with a receipt, unless an earlier attempt has. A filler only asks where that is.
+    /// Appends a record that came with a receipt, unless another attempt has, or may have. A filler only asks where that is.
     #[inline(never)]
     fn push_once(
         &mut self,
@@ -288,7 +292,19 @@ impl Appender {
             marks::reached("receipt was recognised");
             return Err(Skip::SavedAt { partition: row.partition, offset: row.offset });
         }
-        if record.filler {
+        let (call, calls, is_retry) =
+            (receipts::Call::of(receipt), &state.receipts.calls, record.may_be_stored);
+        let was_retried = calls.was_stored_by_a_retry(call) || self.retried_ahead.contains_key(&call);
+        let may_be_forgotten = (is_retry || was_retried) && calls.may_have_lost_a_row(call);
+        // Its first attempt may yet come, however late, and must then be known for what it is.
+        let needs_note = is_retry && !was_retried;
+        if record.filler
+            || may_be_forgotten
+            || needs_note && self.retried_ahead.len() >= calls.room_for_retries()
+        {
+            if may_be_forgotten {
+                marks::reached("receipt may have made way");
+            }
             return Err(Skip::MayBeForgotten);
         }
         // Its sender has seen the cluster's version rise, but this node's folder may not have yet.
@@ -296,8 +312,13 @@ impl Appender {
             let row = receipts::Row { receipt, check, partition: spec.id, offset: draft.block.next_offset() };
             row.write(&mut draft.receipts);
             self.receipts_ahead.insert(receipt, row);
+            if needs_note {
+                receipts::Row::stored_by_a_retry(receipt).write(&mut draft.receipts);
+                self.retried_ahead.insert(call, row.offset);
+            }
         }
-        let (record, mut encoded) = (Record { slot_offset: None, ..*record }, Vec::new());
+        let (record, mut encoded) =
+            (Record { slot_offset: None, may_be_stored: false, ..*record }, Vec::new());
         record.encode_into(&mut encoded);
         self.push(draft, (&record, &encoded), (spec, state), around);
         Ok(())
@@ -383,10 +404,15 @@ impl Appender {
         while let Some(entry) = self.in_flight.pop_front_if(|entry| entry.index <= applied) {
             self.keys_ahead.retain(|_, (_, offset)| *offset >= state.next_offset);
             self.receipts_ahead.retain(|_, row| row.offset >= state.next_offset);
+            self.retried_ahead.retain(|_, offset| *offset >= state.next_offset);
             effects.extend((!entry.acks.is_empty()).then(|| Effect::Waited(now - entry.since)));
             self.ahead.retain(|_, (_, draft)| *draft > entry.draft);
             self.stamper.on_applied(entry.draft);
             effects.extend(entry.acks.into_iter().map(|(caller, acks)| Effect::Answer(caller, acks.into())));
+            // Nothing weighs these, so they must not stay as large as the largest batch has made them.
+            self.keys_ahead.shrink_to(USUAL_ROWS_AHEAD.max(4 * self.keys_ahead.len()));
+            self.receipts_ahead.shrink_to(USUAL_ROWS_AHEAD.max(4 * self.receipts_ahead.len()));
+            self.ahead.shrink_to(USUAL_ROWS_AHEAD.max(4 * self.ahead.len()));
         }
     }
 

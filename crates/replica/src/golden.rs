@@ -22,6 +22,7 @@ fn golden_formats() {
     Formats::default()
         .layout::<Command>("an entry")
         .layout::<State>("a snapshot")
+        .layout::<receipts::Calls>("what follows a note of calls among receipts")
         .layout::<crate::slots::Checks>("the end of a row that has its slot's top bit set")
         .layout::<crate::slots::SlotSafeguards>("the end of a slot that has its next offset's top bit set")
         .bytes("a key table's row", keys.encoded())

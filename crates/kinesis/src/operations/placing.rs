@@ -31,7 +31,7 @@ pub(super) async fn ask_for_offsets<'a, Sent, Answer>(
     let lost: Vec<_> = (writes.iter().zip(outcomes))
         .filter(|(_, outcome)| matches!(outcome, Outcome::Saved { offset: None, .. }))
         .filter_map(|(write, outcome)| {
-            let Receipt::Keep(receipt) = write.receipt? else { return None };
+            let (Receipt::Keep(receipt) | Receipt::Retry(receipt)) = write.receipt? else { return None };
             let question = Write { value: &[], receipt: Some(Receipt::Find(receipt)), ..*write };
             Some((question.deadline(within), outcome))
         })

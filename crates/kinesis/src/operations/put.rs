@@ -7,10 +7,10 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize, Serializer};
 use tidelog_client::{Outcome, Reason, Receipt, Write};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::{HashFunction, MAX_VALUE_BYTES, Stream};
+use tidelog_protocol::{HashFunction, MAX_VALUE_BYTES, RECEIPTS_PER_CALL, Stream};
 
 use super::{Context, placing};
-use crate::calls::{Call, CallId, SharedCall};
+use crate::calls::{Call, CallId, SharedCall, was_deleted};
 use crate::encoding::Blob;
 use crate::error::{Error, Kind, Result};
 use crate::kpl::UserRecord;
@@ -26,7 +26,7 @@ const RECORD_BYTES: usize = 128;
 /// Requests up to this size have a share of their own, so large ones for a shard that is down do not keep them out.
 const SMALL_BYTES: usize = 64 << 10;
 /// A full request has fewer, unless they take under 20 bytes each.
-const MAX_UNPACKED_RECORDS: usize = 1 << 18;
+const MAX_UNPACKED_RECORDS: usize = RECEIPTS_PER_CALL as usize;
 /// An SDK retries a `PutRecord` that is in doubt, so without receipts its record is not given up until the SDK has had its tries.
 /// It leaves the failed records of a `PutRecords` to the application, whose next call cannot be told from a new one.
 const GRACE_SECONDS: u16 = 100;
@@ -184,12 +184,10 @@ async fn store(
     let doubted = |error: Error| if has_missed_any { error.in_doubt() } else { error };
     // A call without an id still has its records found by their receipts.
     let receipts = context.has_receipts.then(|| context.call.unwrap_or_else(CallId::random));
-    let sending = Sending { records, grace_seconds, receipts };
+    let is_retry = receipts.is_some() && call.must_retry(context.attempt);
+    let sending = Sending { records, grace_seconds, receipts, is_retry };
     let (mut stream, mut outcomes) = send(sending, &mut call, &writer, context).await.map_err(doubted)?;
     // The producer outlives requests, so it may have been aiming at an earlier stream of this name.
-    let was_deleted = |it: &Outcome| {
-        matches!(it, Outcome::Refused(Reason::StreamDeleted) | Outcome::Unknown(Reason::StreamDeleted))
-    };
     if outcomes.iter().all(was_deleted) {
         *call = Call::default();
         (stream, outcomes) = send(sending, &mut call, &writer, context).await.map_err(doubted)?;
@@ -198,7 +196,22 @@ async fn store(
     let ask = |questions: Vec<_>| async move { producer.send_all(&questions).await };
     let within = placing::time_to_ask(context.is_from_kpl, began.elapsed());
     placing::ask_for_offsets(&sending.writes(&stream), &mut outcomes, within, ask).await;
-    Ok(outcomes.into_iter().map(|outcome| result_of(outcome, Layout::of(&stream)).map_err(doubted)).collect())
+    // Another request may have shown the producer the next stream of this name, while this one waited.
+    let mut latest = stream.clone();
+    if producer.stream_id() != Some(stream.id) && outcomes.iter().any(Outcome::is_saved) {
+        let found = writer.stream(context.stream()?, &context.session.admin).await;
+        latest = found
+            .map_err(|error| Kind::InternalFailure.because(format!("perhaps stored: {}", error.message)))?;
+    }
+    let result = |outcome| match outcome {
+        // Its ack, which was lost, may have said that it was not stored.
+        Outcome::Saved { offset: None, .. } if is_retry => Err(may_be_forgotten()),
+        Outcome::Saved { partition, .. } if partition >= latest.kinesis.first_partition => {
+            result_of(outcome, Layout::of(&latest))
+        }
+        _ => result_of(outcome, Layout::of(&stream)).map_err(doubted),
+    };
+    Ok(outcomes.into_iter().map(result).collect())
 }
 
 #[derive(Clone, Copy)]
@@ -206,12 +219,14 @@ struct Sending<'a> {
     records: &'a [UserRecord<'a>],
     grace_seconds: u16,
     receipts: Option<CallId>,
+    is_retry: bool,
 }
 
 impl<'a> Sending<'a> {
     fn writes(self, stream: &Stream) -> Vec<Write<'a>> {
+        let receipt = if self.is_retry { Receipt::Retry } else { Receipt::Keep };
         let write = |(place, record): (usize, &'a UserRecord<'a>)| Write {
-            receipt: self.receipts.map(|call| Receipt::Keep(call.receipt(place))),
+            receipt: self.receipts.map(|call| receipt(call.receipt(place))),
             ..record.write(Layout::of(stream), self.grace_seconds)
         };
         self.records.iter().enumerate().map(write).collect()
@@ -264,6 +279,11 @@ fn check_hashes_with_md5(Stream { name, hash, .. }: &Stream) -> Result<()> {
     Kind::InvalidArgument.unless(*hash == HashFunction::Md5, &complaint)
 }
 
+fn may_be_forgotten() -> Error {
+    Kind::InternalFailure
+        .because("perhaps stored: the shard cannot tell whether an earlier attempt has stored it")
+}
+
 fn result_of(outcome: Outcome, layout: Layout) -> Result<Placed> {
     match outcome {
         Outcome::Saved { partition, offset } => Ok(Placed {
@@ -276,6 +296,7 @@ fn result_of(outcome: Outcome, layout: Layout) -> Result<Placed> {
         Outcome::Refused(why) => {
             Err(Kind::ProvisionedThroughputExceeded.because(format!("not stored: {why}")))
         }
+        Outcome::Unknown(Reason::KeyMayHaveExpired) => Err(may_be_forgotten()),
         Outcome::Unknown(why) => Err(Kind::InternalFailure.because(format!("perhaps stored: {why}"))),
     }
 }

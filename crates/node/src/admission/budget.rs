@@ -59,7 +59,7 @@ impl Budget {
         self.for_keys() / 4
     }
 
-    /// Tables of receipts share this equally, and forget their oldest rows to fit.
+    /// Tables of receipts share this, and the largest forget their oldest rows to fit.
     pub fn for_receipts(self) -> usize {
         self.whole / 16
     }

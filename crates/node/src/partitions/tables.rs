@@ -69,7 +69,7 @@ impl Tables {
         self.producer_bytes = open().map(Replica::producer_table_bytes).sum();
         let receipts = || replicas.active().map(Replica::receipt_bytes).filter(|bytes| *bytes > 0);
         self.receipt_bytes = receipts().sum();
-        self.room_for_receipts = Some(budget.for_receipts() / (receipts().count() + 1));
+        self.room_for_receipts = Some(room_for_each(receipts().collect(), budget.for_receipts()));
         self.have_changed = false;
         self.shortages.retain(|_, (heard_at, _)| cx.now.instant - *heard_at < RECENT);
 
@@ -94,5 +94,28 @@ impl Tables {
             nodes.dedup();
             nodes.into_iter().for_each(|node| cx.peers.post(node, PeerMessage::Shortage(shortage)));
         }
+    }
+}
+
+/// The most that any of these tables may hold, if they and one more are to fit in `bytes`. Small ones leave what they do not use.
+fn room_for_each(mut tables: Vec<usize>, mut bytes: usize) -> usize {
+    tables.sort_unstable_by(|a, b| b.cmp(a));
+    while let Some(smallest) = tables.last().copied().filter(|it| *it < bytes / (tables.len() + 1)) {
+        tables.pop();
+        bytes -= smallest;
+    }
+    bytes / (tables.len() + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quiet_tables_leave_their_room_to_a_busy_one() {
+        let quiet = vec![80; 256];
+        assert!(room_for_each([&quiet[..], &[3 << 20]].concat(), 8 << 20) > 3 << 20);
+        let room = room_for_each([&quiet[..], &[3 << 20; 9]].concat(), 8 << 20);
+        assert_eq!(room, ((8 << 20) - 80 * 256) / 10);
     }
 }

@@ -152,6 +152,7 @@ pub enum Skip {
     /// It has a `key_seq` and its key is new, and a replica has no memory for more keys.
     NoRoomForKey,
     /// It may have been stored before. The key table does not say so, but may have forgotten, or lost it with a log.
+    /// Or the table of receipts may have.
     MayBeForgotten,
     /// It came with a [receipt](crate::Record::slot_offset) that an earlier attempt had too.
     SavedAt {

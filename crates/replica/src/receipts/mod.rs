@@ -3,11 +3,15 @@
 //! A gateway gives a record the same receipt at every attempt, through any producer at any node. Only a leader consults
 //! the table, and what it decides is in the log. So replicas need not agree on it, and each forgets by its own memory and
 //! its own monotonic clock. A child is given all of its parents' rows. Those of its sibling's keys do no harm. A merge's child
-//! keeps the latest of each parent's.
+//! keeps the latest of each parent's. A row that has to make way before its time leaves a trace in [`calls`].
 //!
 //! ```text
 //! receipt: 8 bytes | check: 8 bytes | partition, offset: varints
 //! ```
+//!
+//! No partition has the id 0. A row with that id is a note, whose check says what kind.
+
+mod calls;
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -15,8 +19,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hashbrown::HashTable;
-use tidelog_protocol::codec::{put_varint, take_varint};
+use tidelog_protocol::codec::{self, put_varint, take_varint};
 use tidelog_protocol::{HashFunction, Instant, KeyedHasher, Offset, PartitionId, Record};
+
+pub(crate) use calls::{Call, Calls};
 
 /// Half a minute of what Kinesis lets a shard take.
 const MAX_ROWS: usize = 32 << 10;
@@ -24,6 +30,11 @@ const MAX_ROWS: usize = 32 << 10;
 const LIFE: Duration = Duration::from_mins(15);
 /// With its place in the index, and the slack of both.
 const ROW_MEMORY_BYTES: usize = 80;
+const NOTE: PartitionId = PartitionId(0);
+/// A note that a retry has stored some of its receipt's call.
+const STORED_BY_A_RETRY: u64 = 0;
+/// A note that is followed by a table's [`Calls`].
+const CALLS_FOLLOW: u64 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Row {
@@ -37,6 +48,10 @@ pub(crate) struct Row {
 impl Row {
     /// About how long one is when written.
     pub const BYTES: usize = 24;
+
+    pub fn stored_by_a_retry(receipt: u64) -> Self {
+        Self { receipt, check: STORED_BY_A_RETRY, partition: NOTE, offset: 0 }
+    }
 
     pub fn check_of(record: &Record<'_>) -> u64 {
         let hash = |bytes| HashFunction::default().hash(bytes).0;
@@ -63,6 +78,7 @@ impl Row {
 /// Rows have *serials*, which count all that it has taken in.
 #[derive(Debug, Default)]
 pub(crate) struct ReceiptTable {
+    pub calls: Calls,
     rows: VecDeque<Row>,
     first_serial: u64,
     /// The low bits of the serial of each receipt's latest row.
@@ -85,9 +101,14 @@ impl ReceiptTable {
     /// Takes in written rows, from an entry.
     pub fn add(&mut self, mut encoded: &[u8]) {
         while let Some(row) = Row::take(&mut encoded) {
-            if self.get(row.receipt) != Some(row) {
-                self.keep_at_most(MAX_ROWS - 1);
-                self.push(row);
+            match (row.partition, row.check) {
+                (NOTE, STORED_BY_A_RETRY) => self.calls.on_stored_by_a_retry(Call::of(row.receipt)),
+                (NOTE, _) => self.calls.take_in(codec::take(&mut encoded).expect(crate::state::UNREADABLE)),
+                _ if self.get(row.receipt) == Some(row) => {}
+                _ => {
+                    self.push_out_all_but(MAX_ROWS - 1);
+                    self.push(row);
+                }
             }
         }
     }
@@ -117,7 +138,16 @@ impl ReceiptTable {
             let rows = tables.clone().filter_map(|it| it.rows.iter().nth_back(age));
             rows.for_each(|row| row.write(&mut out));
         }
+        tables.for_each(|it| it.write_calls(usize::MAX, &mut out));
         out
+    }
+
+    /// Writes what it knows of calls beside its rows, with filters of about so many bytes at most.
+    pub fn write_calls(&self, filter_bytes: usize, out: &mut Vec<u8>) {
+        if !self.calls.is_empty() {
+            Row { receipt: 0, check: CALLS_FOLLOW, partition: NOTE, offset: 0 }.write(out);
+            out.extend(codec::encode(&self.calls.within(filter_bytes)));
+        }
     }
 
     fn push(&mut self, new: Row) {
@@ -126,6 +156,13 @@ impl ReceiptTable {
         let receipt = |serial: &u32| row_at(&self.rows, self.first_serial, *serial).receipt;
         let hash = |serial: &u32| self.hasher.hash_one(receipt(serial));
         self.index.entry(hash(&serial), |it| receipt(it) == new.receipt, hash).insert(serial);
+    }
+
+    fn push_out_all_but(&mut self, rows: usize) {
+        for row in self.rows.iter().take(self.rows.len().saturating_sub(rows)) {
+            self.calls.on_row_pushed_out(Call::of(row.receipt));
+        }
+        self.keep_at_most(rows);
     }
 
     fn keep_at_most(&mut self, rows: usize) {
@@ -143,7 +180,11 @@ impl ReceiptTable {
         if let Some((_, below)) = self.expiry.take_if(|(at, _)| *at <= now) {
             self.keep_at_most((self.serials().end - below) as usize);
         }
-        self.keep_at_most(room_bytes / ROW_MEMORY_BYTES);
+        self.calls.forget(now, room_bytes);
+        // The first row that goes makes a filter, which needs room too.
+        for _ in 0..2 {
+            self.push_out_all_but(room_bytes.saturating_sub(self.calls.memory_bytes()) / ROW_MEMORY_BYTES);
+        }
         self.other_parent.iter_mut().for_each(|other| other.forget(now, room_bytes));
         if self.rows.capacity() > 2 * self.rows.len() + usize::from(!self.rows.is_empty()) * 8 {
             self.rows.shrink_to_fit();
@@ -156,7 +197,7 @@ impl ReceiptTable {
     }
 
     pub fn wake_at(&self) -> Instant {
-        self.expiry.map_or(Instant::NEVER, |(at, _)| at)
+        self.expiry.map_or(Instant::NEVER, |(at, _)| at).min(self.calls.wake_at())
     }
 
     pub fn serials(&self) -> Range<u64> {
@@ -178,6 +219,7 @@ impl ReceiptTable {
     /// The most that it can hold.
     pub fn memory_bytes(&self) -> usize {
         self.rows.len() * ROW_MEMORY_BYTES
+            + self.calls.memory_bytes()
             + self.other_parent.as_ref().map_or(0, |other| other.memory_bytes())
     }
 }
@@ -206,7 +248,9 @@ mod tests {
         for rows in [MAX_ROWS, 20_000, 9000, 100, 0] {
             table.forget(Instant(0), rows * ROW_MEMORY_BYTES);
             let held = table.rows.capacity() * size_of::<Row>() + table.index.allocation_size();
-            assert!(table.index.len() == rows && held <= table.memory_bytes(), "{held} bytes for {rows}");
+            assert!(held + table.calls.memory_bytes() <= table.memory_bytes(), "{held} bytes for {rows}");
+            assert!((rows / 2..=rows).contains(&table.index.len()));
+            assert!(table.memory_bytes() <= (rows * ROW_MEMORY_BYTES).max(8));
         }
     }
 
@@ -224,11 +268,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "its retry is stored again")]
-    fn known_issue_a_receipt_is_gone_after_a_tables_worth_of_others() {
+    fn a_receipt_that_has_made_way_leaves_its_call_in_doubt() {
         let mut table = ReceiptTable::default();
         add(&mut table, 0..MAX_ROWS as u64 + 1);
-        assert!(table.get(0).is_some(), "its retry is stored again");
+        let mut copy = ReceiptTable::default();
+        copy.add(&table.all_encoded());
+        assert!([table, copy].iter().all(|it| it.calls.may_have_lost_a_row(Call::of(0))));
     }
 
     #[test]

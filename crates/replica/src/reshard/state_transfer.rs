@@ -352,7 +352,12 @@ impl StateTransfer {
         let (left, room) = (self.receipts_left(recipient, turn), room.saturating_sub(places_bytes));
         let end = left.end.min(left.start.saturating_add(room.div_ceil(receipts::Row::BYTES) as u64));
         to.receipts = end - self.receipts.start;
-        let rows = Piece::rows_with(&turn.state.receipts.encoded(left.start..end), rows);
+        let mut receipts = turn.state.receipts.encoded(left.start..end);
+        // Only the last piece can speak for the rows that were passed over.
+        if max_bytes == usize::MAX {
+            turn.state.receipts.write_calls(turn.tuning.piece_bytes / 2, &mut receipts);
+        }
+        let rows = Piece::rows_with(&receipts, rows);
         Piece { source: self.source, from: recipient.reached, to, rows, slot_rows }
     }
 }

@@ -102,3 +102,23 @@ fn two_attempts_that_are_in_flight_together_are_stored_once() {
         expect_recognised(s, second, &[write], Receipt::Find);
     });
 }
+
+/// Its nodes have room for a few dozen receipts.
+fn short_of_room() -> Scenario {
+    Scenario::of(5, 1).with_nodes(|node| node.memory_bytes = 256 << 10)
+}
+
+#[test]
+fn a_retry_whose_receipt_has_made_way_is_not_stored() {
+    short_of_room().reaches("receipt may have made way").play(|s| {
+        let entry_node = s.outsider(P1);
+        let (writes, second) = save_with_receipts(s, entry_node);
+        s.wait(ms(2000));
+        s.rolled(P1);
+        s.try_again(second, writes[0], Receipt::Retry);
+        s.until("the second attempt is answered", |world| world.second_outcomes(second).is_some());
+        let outcomes = s.second_outcomes(second).unwrap();
+        let is_in_doubt = matches!(outcomes[..], [Outcome::Unknown(_) | Outcome::Saved { offset: None, .. }]);
+        s.expect(Promise::Saved, is_in_doubt, format_args!("a retry was answered {outcomes:?}"));
+    });
+}

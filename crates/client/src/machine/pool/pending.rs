@@ -133,13 +133,22 @@ impl<T> Buffer<T> {
         }
         let bytes = key.len() + value.len() + headers.encoded().len();
         encoded.reserve_exact(ENCODING_BYTES + bytes);
-        let (slot_offset, filler) = match receipt.filter(|_| key_seq.is_none()) {
-            Some(Receipt::Keep(receipt)) => (Some(receipt), false),
-            Some(Receipt::Find(receipt)) => (Some(receipt), true),
-            None => (None, false),
+        let (slot_offset, filler, may_be_stored) = match receipt.filter(|_| key_seq.is_none()) {
+            Some(Receipt::Keep(receipt)) => (Some(receipt), false, false),
+            Some(Receipt::Retry(receipt)) => (Some(receipt), false, true),
+            Some(Receipt::Find(receipt)) => (Some(receipt), true, false),
+            None => (None, false, false),
         };
-        Record { headers, key_seq, explicit_hash, slot_offset, filler, ..Record::new(hash, key, value) }
-            .encode_into(&mut encoded);
+        Record {
+            headers,
+            key_seq,
+            explicit_hash,
+            slot_offset,
+            filler,
+            may_be_stored,
+            ..Record::new(hash, key, value)
+        }
+        .encode_into(&mut encoded);
         let weight = OVERHEAD_BYTES + bytes;
         self.pending_bytes += weight;
         self.next_serial += 1;
