@@ -143,7 +143,7 @@ impl Service {
 
 /// A caller that gets no answer sends its records again, and the KPL does so as a new call.
 fn begin_write(extensions: &Extensions) -> Result<Box<dyn Send + Sync>> {
-    let why = "not stored: this node is stopping, or has just woken from a pause";
+    let why = "not stored: this node is stopping";
     let write = extensions.get::<BeginWrite>().and_then(|begin| begin());
     write.ok_or_else(|| Kind::ProvisionedThroughputExceeded.because(why))
 }

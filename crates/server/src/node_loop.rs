@@ -71,7 +71,6 @@ impl NodeLoop {
             self.busy += took;
             self.stalls.on_step(took);
             wait = self.gate.node.on_turn_ended(took);
-            self.http_writes.on_turn(std::time::Instant::now());
             if let Some(port) = &self.kafka_port {
                 port.follow(self.is_stopping(), self.node().is_isolated());
                 port.follow_revocations(self.node().map().revocations());
