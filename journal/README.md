@@ -420,3 +420,4 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A key was refused after a loss, if an answer was lost too](bugs/a-key-was-refused-after-a-loss.md)
   - [`node surplus` left a majority on one machine](bugs/surplus-ignored-machines.md)
   - [librdkafka was told that a record was delivered, and it was in no log](bugs/a-batch-took-the-place-of-one-that-timed-out.md)
+  - [A partition took another stream's records](bugs/a-partition-took-another-streams-records.md)

@@ -51,8 +51,14 @@ impl Pages {
         offsets: Range<Offset>,
         credit: u32,
     ) -> Vec<Page> {
-        let Partition { id: partition, range, .. } = *partition;
-        let wanted = |id| Subscription { id, partition, range, from: offsets.start, credit };
+        let Partition { id: partition, stream, range, .. } = *partition;
+        let wanted = |id: SubscriptionId| Subscription {
+            id: id.naming(stream),
+            partition,
+            range,
+            from: offsets.start,
+            credit,
+        };
         let (id, pages) = self.0.with(|fetcher, now| fetcher.begin(now.instant, holder, wanted, offsets.end));
         let _forget = Forget(&self.0, id);
         pages.await.unwrap_or_default()
@@ -104,9 +110,10 @@ impl Fetcher {
         until: Offset,
     ) -> (SubscriptionId, oneshot::Receiver<Vec<Page>>) {
         self.last_id += 1;
-        let (id, holder, deadline) = (SubscriptionId(self.last_id), holder.clone(), now + HOLDER_TIME);
+        let subscription = wanted(SubscriptionId(self.last_id));
+        let (id, holder, deadline) = (subscription.id, holder.clone(), now + HOLDER_TIME);
         let (conn, pages, is_over) = Default::default();
-        let (subscription, (waiter, answer)) = (wanted(id), oneshot::channel());
+        let (waiter, answer) = oneshot::channel();
         let waiter = Some(waiter);
         self.fetches
             .insert(id, Fetch { holder, subscription, until, deadline, conn, pages, is_over, waiter });

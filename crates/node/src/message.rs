@@ -35,8 +35,17 @@ pub(crate) struct Hello {
     pub watermark: Option<Sighting>,
     /// How far the sender's map has got.
     pub map_index: u64,
-    /// Whether the sender is itself looking for [a copy](crate::identity).
+    /// In the answer to a hello of its own id: whether the sender is itself looking for [a copy](crate::identity).
+    /// In any other it is set, except by [earlier builds](Self::is_of_an_earlier_build).
     pub is_checking_identity: bool,
+}
+
+impl Hello {
+    /// Whether its sender is of release 0.2, or from before the messages of [`Version::SAFEGUARDS`] were settled. Such a
+    /// build may say that it speaks that version, and would misread them.
+    pub fn is_of_an_earlier_build(&self) -> bool {
+        !self.is_checking_identity
+    }
 }
 
 /// A node's latest watermark, and the address that it had then.

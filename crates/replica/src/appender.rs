@@ -163,6 +163,10 @@ impl Appender {
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
     ) -> Result<AckStatus, AckStatus> {
+        // Its sender knows this id from a history that the cluster has lost.
+        if batch.stream != spec.stream {
+            return Err(AckStatus::Invalid("the partition is of another stream".into()));
+        }
         if batch.for_slot {
             return self.add_slot_batch(draft, batch, (spec, state), around);
         }

@@ -4,8 +4,8 @@ use tidelog_consensus::{Group, Surroundings};
 use tidelog_control::Standing;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{
-    AckStatus, Batches, Call, Caller, ClientFrame, Greeting, NodeFrame, Request, Response, Role, WriteAcks,
-    Writes,
+    AckStatus, Batches, Call, Caller, ClientFrame, Greeting, NodeFrame, Push, Request, Response, Role,
+    WriteAcks, Writes,
 };
 use tidelog_protocol::{LogId, NodeId, Timestamp, codec, marks};
 use tidelog_replica::{Answer, PartitionRequest, Task};
@@ -68,6 +68,9 @@ impl Node {
             }
             Ok(ClientFrame::Subscribe(subscription)) => {
                 let stream = self.map.map().stream_of(subscription.partition);
+                if stream.is_some_and(|stream| subscription.id.names_another(stream)) {
+                    return net.send(conn, &NodeFrame::Push(subscription.id, Push::Elsewhere));
+                }
                 feeds.subscribe(now, conn, (&subscription, stream), net)
             }
             Ok(ClientFrame::Credit(id, bytes)) => feeds.credit(now, conn, id, bytes),
@@ -163,6 +166,8 @@ impl Node {
     fn on_envelope(&mut self, from: NodeId, mut body: &[u8]) -> Result<(), codec::Malformed> {
         if !self.cx.learn_version(codec::take(&mut { body })?) {
             return Ok(());
+        } else if self.cx.peers.transport().has_outgrown(from) {
+            return Err(codec::Malformed);
         }
         self.cx.peers.on_frame_ended(from, body.len());
         let envelope: Envelope = codec::take(&mut body)?;

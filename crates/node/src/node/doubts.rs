@@ -115,7 +115,8 @@ impl Node {
         let has_demoted_groups = self.groups().any(Group::is_demoted);
         self.cx.suspicion.review_loss(has_demoted_groups, &mut self.cx.store);
         let untold = self.cx.peers.untold_of_copies(self.map.map());
-        let notices = Notices::of(&self.config.advertise, &self.waits().groups, &untold, &self.cx.store);
+        let mut notices = Notices::of(&self.config.advertise, &self.waits().groups, &untold, &self.cx.store);
+        notices.faults.extend(self.cx.peers.transport().refusals_of_builds());
         let earlier = self.cx.notices.post(self.cx.now.instant, self.cx.me, notices.clone());
         notices.problems.difference(&earlier.problems).for_each(|problem| tracing::warn!("{problem}"));
         if notices != Notices::default() && self.version() >= Version::SAFEGUARDS {

@@ -62,6 +62,8 @@ pub(crate) struct Transport {
     pub map_index: u64,
     /// The cluster version that it writes at.
     pub version: Version,
+    /// When each node was last refused for its build.
+    earlier_builds: BTreeMap<Address, Instant>,
     links: FastMap<NodeId, Link>,
     conns: FastMap<ConnId, Conn>,
     seed_dial: Option<ConnId>,
@@ -88,6 +90,7 @@ impl Transport {
             has_unsaved_boots: false,
             map_index: 0,
             version: Version::NONE,
+            earlier_builds: BTreeMap::new(),
             links,
             conns,
             seed_dial,
@@ -192,6 +195,9 @@ impl Transport {
 
     /// Sends a connected peer all that waits for it.
     pub fn send(&mut self, node: NodeId, heartbeat: Heartbeat, net: &mut dyn Network) {
+        if self.has_outgrown(node) {
+            return self.disconnect(node, net);
+        }
         let Some(link) = self.links.get_mut(&node) else { return };
         let (Some(&conn), Some(to)) = (link.conns.last(), link.boot) else { return };
         self.waiting_bytes -= link.waiting_bytes();

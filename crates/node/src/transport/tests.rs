@@ -117,3 +117,27 @@ fn acks_for_an_earlier_boot_keep_their_return_address() {
     };
     assert!(is_shortened(8) && !is_shortened(7));
 }
+
+#[test]
+fn a_node_of_an_earlier_build_is_refused_from_version_3_on() {
+    let (mut transport, mut net) = transport();
+    let conn = accept(&mut transport, 1, 7, &mut net);
+    assert!(net.is_open(conn) && transport.refusals_of_builds().next().is_none());
+    net.take_frames(conn);
+
+    transport.version = Version::SAFEGUARDS;
+    transport.send(PEER, QUIET, &mut net);
+    assert!(!net.is_open(conn) && net.take_frames(conn).is_empty());
+    let conn = accept(&mut transport, 1, 7, &mut net);
+    assert!(
+        !net.is_open(conn) && transport.refusals_of_builds().all(|it| it.starts_with("somewhere:1 runs"))
+    );
+    assert_eq!(transport.refusals_of_builds().count(), 1);
+
+    let (conn, hello) = (net.accept(), Hello { member: member(PEER), ..transport.hello(None) });
+    transport.on_greeted(conn);
+    transport.on_hello(conn, &hello, &mut net);
+    assert!(
+        net.is_open(conn) && !transport.has_outgrown(PEER) && transport.refusals_of_builds().count() == 0
+    );
+}

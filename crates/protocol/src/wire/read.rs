@@ -10,6 +10,25 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SubscriptionId(pub u64);
 
+impl SubscriptionId {
+    /// Where a remainder of the stream's id goes. Release 0.2 leaves those 16 bits empty, and makes nothing of them.
+    const STREAM_SHIFT: u32 = 32;
+    const STREAM_BITS: u64 = 0xffff << Self::STREAM_SHIFT;
+
+    /// The same id, naming the stream that its client takes the partition to be of.
+    #[must_use]
+    pub fn naming(self, stream: StreamId) -> Self {
+        // It is prime, since a cluster's stream ids lie a power of two apart.
+        const MODULUS: u64 = 65_521;
+        Self(self.0 & !Self::STREAM_BITS | (1 + stream.0 % MODULUS) << Self::STREAM_SHIFT)
+    }
+
+    /// Whether it names a stream that is not `stream`.
+    pub fn names_another(self, stream: StreamId) -> bool {
+        self.0 & Self::STREAM_BITS != 0 && self != self.naming(stream)
+    }
+}
+
 /// Asks a node for the committed records of a partition that it holds, old ones and then new ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Subscription {

@@ -322,7 +322,7 @@ impl Feed {
         let Supplies { now, endpoints, subscriptions, net, window, .. } = supplies;
         let credit = window.saturating_sub(self.buffered_bytes) as u32;
         let conn = endpoints.acquire(*now, &holder.address, *net);
-        let id = subscriptions.open(conn, self.leg, self.fetched_to, credit, *net);
+        let id = subscriptions.open(conn, (known.stream, self.leg), self.fetched_to, credit, *net);
         let subscribed = Subscribed {
             id,
             holder: holder.clone(),

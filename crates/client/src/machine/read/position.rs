@@ -32,6 +32,7 @@ pub(super) struct Leg {
 /// What is known of a partition that is still to be finished.
 #[derive(Debug)]
 pub(super) struct Known {
+    pub stream: tidelog_protocol::StreamId,
     range: HashRange,
     start: Offset,
     end: Option<Offset>,
@@ -284,7 +285,9 @@ impl Position {
         if is_wanted && !is_stale && partition.id < NOT_READ {
             let is_released = partition.replicas.is_empty();
             let (range, start, children) = (partition.range, partition.start, partition.children);
-            self.known.insert(partition.id, Known { range, start, end, children, holders, is_released });
+            let stream = partition.stream;
+            self.known
+                .insert(partition.id, Known { stream, range, start, end, children, holders, is_released });
         }
     }
 

@@ -2,7 +2,7 @@
 
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{ClientFrame, Subscription, SubscriptionId};
-use tidelog_protocol::{FastMap, Instant, Offset};
+use tidelog_protocol::{FastMap, Instant, Offset, StreamId};
 
 use super::position::Leg;
 use crate::machine::Endpoints;
@@ -24,13 +24,13 @@ impl Subscriptions {
     pub fn open(
         &mut self,
         conn: ConnId,
-        leg: Leg,
+        (stream, leg): (StreamId, Leg),
         from: Offset,
         credit: u32,
         net: &mut dyn Network,
     ) -> SubscriptionId {
         self.last_id += 1;
-        let (id, Leg { partition, range }) = (SubscriptionId(self.last_id), leg);
+        let (id, Leg { partition, range }) = (SubscriptionId(self.last_id).naming(stream), leg);
         net.send(conn, &ClientFrame::Subscribe(Subscription { id, partition, range, from, credit }));
         self.open.insert(id, (leg, conn));
         id
