@@ -391,6 +391,10 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [`consume --group` committed lines that waited in a socket](bugs/consume-committed-lines-in-a-socket.md)
   - [`consume --group` repeated lines behind a reader that was slow, or had ended](bugs/consume-repeated-lines-behind-a-slow-reader.md)
   - [Members on one pipe tore each other's long lines](bugs/members-tore-each-others-long-lines.md)
+  - [A group's reset that was refused was made later](bugs/a-refused-reset-was-made-later.md)
+  - [A stream that had been made again was called deleted](bugs/a-live-stream-was-called-deleted.md)
+  - [A producer refused a key for good, over a reading that was saved](bugs/a-gateway-refused-a-van-for-good.md)
+  - [Python's `close()` in a signal handler waited for its callbacks](bugs/close-in-a-signal-handler-waited-for-its-callbacks.md)
   - [`healthy` was said beside a hung disk or a cut-off replica](bugs/healthy-beside-a-useless-replica.md)
   - [`init` after a cut restore wiped the store](bugs/init-after-a-cut-restore-wiped-the-store.md)
   - [A mended node stayed in quarantine while the cluster was idle](bugs/a-mended-node-stayed-in-quarantine.md)

@@ -157,6 +157,12 @@ fn advance_interrupted(waker: &Waker) -> PyResult<()> {
     })
 }
 
+/// The same, for a wait in Python, which must call it again and again.
+#[pyfunction]
+pub fn advance_interrupted_calls() -> PyResult<()> {
+    THREAD_WAKER.with(advance_interrupted)
+}
+
 #[pymethods]
 impl Call {
     /// Blocks this thread and lets the others run. A signal or the timeout cancels the call.

@@ -19,7 +19,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         admin::Admin,
-        call::Call,
+        call::{Call, advance_interrupted_calls},
         client::Client,
         doorbell::Doorbell,
         producer::{Delivery, Producer},

@@ -236,6 +236,57 @@ def test_a_signal_handler_can_close_a_producer_whose_send_is_waiting(client, str
     run_apart(script, stream)
 
 
+def test_a_signal_handler_can_close_a_producer_at_any_step_of_a_send_with_a_callback(client, stream):
+    script = """
+        import itertools, sys, tidelog
+        client = tidelog.Client()
+        for step in itertools.count():
+            producer, steps, outcomes = client.producer(sys.argv[1]), itertools.count(), []
+            def trace(frame, event, _):
+                if event == "line" and next(steps) == step:
+                    producer.close(timeout=20)
+                return trace
+            sys.settrace(trace)
+            try:
+                producer.send("van", "x", on_delivery=outcomes.append)
+            except tidelog.Closed:
+                outcomes.append(None)
+            sys.settrace(None)
+            producer.close(timeout=20)
+            assert len(outcomes) == 1
+            if next(steps) <= step:
+                break
+    """
+    run_apart(script, stream)
+
+
+def test_a_signal_handler_can_close_a_producer_whose_callback_waits_behind_a_result(client, stream):
+    script = """
+        import signal, sys, tidelog
+        for _ in range(20):
+            producer = tidelog.Client().producer(sys.argv[1])
+            signal.signal(signal.SIGALRM, lambda *_: producer.close(timeout=20))
+            signal.setitimer(signal.ITIMER_REAL, 0.05)
+            try:
+                while True:
+                    producer.send("van", "x", on_delivery=lambda _: None).result()
+            except tidelog.Closed:
+                pass
+    """
+    run_apart(script, stream)
+
+
+def test_a_program_that_ends_with_callbacks_due_is_warned(client, stream):
+    script = """
+        import sys, threading, tidelog
+        producer = tidelog.Client().producer(sys.argv[1])
+        producer.send("van", "first", on_delivery=lambda _: threading.Event().wait())
+        producer.send("van", "second", on_delivery=print)
+    """
+    command = [sys.executable, "-c", textwrap.dedent(script), stream]
+    assert "may not be stored" in subprocess.run(command, capture_output=True, text=True, timeout=120).stderr
+
+
 @pytest.mark.parametrize("leaves", [True, False], ids=["leave", "commit"])
 def test_a_signal_handler_can_use_a_member_whose_read_is_waiting(client, stream, leaves):
     def handle(*_):

@@ -207,8 +207,10 @@ impl Coordinator {
         }
         self.commit_from = now + BETWEEN_ENTRIES.mul_f64(cost as f64 / MAX_ENTRY_WEIGHT as f64);
         let first = [Some(Step::Safeguards), self.room_kib.map(Step::Room)].into_iter().flatten();
+        let has_nonce = entry.iter().any(|(_, step)| step.nonce().is_some());
+        let last = (self.has_safeguards && has_nonce).then_some((None, Step::RefuseForGood));
         let (calls, steps) =
-            first.filter(|_| self.has_safeguards).map(|step| (None, step)).chain(entry).unzip();
+            first.filter(|_| self.has_safeguards).map(|step| (None, step)).chain(entry).chain(last).unzip();
         self.proposed = Some(calls);
         orders.push(Order::Propose(Command(steps)));
         self.check_at

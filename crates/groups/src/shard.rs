@@ -49,6 +49,8 @@ pub(crate) enum Step {
     Safeguards,
     /// The coordinator's memory gives the shard room for so many KiB. If it is there, it follows [`Self::Safeguards`].
     Room(u32),
+    /// A change with a nonce that this entry refuses stays refused. It is the entry's last step.
+    RefuseForGood,
 }
 
 /// How an entry is applied. Every build must apply an old entry as the first one did.
@@ -59,6 +61,18 @@ pub(crate) enum Rules {
 }
 
 impl Step {
+    /// What all copies of one request have, if it must take effect only once.
+    pub fn nonce(&self) -> Option<Nonce> {
+        match self {
+            Self::Request(GroupRequest::Change(
+                _,
+                GroupChange::Reset(nonce, _) | GroupChange::Delete(nonce),
+            )) => Some(*nonce),
+            Self::Request(GroupRequest::Kafka(_, _, action)) => nonce_of(action),
+            _ => None,
+        }
+    }
+
     /// The native group that it is about, and the member.
     pub fn subject(&self) -> (Option<&GroupKey>, Option<MemberId>) {
         match self {
@@ -73,6 +87,7 @@ impl Step {
             | Self::Inherit(..)
             | Self::Safeguards
             | Self::Room(_)
+            | Self::RefuseForGood
             | Self::TimeOut(..) => (None, None),
         }
     }
@@ -97,6 +112,10 @@ pub struct CoordinatorShard {
     /// A snapshot has these after the rest, if there are any.
     #[serde(skip)]
     pub deleted: DeletedGroups,
+    /// The answers to the last changes that were refused, since a copy of one may still lie in a paused node. A snapshot
+    /// has these after the deleted groups.
+    #[serde(skip)]
+    pub refused: VecDeque<(Nonce, Result<GroupResponse, Refusal>)>,
 }
 
 impl CoordinatorShard {
@@ -109,12 +128,21 @@ impl CoordinatorShard {
             Some(Step::Room(kib)) => Some((*kib as usize) << 10),
             _ => None,
         };
-        let refusals = command.0.iter().enumerate().filter_map(|(number, step)| match step {
-            Step::Request(GroupRequest::Kafka(name, rights, action)) => {
-                let error = self.kafka_step((number, rules, room), name, rights, action).err()?;
-                Some((number, Ok(GroupResponse::Kafka(Err(error)))))
+        let is_for_good = command.0.last() == Some(&Step::RefuseForGood);
+        let refusals = command.0.iter().enumerate().filter_map(|(number, step)| {
+            let nonce = step.nonce().filter(|_| is_for_good);
+            if let Some((_, answer)) = nonce.and_then(|nonce| self.refused.iter().find(|it| it.0 == nonce)) {
+                return Some((number, answer.clone()));
             }
-            _ => Some((number, Err(self.measured_step(step, rules, room).err()?))),
+            let answer = match step {
+                Step::Request(GroupRequest::Kafka(name, rights, action)) => {
+                    let error = self.kafka_step((number, rules, room), name, rights, action).err()?;
+                    Ok(GroupResponse::Kafka(Err(error)))
+                }
+                _ => Err(self.measured_step(step, rules, room).err()?),
+            };
+            nonce.into_iter().for_each(|nonce| remember(&mut self.refused, (nonce, answer.clone())));
+            Some((number, answer))
         });
         Effect(refusals.collect())
     }
@@ -254,10 +282,7 @@ impl CoordinatorShard {
         rights: &Rights,
         action: &Action,
     ) -> Result<(), kafka_group::Error> {
-        let nonce = match action {
-            Action::Leave(nonce, _) | Action::DeleteOffsets(nonce, _) | Action::Delete(nonce) => Some(*nonce),
-            _ => None,
-        };
+        let nonce = nonce_of(action);
         if nonce.is_none_or(|nonce| !self.done.contains(&nonce)) {
             self.kafka.apply((self.ticket(number), rules, room), name, rights, action)?;
             nonce.into_iter().for_each(|nonce| remember(&mut self.done, nonce));
@@ -307,7 +332,7 @@ impl CoordinatorShard {
     fn step(&mut self, step: &Step, rules: Rules) -> Result<(), Refusal> {
         match step {
             Step::Request(GroupRequest::Change(key, change)) => return self.change(key, change, rules),
-            Step::Request(_) | Step::Safeguards | Step::Room(_) => {}
+            Step::Request(_) | Step::Safeguards | Step::Room(_) | Step::RefuseForGood => {}
             Step::TimeOut(name, timeout) => self.kafka.time_out(name, timeout),
             Step::Expire(key, member) => drop(self.groups.get_mut(key).map(|group| group.dismiss(*member))),
             Step::Disconnect(key, lifeline) => {
@@ -404,6 +429,13 @@ impl CoordinatorShard {
                 key.name
             ))),
         }
+    }
+}
+
+fn nonce_of(action: &Action) -> Option<Nonce> {
+    match action {
+        Action::Leave(nonce, _) | Action::DeleteOffsets(nonce, _) | Action::Delete(nonce) => Some(*nonce),
+        _ => None,
     }
 }
 

@@ -7,7 +7,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_consensus::StateMachine;
 use tidelog_groups::{Command, CoordinatorShard, Effect};
 
-/// Its snapshot is the shard, and then its deleted groups if it has any. It has none below the safeguards.
+/// Its snapshot is the shard, then its deleted groups and then its refusals, as far as it has any. It has none below the
+/// safeguards.
 #[derive(Default)]
 pub(crate) struct ShardState(pub CoordinatorShard);
 
@@ -26,16 +27,17 @@ impl StateMachine for ShardState {
 
 impl Serialize for ShardState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.0.deleted.is_empty() {
-            true => self.0.serialize(serializer),
-            false => (&self.0, &self.0.deleted).serialize(serializer),
+        match (self.0.deleted.is_empty(), self.0.refused.is_empty()) {
+            (true, true) => self.0.serialize(serializer),
+            (false, true) => (&self.0, &self.0.deleted).serialize(serializer),
+            (_, false) => (&self.0, &self.0.deleted, &self.0.refused).serialize(serializer),
         }
     }
 }
 
 impl<'de> Deserialize<'de> for ShardState {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, Parts)
+        deserializer.deserialize_tuple(3, Parts)
     }
 }
 
@@ -53,13 +55,14 @@ impl<'de> Visitor<'de> for Parts {
             parts.next_element()?.ok_or_else(|| Error::invalid_length(0, &self))?;
         // The codec tells of the end of its bytes only by an error.
         shard.deleted = parts.next_element().ok().flatten().unwrap_or_default();
+        shard.refused = parts.next_element().ok().flatten().unwrap_or_default();
         Ok(ShardState(shard))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::wire::GroupKey;
+    use tidelog_protocol::wire::{GroupKey, Nonce, Refusal};
     use tidelog_protocol::{StreamId, codec};
 
     use super::*;
@@ -73,5 +76,12 @@ mod tests {
         let deleted = vec![(GroupKey { stream: StreamId(1), name: "g".into() }, 7_u64)];
         state.0.deleted = codec::decode(&codec::encode(&deleted)).unwrap();
         assert_eq!(again(&state), state.0);
+    }
+
+    #[test]
+    fn a_snapshot_keeps_refusals() {
+        let mut state = ShardState::default();
+        state.0.refused.push_back((Nonce(7), Err(Refusal::Invalid("it has members".into()))));
+        assert_eq!(codec::decode::<ShardState>(&codec::encode(&state)).unwrap().0, state.0);
     }
 }

@@ -108,3 +108,23 @@ fn a_reading_that_may_not_be_first_does_not_lock_out_one_that_failed_at_another_
 fn known_issue_a_first_reading_that_failed_at_another_producer_is_locked_out() {
     Scenario::of(5, 1).play(|s| fail_at_one_producer_and_go_on_at_another(s, false));
 }
+
+/// The van sends the reading that failed through another gateway, rests until its key has expired, and comes back.
+#[test]
+fn a_key_is_not_held_back_for_a_reading_that_was_saved_elsewhere_and_has_expired() {
+    Scenario::of(5, 1).with_stream(|stream| stream.key_expiry = Some(secs(5))).play(|s| {
+        let entry_node = s.outsider(P1);
+        let gateway = s.write_through(entry_node);
+        s.save(numbered(2, 0));
+        let lost = s.hold(requests(P1));
+        let failed = s.send_with(numbered(2, 1), Some(ms(100)));
+        s.answer_to(failed);
+        s.lift(lost);
+        s.wait(secs(2));
+        s.write_through(entry_node);
+        s.save(numbered(2, 1));
+        s.wait(secs(150));
+        s.write_with(gateway);
+        s.save(numbered(2, 2));
+    });
+}

@@ -1,7 +1,9 @@
 //! Members of a group that die, are paused or lose hashes while their application has records in hand.
 
 use tidelog_client::GroupOptions;
-use tidelog_sim::{Application, Host, ms, secs};
+use tidelog_protocol::RangeMap;
+use tidelog_protocol::wire::{GroupChange, GroupKey, GroupRequest, GroupResponse, Nonce, Request, Response};
+use tidelog_sim::{Application, Host, Promise, ms, secs};
 
 use crate::script::{STREAM, Scenario, Stage};
 
@@ -89,5 +91,32 @@ fn an_exact_member_finds_places_that_overlap() {
         write(s);
         s.restart_worker(stayer);
         s.wait(secs(8));
+    });
+}
+
+/// The second copy has lain in a paused node, while the operator was told of the first one's refusal.
+#[test]
+fn a_reset_or_a_deletion_that_was_refused_is_not_made_by_a_late_copy() {
+    Scenario::of(3, 2).play(|s| {
+        let worker = start_and_feed(s, GroupOptions::default(), SLOW);
+        let stream = s.map().stream_named(STREAM).unwrap().id;
+        let key = GroupKey { stream, name: "billing".into() };
+        let changes =
+            [GroupChange::Reset(Nonce(1), RangeMap::filled(1 << 20)), GroupChange::Delete(Nonce(2))];
+        let expect_refusals = |s: &mut Stage| {
+            for change in changes.clone() {
+                let answer = s.ask(Request::Group(GroupRequest::Change(key.clone(), change)));
+                s.expect(Promise::Saved, matches!(answer, Ok(Err(_))), "a refused change was made");
+            }
+        };
+        expect_refusals(s);
+        s.pause(Host::Worker(worker));
+        s.wait(secs(10));
+        let state = s.ask(Request::Group(GroupRequest::Describe(key.clone())));
+        s.assume(
+            matches!(state, Ok(Ok(Response::Group(GroupResponse::Description(it)))) if it.members.is_empty()),
+        );
+        expect_refusals(s);
+        s.resume(Host::Worker(worker));
     });
 }

@@ -2,15 +2,16 @@
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
 
 use tidelog_client::Client;
 use tidelog_protocol::wire::{NodeFrame, Response};
 use tidelog_protocol::{HashRange, Timestamp, codec, frame};
 
-use crate::support::TestCluster;
+use crate::support::{Run, TestCluster, tidelog};
 
-/// The address of a proxy for `node`, whose listings say that the first partition is still open.
-fn stale_proxy(node: String) -> String {
+/// The address of a proxy for `node`, which edits its answers.
+fn proxy(node: String, edit: impl Fn(&mut NodeFrame) + Clone + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     std::thread::spawn(move || {
@@ -18,32 +19,40 @@ fn stale_proxy(node: String) -> String {
             let node = TcpStream::connect(&node).unwrap();
             let (mut from, mut to) = (client.try_clone().unwrap(), node.try_clone().unwrap());
             std::thread::spawn(move || io::copy(&mut from, &mut to));
-            std::thread::spawn(move || pass_answers(node, client));
+            let edit = edit.clone();
+            std::thread::spawn(move || pass_answers(node, client, edit));
         }
     });
     address
 }
 
-fn pass_answers(mut node: TcpStream, mut client: TcpStream) -> io::Result<()> {
+fn pass_answers(mut node: TcpStream, mut client: TcpStream, edit: impl Fn(&mut NodeFrame)) -> io::Result<()> {
     let (mut held, mut chunk) = (Vec::new(), [0; 4096]);
     while let length @ 1.. = node.read(&mut chunk)? {
         held.extend(&chunk[..length]);
         let (mut rest, mut out) = (&held[..], Vec::new());
         while let Some(body) = frame::take(&mut rest, usize::MAX).unwrap() {
             let mut answer = codec::decode(body).unwrap();
-            if let NodeFrame::Reply(_, Ok(Response::Lineage(page))) = &mut answer
-                && page.partitions.first().is_some_and(|it| it.partition.parents.is_empty())
-            {
-                page.partitions.truncate(1);
-                let first = &mut page.partitions[0].partition;
-                (first.ending, first.children) = (None, Vec::new());
-            }
+            edit(&mut answer);
             frame::write(&answer, &mut out);
         }
         held = rest.to_vec();
         client.write_all(&out)?;
     }
     Ok(())
+}
+
+/// Its listings say that the first partition is still open.
+fn stale_proxy(node: String) -> String {
+    proxy(node, |answer| {
+        if let NodeFrame::Reply(_, Ok(Response::Lineage(page))) = answer
+            && page.partitions.first().is_some_and(|it| it.partition.parents.is_empty())
+        {
+            page.partitions.truncate(1);
+            let first = &mut page.partitions[0].partition;
+            (first.ending, first.children) = (None, Vec::new());
+        }
+    })
 }
 
 #[tokio::test]
@@ -63,4 +72,55 @@ async fn a_time_is_found_in_partitions_that_the_entry_node_has_not_heard_of() {
         let since = all.iter().filter(|line| line["saved_at_ms"].as_u64() >= Some(time));
         assert_eq!(cluster.read_numbers(Some(&place.to_string())).0.len(), since.count());
     }
+}
+
+/// A stream is made again as a topic. Each of the commands is first told of the old one, as by a node that is cut off.
+fn made_again() -> (TestCluster, impl Fn(&str) -> Run) {
+    let cluster = TestCluster::with_stream(1, 1);
+    let (old, is_due) = (Arc::new(Mutex::new(None)), Arc::new(Mutex::new(false)));
+    let is_armed = is_due.clone();
+    let address = proxy(cluster.addresses(), move |answer| {
+        // Or the client would go straight to the node.
+        if let NodeFrame::Reply(_, Ok(Response::Members(_))) = answer {
+            *answer = NodeFrame::Pong;
+        }
+        if let NodeFrame::Reply(_, Ok(response @ Response::Resolve(..))) = answer {
+            let old = old.lock().unwrap().get_or_insert_with(|| response.clone()).clone();
+            if std::mem::take(&mut *is_due.lock().unwrap()) {
+                *response = old;
+            }
+        }
+    });
+    let through_proxy = move |args: &str| {
+        *is_armed.lock().unwrap() = true;
+        tidelog(&format!("{args} --cluster {address}"))
+    };
+    through_proxy("consume s --until-end").succeeds();
+    cluster.tidelog("stream delete s").succeeds();
+    cluster.tidelog("stream create s --slots 8 --replicas 1").succeeds();
+    cluster.tidelog("produce s").input("van-7 first\n").succeeds();
+    (cluster, through_proxy)
+}
+
+#[test]
+fn one_key_is_read_by_the_hash_of_the_stream_that_is_read() {
+    let (_cluster, stale) = made_again();
+    assert_eq!(stale("consume s --key van-7 --until-end").succeeds().trim(), "van-7\tfirst");
+}
+
+#[test]
+fn a_reader_that_was_first_told_of_a_deleted_stream_reads_the_live_one() {
+    let (_cluster, stale) = made_again();
+    assert_eq!(stale("consume s --until-end").succeeds().trim(), "van-7\tfirst");
+    assert_eq!(stale("consume s --group g --until-end").succeeds().trim(), "van-7\tfirst");
+    stale("group reset s g --from latest").succeeds();
+    stale("group reset s g --from earliest").succeeds();
+}
+
+#[test]
+fn a_producer_that_was_first_told_of_a_deleted_stream_writes_to_the_live_one() {
+    let (cluster, stale) = made_again();
+    stale("produce s").input("van-7 second\nvan-7 third\n").succeeds();
+    let all = cluster.tidelog("consume s --until-end").succeeds();
+    assert_eq!(all.trim(), "van-7\tfirst\nvan-7\tsecond\nvan-7\tthird");
 }

@@ -13,6 +13,7 @@ use crate::Reason;
 impl<T> Pool<T> {
     pub(super) fn on_acks(&mut self, now: Instant, conn: ConnId, acks: Acks, net: &mut dyn Network) {
         let is_overloaded = acks.is_overloaded;
+        self.buffer.gaps.now = now;
         if acks.iter().any(|ack| matches!(ack.status, AckStatus::Committed { .. })) {
             self.endpoints.on_saved(now, conn, is_overloaded);
         }
@@ -67,6 +68,7 @@ impl<T> Pool<T> {
         let queue = &mut self.queues[slot];
         match status {
             AckStatus::Committed { first_seq, next_seq, first_offset, skipped } => {
+                self.producers[owner].is_bound = true;
                 let (waited, bytes) = (queue.waited(now), queue.flowing_bytes());
                 let placement = Placement { first_seq, first_offset, skipped: &skipped };
                 queue.decide(now, next_seq, &placement, &mut self.buffer);
@@ -96,6 +98,7 @@ impl<T> Pool<T> {
             AckStatus::Sealed { next_seq, routes } => {
                 if next_seq > queue.next_seq() {
                     marks::reached("sealed parent had records that were in doubt");
+                    self.producers[owner].is_bound = true;
                 }
                 queue.decide(now, next_seq, &Placement::UNTOLD, &mut self.buffer);
                 self.redirect(now, slot, &routes);
@@ -127,10 +130,16 @@ impl<T> Pool<T> {
                 self.queues.open_breaker(slot);
             }
             AckStatus::StreamDeleted => {
+                self.place_incoming();
                 let producer = &mut self.producers[owner];
                 producer.stream.deleted = producer.target().map(|target| target.stream);
                 let gone = Refusal::UnknownStream(producer.stream.name.clone());
-                self.abandon(owner, &Reason::StreamDeleted, gone);
+                if producer.hold_for_the_next_stream(&mut self.queues, self.endpoints.random()) {
+                    marks::reached("producer had saved nothing in a deleted stream, and looked for the next");
+                    self.producers.look_up(owner, &mut self.endpoints);
+                } else {
+                    self.abandon(owner, &Reason::StreamDeleted, gone);
+                }
             }
             AckStatus::KeysRefused(keys, why) => {
                 queue.withdraw(keys, Reason::Cluster(Box::new(Refusal::Invalid(why))));

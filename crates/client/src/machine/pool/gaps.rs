@@ -3,15 +3,20 @@
 //! A key's first record may have any number. If that one fails and the next is stored as the first, the one that failed is
 //! out of sequence for good. A producer cannot tell which keys are new. So it marks whatever follows a failure, until the
 //! key is shown to be known, and the leader lets no marked record be a key's first.
+//!
+//! The record that failed may be saved through another producer, and its key may then expire. So a gap is forgotten once its
+//! key has rested here for as long as that takes.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use tidelog_protocol::{HashFunction, KeyHash};
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tidelog_protocol::{HashFunction, Instant, KeyHash};
 
 use super::ProducerHandle;
 use super::pending::Pending;
 
-/// About what one takes.
+/// There is room for one to so many bytes of the pool's buffer. Each takes about half as much again.
 const GAP_BYTES: usize = 48;
 
 #[derive(Debug)]
@@ -19,6 +24,8 @@ pub(super) struct Gaps {
     /// For each producer and key.
     lowest: BTreeMap<(ProducerHandle, KeyHash), Gap>,
     most: usize,
+    /// The time of the pool's last turn, or its last acks.
+    pub now: Instant,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -27,12 +34,16 @@ struct Gap {
     key_seq: u64,
     /// None has failed yet. The partition is only being asked again what became of some.
     is_being_asked: bool,
+    /// When it opened, or when its key's last record was submitted.
+    used_at: Instant,
+    /// The longest time between two of those.
+    longest_rest: Duration,
 }
 
 impl Gaps {
-    /// With no more room than `limit_bytes`, further keys go unguarded.
+    /// Beyond the room that `limit_bytes` gives, further keys go unguarded.
     pub fn new(limit_bytes: usize) -> Self {
-        Self { lowest: BTreeMap::new(), most: limit_bytes.max(1 << 20) / GAP_BYTES }
+        Self { lowest: BTreeMap::new(), most: limit_bytes.max(1 << 20) / GAP_BYTES, now: Instant(0) }
     }
 
     /// The record is not known to be stored.
@@ -49,10 +60,36 @@ impl Gaps {
         if let Some((key, key_seq)) = numbered(record)
             && (self.lowest.len() < self.most || self.lowest.contains_key(&key))
         {
-            let gap = self.lowest.entry(key).or_insert(Gap { key_seq, is_being_asked });
+            let gap = self.lowest.entry(key).or_insert(Gap {
+                key_seq,
+                is_being_asked,
+                used_at: self.now,
+                longest_rest: Duration::ZERO,
+            });
             gap.key_seq = gap.key_seq.min(key_seq);
             gap.is_being_asked &= is_being_asked;
         }
+    }
+
+    /// Forgets the gap of a new record's key, if that may have expired. It says whether one is left after a rest, which
+    /// a newer setting could end.
+    pub fn on_submitted<T>(
+        &mut self,
+        now: Instant,
+        record: &Pending<T>,
+        key_expiry: impl FnOnce() -> Option<Duration>,
+    ) -> bool {
+        let key = (!self.lowest.is_empty()).then(|| numbered(record)).flatten().map(|(key, _)| key);
+        let Some((key, gap)) = key.and_then(|key| Some((key, self.lowest.get_mut(&key)?))) else {
+            return false;
+        };
+        gap.longest_rest = gap.longest_rest.max(now - std::mem::replace(&mut gap.used_at, now));
+        let rest = gap.longest_rest;
+        if key_expiry().is_some_and(|expiry| rest >= expiry) {
+            self.lowest.remove(&key);
+            return false;
+        }
+        rest >= REQUEST_TIMEOUT
     }
 
     /// The record may have been lost with its partition, so the next may be its key's first. No later one may, since

@@ -175,6 +175,9 @@ impl<T> Pool<T> {
         }
         prefetch_room(self.incoming.as_ptr_range().end.wrapping_add(1), 2);
         let record = self.buffer.admit(now, producer, token, write);
+        if self.buffer.gaps.on_submitted(now, &record, || self.producers[producer].stream.key_expiry) {
+            self.refresh_key_expiry(now, producer);
+        }
         self.wants_turn |= self.incoming.is_empty() || record.deadline < self.next_deadline;
         self.next_deadline = self.next_deadline.min(record.deadline);
         self.incoming.push((producer, record));
@@ -256,16 +259,26 @@ impl<T> Pool<T> {
     fn on_resolved(&mut self, waiting: Vec<ProducerHandle>, answer: Answer) {
         self.place_incoming();
         let target = answer.and_then(|response| match response {
-            Response::Resolve(stream, routes) => Ok(Target::new(&stream, &routes, &mut self.latest_routes)),
+            Response::Resolve(stream, routes) => {
+                Ok((Target::new(&stream, &routes, &mut self.latest_routes), stream.settings.key_expiry))
+            }
             _ => Err(Refusal::Invalid(crate::Error::Protocol.to_string())),
         });
         for producer in waiting {
             match target.clone() {
                 // Records sent there could be called saved, and could pass those that it has given up on.
-                Ok(target) if Some(target.stream) <= self.producers[producer].stream.deleted => {
+                Ok((target, _)) if Some(target.stream) <= self.producers[producer].stream.deleted => {
                     self.producers.look_up_afresh(producer, &mut self.endpoints)
                 }
-                Ok(target) => self.producers[producer].resolve(target),
+                Ok((target, key_expiry)) => {
+                    self.producers[producer].stream.key_expiry = key_expiry;
+                    self.producers[producer].resolve(target);
+                }
+                Err(gone @ Refusal::UnknownStream(_))
+                    if self.producers[producer].was_in_a_deleted_stream() =>
+                {
+                    self.abandon(producer, &Reason::StreamDeleted, gone)
+                }
                 Err(refusal) => self.refuse(producer, refusal),
             }
             self.producers.mark_for_reroute(producer);
@@ -328,6 +341,7 @@ impl<T> Endpoint for Pool<T> {
     }
 
     fn turn(&mut self, Now { instant: now, .. }: Now, net: &mut dyn Network) -> Instant {
+        self.buffer.gaps.now = now;
         while let Some((call, answer)) = self.endpoints.next_answer() {
             match self.producers.end_lookup(call) {
                 Some(waiting) => self.on_resolved(waiting, answer),

@@ -41,6 +41,8 @@ pub(super) struct Pending<T> {
     may_be_stored: bool,
     /// That attempt was in a partition which has expired, or has been lost.
     pub was_forgotten: bool,
+    /// It was sent to an earlier stream of the name, and may have been read there.
+    pub was_in_a_deleted_stream: bool,
 }
 
 impl<T> Pending<T> {
@@ -55,6 +57,12 @@ impl<T> Pending<T> {
 
     pub fn is_answered(&self) -> bool {
         self.token.is_none()
+    }
+
+    /// Its hash was chosen for one stream's partitions, or it is known there by its receipt or by an earlier attempt.
+    pub fn is_for_one_stream(&self) -> bool {
+        let record = self.record();
+        !self.is_answered() && (record.explicit_hash || record.slot_offset.is_some() || self.may_be_stored)
     }
 
     /// Call this once its stream's hash function is known, and before it is placed.
@@ -166,6 +174,7 @@ impl<T> Buffer<T> {
             followed_gap: false,
             may_be_stored: false,
             was_forgotten: false,
+            was_in_a_deleted_stream: false,
         }
     }
 
@@ -192,7 +201,7 @@ impl<T> Buffer<T> {
     /// Answers "refused" if the record certainly is not stored, and "unknown" otherwise.
     pub fn give_up(&mut self, record: &mut Pending<T>, was_sent: bool, reason: Reason) {
         self.gaps.open(record);
-        let in_doubt = was_sent || record.may_be_stored;
+        let in_doubt = was_sent || record.may_be_stored || record.was_in_a_deleted_stream;
         self.answer(record, if in_doubt { Outcome::Unknown(reason) } else { Outcome::Refused(reason) });
     }
 

@@ -3,6 +3,8 @@
 //! The invariant that keeps a key in order: its oldest unsettled records are all in one queue, and any
 //! others are held here until that queue has settled them.
 
+use std::time::Duration;
+
 use tidelog_protocol::wire::{Refusal, Routes};
 use tidelog_protocol::{FastMap, FastSet, Instant, KeyHash, Random, StreamId, marks};
 
@@ -25,6 +27,8 @@ pub(super) struct Producer<T> {
     pub needs_reroute: bool,
     /// Nobody will submit to it again, so it can go once it has no records.
     pub closed: bool,
+    /// Its stream has answered for a record. Until then, a node that is behind may have given it one that was long deleted.
+    pub is_bound: bool,
     pub stream: Box<StreamName>,
 }
 
@@ -41,6 +45,8 @@ pub(super) struct StreamName {
     pub name: String,
     /// The last stream that had the name and is known to be deleted. Its replicas may not all know yet.
     pub deleted: Option<StreamId>,
+    /// As last heard of.
+    pub key_expiry: Option<Duration>,
 }
 
 /// Whether a producer knows its stream.
@@ -56,12 +62,13 @@ impl<T> Producer<T> {
     pub fn new(handle: ProducerHandle, name: String, random: &mut Random) -> Self {
         Self {
             handle,
-            stream: Box::new(StreamName { name, deleted: None }),
+            stream: Box::new(StreamName { name, deleted: None, key_expiry: None }),
             lookup: StreamLookup::Resolving,
             sessions: Sessions::new(random),
             waiting: None,
             needs_reroute: false,
             closed: false,
+            is_bound: false,
         }
     }
 
@@ -80,6 +87,10 @@ impl<T> Producer<T> {
     pub fn slot_for(&self, write: &Write<'_>) -> Option<Slot> {
         let target = self.target()?;
         self.sessions.get(target.route(write.hash.unwrap_or_else(|| target.hash.hash(write.key))))
+    }
+
+    pub fn was_in_a_deleted_stream(&self) -> bool {
+        self.held().iter().any(|record| record.was_in_a_deleted_stream)
     }
 
     fn held(&self) -> &[Pending<T>] {
@@ -124,7 +135,7 @@ impl<T> Producer<T> {
 
     pub fn resolve(&mut self, target: Target) {
         self.waiting().held.iter_mut().for_each(|record| record.set_hash(target.hash));
-        self.lookup = StreamLookup::Resolved(target);
+        (self.lookup, self.is_bound) = (StreamLookup::Resolved(target), false);
     }
 
     /// Takes in the routes of a redirect. The caller must see that it is rerouted.
@@ -176,6 +187,23 @@ impl<T> Producer<T> {
                 queues.give_place_of(serial, slot);
             }
         }
+    }
+
+    /// Holds its records for the next stream of its name, unless any was meant for this one alone. It says whether it has.
+    pub fn hold_for_the_next_stream(&mut self, queues: &mut Queues<T>, random: &mut Random) -> bool {
+        let mut records = self.sessions.slots().flat_map(|slot| queues[slot].records()).chain(self.held());
+        if self.is_bound || records.any(Pending::is_for_one_stream) {
+            return false;
+        }
+        drop(records);
+        let sessions = std::mem::replace(&mut self.sessions, Sessions::new(random));
+        let mut held = self.take_held();
+        for (mut record, was_sent) in sessions.slots().flat_map(|slot| queues.remove(slot).into_records()) {
+            record.was_in_a_deleted_stream |= was_sent;
+            held.extend((!record.is_answered()).then_some(record));
+        }
+        self.waiting().held = held;
+        true
     }
 
     /// Gives up on every record, and forgets all that it knew.

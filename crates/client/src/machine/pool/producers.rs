@@ -70,6 +70,11 @@ impl<T> Producers<T> {
         Some(self.lookups.swap_remove(at).waiting)
     }
 
+    /// Unless it has been closed.
+    pub fn get_mut(&mut self, handle: ProducerHandle) -> Option<&mut Producer<T>> {
+        self.slots[handle.0 as usize].as_mut()
+    }
+
     pub fn prefetch(&self, handle: ProducerHandle) {
         prefetch(&self.slots[handle.0 as usize]);
     }

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::{CallId, End, Refusal, Request, Response};
-use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, PartitionId, RangeMap, Stream, marks};
+use tidelog_protocol::{
+    Checkpoint, HashRange, Instant, Offset, PartitionId, RangeMap, Stream, StreamId, marks,
+};
 
 use super::Start;
 use super::proof::{Proof, Verdict};
@@ -36,6 +38,10 @@ pub(crate) struct Opening {
     to_ask: BTreeMap<PartitionId, HashRange>,
     asked: BTreeSet<PartitionId>,
     proof: Option<Proof>,
+    /// The stream in `bounds` has been deleted, and nothing of it has been read. The name may mean another by now.
+    is_outdated: bool,
+    /// The latest stream that the name has been said to mean.
+    latest: Option<StreamId>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +66,8 @@ impl Opening {
             to_ask: BTreeMap::new(),
             asked: BTreeSet::new(),
             proof: None,
+            is_outdated: false,
+            latest: None,
         }
     }
 
@@ -75,6 +83,9 @@ impl Opening {
                 Some(answer) => self.on_answer(now, question, answer, endpoints)?,
                 None => self.open.push((call, question)),
             }
+        }
+        if std::mem::take(&mut self.is_outdated) {
+            self.begin_again(now, endpoints);
         }
         self.advance_proof(now, endpoints)?;
         if self.resolve_at <= now {
@@ -93,6 +104,14 @@ impl Opening {
             bounds.start = bounds.end.clone();
         }
         Ok(bounds)
+    }
+
+    fn begin_again(&mut self, now: Instant, endpoints: &mut Endpoints) {
+        marks::reached("reader began again, since its stream was deleted while it opened");
+        self.open.drain(..).for_each(|(call, _)| endpoints.cancel(call));
+        self.proof.take().into_iter().for_each(|mut proof| proof.cancel(endpoints));
+        (self.bounds, self.to_ask, self.asked) = Default::default();
+        self.resolve_at = now + RETRY;
     }
 
     fn advance_proof(&mut self, now: Instant, endpoints: &mut Endpoints) -> Result<(), Error> {
@@ -123,7 +142,19 @@ impl Opening {
     ) -> Result<(), Error> {
         let is_stale =
             matches!(&answer, Ok(Response::Resolve(stream, _)) if self.knows_of_newer_than(stream));
+        if let Ok(Response::Resolve(stream, _)) = &answer {
+            self.latest = self.latest.max(Some(stream.id));
+        }
+        let is_by_name = !matches!(self.start, Some(Start::Checkpoint(_)));
         match (question, answer, &mut self.bounds) {
+            (_, Ok(Response::Resolve(stream, _)), Some(bounds))
+                if is_by_name && stream.id > bounds.stream.id =>
+            {
+                self.is_outdated = true
+            }
+            (Question::Floor, Err(Refusal::UnknownStream(_) | Refusal::NotFound(_)), _) => {
+                self.is_outdated = true
+            }
             (Question::Stream, ..) if is_stale => {
                 marks::reached("reader doubted a stale name");
                 self.open.push((
@@ -162,7 +193,7 @@ impl Opening {
     /// If so, the name may have been deleted and made again, and the node may not have heard yet.
     fn knows_of_newer_than(&self, stream: &Stream) -> bool {
         let by_checkpoint = matches!(&self.start, Some(Start::Checkpoint(from)) if from.stream > stream.id);
-        by_checkpoint || self.bounds.as_ref().is_some_and(|bounds| bounds.stream.id > stream.id)
+        by_checkpoint || self.latest > Some(stream.id)
     }
 
     fn on_stream(&mut self, stream: Stream, endpoints: &mut Endpoints) -> Result<(), Error> {
@@ -170,6 +201,7 @@ impl Opening {
             let is_same = bounds.stream.id == stream.id;
             return if is_same { Ok(()) } else { Err(Error::StreamDeleted(stream.name)) };
         }
+        self.latest = self.latest.max(Some(stream.id));
         let mut start = RangeMap::default();
         match &self.start {
             Some(Start::Checkpoint(checkpoint)) => start = offsets_of(checkpoint, &stream, self.range)?,

@@ -56,7 +56,7 @@ impl Proof {
     pub fn advance(&mut self, now: Instant, endpoints: &mut Endpoints) -> Result<Option<Verdict>, Error> {
         let verdict = self.take_answers(endpoints);
         if !matches!(verdict, Ok(None)) {
-            self.calls.drain(..).for_each(|call| endpoints.cancel(call));
+            self.cancel(endpoints);
         } else if self.ask_all_at <= now {
             marks::reached("reader asked the metadata group whether a name is current");
             self.ask_all_at = Instant::NEVER;
@@ -64,6 +64,10 @@ impl Proof {
             self.calls.extend(self.others.drain(..).map(|id| endpoints.call(Request::End(id))));
         }
         verdict
+    }
+
+    pub fn cancel(&mut self, endpoints: &mut Endpoints) {
+        self.calls.drain(..).for_each(|call| endpoints.cancel(call));
     }
 
     fn take_answers(&mut self, endpoints: &mut Endpoints) -> Result<Option<Verdict>, Error> {

@@ -31,6 +31,11 @@ impl Stage {
         self.producer
     }
 
+    /// From now on, they go through an earlier one again.
+    pub fn write_with(&mut self, producer: Producer) {
+        self.producer = producer;
+    }
+
     /// The machine of the producer that the script's writes go through.
     pub fn gateway(&self) -> Host {
         Host::Gateway(self.producer.gateway)

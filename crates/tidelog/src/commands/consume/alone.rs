@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tidelog_client::{Client, ReaderOptions};
-use tidelog_protocol::{Checkpoint, HashFunction, HashRange, KeyHash};
+use tidelog_client::{Client, Error, Reader, ReaderOptions};
+use tidelog_protocol::{Checkpoint, HashRange, KeyHash};
 
 use super::lines::Lines;
 use super::{Args, WAIT_NOTE_INTERVAL, every, open};
@@ -14,16 +14,7 @@ use crate::output;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(400);
 
 pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Interrupt) -> Result<()> {
-    let opening = async || {
-        let range = match &args.key {
-            Some(key) => match client.admin().stream(&args.stream).await?.hash {
-                HashFunction::Slots(slots) => {
-                    range_in_topic(args, HashFunction::Slots(slots).hash(key.as_bytes()))
-                }
-                function => HashRange::only(function.hash(key.as_bytes())),
-            },
-            None => args.range.unwrap_or(HashRange::ALL),
-        };
+    let reader_of = async |range| -> Result<Reader> {
         let start = args.place.start(client, &args.stream, range).await?;
         let options = ReaderOptions {
             range,
@@ -33,6 +24,31 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
             ..Default::default()
         };
         Ok(client.reader(&args.stream, options).await?)
+    };
+    let opening = async || {
+        let Some(key) = &args.key else { return reader_of(args.range.unwrap_or(HashRange::ALL)).await };
+        // One node's word may be of an earlier stream of this name, which hashed its keys in another way.
+        let mut stream = client.admin().stream(&args.stream).await?;
+        loop {
+            let hash = stream.hash.hash(key.as_bytes());
+            let range = if stream.hash.slots().is_some() {
+                range_in_topic(args, hash)
+            } else {
+                HashRange::only(hash)
+            };
+            match reader_of(range).await {
+                Ok(reader) if reader.stream().hash == stream.hash => return Ok(reader),
+                Ok(reader) => stream = reader.stream().clone(),
+                Err(error) if matches!(error.downcast_ref(), Some(Error::OtherRange { .. })) => {
+                    let guess =
+                        std::mem::replace(&mut stream, client.admin().current_stream(&args.stream).await?);
+                    if guess.hash == stream.hash {
+                        return Err(error);
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+        }
     };
     let Some(mut reader) = open(opening, client, interrupt).await? else {
         return Ok(());
