@@ -8,6 +8,9 @@
 //! logs would look alike to Raft, and that member would never find out that it has forked. So the next election
 //! skips many terms.
 //!
+//! A disk from a cluster's first days names its node as the only voter, of a group that may have grown since. So a sole
+//! voter that is in doubt waits for a moment, and asks whoever it hears of.
+//!
 //! Damage may have cut every log short. So members also say how far theirs are known to have gone, and no
 //! log will do that lacks an entry which may have been committed. The group then has no leader.
 
@@ -18,7 +21,7 @@ use std::time::Duration;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::timing::{BACKOFF, REQUEST_TIMEOUT};
-use tidelog_protocol::{Instant, LogPosition, NodeId, Random, marks};
+use tidelog_protocol::{Instant, LogId, LogPosition, NodeId, Random, marks};
 use tidelog_storage::Lost;
 
 use crate::{Membership, Peers};
@@ -106,6 +109,10 @@ pub(crate) struct Inquiry {
     members: (LogPosition, Membership),
     /// The newest voters in its own log.
     own_voters: Vec<NodeId>,
+    /// The group's members can change, so it may have some that this disk has never heard of.
+    can_grow: bool,
+    /// Those that it asks while it knows of no other voter.
+    strangers: BTreeSet<NodeId>,
     answers: BTreeMap<NodeId, LogReport>,
     footings: BTreeMap<NodeId, Footing>,
     /// When it began to think of doing without a majority.
@@ -124,7 +131,7 @@ pub(crate) struct Inquiry {
 
 impl Inquiry {
     pub fn begin(
-        me: NodeId,
+        (me, log): (NodeId, LogId),
         doubted: bool,
         lost: Lost,
         members: (LogPosition, Membership),
@@ -139,6 +146,8 @@ impl Inquiry {
             next_ask: now,
             own_voters: members.1.voters.clone(),
             members,
+            can_grow: !matches!(log, LogId::Partition(_)),
+            strangers: BTreeSet::new(),
             answers: BTreeMap::new(),
             footings: BTreeMap::new(),
             answered_at: None,
@@ -159,7 +168,20 @@ impl Inquiry {
         self.next_ask = now + ASK_EVERY;
         // After that a majority will do. It is also the time that peers have to come forward with a sign of rollback.
         self.patient_until = self.patient_until.min(now + REQUEST_TIMEOUT);
-        self.members().filter(|member| *member != self.me).collect()
+        let strangers = self.strangers.iter().copied().filter(|it| !self.members.1.contains(*it));
+        self.members().chain(strangers).filter(|member| *member != self.me).collect()
+    }
+
+    /// Whether only a disk that is in doubt says that the group has no other voter.
+    pub fn is_alone(&self) -> bool {
+        self.can_grow && self.doubted && self.members.1.voters == [self.me]
+    }
+
+    /// `node` may be a member that this disk has never heard of.
+    pub fn hear_of(&mut self, node: NodeId) {
+        if self.is_alone() && node != self.me && self.strangers.insert(node) {
+            self.next_ask = Instant::default();
+        }
     }
 
     pub fn members(&self) -> impl Iterator<Item = NodeId> {
@@ -171,7 +193,12 @@ impl Inquiry {
     }
 
     pub fn on_answer(&mut self, from: NodeId, report: LogReport, footing: Footing) {
-        if report.members.0 > self.members.0 {
+        // If it has led by itself meanwhile, its log can seem newer than that of the group's real leader.
+        if report.members.0 > self.members.0 || (self.is_alone() && report.has_leader) {
+            if self.is_alone() {
+                (self.concluded, self.patient_until) = (false, Instant::NEVER);
+                self.strangers.clear();
+            }
             self.members = report.members.clone();
             self.next_ask = Instant::default();
             // An earlier run will not have waited for a witness that has lost its vote.
@@ -232,6 +259,9 @@ impl Inquiry {
     /// Gives what has been found out, as soon as enough members have answered.
     pub fn conclude(&mut self, now: Instant, random: &mut Random) -> Option<Conclusion> {
         if self.concluded || self.awaited_witnesses().next().is_some() {
+            return None;
+        }
+        if self.is_alone() && now < self.patient_until {
             return None;
         }
         let term = self.answers.values().map(|answer| answer.term).max().unwrap_or(0);

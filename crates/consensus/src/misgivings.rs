@@ -17,6 +17,10 @@ pub struct Misgivings {
     /// there until it has met them. They are kept in a note of their own.
     #[serde(skip)]
     pub unmet_witnesses: BTreeSet<(LogId, NodeId)>,
+    /// A peer or the map has shown that another run went on from this disk, and some log has yet to catch up. A group that has
+    /// no other voter here may have grown in that run. This has a note of its own too.
+    #[serde(skip)]
+    pub is_exposed: bool,
 }
 
 /// The end of what a node wrote is missing from its folder.

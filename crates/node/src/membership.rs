@@ -81,6 +81,7 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
         };
         let mut around = cx.around();
         let applied = replica.group.applied();
+        replica.group.hear_of(&self.wanted);
         replica.advance(&mut around, &mut observe);
         if replica.group.applied() != applied && replica.group.leading_term().is_some() {
             replica.group.announce_commit();

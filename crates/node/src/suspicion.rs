@@ -24,6 +24,7 @@ const SUSPECT_NOTE: &str = "suspect";
 const LOST_BOOTS_NOTE: &str = "lost boots";
 const MAX_LOST_BOOTS: usize = 16;
 const MISGIVINGS_NOTE: &str = "misgivings";
+const EXPOSED_NOTE: &str = "exposed";
 
 #[derive(Default)]
 pub(crate) struct Suspicion {
@@ -70,6 +71,7 @@ impl Suspicion {
         let mut misgivings: Misgivings =
             store.note(MISGIVINGS_NOTE).and_then(|it| codec::decode(&it).ok()).unwrap_or_default();
         misgivings.unmet_witnesses = witness::load_unmet(store);
+        misgivings.is_exposed = store.note(EXPOSED_NOTE).is_some_and(|it| codec::decode(&it).unwrap_or(true));
         witness::forget_unmet(&mut misgivings.unmet_witnesses, |_| config.trust_disk, store);
         let mut suspicion = Self { strict: config.strict_recovery, doubt, misgivings, ..Self::default() };
         // A copy that was made beneath the file system shows in nothing but its address.
@@ -119,6 +121,7 @@ impl Suspicion {
         if is_exposed {
             marks::reached("the map exposed another copy");
             self.heeded_registration = me.boot_since;
+            self.set_exposed(true, store);
             self.demote_all(store);
         }
         lost.into_iter().for_each(|boot| is_exposed |= self.on_lost_boot(boot, store));
@@ -133,6 +136,7 @@ impl Suspicion {
         if lost_boots.contains(&boot) {
             return false;
         }
+        self.set_exposed(true, store);
         let is_news = !self.has_demoted_all;
         if is_news {
             marks::reached("a peer's watermark exposed an old disk");
@@ -144,6 +148,12 @@ impl Suspicion {
         lost_boots.truncate(MAX_LOST_BOOTS);
         store.set_note(LOST_BOOTS_NOTE, codec::encode(&lost_boots).into());
         is_news
+    }
+
+    pub fn set_exposed(&mut self, is_exposed: bool, store: &mut Store) {
+        if std::mem::replace(&mut self.misgivings.is_exposed, is_exposed) != is_exposed {
+            store.set_note(EXPOSED_NOTE, codec::encode(&is_exposed).into());
+        }
     }
 
     fn demote_all(&mut self, store: &mut Store) {
@@ -170,6 +180,9 @@ impl Suspicion {
 
     /// A loss is made good once every log has caught up.
     pub fn review_loss(&mut self, has_demoted_groups: bool, store: &mut Store) {
+        if !has_demoted_groups && !is_suspect(store) {
+            self.set_exposed(false, store);
+        }
         if self.misgivings.loss.is_some() {
             self.misgivings.loss.take_if(|_| !has_demoted_groups && !is_suspect(store));
             store.set_unmended_loss(self.lost_ends());

@@ -55,11 +55,15 @@ impl Group {
     pub(super) fn lost(&self, inquiry: Option<&Inquiry>, misgivings: &Misgivings) -> Lost {
         let is_reached =
             |end: &LogPosition| self.last() >= *end || inquiry.is_some_and(|it| it.best_answer() >= *end);
-        let is_cut_short = misgivings.loss.as_ref().is_some_and(|loss| {
-            let is_accepted = loss.is_accepted && !matches!(self.id, LogId::Partition(_));
-            let is_sole = self.members.voters == [self.me];
-            (loss.is_certain || is_sole) && !is_accepted && !loss.ends.get(&self.id).is_some_and(is_reached)
-        });
+        let is_sole = self.members.voters == [self.me];
+        let may_have_grown = misgivings.is_exposed && is_sole && !matches!(self.id, LogId::Partition(_));
+        let is_cut_short = may_have_grown
+            || misgivings.loss.as_ref().is_some_and(|loss| {
+                let is_accepted = loss.is_accepted && !matches!(self.id, LogId::Partition(_));
+                (loss.is_certain || is_sole)
+                    && !is_accepted
+                    && !loss.ends.get(&self.id).is_some_and(is_reached)
+            });
         let known = self.log.lost();
         if is_cut_short && self.log.is_demoted() { Lost { last: UNKNOWN_END, ..known } } else { known }
     }

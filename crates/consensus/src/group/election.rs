@@ -198,7 +198,8 @@ impl Group {
         let settled = self.applied.index == log.committed && log.persisted == log.last_index();
         // A learner may have the longest log, and voters that have restarted then back no other.
         let is_eligible = self.members.voters.contains(&self.me) || self.members.learner == Some(self.me);
-        is_eligible && settled && self.may_back(self.last(), peers)
+        let is_outgrown = self.inquiry.as_ref().is_some_and(|inquiry| self.is_outgrown(inquiry));
+        is_eligible && settled && !is_outgrown && self.may_back(self.last(), peers)
     }
 
     /// Over a slow link the stagger keeps no two apart. They would grant each other's pre-votes, and split the

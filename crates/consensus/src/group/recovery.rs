@@ -16,8 +16,13 @@ impl Group {
     pub(super) fn start_with(&mut self, trust: Trust, now: Instant) {
         let doubted = trust == Trust::Doubted || self.log.is_demoted();
         if doubted || trust == Trust::Restarted {
-            self.inquiry =
-                Some(Inquiry::begin(self.me, doubted, self.log.lost(), self.newest_members(), now));
+            self.inquiry = Some(Inquiry::begin(
+                (self.me, self.id),
+                doubted,
+                self.log.lost(),
+                self.newest_members(),
+                now,
+            ));
         }
     }
 
@@ -28,6 +33,22 @@ impl Group {
         self.log.set_demoted(true);
         self.forget_leader();
         self.start_with(Trust::Doubted, now);
+    }
+
+    /// These may be members, whatever its disk says.
+    pub fn hear_of(&mut self, nodes: &[NodeId]) {
+        if let Some(inquiry) = &mut self.inquiry {
+            nodes.iter().for_each(|node| inquiry.hear_of(*node));
+        }
+    }
+
+    /// Whether its log is an old one that names no other voter, though the group has some. It would win any election.
+    pub(super) fn is_outgrown(&self, inquiry: &Inquiry) -> bool {
+        self.log.is_demoted()
+            && self.members.voters == [self.me]
+            && !matches!(self.id, LogId::Partition(_))
+            && !inquiry.is_alone()
+            && self.newest_members().1.voters == [self.me]
     }
 
     /// Whether it has yet to catch up after a start.
@@ -59,6 +80,7 @@ impl Group {
     ) {
         let (now, peers) = (around.now.instant, &mut *around.peers);
         self.note_not_leading(from);
+        self.hear_of(&[from]);
         self.demands.retain(|_, (_, heard_at)| now - *heard_at < DEMAND_LASTS);
         self.demands.insert(from, (demand, now));
         // The asker may be waiting for this replica to campaign, while it trusts a leader that has resigned.
@@ -150,7 +172,8 @@ impl Group {
         }
         // Judged by the stored log, so that what it caught up with reaches the disk before the pardon.
         let stored = self.log.last_index();
-        if inquiry.is_satisfied_by(LogPosition { term: self.log.term(stored).unwrap_or(0), index: stored }) {
+        let stored = LogPosition { term: self.log.term(stored).unwrap_or(0), index: stored };
+        if inquiry.is_satisfied_by(stored) && !self.is_outgrown(&inquiry) {
             if self.log.is_demoted() {
                 marks::reached("demoted replica caught up");
                 tracing::info!(log = ?self.id, "replica has caught up, and votes again");
@@ -201,7 +224,7 @@ impl Group {
     /// Until it knows the term, even an acknowledgement could break a promise that it has forgotten.
     pub(super) fn may_listen(&self, from: NodeId, peers: &mut dyn Peers) -> bool {
         match &self.inquiry {
-            Some(inquiry) if !inquiry.concluded => {
+            Some(inquiry) if !inquiry.concluded || (inquiry.is_alone() && !inquiry.has_asked(from)) => {
                 // A newcomer learns who the members are from the first one that calls.
                 if !inquiry.has_asked(from) {
                     self.send(from, question(inquiry), peers);

@@ -173,6 +173,9 @@ impl Node {
                 tracing::warn!(%node, "an operator has given up the writes that this node has lost");
                 let own_loss = cx.suspicion.misgivings.loss.as_mut().filter(|_| node == cx.me);
                 own_loss.into_iter().for_each(|loss| loss.is_accepted = true);
+                if node == cx.me {
+                    cx.suspicion.set_exposed(false, &mut cx.store);
+                }
                 cx.suspicion.written_off.insert(node);
             }
         }

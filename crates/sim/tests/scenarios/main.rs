@@ -24,6 +24,7 @@ mod doubt;
 mod doubt_left;
 mod drains;
 mod far_zones;
+mod first_node;
 mod first_readings;
 mod five_replicas;
 mod floods;

@@ -1,0 +1,77 @@
+//! The disk of a cluster's first node names it as the only voter, of groups that have grown since.
+
+use tidelog_protocol::StreamSettings;
+use tidelog_protocol::wire::AdminChange;
+use tidelog_storage::MemoryDisk;
+
+use crate::bad_disks::EVERY_KIND;
+use crate::script::*;
+
+fn of_one_node() -> Scenario {
+    Scenario::of(1, 1).bootstrapped_by(1).with_stream(|stream| stream.replicas = 1)
+}
+
+/// Gives the first node's disk from its time alone.
+fn grow(s: &mut Stage) -> MemoryDisk {
+    let settings = StreamSettings { replicas: 3, ..s.map().stream_named(STREAM).unwrap().settings.clone() };
+    s.administer(AdminChange::DeleteStream(STREAM.into()));
+    s.wait(secs(3));
+    let alone = s.back_up(0);
+    (0..2).for_each(|_| s.add_node(1).map(drop).unwrap());
+    s.until("there are three voters", |world| world.map().voters().len() == 3);
+    s.create_stream(STREAM, 1, settings).unwrap();
+    s.write_through(2);
+    s.until_healthy();
+    EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
+    alone
+}
+
+/// Demands that the first node's votes count again.
+#[track_caller]
+fn does_without_another(s: &mut Stage) {
+    s.wait(secs(5));
+    s.until_healthy();
+    s.kill(1);
+    EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
+}
+
+#[test]
+fn the_first_node_does_not_lead_by_itself_from_an_old_disk() {
+    for how in [Restoration::Rebooted, Restoration::InPlace, Restoration::Files, Restoration::DeclaredBlocks]
+    {
+        of_one_node().variant(format!("{how:?}")).play(|s| {
+            let alone = grow(s);
+            s.restore(0, &alone, how);
+            s.wait(secs(1));
+            s.start(0);
+            does_without_another(s);
+        });
+    }
+}
+
+#[test]
+fn the_first_node_waits_for_the_others_once_it_knows_that_its_disk_is_old() {
+    of_one_node().play(|s| {
+        let alone = grow(s);
+        s.restore(0, &alone, Restoration::Rebooted);
+        let shards = (0..s.map().coordinator_shards().len() as u32).map(LogId::CoordinatorShard);
+        let silence = s.hold(shards.map(raft).fold(raft(METADATA), Mail::or).to(0));
+        s.start(0);
+        s.wait(secs(4));
+        s.lift(silence);
+        does_without_another(s);
+    });
+}
+
+#[test]
+fn the_first_node_catches_up_after_it_has_waited_alone() {
+    of_one_node().play(|s| {
+        let alone = grow(s);
+        s.restore(0, &alone, Restoration::DeclaredBlocks);
+        s.cut(&[Host::Node(0)], &[Host::Node(1), Host::Node(2)]);
+        s.start(0);
+        s.wait(secs(4));
+        s.reconnect_all();
+        does_without_another(s);
+    });
+}

@@ -1,0 +1,22 @@
+# The first node's old disk forked the metadata group
+
+**Found by** a review of bfbccf96, in a cluster whose `init` had named one node, and which had grown to three voters.
+
+**How it showed.** The first node booted from a snapshot of its time alone. It led the metadata group and the shards beside their real leaders,
+took the other two on as newcomers, and both exited with `has forked`. If it had lost its write-ahead log instead, it never voted again.
+
+**Cause.** Its logs named it as the only voter, so its inquiry had heard everybody at once. A peer's watermark only began the same inquiry again.
+And one that had concluded asked no stranger, so it never learnt of the real voters.
+
+**Fix.**
+- A sole voter that is in doubt waits a second. It asks whoever calls it, and whoever the map names, for as long as it knows of no other voter.
+- An answer with other members, or from a leader, begins the inquiry anew among those. It does not campaign until its own log has them.
+- A disk that a watermark or the map has exposed counts as cut short in such a group. It waits for the real voters, or for `node give-up`.
+
+A partition's members never change, so it is left as it was.
+
+**Tests.** The three scenarios of `first_node.rs`, and two mutants.
+
+**Cost.** A node that is the only voter takes a second longer to start after its machine has booted. If a copy of its folder has run beside it, and met a peer, it waits for an operator.
+
+**What is left.** If nobody reaches it within that second, it goes on alone, as a cluster of one node must. Once exposed it leads no more, and stops with `has forked` itself.
