@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidelog_protocol::wire::{
-    AdminChange, AdminRequest, AdminResponse, Amendment, CallId, ClusterStatus, Description, End,
-    HistoryPage, Identity, Nonce, PartitionStatus, Refusal, Request, Reshard, ReshardOutcome, Response, Risk,
-    Routes,
+    Act, AdminChange, AdminRequest, AdminResponse, Amendment, CallId, ClusterStatus, Consent, Description,
+    End, HistoryPage, Identity, Nonce, PartitionStatus, Refusal, Request, Reshard, ReshardOutcome, Response,
+    Risk, Routes,
 };
 use tidelog_protocol::{
     Address, Credential, CredentialId, Grant, HashFunction, Hidden, Located, PartitionId, Stream,
@@ -288,9 +288,21 @@ impl Admin {
     }
 
     /// Ends a partition whose majority is gone for good, and returns the partitions that take over.
-    /// **Saved records may be lost.**
-    pub async fn force_seal(&self, stream: &str, id: PartitionId) -> Result<Vec<PartitionId>, Error> {
-        match self.change(AdminChange::ForceSeal(stream.into(), id)).await? {
+    /// **Saved records may be lost,** but it is refused if more is at risk than `consent` covers.
+    pub async fn force_seal(
+        &self,
+        stream: &str,
+        id: PartitionId,
+        consent: Consent,
+    ) -> Result<Vec<PartitionId>, Error> {
+        let change = if self.has_reached(Version::SAFEGUARDS).await? {
+            AdminChange::ForceSealAsAgreed(stream.into(), id, Box::new(consent))
+        } else {
+            // Such a cluster can only seal, and cannot be told how far to go.
+            consent.check(id, Act::Seal, &self.assess_force_seal(stream, id).await?)?;
+            AdminChange::ForceSeal(stream.into(), id)
+        };
+        match self.change(change).await? {
             AdminResponse::Resharded(ReshardOutcome::Done(children)) => Ok(children),
             _ => Err(Error::Protocol),
         }

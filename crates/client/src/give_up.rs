@@ -86,9 +86,9 @@ impl Admin {
         while !open.is_empty() {
             let mut forced = JoinSet::new();
             for (stream, id) in open.drain(..) {
-                let admin = self.clone();
+                let (admin, consent) = (self.clone(), stakes.consent());
                 forced.spawn(async move {
-                    admin.force_seal(&stream, id).await.err().map(|why| (stream, id, why))
+                    admin.force_seal(&stream, id, consent).await.err().map(|why| (stream, id, why))
                 });
             }
             let mut failed: Vec<_> = forced.join_all().await.into_iter().flatten().collect();

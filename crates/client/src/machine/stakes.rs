@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidelog_protocol::wire::{GiveUp, Refusal, WaitingGroup, Waits};
+use tidelog_protocol::wire::{Act, Consent, GiveUp, Refusal, WaitingGroup, Waits};
 use tidelog_protocol::{Address, LogId, Member, NodeId, PartitionId};
 
 /// What is at stake.
@@ -12,6 +12,10 @@ pub struct Stakes {
     pub what: Vec<GiveUp>,
     /// The partitions whose seals are then to be forced, each with its stream.
     pub partitions: BTreeSet<(String, PartitionId)>,
+    /// The nodes that those seals may do without: the one that is named, and any that were given up before.
+    pub lost: BTreeSet<Address>,
+    /// Other nodes that are away. A partition that has a replica on one of them is left waiting.
+    pub away: BTreeSet<Address>,
     /// Whether the metadata group or a coordinator shard waits too.
     pub has_metadata: bool,
     /// How many partitions have no other replica.
@@ -19,6 +23,11 @@ pub struct Stakes {
 }
 
 impl Stakes {
+    /// The most that each seal may do.
+    pub fn consent(&self) -> Consent {
+        Consent { act: Act::Seal, lost: self.lost.iter().cloned().collect(), partitions: None }
+    }
+
     /// Whether one of `nodes` still says that a seal of `partition` is needed. A reshard may be rolled back instead.
     pub fn is_still_needed(partition: PartitionId, nodes: &[Waits]) -> bool {
         let mut groups = nodes.iter().flat_map(|node| &node.groups);
@@ -51,6 +60,8 @@ impl Stakes {
         let is_given_up =
             |it: &Member| is_named(&it) || nodes.iter().any(|node| node.given_up.contains(&it.id));
         let written_off = cut_short_with(address, groups);
+        let silent = groups().flat_map(|group| &group.silent);
+        stakes.lost = silent.filter(|it| is_given_up(it)).map(|it| it.address.clone()).collect();
         for group @ WaitingGroup { silent, cut_short, .. } in groups() {
             let gone = silent.iter().filter(is_named).map(|it| GiveUp::Node(it.id));
             let is_written_off = silent.is_empty() && cut_short.iter().any(|it| written_off.contains(&it.id));
@@ -59,7 +70,9 @@ impl Stakes {
                 stakes.what.extend((!stakes.what.contains(&what)).then_some(what));
                 match (group.log, &group.to_seal) {
                     // One that waits for another node too is left until that has been started, or given up.
-                    (LogId::Partition(_), _) if !silent.iter().all(is_given_up) => {}
+                    (LogId::Partition(_), _) if !silent.iter().all(is_given_up) => stakes
+                        .away
+                        .extend(silent.iter().filter(|it| !is_given_up(it)).map(|it| it.address.clone())),
                     (LogId::Partition(_), to_seal) => stakes.partitions.extend(to_seal.clone()),
                     _ => stakes.has_metadata = true,
                 }

@@ -108,6 +108,11 @@ impl Group {
         let is_heard = |node| if is_witness(node) { is_able(node, peers) } else { peers.is_reachable(node) };
         silent.retain(|member| *member != self.me && !is_heard(*member));
         let cut_short = self.inquiry.as_ref().map(Inquiry::cut_short).unwrap_or_default();
+        // To end the wait would force a seal, which needs every replica, though it may have answered before it went.
+        if matches!(self.id, LogId::Partition(_)) && !(silent.is_empty() && cut_short.is_empty()) {
+            let is_away = |it: &NodeId| *it != self.me && !peers.is_reachable(*it) && !silent.contains(it);
+            silent.extend(Vec::from_iter(self.members.iter().filter(is_away)));
+        }
         let last_index = answers().map(|answer| answer.last.index).fold(self.last().index, u64::max);
         (!silent.is_empty() || !cut_short.is_empty()).then_some(Wait { silent, cut_short, last_index })
     }

@@ -111,7 +111,7 @@ pub(super) fn warnings(survey: &Survey) -> Vec<String> {
         warnings.push(format!(
             "no node that is up has partition {id} of `{name}`, so nothing after it is archived, or would be restored without \
              --accept-gaps. \
-             Start a node that has it, or give it up with `tidelog partition force-seal {name} {id}`"
+             Start a node that has it, or give it up with `tidelog partition force-seal {name} {id}` and --give-up-history"
         ));
     }
     let overdue = map.streams().filter_map(|stream| {

@@ -63,7 +63,10 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
         }
         AdminChange::Drain(address) => set_draining(survey, &address, true),
         AdminChange::Undrain(address) => set_draining(survey, &address, false),
-        AdminChange::ForceSeal(name, id) => force_seal::edit(survey, placer, &name, id),
+        AdminChange::ForceSeal(name, id) => force_seal::edit(survey, placer, (&name, id, None)),
+        AdminChange::ForceSealAsAgreed(name, id, consent) => {
+            force_seal::edit(survey, placer, (&name, id, Some(&consent)))
+        }
         AdminChange::RemoveNode(address) => remove_node(survey, &address),
         AdminChange::Issue(credential) => Ok(Edit::Issue(credential)),
         AdminChange::Revoke(id) => Ok(Edit::Revoke(id)),

@@ -1,8 +1,9 @@
 //! The controller's part in a forced seal: saying what is at risk, and choosing the best surviving logs.
 
-use tidelog_protocol::wire::{Refusal, Risk};
+use tidelog_protocol::wire::{Act, Consent, Refusal, Risk};
 use tidelog_protocol::{HashRange, LogId, NodeId, Partition, PartitionId};
 
+use super::consents::Consents;
 use super::heirs::{self, to_waive};
 use super::liveness::Fitness;
 use super::placement::{IDLE_WEIGHT, Placer};
@@ -10,21 +11,49 @@ use super::survey::Survey;
 use super::survivors::{self, Survivors};
 use crate::{Change, Edit, ForcedSeal, Map, Standing};
 
-/// What an operator's request to force the seal of `id` comes to.
-pub(super) fn edit(
-    survey: &Survey,
-    placer: &mut Placer,
-    stream: &str,
-    id: PartitionId,
-) -> Result<Edit, Refusal> {
-    let waits = to_waive(survey, stream, id)?;
-    if !waits.is_empty() {
-        return Ok(Edit::Waive(waits));
+/// The stream and the partition that an operator has named, and what they have agreed to, if the request says.
+pub(super) type Asked<'a> = (&'a str, PartitionId, Option<&'a Consent>);
+
+/// What an operator's request to force a seal comes to.
+pub(super) fn edit(survey: &Survey, placer: &mut Placer, asked: Asked) -> Result<Edit, Refusal> {
+    let (stream, id, _) = asked;
+    Ok(match agree(survey, asked)?.act {
+        Act::WaiveKeys => Edit::Waive(to_waive(survey, stream, id)?),
+        Act::GiveUpHistory => {
+            let copies = survey.map.entry(id).map_or(0, |sealed| sealed.copies);
+            Edit::GiveUpHistory(id, placer.place(survey, copies.into(), 0.0))
+        }
+        Act::Seal => Edit::Condemn(id),
+    })
+}
+
+/// Gives the consent that the request goes ahead on, if that covers all that is at risk now.
+pub(super) fn agree(survey: &Survey, (stream, id, consent): Asked) -> Result<Consent, Refusal> {
+    let mut risks = assess(survey, stream, id)?;
+    let act = match survey.map.standing(id) {
+        _ if !to_waive(survey, stream, id)?.is_empty() => Act::WaiveKeys,
+        Standing::Sealed(_) => Act::GiveUpHistory,
+        _ => Act::Seal,
+    };
+    let implied = || Consent::to(if act == Act::WaiveKeys { act } else { Act::Seal }, &risks);
+    let consent = consent.cloned().unwrap_or_else(implied);
+    for risk in &mut risks {
+        let replicas = group_of(survey.map, risk.partition).into_iter().flat_map(|it| it.1);
+        let replaced =
+            replicas.filter(|it| is_replaced(survey.map, **it)).filter_map(|it| survey.map.member(*it));
+        replaced.for_each(|node| risk.lost.retain(|it| *it != node.address));
     }
-    assess(survey, stream, id)?;
-    Ok(match survey.map.entry(id).filter(|entry| entry.partition.ending.is_some()) {
-        Some(sealed) => Edit::GiveUpHistory(id, placer.place(survey, sealed.copies.into(), 0.0)),
-        None => Edit::Condemn(id),
+    consent.check(id, act, &risks).map(|()| consent)
+}
+
+/// The forced seals under way. One that is seen here for long waits for a survivor.
+pub(super) fn problems(map: &Map) -> impl Iterator<Item = String> {
+    map.forcing().map(|id| {
+        let name = map.stream_of(id).and_then(|it| map.stream(it)).map_or("", |it| &it.name);
+        format!(
+            "the forced seal of partition {id} of `{name}` waits for each replica that was not named as lost. Start those, or \
+             see what is at stake without them: `tidelog partition force-seal {name} {id}`"
+        )
     })
 }
 
@@ -47,8 +76,8 @@ pub(super) fn assess(survey: &Survey, stream: &str, id: PartitionId) -> Result<V
     map.open_partition(stream.id, id)?;
     let risks: Vec<_> = map.entangled(id).into_iter().filter_map(|id| risk(survey, id)).collect();
 
-    if risks.iter().any(|risk| awaits_what_was_given_up(survey, risk.partition)) {
-        return Ok(risks);
+    if map.is_condemned(id) || risks.iter().any(|risk| awaits_what_was_given_up(survey, risk.partition)) {
+        return with_survivors_up(survey, risks);
     }
     let is_leaderless = |id| {
         let silence = survey.loads.get(id).map_or(liveness.age(now), |load| now - load.heard_at);
@@ -63,13 +92,28 @@ pub(super) fn assess(survey: &Survey, stream: &str, id: PartitionId) -> Result<V
     let has_cause =
         |risk: &Risk| !risk.lost.is_empty() || map.has_safeguards() && is_recovering(risk.partition);
     if risks.iter().any(|risk| is_leaderless(risk.partition)) && risks.iter().any(has_cause) {
-        return Ok(risks);
+        return with_survivors_up(survey, risks);
     }
     let seconds = (policy.gone_after + liveness.patience(map)).as_secs();
     Err(Refusal::Invalid(format!(
         "partition {id} may yet recover by itself: a seal can be forced only once it has had no leader, \
          and one of its nodes has been down or cannot catch up, for {seconds} s"
     )))
+}
+
+/// A node that has just gone down is neither a survivor nor lost.
+fn with_survivors_up(survey: &Survey, risks: Vec<Risk>) -> Result<Vec<Risk>, Refusal> {
+    for Risk { partition: id, .. } in &risks {
+        let mut replicas = group_of(survey.map, *id).into_iter().flat_map(|it| it.1);
+        let away = replicas.find(|node| !survey.is_up(**node) && !is_lost(survey, **node));
+        if let Some(node) = away.and_then(|node| survey.map.member(*node)) {
+            return Err(Refusal::Invalid(format!(
+                "partition {id} has a replica on {}, which has just gone down: start it, or it will soon count as lost",
+                node.address
+            )));
+        }
+    }
+    Ok(risks)
 }
 
 /// A sealed partition can be given up once a holder is gone, and every other says that it lacks the file.
@@ -128,23 +172,30 @@ fn risk(survey: &Survey, id: PartitionId) -> Option<Risk> {
 }
 
 /// Ends each forced seal for which every surviving replica has reported its remains.
-pub(super) fn changes(survey: &Survey, survivors: &mut Survivors, placer: &mut Placer) -> Vec<Change> {
+pub(super) fn changes(
+    survey: &Survey,
+    (survivors, consents): (&mut Survivors, &Consents),
+    placer: &mut Placer,
+) -> Vec<Change> {
     if survey.map.forcing().next().is_none() {
         survivors.clear();
     }
-    survey.map.forcing().filter_map(|id| best_remains(survey, survivors, placer, id)).collect()
+    survey.map.forcing().filter_map(|id| best_remains(survey, (survivors, consents), placer, id)).collect()
 }
 
 fn best_remains(
     survey: &Survey,
-    survivors: &Survivors,
+    (survivors, consents): (&Survivors, &Consents),
     placer: &mut Placer,
     partition: PartitionId,
 ) -> Option<Change> {
+    let (map, nonce) = (survey.map, survey.map.nonce_of_forcing(partition)?);
+    let is_left_out =
+        |node| is_replaced(map, node) || is_lost(survey, node) && consents.name(nonce, node, map);
     let mut groups = Vec::new();
     for id in survey.map.entangled(partition) {
         let replicas = group_of(survey.map, id)?.1;
-        let nodes = replicas.iter().filter(|node| !is_lost(survey, **node));
+        let nodes = replicas.iter().filter(|node| !is_left_out(**node));
         let logs: Vec<_> = nodes.map(|node| survivors.get(survey, *node, id)).collect::<Option<_>>()?;
         groups.push((id, replicas.len(), logs));
     }
@@ -174,6 +225,11 @@ fn best_remains(
 
 fn is_lost(survey: &Survey, node: NodeId) -> bool {
     survey.fitness(node) == Fitness::Gone
+}
+
+/// Such a node can never come back, so it takes no consent to do without it.
+fn is_replaced(map: &Map, node: NodeId) -> bool {
+    map.node(node).is_none_or(|it| it.superseded)
 }
 
 fn group_of(map: &Map, id: PartitionId) -> Option<(HashRange, &[NodeId])> {

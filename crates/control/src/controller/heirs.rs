@@ -31,7 +31,8 @@ pub(super) fn problems(survey: &Survey) -> Vec<String> {
             None if is_out_of_reach && !holders.is_empty() && survey.map.object(id).is_none() => {
                 let first = if start.is_empty() { "stop one of its holders and " } else { "" };
                 format!(
-                    "which no node that is up has. Start a node that has it, or {first}give it up with {command}"
+                    "which no node that is up has. Start a node that has it, or {first}give it up with {command} and \
+                     --give-up-history"
                 )
             }
             _ => "which neither a node nor the object store has given it".into(),

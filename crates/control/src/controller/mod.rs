@@ -28,6 +28,7 @@ mod autoscale;
 mod balance;
 mod census;
 mod clock;
+mod consents;
 mod copies;
 mod deletions;
 mod edits;
@@ -63,6 +64,7 @@ use agenda::Agenda;
 use autoscale::Autoscaler;
 use balance::Balancer;
 use census::Census;
+use consents::Consents;
 use copies::Copier;
 use liveness::Liveness;
 use loads::Loads;
@@ -106,6 +108,7 @@ pub struct Controller {
     autoscaler: Autoscaler,
     balancer: Balancer,
     census: Census,
+    consents: Consents,
     copier: Copier,
     sizer: Sizer,
     steady_clock: SteadyClock,
@@ -130,6 +133,7 @@ impl Controller {
             autoscaler: Autoscaler::default(),
             balancer: Balancer::default(),
             census: Census::default(),
+            consents: Consents::default(),
             copier: Copier::default(),
             sizer: Sizer::default(),
             steady_clock: SteadyClock::default(),
@@ -320,7 +324,8 @@ impl Controller {
         changes.extend(deletions::changes(&survey));
         if self.liveness.clock.is_set() {
             let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
-            changes.extend(force_seal::changes(&survey, &mut self.survivors, placer));
+            self.consents.forget_the_answered(map);
+            changes.extend(force_seal::changes(&survey, (&mut self.survivors, &self.consents), placer));
             changes.extend(retention::changes(&survey));
             changes.extend(archiving::changes(&survey));
         }

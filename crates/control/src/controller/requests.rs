@@ -93,6 +93,12 @@ impl Controller {
     fn serve(&mut self, now: Now, map: &Map, held: Held, orders: &mut Vec<Order>) {
         let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
         let deadline = held.asked_at + LONGEST_HOLD;
+        if let AdminRequest::Change(nonce, change, by) = &held.request
+            && !by.is_some_and(|by| map.is_revoked(by))
+            && let Some(first) = self.consents.on_request(&survey, *nonce, change)
+        {
+            return self.requests.wait(first, held.call);
+        }
         let answer = match &held.request {
             AdminRequest::Status => {
                 self.census.update(&survey);

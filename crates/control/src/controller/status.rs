@@ -115,6 +115,7 @@ pub(super) fn problems(survey: &Survey, census: &Census) -> Vec<String> {
     let needed = map.nodes().filter(|node| map.needs(node.member.id));
     // These come first, since many nodes may be down, and a status lists only so much.
     let mut problems = heirs::problems(survey);
+    problems.extend(super::force_seal::problems(map));
     problems.extend(needed.filter_map(|node| node_problem(survey, node)));
     let evidence = Evidence { survey, stop: None };
     for ((node, flaw), groups) in evidence.complaints() {

@@ -110,6 +110,11 @@ impl Map {
         self.forcing.pending.keys().copied()
     }
 
+    /// That of the request whose forced seal is under way, and will end `id`.
+    pub(crate) fn nonce_of_forcing(&self, id: PartitionId) -> Option<Nonce> {
+        self.entangled(id).iter().find_map(|id| self.forcing.pending.get(id)).copied()
+    }
+
     /// The partitions that stand or fall with `id`, itself included.
     pub(crate) fn entangled(&self, id: PartitionId) -> Vec<PartitionId> {
         self.intent_of(id).map_or(vec![id], |intent| participants(intent).collect())

@@ -71,6 +71,7 @@ impl Clients {
                     _,
                     AdminChange::AmendStream(..)
                     | AdminChange::ReplaceSettings(..)
+                    | AdminChange::ForceSealAsAgreed(..)
                     | AdminChange::TakeOverStore
                     | AdminChange::OldKeysClaimed(..),
                     _,

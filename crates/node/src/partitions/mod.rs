@@ -225,10 +225,12 @@ impl Partitions {
     /// The partitions whose records this node should hold and does not. The controller takes any other to be safe here,
     /// and may let another holder delete it.
     pub fn lacking(&self) -> impl Iterator<Item = PartitionId> {
-        self.files
-            .archive
-            .lacking()
-            .chain(self.replicas.short_of_their_seals())
-            .chain(self.setting_aside.iter().copied())
+        self.files.archive.lacking().chain(self.replicas.short_of_their_seals())
+    }
+
+    /// How many those are, with the ones whose tails it is setting aside. It may have all that is kept of these, so it must
+    /// not say that it lacks them. And the controller counts on no file here while a report names fewer than this.
+    pub fn lacking_count(&self) -> usize {
+        self.lacking().count() + self.setting_aside.len()
     }
 }

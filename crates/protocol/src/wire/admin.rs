@@ -69,7 +69,8 @@ pub enum AdminChange {
     /// Lets a draining node take load again.
     Undrain(Address),
     /// Ends a partition that has lost its majority for good, with whatever its best surviving replica
-    /// holds. **Saved records may be lost.** Answered with [`AdminResponse::Resharded`].
+    /// holds. **Saved records may be lost.** Answered with [`AdminResponse::Resharded`]. It is taken as consent to what is
+    /// at risk when it arrives, but never to giving up a sealed partition.
     ForceSeal(String, PartitionId),
     /// Gives a new credential its rights.
     Issue(Credential),
@@ -97,6 +98,8 @@ pub enum AdminChange {
     /// Says that this topic's keys from before [`Version::SAFEGUARDS`] have all been claimed, from the partitions that were
     /// open in this [epoch](super::Routes::epoch), and whose they are. From that version on.
     OldKeysClaimed(crate::StreamId, u64, super::Writers),
+    /// A [`ForceSeal`](Self::ForceSeal) that does no more than this. From [`Version::SAFEGUARDS`] on.
+    ForceSealAsAgreed(String, PartitionId, Box<super::Consent>),
 }
 
 /// New settings, and those that they were made from.

@@ -8,8 +8,11 @@ use rand::Rng;
 use tidelog_client::ReaderOptions;
 use tidelog_client::machine::bootstrap_for;
 use tidelog_control::Map;
+use tidelog_control::Standing;
 use tidelog_node::{Config, Node};
-use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, CallId, Nonce, Request, Response};
+use tidelog_protocol::wire::{
+    Act, AdminChange, AdminRequest, AdminResponse, CallId, Consent, Nonce, Request, Response,
+};
 use tidelog_protocol::{Address, HashFunction, Instant, LogId, NodeId, Stream, StreamSettings, Versions};
 
 use super::World;
@@ -98,9 +101,20 @@ impl World {
         change(&mut self.servers[node].config);
     }
 
-    /// Has the operator ask for a change, without waiting.
-    pub fn change(&mut self, change: AdminChange) -> CallId {
-        self.checker.lineage.is_force_allowed |= matches!(change, AdminChange::ForceSeal(..));
+    /// Has the operator ask for a change, without waiting. One who forces a partition that the map shows sealed, and not
+    /// archived, means to give it up, and says so.
+    pub fn change(&mut self, mut change: AdminChange) -> CallId {
+        self.checker.lineage.is_force_allowed |=
+            matches!(change, AdminChange::ForceSeal(..) | AdminChange::ForceSealAsAgreed(..));
+        if let AdminChange::ForceSeal(stream, id) = &change
+            && let Standing::Sealed(sealed) = self.map().standing(*id)
+            && self.map().has_safeguards()
+            && self.map().object(*id).is_none()
+        {
+            let lost = sealed.replicas.iter().filter_map(|it| Some(self.map().member(*it)?.address.clone()));
+            let consent = Consent { act: Act::GiveUpHistory, lost: lost.collect(), partitions: None };
+            change = AdminChange::ForceSealAsAgreed(stream.clone(), *id, Box::new(consent));
+        }
         let nonce = Nonce(self.random.random());
         self.call(Request::Admin(AdminRequest::Change(nonce, change, None)))
     }

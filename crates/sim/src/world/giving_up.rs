@@ -74,7 +74,11 @@ impl World {
             if self.now > deadline {
                 broken!(Recovery, "{open:?} cannot be sealed, though what they wait for was given up");
             }
-            let force = |(stream, id): &(String, _)| AdminChange::ForceSeal(stream.clone(), *id);
+            let has_safeguards = self.map().has_safeguards();
+            let force = |(stream, id): &(String, _)| match has_safeguards {
+                true => AdminChange::ForceSealAsAgreed(stream.clone(), *id, Box::new(stakes.consent())),
+                false => AdminChange::ForceSeal(stream.clone(), *id),
+            };
             let calls: Vec<_> = open.iter().map(|it| self.change(force(it))).collect();
             self.run_until(deadline - self.now, |world| {
                 calls.iter().all(|call| world.reply(*call).is_some())

@@ -17,7 +17,7 @@ pub fn force(s: &mut Stage, id: PartitionId) {
 }
 
 #[track_caller]
-fn expect_end(s: &Stage, id: PartitionId, offset: Offset) {
+pub fn expect_end(s: &Stage, id: PartitionId, offset: Offset) {
     let ending = if let Standing::Sealed(it) = s.map().standing(id) { it.ending } else { None };
     s.expect(
         Promise::Saved,
@@ -34,14 +34,14 @@ pub fn expect_set_aside(s: &Stage, node: usize, id: PartitionId, records: usize)
 }
 
 /// The partition's members, of which the metadata group can spare the two followers.
-fn members(s: &mut Stage) -> [usize; 3] {
+pub fn members(s: &mut Stage) -> [usize; 3] {
     let ([a, b, c], voters) = (s.members(P1), s.members::<3>(METADATA));
     s.assume([a, b, c].iter().filter(|node| voters.contains(node)).count() <= 1);
     [a, b, c]
 }
 
 /// The leader dies with records that nobody else has, and their producer is not heard from again.
-fn die_with_a_tail(s: &mut Stage, leader: usize, records: u32) {
+pub fn die_with_a_tail(s: &mut Stage, leader: usize, records: u32) {
     s.write_through(leader);
     s.save(Van(1));
     s.wait(secs(1));

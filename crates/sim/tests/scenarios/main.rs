@@ -15,6 +15,7 @@ mod bucket_replicas;
 mod busy_disks;
 mod clocks;
 mod clones;
+mod consent;
 mod coverage;
 mod crashes;
 mod cuts;

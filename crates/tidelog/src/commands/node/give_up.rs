@@ -17,6 +17,7 @@ pub async fn run(session: &Session, address: &Address, accept_loss: bool) -> Res
     let mut answer = json!({
         "outcome": "unconfirmed",
         "partitions": stakes.partitions.iter().map(partition).collect::<Value>(),
+        "away": stakes.away,
         "metadata": stakes.has_metadata,
         "only_copies": stakes.only_copies,
         "nodes": nodes,
@@ -29,7 +30,13 @@ pub async fn run(session: &Session, address: &Address, accept_loss: bool) -> Res
     }
     admin.give_up(&stakes, &nodes).await?;
     answer["outcome"] = "done".into();
-    session.answer(answer, format_args!("Done. {} no longer wait for {address}.", output::list(&nodes)))
+    let (nodes, away) = (output::list(&nodes), output::list(&stakes.away));
+    let rest = if stakes.away.is_empty() {
+        String::new()
+    } else {
+        format!(" Some partitions still wait for {away}.")
+    };
+    session.answer(answer, format_args!("Done. {nodes} no longer wait for {address}.{rest}"))
 }
 
 fn explain(address: &Address, stakes: &Stakes) -> Vec<String> {
@@ -51,6 +58,12 @@ fn explain(address: &Address, stakes: &Stakes) -> Vec<String> {
         lines.push(format!(
             "These partitions will be sealed by force, and their offsets will jump: {}.",
             output::list(&names)
+        ));
+    }
+    if !stakes.away.is_empty() {
+        lines.push(format!(
+            "Partitions that also have a replica on {} will go on waiting. Start that and give this command again, or give it up too.",
+            output::list(&stakes.away)
         ));
     }
     if stakes.has_metadata {

@@ -1,12 +1,13 @@
 //! `tidelog partition force-seal`
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use serde_json::{Value, json};
 use tidelog_client::{Admin, Error};
-use tidelog_protocol::PartitionId;
-use tidelog_protocol::wire::Risk;
+use tidelog_protocol::wire::{Act, Consent, Risk};
+use tidelog_protocol::{Address, PartitionId};
 
 use crate::output;
 use crate::session::Session;
@@ -28,20 +29,57 @@ const SET_ASIDE: &str = "\
 A node that has records which were not kept, now or when it returns, puts them in the file set-aside-PARTITION of its folder,
 one on each line, and logs how many. `tidelog produce --json` reads that file, but replaying it can double and reorder them.";
 
-pub async fn run(session: &Session, stream: &str, id: PartitionId, accept_loss: bool) -> Result<()> {
-    let admin = session.admin()?;
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The stream's name
+    stream: String,
+    /// The partition, as `tidelog stream describe` shows it
+    id: u64,
+    /// Go ahead, although saved records may be lost
+    #[arg(long)]
+    accept_loss: bool,
+    /// Refuse if any node but these would count as lost [default: those that this run prints]
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    lost: Vec<Address>,
+    /// The partition is sealed already and every copy of it is gone: give up ALL its records
+    #[arg(long)]
+    give_up_history: bool,
+}
+
+pub async fn run(
+    session: &Session,
+    Args { stream, id, accept_loss, lost, give_up_history }: Args,
+) -> Result<()> {
+    let (admin, stream, id) = (session.admin()?, &stream, PartitionId(id));
     let risks = assess(&admin, stream, id).await?;
     risks.iter().for_each(|risk| output::note(explain(risk)));
     let loses_records = !risks.iter().all(is_of_keys);
     output::note(if loses_records { CONSEQUENCES } else { WITHOUT_KEYS });
     let at_risk: Vec<_> = risks.iter().map(to_json).collect();
+    let act = match (give_up_history, loses_records) {
+        (true, _) => Act::GiveUpHistory,
+        (false, true) => Act::Seal,
+        (false, false) => Act::WaiveKeys,
+    };
+    let mut consent = Consent::to(act, &risks);
     if !accept_loss {
         if session.json {
             output::line(json!({"outcome": "unconfirmed", "at_risk": at_risk}))?;
         }
-        bail!("nothing has changed: to go ahead, give --accept-loss");
+        let is_open = admin.describe(stream, false).await?.partitions.iter().any(|it| it.partition.id == id);
+        let history = if loses_records && !is_open { " --give-up-history" } else { "" };
+        let names = BTreeSet::from_iter(consent.lost.iter().map(Address::to_string));
+        let names = if names.is_empty() {
+            String::new()
+        } else {
+            format!(" --lost {}", Vec::from_iter(names).join(","))
+        };
+        bail!("nothing has changed: to go ahead, give --accept-loss{history}{names}");
     }
-    let children = admin.force_seal(stream, id).await?;
+    if !lost.is_empty() {
+        consent.lost = lost;
+    }
+    let children = admin.force_seal(stream, id, consent).await?;
     let opened =
         if children.is_empty() { String::new() } else { format!(" Now open: {}.", output::list(&children)) };
     let for_people =

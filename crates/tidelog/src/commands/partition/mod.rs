@@ -48,15 +48,7 @@ enum Action {
         id: u64,
     },
     /// Bring back a range whose majority is gone for good. It first says what may be lost
-    ForceSeal {
-        /// The stream's name
-        stream: String,
-        /// The partition, as `tidelog stream describe` shows it
-        id: u64,
-        /// Go ahead, although saved records may be lost
-        #[arg(long)]
-        accept_loss: bool,
-    },
+    ForceSeal(force_seal::Args),
 }
 
 pub async fn run(Args { action, session }: Args) -> Result<()> {
@@ -68,9 +60,7 @@ pub async fn run(Args { action, session }: Args) -> Result<()> {
             reshard(&session, &stream, Reshard::Merge(PartitionId(id), PartitionId(neighbour))).await
         }
         Action::Roll { stream, id } => reshard(&session, &stream, Reshard::Roll(PartitionId(id))).await,
-        Action::ForceSeal { stream, id, accept_loss } => {
-            force_seal::run(&session, &stream, PartitionId(id), accept_loss).await
-        }
+        Action::ForceSeal(args) => force_seal::run(&session, args).await,
     }
 }
 
