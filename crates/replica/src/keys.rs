@@ -100,6 +100,12 @@ impl<'a> Row<'a> {
         Self { span: Span { first: self.span.last.saturating_add(1), has_jumped: true, ..self.span }, ..self }
     }
 
+    /// Whether a sweep of the keys that are `silent_since` could forget it. None that dates it comes before `swept_from`.
+    pub fn may_expire(&self, silent_since: Timestamp, swept_from: Timestamp) -> bool {
+        let dated_from = if self.is_undated { second_of(swept_from) } else { 0 };
+        self.saved_in_second.max(dated_from) < second_of(silent_since)
+    }
+
     pub fn bytes(&self) -> usize {
         HEADER_BYTES + self.key.len()
     }

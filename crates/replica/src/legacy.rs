@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
-use tidelog_protocol::{HashRange, RangeMap, codec};
+use tidelog_protocol::{HashRange, RangeMap, Timestamp, codec};
 
 use crate::Spec;
 use crate::keys::Row;
@@ -27,6 +27,8 @@ pub struct Tables {
     pub range: HashRange,
     /// Those for which the tables may count records of a partition that has been given up.
     pub overcounted: RangeMap<bool>,
+    /// A log that is lost may have forgotten the keys that were silent since the first of these times. It began after the second.
+    pub lost_sweeps: (Timestamp, Timestamp),
     /// As they are in the file.
     pub bytes: Bytes,
 }
@@ -35,7 +37,7 @@ impl Tables {
     /// With no keys.
     pub(crate) fn of_slots(range: HashRange, slots: &SlotRows) -> Self {
         let bytes = SLOTS_FOLLOW.into_iter().chain(codec::encode(slots)).collect();
-        Self { range, overcounted: RangeMap::default(), bytes }
+        Self { range, overcounted: RangeMap::default(), lost_sweeps: Default::default(), bytes }
     }
 
     /// Its table of slots, if it has one.
@@ -50,7 +52,7 @@ impl Tables {
 
 /// What a leader has yet to put in its log.
 pub(crate) struct Legacy {
-    keys: VecDeque<(Bytes, RangeMap<bool>)>,
+    keys: VecDeque<Tables>,
     slots: Vec<SlotRows>,
     may_follow_a_loss: bool,
     is_done: bool,
@@ -105,20 +107,19 @@ impl Legacy {
         if may_follow_a_loss && spec.hash.slots().is_some() {
             pass_on(SlotTable::new(spec.slots_within(spec.range), 0));
         }
-        for tables in tables {
+        for mut tables in tables {
             let (rows, key_bytes) = (tables.slot_rows(), tables.key_bytes());
-            let Tables { range, overcounted, mut bytes } = tables;
             if let Some(rows) = rows {
-                let mut table = SlotTable::new(spec.slots_within(range), 0);
+                let mut table = SlotTable::new(spec.slots_within(tables.range), 0);
                 table.inherit(&rows);
                 if let Some(slots) = spec.hash.slots() {
-                    let has_a_gap = |slot| *overcounted.get(slots.range(slot).first());
+                    let has_a_gap = |slot| *tables.overcounted.get(slots.range(slot).first());
                     table.note_gap(|slot| has_a_gap(slot) && !rows.has_noted_a_gap(slot));
                 }
                 pass_on(table);
             }
-            bytes.truncate(key_bytes);
-            keys.push_back((bytes, overcounted));
+            tables.bytes.truncate(key_bytes);
+            keys.push_back(tables);
         }
         Self { keys, slots, may_follow_a_loss, is_done: false }
     }
@@ -134,14 +135,18 @@ impl Legacy {
             return None;
         }
         let (mut rows, mut scanned_bytes) = (Vec::new(), 0);
-        while let Some((keys, overcounted)) = self.keys.front_mut().filter(|_| scanned_bytes < piece_bytes) {
+        while let Some(Tables { bytes: keys, overcounted, lost_sweeps, .. }) =
+            self.keys.front_mut().filter(|_| scanned_bytes < piece_bytes)
+        {
             let Some(row) = Row::parse(keys) else {
                 self.keys.pop_front();
                 continue;
             };
             let hash = spec.hash.hash(row.key);
             if spec.range.contains(hash) {
-                let row = if *overcounted.get(hash) { row.after_a_gap() } else { row };
+                // If its key expired, its van may have begun again, and not have sent these numbers yet.
+                let is_stale = row.may_expire(lost_sweeps.0, lost_sweeps.1);
+                let row = if *overcounted.get(hash) || is_stale { row.after_a_gap() } else { row };
                 if self.may_follow_a_loss { row.after_a_loss() } else { row }.write(&mut rows);
             }
             let bytes = row.bytes();

@@ -129,7 +129,7 @@ mod tests {
         newest_first.iter().for_each(|numbers| rebuilt.add_older(&of(numbers)));
         table.replace(b"van", Span::from(first..=last), 1000);
         let (overcounted, bytes) = (RangeMap::filled(is_overcounted), table.encoded().to_vec().into());
-        let older = [Tables { range: HashRange::ALL, overcounted, bytes }];
+        let older = [Tables { range: HashRange::ALL, overcounted, lost_sweeps: Default::default(), bytes }];
         table.inherit(&rebuilt.finish(&older, HashFunction::default()));
         let verdict = |key_seq| match Span::admit(table.get(b"van"), key_seq) {
             Ok(_) => '+',

@@ -146,6 +146,20 @@ impl Map {
         Some(Timestamp(opened_at.0.saturating_sub(expiry.as_millis() as u64)))
     }
 
+    /// A key that has had no record since then may have expired in a log that was lost just before this heir. It is zero if none can have.
+    pub fn keys_expired_in_a_loss(&self, heir: PartitionId) -> Timestamp {
+        let entry = self.entry(heir).filter(|_| self.may_follow_a_loss(heir));
+        let Some((it, stream)) = entry.and_then(|it| Some((it, self.stream(it.partition.stream)?))) else {
+            return Timestamp(0);
+        };
+        match stream.settings.key_expiry {
+            Some(expiry) => it.opened_at.max(self.steady_time().unwrap_or_default()) - expiry,
+            // Nothing says how short it was.
+            None if stream.had_key_expiry => Timestamp(u64::MAX),
+            None => Timestamp(0),
+        }
+    }
+
     /// Whether a partition is from before objects had tables, and before heirs took them over.
     pub fn may_lack_tables(&self, id: PartitionId) -> bool {
         id < self.safeguards.heirs.first_with_tables

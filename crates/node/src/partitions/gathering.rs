@@ -23,7 +23,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub(super) struct Gathering {
     heir: PartitionId,
     ancestors: Option<Ancestors>,
-    tables: Vec<(Partition, Bytes)>,
+    /// Each with when it was sealed.
+    tables: Vec<(Partition, Timestamp, Bytes)>,
     rebuilt: Rebuilt,
     /// The first ancestor whose records it had to read, and when it began to.
     rebuilding_since: Option<(PartitionId, Instant)>,
@@ -218,7 +219,11 @@ impl Gathering {
         };
         let has_no_source = partition.replicas.is_empty() && it.object.and(map.store_url()).is_none();
         if has_own_table {
-            self.tables.push((partition.clone(), std::mem::take(&mut self.reading.bytes).into()));
+            self.tables.push((
+                partition.clone(),
+                it.life.end,
+                std::mem::take(&mut self.reading.bytes).into(),
+            ));
             ancestors.on_tables(it, map);
         } else if self.reading.records.is_some() && map.waivers(self.heir).any(|it| it.0 == Lack::Table) {
             self.note_going_on();
@@ -283,18 +288,35 @@ impl Gathering {
             self.is_pieced_together && (stream.had_key_expiry || stream.settings.key_expiry.is_some());
         let overcounted =
             |it: &Partition| if may_be_stale { RangeMap::filled(true) } else { map.overcounted_hashes(it) };
-        let table =
-            |(it, bytes): (Partition, _)| Tables { range: it.range, overcounted: overcounted(&it), bytes };
+        let expired_before = map.keys_expired_in_a_loss(heir.id);
+        let table = |(it, sealed_at, bytes): (Partition, Timestamp, _)| {
+            // No sweep follows a row that is still undated until after the table's last record.
+            let swept_from = it.ending.map_or(Timestamp(0), |it| it.last_saved_at.min(sealed_at));
+            Tables {
+                range: it.range,
+                overcounted: overcounted(&it),
+                lost_sweeps: (expired_before, swept_from),
+                bytes,
+            }
+        };
         let mut tables = Vec::from_iter(self.tables.drain(..).map(table));
         if self.is_pieced_together {
             let ends = self.rebuilt.ends(heir.range, &tables);
             let bytes = std::mem::take(&mut self.rebuilt).finish(&tables, stream.hash);
-            tables.push(Tables { range: heir.range, overcounted: RangeMap::filled(may_be_stale), bytes });
+            tables.push(Tables {
+                range: heir.range,
+                overcounted: RangeMap::filled(may_be_stale),
+                lost_sweeps: Default::default(),
+                bytes,
+            });
             tables.extend(ends);
         }
         // Only a table knows which keys have yet to jump over an earlier loss.
         let has_had_a_loss = map.lossy_hashes(heir.stream).is_some() || map.gaps(heir.stream).is_some();
-        Some((tables, self.is_pieced_together && has_had_a_loss))
+        // And where there has been one, a record in doubt is not stored, so its key must be able to go on without it.
+        let drops_doubts =
+            map.lossy_hashes(heir.stream).is_some_and(|lossy| lossy.within(heir.range).any(|it| *it.1));
+        Some((tables, drops_doubts || self.is_pieced_together && has_had_a_loss))
     }
 }
 

@@ -67,6 +67,43 @@ fn a_salvage_that_loses_nothing_keeps_every_keys_numbers() {
     });
 }
 
+#[test]
+fn a_key_goes_on_past_its_records_in_doubt_after_a_salvage_that_follows_an_earlier_loss() {
+    in_small_pieces(archiving(3, 1)).play(|s| {
+        s.save(numbered(1, 0));
+        s.rolled(P1);
+        s.wait(secs(10));
+        restore(s, 0);
+        s.save(numbered(1, 1));
+        s.wait(secs(10));
+        restore(s, 3);
+        // A producer that had the next in doubt is told `unknown`, and the record is not stored.
+        expect_outcome(s, numbered(1, 3), "stored");
+    });
+}
+
+#[test]
+fn a_key_that_expired_in_a_lost_log_is_not_told_that_its_new_numbers_are_saved() {
+    in_small_pieces(archiving(3, 1)).with_stream(|it| it.key_expiry = Some(secs(30))).play(|s| {
+        (0..5).for_each(|key_seq| _ = s.save(numbered(1, key_seq)));
+        s.rolled(P1);
+        s.wait(secs(45));
+        restore(s, 0);
+        expect_outcome(s, numbered(1, 2), "unknown");
+    });
+}
+
+#[test]
+fn a_key_that_cannot_have_expired_in_a_lost_log_keeps_its_numbers() {
+    in_small_pieces(archiving(3, 1)).with_stream(|it| it.key_expiry = Some(secs(300))).play(|s| {
+        (0..5).for_each(|key_seq| _ = s.save(numbered(1, key_seq)));
+        s.rolled(P1);
+        s.wait(secs(45));
+        restore(s, 0);
+        expect_outcome(s, numbered(1, 2), "repeat");
+    });
+}
+
 /// The numbers are in the object of a grandparent that was split, and perhaps in a page.
 #[test]
 fn after_a_restore_keys_go_on_from_the_archive_and_may_jump_once() {
