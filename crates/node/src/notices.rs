@@ -56,7 +56,7 @@ fn set_aside(me: &Address, store: &Store) -> impl Iterator<Item = String> {
     let missing = listed(set_aside).map(|(records, files)| {
         format!(
             "{me} has {records} record(s) that may have been saved and are not in the log, in {files} in its folder. \
-             `tidelog produce --json` reads such a file, but that can double and reorder them. Move it away afterwards"
+             `tidelog produce STREAM < FILE` reads such a file, but that can double and reorder them. Move it away once that has succeeded"
         )
     });
     missing.into_iter().chain(listed(unchecked).map(|(records, files)| {

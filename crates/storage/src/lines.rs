@@ -6,6 +6,16 @@ use tidelog_protocol::{Block, Header, Offset, PartitionId};
 
 /// Adds a line for each of the block's records, and says how many.
 pub fn append_lines(partition: PartitionId, block: &[u8], out: &mut Vec<u8>) -> u64 {
+    append(partition, block, false, out)
+}
+
+/// The same for records that have left a stream, and may be put back in it. Their keys have gone on meanwhile, so the
+/// key table would turn them away. And one that a producer of Kafka's placed must go to the slot that it was in.
+pub fn append_lines_to_replay(partition: PartitionId, block: &[u8], out: &mut Vec<u8>) -> u64 {
+    append(partition, block, true, out)
+}
+
+fn append(partition: PartitionId, block: &[u8], is_to_replay: bool, out: &mut Vec<u8>) -> u64 {
     let Ok(block) = Block::parse(block) else { return 0 };
     for (offset, record, _) in block.iter() {
         let origin =
@@ -14,6 +24,11 @@ pub fn append_lines(partition: PartitionId, block: &[u8], out: &mut Vec<u8>) -> 
         fields.extend(record.key_seq.map(|number| format!(r#""key_seq":{number}"#)));
         let headers = Vec::from_iter(record.headers.iter().map(header));
         fields.extend((!headers.is_empty()).then(|| format!(r#""headers":[{}]"#, headers.join(","))));
+        if is_to_replay && record.key_seq.is_some() {
+            fields.push(r#""key_seq_may_repeat":true"#.into());
+        } else if is_to_replay && (record.explicit_hash || record.null_key || record.created_at.is_some()) {
+            fields.push(format!(r#""hash":"{:016x}""#, record.hash.0));
+        }
         out.extend_from_slice(format!("{{{}}}\n", fields.join(",")).as_bytes());
     }
     block.count.into()

@@ -9,7 +9,7 @@ use tidelog_protocol::{LogId, LogPosition, PartitionId, marks};
 
 use super::Store;
 use super::setting_aside::last_shared_index;
-use crate::lines::append_lines;
+use crate::lines::append_lines_to_replay;
 use crate::{Disk, FileName, Lane, WriteError};
 
 const NEWER: FileName = FileName::Dropped(0);
@@ -71,7 +71,7 @@ fn write(
     let is_torn = start > 0 && disk.read(NEWER, start - 1, 1)? != b"\n";
     let (mut at, mut records, mut lines) = (start, 0, Vec::from_iter(is_torn.then_some(b'\n')));
     for (partition, block) in blocks {
-        append_lines(*partition, block, &mut lines);
+        append_lines_to_replay(*partition, block, &mut lines);
         let left = (room_bytes - (at - start)).min(lines.len() as u64) as usize;
         let fitting =
             &lines[..lines[..left].iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1)];

@@ -11,7 +11,7 @@ use super::{Event, Store, Verdict};
 use crate::content::Content;
 use crate::dump::{Wanted, dump_records};
 use crate::error::if_intact;
-use crate::lines::{append_lines, offset_of};
+use crate::lines::{append_lines_to_replay, offset_of};
 use crate::segment::{Chunk, Footer, LastResort, SegmentFile, digest_without_footer, intact_blocks};
 use crate::{Disk, Entry, Fatal, FileName, Lane, WriteError};
 
@@ -274,7 +274,7 @@ impl Remainder {
             |entries: Vec<Entry>| entries.into_iter().filter(|it| it.index > after_index).map(|it| it.block);
         let lines_of = |blocks: Vec<Bytes>| {
             let mut lines = Vec::new();
-            blocks.iter().for_each(|it| _ = append_lines(file.partition, it, &mut lines));
+            blocks.iter().for_each(|it| _ = append_lines_to_replay(file.partition, it, &mut lines));
             lines
         };
         let mut is_damaged = false;
@@ -301,7 +301,7 @@ pub(super) fn finish_setting_aside(partition: PartitionId, lines: Merging) -> Re
         tracing::warn!(
             file = %FileName::SetAside(partition), records,
             "records that may have been saved are left out of the log, and are kept in this file of the data \
-             folder. `tidelog produce --json` reads it, but that can double and reorder them"
+             folder. `tidelog produce STREAM < FILE` reads it, but that can double and reorder them"
         );
     }
     Ok(records)

@@ -60,7 +60,7 @@ pub fn run(Args { dirs, object_store, restored, json }: Args) -> Result<()> {
         for (file, records) in tails {
             output::line(format_args!(
                 "{} has {records} record(s) that a restore keeps only with a majority of the partition's folders. \
-                 `tidelog produce --json` reads it, but replaying it can double and reorder them.",
+                 `tidelog produce STREAM < FILE` reads it, but replaying it can double and reorder them.",
                 file.display()
             ))?;
         }

@@ -1,8 +1,11 @@
 //! A range that has lost its majority goes on, with no wrong answer, even when the lost nodes return.
 
 use std::io::Write;
+use std::time::Duration;
 
 use serde_json::Value;
+use tidelog_client::SlotBatch;
+use tidelog_protocol::{KeyHash, Record};
 
 use crate::support::{TestCluster, eventually, numbered};
 
@@ -93,4 +96,43 @@ fn with_no_survivor_and_a_split_pending_the_range_goes_on_empty() {
     cluster.up().unwrap();
     cluster.expect_healthy();
     assert_eq!(cluster.read_numbers(None).0, Vec::from_iter(100..200));
+}
+
+#[tokio::test]
+async fn what_is_set_aside_is_replayed_though_its_keys_have_gone_on() {
+    let cluster = TestCluster::running(3);
+    cluster.tidelog("stream create s --slots 2 --partitions 1").succeeds();
+    let (mut cluster, id, nodes) = doom(cluster);
+    let save = |cluster: &TestCluster, n: u32| {
+        let line = format!(r#"{{"key": "van-7", "key_seq": {n}, "value": "reading {n}"}}"#);
+        cluster.tidelog("produce s").input(line).succeeds();
+    };
+    save(&cluster, 1);
+    let (_, survivor) = cluster.led(0);
+    cluster.stop(survivor).unwrap();
+
+    // As a producer of Kafka's does that has another partitioner.
+    let client = cluster.client();
+    let topic = client.admin().stream("s").await.unwrap();
+    let slots = topic.hash.slots().unwrap();
+    let slot = 1 - slots.of_key(b"van-8");
+    let mut batch = SlotBatch::new(slots, slot).unwrap();
+    batch.push(Record::new(KeyHash(0), b"van-8", b"stray")).unwrap();
+    client.slot_writer().append(&topic, batch, None, Duration::from_secs(30)).await.unwrap();
+    save(&cluster, 2);
+
+    let lost = Vec::from_iter(nodes.into_iter().filter(|node| *node != survivor));
+    lost.iter().for_each(|node| cluster.kill(*node).unwrap());
+    cluster.start(survivor).unwrap();
+    force(&cluster, &id, 2);
+    save(&cluster, 3);
+    cluster.up().unwrap();
+    let file = cluster.nodes()[lost[0]].dir.join(format!("set-aside-{id}"));
+    let is_complete = |lines: &String| lines.contains("reading 2") && lines.ends_with('\n');
+    let lines = eventually("it is set aside", || std::fs::read_to_string(&file).ok().filter(is_complete));
+    cluster.tidelog("produce s").input(lines).succeeds();
+    let read =
+        |slot| cluster.tidelog(&format!("consume s --until-end --range {}", slots.range(slot))).succeeds();
+    assert!(read(slots.of_key(b"van-7")).contains("reading 2"));
+    assert!(read(slot).contains("stray"));
 }

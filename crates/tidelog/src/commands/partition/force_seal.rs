@@ -27,7 +27,7 @@ The same goes for any earlier object or page that cannot be read. If they can be
 
 const SET_ASIDE: &str = "\
 A node that has records which were not kept, now or when it returns, puts them in the file set-aside-PARTITION of its folder,
-one on each line, and logs how many. `tidelog produce --json` reads that file, but replaying it can double and reorder them.";
+one on each line, and logs how many. `tidelog produce STREAM < FILE` reads that file, but replaying it can double and reorder them.";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

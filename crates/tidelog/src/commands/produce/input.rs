@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::Deserialize;
-use tidelog_protocol::{Checkpoint, HeaderBuf, MAX_VALUE_BYTES};
+use tidelog_protocol::{Checkpoint, HeaderBuf, KeyHash, MAX_VALUE_BYTES};
 use tokio::sync::mpsc::{self, Receiver};
 
 /// JSON can spend six bytes on each byte of a value. Anything longer is skipped without being kept.
@@ -22,6 +22,7 @@ pub struct Record {
     pub headers: HeaderBuf,
     pub key_seq: Option<u64>,
     pub may_be_first: Option<bool>,
+    pub hash: Option<KeyHash>,
 }
 
 /// Whether a line that is not JSON is a key and a value.
@@ -101,6 +102,8 @@ fn parse_json(line: &[u8]) -> Line {
         slot_offset: Option<u64>,
         #[serde(default)]
         key_seq_may_repeat: bool,
+        // A line that was set aside has this, if the record was not placed by its key.
+        hash: Option<String>,
     }
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
@@ -120,6 +123,12 @@ fn parse_json(line: &[u8]) -> Line {
                 .into(),
         );
     }
+    let hash = match fields.hash {
+        Some(_) if origin.contains(&None) => {
+            return Err("a line cannot choose its `hash`: leave it out".into());
+        }
+        hash => hash.map(|it| it.parse()).transpose().map_err(|_| "`hash` is not a hash")?,
+    };
     let mut headers = HeaderBuf::default();
     for HeaderFields { name, value, value_base64 } in fields.headers {
         headers.push(name.as_bytes(), bytes("value", value, value_base64)?.as_deref());
@@ -130,6 +139,7 @@ fn parse_json(line: &[u8]) -> Line {
         headers,
         key_seq: fields.key_seq.filter(|_| !fields.key_seq_may_repeat),
         may_be_first: fields.may_be_first,
+        hash,
     })
 }
 

@@ -110,10 +110,12 @@ impl Producer {
     }
 
     fn write<'a>(&self, record: &'a Record) -> Write<'a> {
-        let Record { key, value, headers, key_seq, may_be_first } = record;
+        let Record { key, value, headers, key_seq, may_be_first, hash } = record;
         Write {
             key_seq: *key_seq,
             may_be_first: may_be_first.unwrap_or(true),
+            hash: *hash,
+            may_split_key: true,
             deadline: self.deadline,
             ..Write::new(key, value).headers(headers.as_headers())
         }
