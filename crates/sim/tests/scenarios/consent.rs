@@ -6,14 +6,15 @@ use crate::forced_seals::{die_with_a_tail, expect_end, force, members};
 use crate::giving_up::waits_for;
 use crate::script::*;
 
-fn without(s: &Stage, act: Act, lost: &[usize]) -> AdminChange {
-    let lost = lost.iter().map(|node| s.address_of(*node)).collect();
+fn without(act: Act, lost: &[usize]) -> AdminChange {
+    let lost = lost.iter().map(|node| Host::Node(*node).address()).collect();
     AdminChange::ForceSealAsAgreed(STREAM.into(), P1, Box::new(Consent { act, lost, partitions: None }))
 }
 
 #[track_caller]
 fn is_refused(s: &mut Stage, change: AdminChange, words: &str) {
-    let answer = s.ask(Request::Admin(AdminRequest::Change(Nonce(s.now().0), change, None))).unwrap();
+    let nonce = Nonce(s.now().0);
+    let answer = s.ask(Request::Admin(AdminRequest::Change(nonce, change, None))).unwrap();
     let says_so = answer.as_ref().is_err_and(|why| why.to_string().contains(words));
     s.expect(Promise::Saved, says_so, format_args!("the answer is {answer:?}"));
 }
@@ -39,7 +40,7 @@ fn a_seal_is_not_forced_while_a_survivor_is_down() {
         s.wait(secs(4));
         is_refused(s, AdminChange::ForceSeal(STREAM.into(), P1), "has just gone down");
         s.wait(secs(14));
-        is_refused(s, without(s, Act::Seal, &[b, c]), "was not named as lost");
+        is_refused(s, without(Act::Seal, &[b, c]), "was not named as lost");
         s.start(a);
         force(s, P1);
         expect_end(s, P1, 3);
@@ -50,7 +51,7 @@ fn a_seal_is_not_forced_while_a_survivor_is_down() {
 fn lose_the_survivor_too(s: &mut Stage) -> [usize; 3] {
     let [a, b, c] = lose_two(s);
     s.kill(a);
-    s.change(without(s, Act::Seal, &[b, c]));
+    s.change(without(Act::Seal, &[b, c]));
     s.wait(secs(30));
     s.expect(Promise::Scenario, s.map().is_condemned(P1), "the seal has not begun");
     let waits = s.problems().unwrap().iter().any(|it| it.contains("the forced seal of partition 1"));
@@ -76,7 +77,7 @@ fn a_forced_seal_waits_for_its_survivor_though_the_controller_changes() {
 fn a_forced_seal_goes_on_once_its_survivor_is_named_as_lost_too() {
     Scenario::of(7, 1).losing_records().play(|s| {
         let all = lose_the_survivor_too(s);
-        s.administer(without(s, Act::Seal, &all));
+        s.administer(without(Act::Seal, &all));
         expect_end(s, P1, 0);
     });
 }
@@ -93,11 +94,11 @@ fn a_forced_seal_that_is_repeated_keeps_what_it_kept() {
         s.fill_disk(a, 8 << 10);
         force(s, P1);
         is_refused(s, AdminChange::ForceSeal(STREAM.into(), P1), "sealed already");
-        is_refused(s, without(s, Act::GiveUpHistory, &[a, b, c]), "sealed already");
+        is_refused(s, without(Act::GiveUpHistory, &[a, b, c]), "sealed already");
         s.kill(a);
         s.wait(secs(30));
         is_refused(s, AdminChange::ForceSeal(STREAM.into(), P1), "--give-up-history");
-        is_refused(s, without(s, Act::Seal, &[a, b, c]), "--give-up-history");
+        is_refused(s, without(Act::Seal, &[a, b, c]), "--give-up-history");
         s.repair_disk(a);
         s.start(a);
         expect_end(s, P1, 1);
