@@ -150,3 +150,7 @@ The expected failure of a late reader is a plain test. Three unit tests of takin
 
 They changed with [the fix](bugs/a-retry-was-stored-again-once-its-receipt-had-gone.md). `known_issue_a_receipt_is_gone_after_a_tables_worth_of_others` is now a plain test, which demands that the call is doubted.
 `the_oldest_rows_make_way` demanded that rows fill all the room. The filter now takes some, so it demands that they fill half, and that both fit.
+## Giving up a sealed partition takes words of its own
+
+With [that fix](bugs/a-forced-seal-lost-more-than-it-said.md), one command line in `process/object_store.rs` gains `--give-up-history`. The simulator's operator says the same whenever a scenario forces a partition
+that the map shows sealed and not archived, so no scenario has changed. Its `give-up` now sends the consent that the command does. No fault, limit or check is different.

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::time::Duration;
 
 use serde_json::Value;
-use tidelog_client::SlotBatch;
+use tidelog_client::{Client, SlotBatch};
 use tidelog_protocol::{KeyHash, Record};
 
 use crate::support::{TestCluster, eventually, numbered};
@@ -112,7 +112,7 @@ async fn what_is_set_aside_is_replayed_though_its_keys_have_gone_on() {
     cluster.stop(survivor).unwrap();
 
     // As a producer of Kafka's does that has another partitioner.
-    let client = cluster.client();
+    let client = Client::new(&cluster.addresses()).unwrap();
     let topic = client.admin().stream("s").await.unwrap();
     let slots = topic.hash.slots().unwrap();
     let slot = 1 - slots.of_key(b"van-8");

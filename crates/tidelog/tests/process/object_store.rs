@@ -493,7 +493,9 @@ fn a_partition_whose_holder_has_just_died_is_given_up_or_restored_past() {
         fs::rename(&away, &store).unwrap();
         if is_given_up {
             let said = eventually("the holder is seen to be down", || {
-                let ran = cluster.tidelog(&format!("partition force-seal s {id} --accept-loss --json")).run();
+                let ran = cluster
+                    .tidelog(&format!("partition force-seal s {id} --accept-loss --give-up-history --json"))
+                    .run();
                 ran.json().pop()
             });
             assert_eq!(said["outcome"], "done");
