@@ -11,7 +11,7 @@ use super::Store;
 use super::merging::{Merging, READ_BYTES};
 use super::setting_aside::finish_setting_aside;
 use crate::error::if_intact;
-use crate::lines::{append_lines_to_replay, offset_of};
+use crate::lines::{append_lines, append_lines_to_replay, offset_of};
 use crate::segment::{Footer, SegmentFile};
 use crate::{FileName, Lane, WriteError};
 
@@ -63,9 +63,11 @@ fn check(file: &SegmentFile, ending: Ending) -> Result<Option<u64>, WriteError> 
                     return set_aside.abandon().map(|()| Some(chunk.region.at));
                 };
                 let mut lines = Vec::new();
-                entries
-                    .iter()
-                    .for_each(|entry| _ = append_lines_to_replay(partition, &entry.block, &mut lines));
+                for entry in &entries {
+                    append_lines_to_replay(partition, &entry.block, &mut lines);
+                    // As an earlier build wrote them.
+                    append_lines(partition, &entry.block, &mut lines);
+                }
                 kept = lines.split_inclusive(|byte| *byte == b'\n').map(<[u8]>::to_vec).collect();
                 at_hand = number;
             }
