@@ -335,6 +335,8 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Kafka's consumers used up the descriptors, and the node exited](bugs/kafka-consumers-used-up-the-descriptors.md)
   - [A consumer of two topics hung or skipped in silence](bugs/a-fetch-named-a-topic-twice.md)
   - [A fetch said that a slot ended before saved records](bugs/a-slot-ended-before-saved-records.md)
+  - [A search for an offset began again at every retry](bugs/a-search-began-again-at-every-retry.md)
+  - [The earliest offset and a group's lag took a jump for records](bugs/kafkas-offsets-counted-a-jump.md)
   - [KafkaJS had records acknowledged and dropped](bugs/kafkajs-reused-its-numbers.md)
   - [Kinesis answered with a number that was not the record's, and listed half of the hashes](bugs/kinesis-named-the-wrong-record.md)
   - [A node that was starting or stopping doubled Kinesis's records](bugs/a-starting-or-stopping-node-doubled-kinesis-records.md)

@@ -2,7 +2,7 @@
 
 use tidelog_protocol::Stream;
 use tidelog_protocol::wire::kafka_group::{self, Action, Answer, Offsets, Rights, Summary};
-use tidelog_protocol::wire::{GroupRequest, GroupResponse};
+use tidelog_protocol::wire::{GroupRequest, GroupResponse, Jump};
 
 use crate::{Admin, Error, Mark};
 
@@ -33,8 +33,8 @@ impl Admin {
         }
     }
 
-    /// Where each of a topic's slots ends.
-    pub async fn slot_ends(&self, topic: &Stream) -> Result<Vec<u64>, Error> {
+    /// Where each of a topic's slots ends, and the offsets below that which its jumps have passed over.
+    pub async fn slot_ends(&self, topic: &Stream) -> Result<Vec<(u64, Vec<Jump>)>, Error> {
         let (reader, waited) = (
             self.client.slot_reader(topic, crate::ReaderMemory::new(0))?,
             self.client.options().call_timeout,
@@ -42,8 +42,16 @@ impl Admin {
         let ends: Vec<_> =
             (0..topic.hash.slots().map_or(0, |it| it.count())).map(|it| (it, Mark::Latest)).collect();
         let timed_out = |_| Error::TimedOut { waited, trouble: "some slot's leader has not answered".into() };
-        let found = tokio::time::timeout(waited, reader.offsets(&ends)).await.map_err(timed_out)?;
-        found.into_iter().map(|end| Ok(end?.offset)).collect()
+        let with_jumps = async {
+            let found = reader.offsets(&ends).await;
+            if found.iter().flatten().all(|end| end.offset < Jump::LEAST) {
+                return found;
+            }
+            reader.want_jumps();
+            reader.offsets(&ends).await
+        };
+        let found = tokio::time::timeout(waited, with_jumps).await.map_err(timed_out)?;
+        (0..).zip(found).map(|(slot, end)| Ok((end?.offset, reader.jumps(slot)))).collect()
     }
 
     /// Asks anything of a Kafka group's coordinator. The inner result is that one's answer.

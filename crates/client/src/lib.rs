@@ -50,7 +50,7 @@ pub use rations::{headroom, ration_descriptors, ration_memory, spare_descriptors
 pub use reader::Reader;
 pub use reader_memory::ReaderMemory;
 pub use shares::{Share, Shares};
-pub use slot_reader::SlotReader;
+pub use slot_reader::{Search, SlotReader};
 pub use slot_writer::{Appending, SlotClaim, SlotWriter};
 pub use tidelog_protocol as protocol;
 pub use tidelog_protocol::wire::Sequence;

@@ -3,7 +3,7 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use tidelog_protocol::wire::Refusal;
+use tidelog_protocol::wire::{Jump, Refusal};
 use tidelog_protocol::{Now, Stream};
 
 use crate::machine::{self, EndsTicket, Fetch, FetchError, Fetched, Found, Mark, SearchId};
@@ -18,8 +18,13 @@ pub struct SlotReader {
     driver: Driver<Metered>,
 }
 
-/// Ends the searches of a call that is cancelled.
-struct OpenSearches<'a>(&'a Driver<Metered>, Vec<SearchId>);
+/// A search for a place in a slot. It goes on until it is dropped, whether or not anything waits for it.
+#[derive(Debug)]
+pub struct Search {
+    reader: SlotReader,
+    /// Until its outcome has been taken.
+    id: Option<SearchId>,
+}
 
 impl Client {
     /// A reader of a topic, with connections of its own.
@@ -90,20 +95,32 @@ impl SlotReader {
         places: &[(u32, Mark)],
         limit: Duration,
     ) -> Vec<Option<Result<Found, Error>>> {
-        let begin = |Metered { reader, .. }: &mut Metered| {
-            places.iter().map(|&(slot, it)| reader.search(slot, it)).collect()
-        };
-        let (mut searches, mut found) =
-            (OpenSearches(&self.driver, self.driver.with(|it, _| begin(it))), Vec::new());
+        let mut searches: Vec<_> = places.iter().map(|&(slot, mark)| self.search(slot, mark)).collect();
+        let mut found = Vec::new();
         let in_turn = async {
-            for &id in &searches.1 {
-                found.push(Some(self.until(|reader, _| reader.take_found(id)).await));
+            for search in &mut searches {
+                found.push(Some(search.outcome().await));
             }
         };
         _ = tokio::time::timeout(limit, in_turn).await;
-        searches.1.drain(..found.len());
-        self.driver.with(|it, _| found.extend(searches.1.iter().map(|id| it.reader.take_found(*id))));
+        let rest = &searches[found.len()..];
+        self.driver.with(|it, _| found.extend(rest.iter().map(|search| it.reader.take_found(search.id?))));
         found
+    }
+
+    /// Begins to look for one place.
+    pub fn search(&self, slot: u32, mark: Mark) -> Search {
+        Search { reader: self.clone(), id: Some(self.driver.with(|it, _| it.reader.search(slot, mark))) }
+    }
+
+    /// Has later searches learn their slots' [jumps](Self::jumps) too. Call it only once an offset has shown that there are some.
+    pub fn want_jumps(&self) {
+        self.driver.with(|it, _| it.reader.want_jumps());
+    }
+
+    /// The offsets that a slot's latest forced seals and restores have passed over, in order.
+    pub fn jumps(&self, slot: u32) -> Vec<Jump> {
+        self.driver.peek(|it| it.reader.jumps(slot).to_vec())
     }
 
     async fn until<T>(&self, mut take: impl FnMut(&mut machine::SlotReader, Now) -> Option<T>) -> T {
@@ -113,8 +130,21 @@ impl SlotReader {
     }
 }
 
-impl Drop for OpenSearches<'_> {
+impl Search {
+    /// What it finds. Cancelling this loses nothing.
+    ///
+    /// # Panics
+    /// If that has been given already.
+    pub async fn outcome(&mut self) -> Result<Found, Error> {
+        let id = self.id.expect("an outcome is given once");
+        let found = self.reader.until(|reader, _| reader.take_found(id)).await;
+        self.id = None;
+        found
+    }
+}
+
+impl Drop for Search {
     fn drop(&mut self) {
-        self.0.with(|it, _| self.1.iter().for_each(|id| it.reader.cancel(*id)));
+        self.id.into_iter().for_each(|id| self.reader.driver.with(|it, _| it.reader.cancel(id)));
     }
 }

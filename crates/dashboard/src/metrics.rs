@@ -161,7 +161,9 @@ async fn kafka_lags<'a>(
     }
     let Ok(ends) = admin.slot_ends(topic).await else { return Vec::new() };
     let behind = |slot: u32, offset: i64| {
-        Some(ends.get(slot as usize)?.saturating_sub(offset.try_into().ok()?) as i64)
+        let ((end, jumps), offset) = (ends.get(slot as usize)?, u64::try_from(offset).ok()?);
+        let passed_over: u64 = jumps.iter().map(|jump| jump.to.saturating_sub(jump.from.max(offset))).sum();
+        Some(end.saturating_sub(offset).saturating_sub(passed_over) as i64)
     };
     let lags = own.into_iter().map(|(group, offsets)| {
         (

@@ -8,6 +8,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use kafka_protocol::protocol::Request;
 use tokio::sync::oneshot;
+use tokio::task::JoinSet;
 
 use crate::context::{Connection, Context};
 use crate::room::Space;
@@ -64,6 +65,13 @@ impl Arrival {
             request,
         ))
     }
+}
+
+/// The same request, but it does not wait for its turn. It still ends if its client hangs up.
+pub(crate) fn at_once(pending: Pending) -> Pending {
+    let mut task = JoinSet::new();
+    task.spawn(pending);
+    Box::pin(async move { task.join_next().await.expect("it has one task")? })
 }
 
 /// The same request, but it is carried out even if its client hangs up.

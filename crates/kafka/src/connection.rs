@@ -1,7 +1,7 @@
 //! One connection's requests, and their answers, which must go in the same order.
 //!
-//! As in Kafka, a request is carried out when those before it have been answered. But Produce and OffsetCommit are
-//! begun as they are read. librdkafka sends a request for each slot, and could not wait a commit for each.
+//! As in Kafka, a request is carried out when those before it have been answered. But Produce, OffsetCommit and
+//! ListOffsets are begun as they are read. librdkafka sends a request for each slot, and could not wait a commit for each.
 
 use std::sync::Arc;
 
@@ -37,6 +37,7 @@ pub(crate) async fn serve(
         ending = answer(pending, output, &session.rooms) => ending,
         ending = read(&connection, session.clone(), input, begun) => ending,
         never = connection.readers.close_unused() => match never {},
+        never = connection.searches.end_unwanted() => match never {},
         never = keep_sweeping(&connection.keeper, IDLE_TIMEOUT) => match never {},
     };
     ending.inspect_err(|_| redials::on_reset(&connection, &session.resets))

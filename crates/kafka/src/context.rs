@@ -17,6 +17,7 @@ use crate::keeping::Keeper;
 use crate::readers::Readers;
 use crate::redials::Redial;
 use crate::room::{Room, Space};
+use crate::searches::Searches;
 use crate::session::Session;
 use crate::software::Software;
 use crate::topic::Topic;
@@ -37,6 +38,7 @@ pub(crate) struct Connection {
     pub may_be_moving_back: AtomicBool,
     pub groups: Mutex<GroupState>,
     pub readers: Readers,
+    pub searches: Searches,
     /// For what is small, when its credential's rooms are full.
     pub room: Room,
 }

@@ -20,6 +20,7 @@
 //! | `settings` | what Kafka calls a stream's settings |
 //! | `groups` | the same, for consumer groups |
 //! | `brokers`, `departures` | which nodes a client is sent to, and how it hears that one is lost |
+//! | `searches` | how offsets are looked for, through any number of requests |
 //! | `session`, `readers`, `room` | one caller's connections and memory |
 
 #![allow(clippy::disallowed_methods, reason = "this is a shell, and it waits by the real clock")]
@@ -47,6 +48,7 @@ mod requests;
 mod retries;
 mod room;
 mod sasl;
+mod searches;
 mod session;
 mod settings;
 mod software;
@@ -153,13 +155,14 @@ impl Service {
                 }
                 None => (None, self.deputy.session(None)),
             };
-            let (groups, readers, prompts, redial, doubts) = Default::default();
+            let (groups, readers, searches, prompts, redial, doubts) = Default::default();
             let connection = Connection {
                 peer,
                 find_brokers,
                 begin_write,
                 groups,
                 readers,
+                searches,
                 prompts,
                 redial,
                 doubts,

@@ -130,11 +130,15 @@ impl ReaderSupply {
         }
     }
 
-    /// One that is only to look for offsets, in so many slots. These have room of their own.
-    pub fn for_searches(&self, topic: &Topic, slots: usize) -> Result<OpenReader> {
+    /// One that is only to look for offsets. These have room of their own.
+    pub fn for_searches(&self, topic: &Topic) -> Result<OpenReader> {
         self.find_descriptors()?;
-        let space = self.searches.try_reserve(bytes_of(topic) + slots * CURSOR_BYTES);
+        let space = self.searches.try_reserve(bytes_of(topic));
         self.reader(topic, 0, vec![space.ok_or(ResponseError::KafkaStorageError)?])
+    }
+
+    pub fn room_for_a_search(&self) -> Result<Space> {
+        Ok(self.searches.try_reserve(CURSOR_BYTES).ok_or(ResponseError::KafkaStorageError)?)
     }
 
     fn for_fetches(&self, topic: &Topic) -> Result<OpenReader> {

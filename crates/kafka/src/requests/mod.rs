@@ -17,11 +17,12 @@ use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{self, ApiKey, ApiVersionsResponse};
 use kafka_protocol::protocol::Request;
 
-use crate::arrival::{Answer, Arrival, Pending, despite_hang_up};
+use crate::arrival::{Answer, Arrival, Pending, at_once, despite_hang_up};
 use crate::wire::Label;
 use crate::{groups, lock};
 
 const PRODUCE: i16 = ApiKey::Produce as i16;
+const LIST_OFFSETS: i16 = ApiKey::ListOffsets as i16;
 const METADATA: i16 = ApiKey::Metadata as i16;
 const OFFSET_COMMIT: i16 = ApiKey::OffsetCommit as i16;
 const LEAVE_GROUP: i16 = ApiKey::LeaveGroup as i16;
@@ -105,6 +106,8 @@ pub(crate) async fn begin(arrival: Arrival) -> Result<Pending> {
             }))
         }
         OFFSET_COMMIT if is_listed => Box::pin(groups::commits::begin(arrival)).await,
+        // librdkafka sends one for each slot, and those that are down must not be waited for one after another.
+        LIST_OFFSETS => Box::pin(in_turn(arrival)).await.map(at_once),
         // Connect hangs up without waiting for the answer, and its tasks would stand still for a session timeout.
         LEAVE_GROUP => Box::pin(in_turn(arrival)).await.map(despite_hang_up),
         _ => Box::pin(in_turn(arrival)).await,

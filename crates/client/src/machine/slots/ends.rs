@@ -77,10 +77,15 @@ impl Ends {
         self.jumps_after.get_or_insert(self.calls);
     }
 
+    /// In order, as of the last end that came with them.
+    pub fn jumps(&self, slot: u32) -> &[Jump] {
+        self.jumps.get(&slot).map_or(&[], Vec::as_slice)
+    }
+
     /// The first slot offset from `offset` on that no jump has passed over, if the slot's end came with its jumps.
     pub fn past_jumps(&self, slot: u32, offset: u64) -> Option<u64> {
         self.get(slot, self.jumps_after?)?;
-        let jumps = self.jumps.get(&slot).into_iter().flatten();
+        let jumps = self.jumps(slot).iter();
         Some(jumps.fold(offset, |next, it| if (it.from..it.to).contains(&next) { it.to } else { next }))
     }
 

@@ -90,6 +90,16 @@ impl SlotReader {
         self.searches.begin(slot, mark, &mut self.ends)
     }
 
+    /// Has later searches learn their slots' jumps too. Only nodes that can have made one know that question.
+    pub fn want_jumps(&mut self) {
+        self.ends.want_jumps();
+    }
+
+    /// A slot's latest jumps, in order, once such a search has ended.
+    pub fn jumps(&self, slot: u32) -> &[Jump] {
+        self.ends.jumps(slot)
+    }
+
     /// What a search has found, once.
     pub fn take_found(&mut self, id: SearchId) -> Option<Result<Found, Error>> {
         Some(self.searches.take(id)?.map(|place| place.found))
