@@ -1,7 +1,7 @@
 //! The readers that serve fetches. Each reads ahead for one connection, in one topic.
 //!
 //! They take memory and descriptors even when idle. If there are more consumers than fit, they take turns: the oldest
-//! reader is closed, and its consumer gets a new one when it next fetches.
+//! reader is closed, and its consumer gets a new one once it has left the room to others for a moment.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -12,7 +12,7 @@ use std::time::Instant;
 use kafka_protocol::ResponseError;
 use tidelog_client::{Client, ReaderMemory, SlotReader};
 use tidelog_protocol::StreamId;
-use tidelog_protocol::timing::{IDLE_TIMEOUT, RECENT};
+use tidelog_protocol::timing::{IDLE_TIMEOUT, RECENT, REQUEST_TIMEOUT};
 
 use crate::error::Result;
 use crate::lock;
@@ -30,6 +30,8 @@ const SHARE: usize = 16;
 const SPARE_DESCRIPTORS: usize = 32;
 /// A reader is left alone for this long, which is enough to find its places and give some records.
 const TURN: std::time::Duration = RECENT;
+/// Then its topic gets none for this long, which is enough for the consumer that wanted the room to ask again.
+const REST: std::time::Duration = REQUEST_TIMEOUT;
 
 static WARNING: Once = Once::new();
 
@@ -58,9 +60,17 @@ pub(crate) struct ReaderSupply {
     searches: Room,
 }
 
-/// One connection's, and when each was last used.
+/// One connection's.
 #[derive(Default)]
-pub(crate) struct Readers(Mutex<BTreeMap<StreamId, (Arc<Place>, Instant)>>);
+pub(crate) struct Readers(Mutex<BTreeMap<StreamId, LastTurn>>);
+
+struct LastTurn {
+    place: Arc<Place>,
+    began_at: Instant,
+    asked_for_at: Instant,
+    /// When a fetch first found it to be over.
+    ended_at: Option<Instant>,
+}
 
 /// It is emptied when the reader's turn is over. A fetch that is under way keeps the reader until it ends.
 type Place = Mutex<Option<Arc<OpenReader>>>;
@@ -191,27 +201,45 @@ impl Readers {
         slots: impl Iterator<Item = usize> + Clone,
         supply: &ReaderSupply,
     ) -> Result<Arc<OpenReader>> {
-        let known = lock(&self.0).get_mut(&topic.stream.id).and_then(|(place, used_at)| {
-            *used_at = Instant::now();
-            lock(place).clone()
-        });
+        let known = lock(&self.0).get_mut(&topic.stream.id).map_or(Ok(None), LastTurn::reader)?;
         let is_new = known.is_none();
         let open = known.map_or_else(|| supply.for_fetches(topic).map(Arc::new), Ok)?;
         open.pay_for(slots, supply)?;
         if is_new {
             let place = Arc::new(Mutex::new(Some(open.clone())));
             [&supply.turns, &supply.rooms.turns].into_iter().for_each(|turns| turns.begin(&place));
-            lock(&self.0).insert(topic.stream.id, (place, Instant::now()));
+            let now = Instant::now();
+            lock(&self.0).insert(
+                topic.stream.id,
+                LastTurn { place, began_at: now, asked_for_at: now, ended_at: None },
+            );
         }
         Ok(open)
+    }
+
+    /// When the topic last got a reader. A fetch asks first for those that have waited longest.
+    pub fn last_turn(&self, topic: &Topic) -> Option<Instant> {
+        lock(&self.0).get(&topic.stream.id).map(|turn| turn.began_at)
     }
 
     /// It never returns.
     pub async fn close_unused(&self) -> Infallible {
         loop {
             tokio::time::sleep(IDLE_TIMEOUT).await;
-            lock(&self.0).retain(|_, (_, used_at)| used_at.elapsed() < IDLE_TIMEOUT);
+            lock(&self.0).retain(|_, turn| turn.asked_for_at.elapsed() < IDLE_TIMEOUT);
         }
+    }
+}
+
+impl LastTurn {
+    /// `None` if it is over, and the next may begin.
+    fn reader(&mut self) -> Result<Option<Arc<OpenReader>>> {
+        self.asked_for_at = Instant::now();
+        let reader = lock(&self.place).clone();
+        if reader.is_none() && self.ended_at.get_or_insert(self.asked_for_at).elapsed() < REST {
+            return Err(ResponseError::KafkaStorageError.into());
+        }
+        Ok(reader)
     }
 }
 

@@ -21,6 +21,7 @@ use crate::departures::should_refuse_fetch;
 use crate::error::Error;
 use crate::readers::OpenReader;
 use crate::room::SMALL_BYTES;
+use crate::topic::Topic;
 use crate::{PATIENCE, records};
 
 /// Clients ask for 50 MiB, and take less without complaint.
@@ -39,10 +40,13 @@ pub(super) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
         return FetchResponse::default().with_error_code(ResponseError::FetchSessionIdNotFound.code());
     }
     let deadline = Instant::now() + Duration::from_millis(size(request.max_wait_ms) as u64).min(PATIENCE);
-    let mut topics = Vec::new();
+    let mut named = Vec::new();
     for (name, partitions) in by_topic(request.topics) {
-        topics.push(Wanted::new(cx, name, partitions).await);
+        named.push((cx.session.topic(&name).await, name, partitions));
     }
+    named.sort_by_cached_key(|(topic, ..)| cx.connection.readers.last_turn(topic.as_ref().ok()?));
+    let mut topics: Vec<_> =
+        named.into_iter().map(|(topic, name, partitions)| Wanted::new(cx, topic, name, partitions)).collect();
     // An answer has room for only so much, and a backlog in one topic must not keep the others out.
     topics.sort_by_cached_key(|topic| topic.reader.as_ref().map(|reader| reader.served_at()));
     if let Some(topic) =
@@ -160,8 +164,12 @@ async fn take(topics: &[Wanted], max_bytes: usize) -> (Vec<Vec<Result<Fetched, F
 }
 
 impl Wanted {
-    async fn new(cx: &Context, name: TopicName, partitions: Vec<FetchPartition>) -> Self {
-        let topic = cx.session.topic(&name).await;
+    fn new(
+        cx: &Context,
+        topic: Result<Topic, Error>,
+        name: TopicName,
+        partitions: Vec<FetchPartition>,
+    ) -> Self {
         let slots = partitions.iter().map(|it| it.partition as usize);
         let opened = topic
             .and_then(|topic| Ok((cx.connection.readers.of(&topic, slots, &cx.session.readers)?, topic)));

@@ -46,6 +46,28 @@ fn consumers_of_many_slots_take_turns_within_the_memory() {
     assert!(peak.parse::<u64>().unwrap() >> 10 <= 256, "the node has peaked at {peak} KiB");
 }
 
+/// About four of these readers fit at once.
+#[test]
+fn each_topic_of_a_consumer_gets_a_turn() {
+    let cluster = start(1, "64MiB");
+    let topics = ["a", "b", "c", "d", "e", "f", "g", "h", "i"];
+    for topic in topics {
+        cluster
+            .tidelog(&format!("stream create {topic} --slots 4096 --partitions 1 --replicas 1"))
+            .succeeds();
+        cluster.tidelog(&format!("produce {topic}")).input("van 1\n").succeeds();
+    }
+    let (mut consumer, request, mut unread) = (Kafka::plain(&cluster), fetch(&topics, 4096), topics.to_vec());
+    eventually("every topic has given its record", || {
+        for topic in decode::<FetchRequest>(consumer.call(&request).unwrap(), 12).responses {
+            if topic.partitions.iter().flat_map(|it| &it.records).any(|records| !records.is_empty()) {
+                unread.retain(|name| *name != topic.topic.as_str());
+            }
+        }
+        unread.is_empty().then_some(())
+    });
+}
+
 /// A topic, the only node that has it, which is not the first, and a topic that some other node has.
 pub(super) fn two_topics(cluster: &TestCluster) -> (&'static str, usize, &'static str) {
     let holder_of = |topic: &&str| {
