@@ -337,6 +337,9 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A fetch said that a slot ended before saved records](bugs/a-slot-ended-before-saved-records.md)
   - [A search for an offset began again at every retry](bugs/a-search-began-again-at-every-retry.md)
   - [The earliest offset and a group's lag took a jump for records](bugs/kafkas-offsets-counted-a-jump.md)
+  - [A consumer's last topics never got a turn](bugs/a-consumers-last-topics-never-got-a-turn.md)
+  - [librdkafka's commit was undone by its own earlier one](bugs/an-older-commit-undid-a-newer-one.md)
+  - [No groups, a lost retention, and a group that locked its members out](bugs/three-wrong-answers-to-kafkas-administrators.md)
   - [KafkaJS had records acknowledged and dropped](bugs/kafkajs-reused-its-numbers.md)
   - [Kinesis answered with a number that was not the record's, and listed half of the hashes](bugs/kinesis-named-the-wrong-record.md)
   - [A node that was starting or stopping doubled Kinesis's records](bugs/a-starting-or-stopping-node-doubled-kinesis-records.md)

@@ -29,7 +29,7 @@ have looked like a lost one to our own client, which repeats only 128 at a time.
 | **the one whose connection has the later ticket, and then the later on that connection** | one more call for each connection and each join |
 
 A ticket is a place in the shard's log. A commit that finds a later connection's is refused with an error that clients retry, and the retry gets a new ticket: only the client knows
-whether it still means that offset. Joins take tickets too, or an old join of a static member would fence its own successor, which is fatal to a client.
+whether it still means that offset. [librdkafka's are an exception](bugs/an-older-commit-undid-a-newer-one.md). Joins take tickets too, or an old join of a static member would fence its own successor, which is fatal to a client.
 A paused node could still take a fresh ticket for a commit that is a connection's first. Its client has hung up by then, and that cancels the request, unless the hang-up was lost as well.
 
 **Rights come from topics.** Credentials name streams, and a Kafka group has none. A grant on the group's name would be Kafka's way, but `consume:readings` already means

@@ -1,11 +1,13 @@
 """Groups' offsets, rights and administration. No record is read here."""
 
+import contextlib
 import socket
 import struct
 import time
 from urllib.request import urlopen
 
 import pytest
+from by_hand import Connection
 from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaException, TopicPartition
 from confluent_kafka.admin import AdminClient
 from programs import wait_for
@@ -188,3 +190,39 @@ def test_the_new_group_protocol_is_refused_at_once(site):
     member.subscribe(["next"])
     assert "not supported" in member.poll(60).error().str()
     member.close()
+
+
+def test_librdkafkas_commits_stay_in_order_when_it_takes_a_slot_from_a_younger_consumer(site, consumer):
+    topic, answers = site.create("handed", 2), []
+    settings = {"group.id": "handed", "on_commit": lambda error, _: answers.append(error)}
+    older = Consumer(site.settings() | settings | {"enable.auto.commit": False})
+    commit(older, topic, 5)
+    commit(consumer(site, "handed"), topic, 10, slot=1)
+    older.poll(0.2)
+    answers.clear()
+    for offset in range(11, 31):
+        older.commit(offsets=[TopicPartition(topic, 1, offset)])
+        time.sleep(0.002)
+    wait_for(lambda: older.poll(0) or len(answers) >= 20, lambda: answers)
+    assert not any(answers)
+    assert committed(older, topic, 1).offset == 30
+    older.close()
+
+
+def test_a_client_that_has_not_heard_of_a_nodes_return_is_not_told_that_there_are_no_groups(site, consumer):
+    nodes, topic = site.nodes, site.create("returned", 1)
+    commit(consumer(site, "returned"), topic, 0)
+
+    def listers(among):
+        return [node for node in among if Connection(nodes, node).count_groups()]
+
+    # Nodes that take each other for slow disagree for a moment.
+    wait_for(lambda: len(listers(range(3))) == 1, lambda: listers(range(3)))
+    lister = listers(range(3))[0]
+    others = [Connection(nodes, node) for node in range(3) if node != lister]
+    nodes.kill(lister)
+    wait_for(lambda: all(it.count_brokers(topic) == 2 for it in others), lambda: "it is still listed")
+    nodes.up()
+    wait_for(lambda: listers(range(3)) == [lister], lambda: listers(range(3)))
+    with contextlib.suppress(ConnectionError):
+        assert sum(it.count_groups() for it in others) > 0

@@ -2,7 +2,14 @@
 
 import pytest
 from confluent_kafka import KafkaException, Producer
-from confluent_kafka.admin import AdminClient, NewPartitions, NewTopic
+from confluent_kafka.admin import (
+    AdminClient,
+    AlterConfigOpType,
+    ConfigEntry,
+    ConfigResource,
+    NewPartitions,
+    NewTopic,
+)
 from programs import JAVA, read
 
 
@@ -30,6 +37,28 @@ def test_kafkas_tools_make_change_and_delete_a_topic(site):
 
     site.tool("TopicCommand", "--delete", "--topic", "made")
     assert "made" not in AdminClient(site.settings()).list_topics(timeout=60).topics
+
+
+def test_a_compact_topics_retention_holds_through_other_changes(site):
+    admin = AdminClient(site.settings())
+    configs = {"cleanup.policy": "compact", "retention.ms": "9000"}
+    admin.create_topics([NewTopic("compact", 1, config=configs)])["compact"].result(60)
+
+    def after(name, value):
+        """What Kafka's clients are told, and what is in force."""
+        entry = ConfigEntry(name, value, incremental_operation=AlterConfigOpType.SET)
+        topic = ConfigResource("topic", "compact", incremental_configs=[entry])
+        admin.incremental_alter_configs([topic])[topic].result(60)
+        told = admin.describe_configs([topic])[topic].result(60)["retention.ms"].value
+        stream = next(it for it in site.nodes.json("stream", "list") if it["name"] == "compact")
+        return told, stream["retention"]["seconds"]
+
+    assert after("min.insync.replicas", "2") == ("9000", None)
+    assert after("cleanup.policy", "delete") == ("9000", 9)
+    assert after("cleanup.policy", "compact") == ("9000", None)
+    site.nodes.tidelog("stream", "configure", "compact", "--retention", "7s")
+    assert after("min.insync.replicas", "2") == ("7000", 7)
+    assert after("retention.ms", "5000") == ("5000", None)
 
 
 def test_a_topic_that_is_made_again_starts_from_nothing(site):

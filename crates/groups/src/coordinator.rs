@@ -226,7 +226,8 @@ impl Coordinator {
         let timeouts = self.kafka_timers.expired(now, shard.kafka());
         steps.extend(timeouts.into_iter().map(|(group, timeout)| Step::TimeOut(group, timeout)));
         if self.proposed.is_none() {
-            steps.extend(shard.streams().into_iter().filter(|id| is_deleted(*id)).map(Step::Forget));
+            let forget = if self.has_safeguards { Step::ForgetKeepingRights } else { Step::Forget };
+            steps.extend(shard.streams().into_iter().filter(|id| is_deleted(*id)).map(forget));
         }
         steps.into_iter().for_each(|step| self.waiting.push(None, step));
         let is_idle = self.liveness.is_empty() && self.kafka_timers.is_empty();

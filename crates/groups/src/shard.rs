@@ -51,6 +51,8 @@ pub(crate) enum Step {
     Room(u32),
     /// A change with a nonce that this entry refuses stays refused. It is the entry's last step.
     RefuseForGood,
+    /// As [`Self::Forget`], but a Kafka group that loses its last offsets stays open to those who could use it.
+    ForgetKeepingRights(StreamId),
 }
 
 /// How an entry is applied. Every build must apply an old entry as the first one did.
@@ -84,6 +86,7 @@ impl Step {
             Self::Request(GroupRequest::Change(key, _) | GroupRequest::Describe(key)) => (Some(key), None),
             Self::Request(GroupRequest::List(_) | GroupRequest::ListKafka(..) | GroupRequest::Kafka(..))
             | Self::Forget(_)
+            | Self::ForgetKeepingRights(_)
             | Self::Inherit(..)
             | Self::Safeguards
             | Self::Room(_)
@@ -356,10 +359,10 @@ impl CoordinatorShard {
                     }
                 }
             }
-            Step::Forget(stream) => {
+            Step::Forget(stream) | Step::ForgetKeepingRights(stream) => {
                 self.groups.retain(|key, _| key.stream != *stream);
                 self.sizes.remove(stream);
-                self.kafka.forget(*stream);
+                self.kafka.forget(*stream, matches!(step, Step::ForgetKeepingRights(_)));
                 self.deleted.forget(*stream);
             }
         }

@@ -295,6 +295,22 @@ fn a_kafka_group_is_closed_to_those_who_may_not_read_its_topics() {
 }
 
 #[test]
+fn members_keep_a_group_that_an_administrator_made_when_its_topic_is_deleted() {
+    let mut shard = Shard::new();
+    shard.coordinator.set_safeguards(true);
+    shard.commit(None, 5).unwrap();
+    shard.rights = Rights::Only(vec!["vans".into()]);
+    shard.join("a").unwrap();
+    shard.stream = StreamId(2);
+    shard.wait(2);
+    assert_eq!(shard.offset(), None);
+    assert!(shard.join("b").is_ok());
+    assert_eq!(codec::decode(&codec::encode(&shard.shard)).as_ref(), Ok(&shard.shard));
+    shard.rights = Rights::Only(vec!["alerts".into()]);
+    assert_eq!(shard.join("stranger"), Err(Error::Unauthorized));
+}
+
+#[test]
 fn a_full_shard_refuses_new_kafka_groups_and_serves_the_old() {
     let mut shard = Shard::new();
     shard.commit(None, 5).unwrap();

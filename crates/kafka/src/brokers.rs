@@ -34,6 +34,8 @@ pub(crate) struct Cluster {
     pub id: ClusterId,
     /// Those that can be used.
     pub brokers: Vec<Broker>,
+    /// The one that lists the groups, for every client.
+    pub lister: BrokerId,
     /// This node's place in `brokers`.
     own: Option<usize>,
     /// Places in `brokers`, which may repeat.
@@ -60,6 +62,7 @@ impl Cluster {
             all.iter_mut().for_each(|it| it.is_usable = true);
         }
         let mut brokers: Vec<_> = all.iter().filter(|it| it.is_usable).map(Broker::from).collect();
+        let lister = brokers.iter().map(|it| it.id).min().unwrap_or_default();
         let first = &all[..all.len().min(ENTRY_NODES)];
         let (mut kept, mut stand_ins) = (0.., first.iter().filter(|it| it.is_usable).count()..);
         let entry_nodes =
@@ -81,7 +84,7 @@ impl Cluster {
         let passed_over: Vec<_> = ranked.filter(|it| !it.is_usable).collect();
         let down = passed_over.iter().filter(|it| !it.is_up).map(|it| (Broker::from(it).id, it.node.clone()));
         let (down, passed_over) = (down.collect(), passed_over.iter().map(|it| it.address.clone()).collect());
-        Self { id: cluster, own, entry_nodes, brokers, passed_over, down, others, unusable }
+        Self { id: cluster, lister, own, entry_nodes, brokers, passed_over, down, others, unusable }
     }
 
     /// This node, if it can be used.
@@ -106,9 +109,9 @@ impl Cluster {
         self.own.into_iter().for_each(|own| self.entry_nodes = vec![own]);
     }
 
-    /// Whether the client may take this node for its entry node. One that finds itself unusable cannot tell.
-    pub fn may_be_entry_node(&self) -> bool {
-        self.own.is_none_or(|own| own == self.entry_nodes[0])
+    /// Whether the others may take this node for the lister. One that finds itself unusable cannot tell.
+    pub fn may_be_lister(&self) -> bool {
+        self.own().is_none_or(|own| own == self.lister)
     }
 
     /// Neighbouring slots share an entry node, so that each entry node writes to few partitions.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use kafka_protocol::messages::BrokerId;
 use kafka_protocol::protocol::StrBytes;
 use tidelog_protocol::wire::MAX_NAME_BYTES;
 use tidelog_protocol::wire::kafka_group::Ticket;
@@ -16,6 +17,8 @@ pub(crate) struct GroupState {
     /// The member id that the client has been told to join with, until it has.
     pub new_member: Option<StrBytes>,
     pub stamps: Stamps,
+    /// The broker that listed the groups when the client last asked here which there are, or for the groups.
+    pub lister: Option<BrokerId>,
 }
 
 /// What orders one connection's commits.
@@ -39,11 +42,15 @@ impl Stamps {
     }
 
     pub fn next(&mut self, group: &str) -> (Arc<OnceCell<Ticket>>, u64) {
+        self.last_seq += 1;
+        (self.ticket(group), self.last_seq)
+    }
+
+    pub fn ticket(&mut self, group: &str) -> Arc<OnceCell<Ticket>> {
         if !self.tickets.contains_key(group) {
             self.renew(group, None);
         }
-        self.last_seq += 1;
-        (self.tickets.get(group).cloned().unwrap_or_default(), self.last_seq)
+        self.tickets.get(group).cloned().unwrap_or_default()
     }
 
     pub fn discard(&mut self, group: &str, ticket: &Arc<OnceCell<Ticket>>) {

@@ -14,6 +14,9 @@ pub(crate) const DESCRIPTION_BYTES: usize = 2 << 10;
 const POLICY: &str = "cleanup.policy";
 /// The stream's tag that remembers it.
 const POLICY_TAG: &str = "kafka.cleanup.policy";
+/// These tags keep a retention that is set through Kafka, for as long as the policy lets nothing be deleted.
+const AGE_TAG: &str = "kafka.retention.ms";
+const BYTES_TAG: &str = "kafka.retention.bytes";
 const SET_FOR_TOPIC: i8 = 1;
 const DEFAULT: i8 = 5;
 
@@ -55,7 +58,13 @@ pub(crate) struct Setting {
 impl Settings {
     /// A value of `None` restores the default.
     pub fn change<'a>(&mut self, changes: impl Iterator<Item = (&'a str, Option<&'a str>)>) -> Result<()> {
+        // On a topic that is compact already, only tidelog's own commands can have set one. That holds.
+        let mut kept = if self.is_compact() { self.stream.retention } else { Retention::default() };
+        self.stream.retention = self.retention();
+        self.stream.tags.retain(|tag, _| ![AGE_TAG, BYTES_TAG].contains(&tag.as_str()));
         for (name, value) in changes {
+            kept.age.take_if(|_| name == "retention.ms");
+            kept.bytes.take_if(|_| name == "retention.bytes");
             self.set(name, value).ok_or_else(|| {
                 Error::new(
                     InvalidConfig,
@@ -63,10 +72,28 @@ impl Settings {
                 )
             })?;
         }
-        if self.stream.tags.get(POLICY_TAG).is_some_and(|policy| policy == "compact") {
-            self.stream.retention = Retention::default();
+        if self.is_compact() {
+            let Retention { age, bytes } = std::mem::replace(&mut self.stream.retention, kept);
+            let age =
+                age.filter(|_| kept.age.is_none()).map(|it| (AGE_TAG.into(), it.as_millis().to_string()));
+            let bytes = bytes.filter(|_| kept.bytes.is_none()).map(|it| (BYTES_TAG.into(), it.to_string()));
+            self.stream.tags.extend(age.into_iter().chain(bytes));
         }
         Ok(())
+    }
+
+    fn is_compact(&self) -> bool {
+        self.stream.tags.get(POLICY_TAG).is_some_and(|policy| policy == "compact")
+    }
+
+    /// The stream's own, or else the one that waits for the policy to change.
+    fn retention(&self) -> Retention {
+        let StreamSettings { retention, tags, .. } = &self.stream;
+        let waiting = |tag| tags.get(tag).filter(|_| self.is_compact())?.parse().ok();
+        Retention {
+            age: retention.age.or(waiting(AGE_TAG).map(Duration::from_millis)),
+            bytes: retention.bytes.or(waiting(BYTES_TAG)),
+        }
     }
 
     fn set(&mut self, name: &str, value: Option<&str>) -> Option<()> {
@@ -89,7 +116,7 @@ impl Settings {
     }
 
     pub fn describe(&self) -> impl Iterator<Item = Setting> {
-        let StreamSettings { retention, tags, replicas, .. } = &self.stream;
+        let (StreamSettings { tags, replicas, .. }, retention) = (&self.stream, self.retention());
         let setting = |name, set: Option<String>, default: &dyn ToString| match set {
             Some(value) => Setting { name, value, source: SET_FOR_TOPIC },
             None => Setting { name, value: default.to_string(), source: DEFAULT },

@@ -17,6 +17,7 @@ pub(super) struct Group {
     pub members: Membership,
     pub offsets: GroupOffsets,
     /// The streams that its maker could read, if those were few, and it was made by a join under the safeguards.
+    /// Or else the topics of its last offsets, if those have been deleted.
     pub makers_streams: Option<Vec<String>>,
 }
 

@@ -135,11 +135,18 @@ impl KafkaGroups {
     }
 
     /// Forgets the offsets in a stream that has been deleted.
-    pub fn forget(&mut self, stream: StreamId) {
+    pub fn forget(&mut self, stream: StreamId, keeps_rights: bool) {
         let readers =
             self.groups.iter().filter(|(_, group)| group.offsets.topics().any(|(_, it)| it == stream));
         for name in readers.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
-            self.change(&name, None, |group| group.offsets.forget(stream));
+            self.change(&name, None, |group| {
+                let topics = group.offsets.topics().map(|(topic, _)| topic.into()).collect();
+                group.offsets.forget(stream);
+                // Its members got in by their right on those topics, whoever made it.
+                if keeps_rights && group.offsets.is_empty() {
+                    group.makers_streams = Some(topics);
+                }
+            });
         }
     }
 

@@ -14,19 +14,39 @@ use tidelog_protocol::wire::Nonce;
 use tidelog_protocol::wire::kafka_group::{Action, Answer, MemberDescription, Phase};
 
 use super::{ask, code, hold, trouble};
+use crate::arrival::{self, Arrival, Pending};
 use crate::context::Context;
+use crate::lock;
 
 const GROUP_TYPE: &str = "classic";
 
-/// A client asks every broker for the groups that it coordinates, and joins the lists. So only one node has any.
-/// The client's address has no part in choosing it, since each node may see another.
-pub(crate) async fn list(cx: &Context, request: ListGroupsRequest) -> ListGroupsResponse {
+pub(crate) async fn begin_list(arrival: Arrival) -> anyhow::Result<Pending> {
+    let label = arrival.label;
+    let (cx, request) = arrival.decode::<ListGroupsRequest>().await?;
+    Ok(Box::pin(async move {
+        let cluster = cx.cluster().await;
+        let known_lister = *lock(&cx.connection.groups).lister.get_or_insert(cluster.lister);
+        // A client asks every broker for the groups that it coordinates, and joins the lists. So only one node has any.
+        let response = if cluster.may_be_lister() {
+            list(&cx, request).await
+        } else if known_lister == cluster.lister {
+            ListGroupsResponse::default()
+        } else {
+            // It may not know of that node, and only a hang-up makes librdkafka ask again which there are.
+            let has_read_or_written = lock(&cx.connection.prompts).may_repeat.is_some();
+            anyhow::ensure!(has_read_or_written, "it may not know the node that lists the groups");
+            ListGroupsResponse::default().with_error_code(ResponseError::CoordinatorNotAvailable.code())
+        };
+        Ok(arrival::Answer { frame: label.encode(&response)?, context: Some(cx) })
+    }))
+}
+
+async fn list(cx: &Context, request: ListGroupsRequest) -> ListGroupsResponse {
     let passes = |filter: &[StrBytes], value| {
         filter.is_empty() || filter.iter().any(|it| it.eq_ignore_ascii_case(value))
     };
     let response = ListGroupsResponse::default();
-    let anywhere = std::net::Ipv4Addr::UNSPECIFIED.into();
-    if !passes(&request.types_filter, GROUP_TYPE) || !cx.cluster_for(anywhere).await.may_be_entry_node() {
+    if !passes(&request.types_filter, GROUP_TYPE) {
         return response;
     }
     let found = Box::pin(cx.session.admin.kafka_groups()).await.map_err(trouble);

@@ -21,7 +21,11 @@ use super::{Result, TRY_AGAIN, ask, code, speaker, take_ticket};
 use crate::arrival::{Answer, Arrival, Pending};
 use crate::context::Context;
 use crate::lock;
+use crate::software::Software;
 use crate::topic::Topic;
+
+/// Each takes a new ticket, so only a busy rival for the same slot could refuse them all.
+const MOST_RETRIES: usize = 4;
 
 pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     let label = arrival.label;
@@ -29,11 +33,32 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     let (ticket, seq) = lock(&cx.connection.groups).stamps.next(&request.group_id);
     // Dropping this ends its task. A client that has hung up may have committed more elsewhere, and must get no ticket.
     let mut task = JoinSet::new();
-    task.spawn(async move {
-        let frame = label.encode(&commit(&cx, &request, &ticket, seq).await)?;
-        Ok(Answer { frame, context: Some(cx) })
-    });
-    Ok(Box::pin(async move { task.join_next().await.expect("it has one task")? }))
+    task.spawn(async move { (commit(&cx, &request, &ticket, seq).await, cx, request, ticket) });
+    Ok(Box::pin(async move {
+        let (mut response, cx, request, ticket) = task.join_next().await.expect("it has one task")?;
+        if is_retried_here(&cx, &request) {
+            // All before it have been answered by now. If one of those has taken a new ticket, it may have undone this.
+            let current = || lock(&cx.connection.groups).stamps.ticket(&request.group_id);
+            let mut is_behind = !Arc::ptr_eq(&ticket, &current());
+            for _ in 0..MOST_RETRIES {
+                if std::mem::take(&mut is_behind) || is_refused(&response) {
+                    response = commit(&cx, &request, &current(), seq).await;
+                }
+            }
+        }
+        Ok(Answer { frame: label.encode(&response)?, context: Some(cx) })
+    }))
+}
+
+/// librdkafka would retry a commit behind its later ones, and so undo those. It hangs up on a commit that it has given up.
+///
+/// A member takes a ticket at each sync, so only its own later connection can have got ahead of it.
+fn is_retried_here(cx: &Context, request: &OffsetCommitRequest) -> bool {
+    request.generation_id_or_member_epoch < 0 && *lock(&cx.connection.software) == Software::Librdkafka
+}
+
+fn is_refused(response: &OffsetCommitResponse) -> bool {
+    response.topics.iter().flat_map(|topic| &topic.partitions).any(|it| it.error_code == TRY_AGAIN.code())
 }
 
 async fn commit(

@@ -38,6 +38,7 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
     let question = names.fold(0, |sum, name| sum ^ XxHash3_64::oneshot(name.as_bytes()));
     let is_stuck = lock(&cx.connection.prompts).on_question(Instant::now(), question);
     let mut cluster = cx.cluster().await;
+    lock(&cx.connection.groups).lister = Some(cluster.lister);
     // A node that is lost is reason enough to keep asking, and its slots have moved already.
     let is_stuck = is_stuck && cluster.passed_over.is_empty();
     if cx.version <= LATEST_OF_KAFKAJS {

@@ -26,13 +26,14 @@ const LIST_OFFSETS: i16 = ApiKey::ListOffsets as i16;
 const METADATA: i16 = ApiKey::Metadata as i16;
 const OFFSET_COMMIT: i16 = ApiKey::OffsetCommit as i16;
 const LEAVE_GROUP: i16 = ApiKey::LeaveGroup as i16;
+const LIST_GROUPS: i16 = ApiKey::ListGroups as i16;
 const API_VERSIONS: i16 = ApiKey::ApiVersions as i16;
 const LATEST_API_VERSIONS: i16 = 5;
 
 /// The keys and versions that [`begin`] sees to itself. Produce is served from version 3, but older librdkafka
 /// compresses only if 0 is listed.
 const AT_ONCE: &[(i16, i16, i16)] =
-    &[(PRODUCE, 0, 12), (OFFSET_COMMIT, 2, 9), (API_VERSIONS, 0, LATEST_API_VERSIONS)];
+    &[(PRODUCE, 0, 12), (OFFSET_COMMIT, 2, 9), (LIST_GROUPS, 0, 5), (API_VERSIONS, 0, LATEST_API_VERSIONS)];
 
 /// Makes `IN_TURN` and `in_turn`. A handler is an `async fn(&Context, XRequest) -> XResponse`.
 macro_rules! handlers {
@@ -74,7 +75,6 @@ handlers! {
     ConsumerGroupHeartbeatRequest 0..=1 => groups::refuse_new_protocol,
     OffsetFetchRequest 1..=9 => groups::offsets::fetch,
     OffsetDeleteRequest 0..=0 => groups::offsets::delete,
-    ListGroupsRequest 0..=5 => groups::admin::list,
     DescribeGroupsRequest 0..=6 => groups::admin::describe,
     DeleteGroupsRequest 0..=2 => groups::admin::delete,
     SaslHandshakeRequest 0..=1 => late_sasl::handshake,
@@ -106,6 +106,7 @@ pub(crate) async fn begin(arrival: Arrival) -> Result<Pending> {
             }))
         }
         OFFSET_COMMIT if is_listed => Box::pin(groups::commits::begin(arrival)).await,
+        LIST_GROUPS if is_listed => Box::pin(groups::admin::begin_list(arrival)).await,
         // librdkafka sends one for each slot, and those that are down must not be waited for one after another.
         LIST_OFFSETS => Box::pin(in_turn(arrival)).await.map(at_once),
         // Connect hangs up without waiting for the answer, and its tasks would stand still for a session timeout.

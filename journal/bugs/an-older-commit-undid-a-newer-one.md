@@ -1,0 +1,15 @@
+# librdkafka's commit was undone by its own earlier one
+
+**Found by** a review of bfbccf96. A consumer that had been handed a slot committed 11 to 15 without waiting. All succeeded, and the group's offset was 11.
+
+**Cause.** Another connection had committed that slot under a later [ticket](../kafka-groups.md), so the first commit was refused with an error that clients retry.
+The retry was taken to be the client's newest word. But librdkafka retries by itself, behind its later commits.
+
+**Fix.** For librdkafka's commits that name no generation, the node takes the new ticket and tries again, with the commit's first place in the connection's order.
+It does so when the commit's turn to be answered has come. Any later one that went under the old ticket is then made again too, before it is answered.
+Other clients, and members, are refused as before: a member's ticket is only ever passed by its own later connection.
+
+**Test.** `test_librdkafkas_commits_stay_in_order_when_it_takes_a_slot_from_a_younger_consumer`.
+
+**Cost.** The refusal also showed that the client was still there. For these commits that now rests on its hang-up, as it already did for a connection's first.
+So if a commit is held up, and the hang-up behind it is lost, it can undo a later connection's. A commit that times out is still retried by librdkafka, as in Kafka.

@@ -1,0 +1,28 @@
+# No groups, a lost retention, and a group that locked its members out
+
+**Found by** a review of bfbccf96.
+
+## An admin client was told that there were no groups
+
+One node lists them all. librdkafka asks the brokers that it last heard of, so after that node's restart it got only empty lists.
+
+**Fix.** A connection remembers which node listed them when it was last told of the brokers. If that has changed, a node that would answer "none" hangs up, which gives the caller an error and has librdkafka ask again.
+On a connection that has read or written, it answers with an error. The lister is now the usable broker with the lowest id, whatever the client's.
+The test is `test_a_client_that_has_not_heard_of_a_nodes_return_is_not_told_that_there_are_no_groups`.
+
+**Cost.** One listing can fail after that node has gone or come back. A client that has closed every connection on which it was told of the brokers, and has not asked again, can still get the empty list.
+
+## Any change of a compact topic's configs dropped its retention
+
+Each change ended by clearing the retention if the policy was `compact`. That undid `stream configure --retention`, and threw away a `retention.ms` that had been acknowledged.
+
+**Fix.** A retention that comes through Kafka waits in a tag while the policy is `compact`, and is described as usual. One that tidelog's own command has set is left alone.
+To refuse it would stop programs that give every topic a retention. The test is `test_a_compact_topics_retention_holds_through_other_changes`. **Cost.** Two tags.
+
+## A topic that was made again locked members out of their group
+
+A group without offsets is open only to credentials that cover its maker's. So one that an administrator or a restore had made was closed to its own members once its topic's offsets were forgotten.
+
+**Fix.** A group that loses its last offsets keeps their topics as the rights that it asks for, so nobody gains or loses it. The test is `members_keep_a_group_that_an_administrator_made_when_its_topic_is_deleted`.
+
+**Cost.** A new step in a coordinator's log, at version 3, since old entries must be applied as they were. Below that version there is no such rule.
