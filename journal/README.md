@@ -342,6 +342,9 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [No groups, a lost retention, and a group that locked its members out](bugs/three-wrong-answers-to-kafkas-administrators.md)
   - [KafkaJS had records acknowledged and dropped](bugs/kafkajs-reused-its-numbers.md)
   - [Kinesis answered with a number that was not the record's, and listed half of the hashes](bugs/kinesis-named-the-wrong-record.md)
+  - [The KCL skipped what followed a shard that had gone](bugs/the-kcl-skipped-what-followed-a-shard-that-had-gone.md)
+  - [Kinesis answered from an old map](bugs/kinesis-answered-from-an-old-map.md)
+  - [A late attempt at a deletion deleted the next stream of that name](bugs/a-late-attempt-deleted-the-next-stream.md)
   - [A node that was starting or stopping doubled Kinesis's records](bugs/a-starting-or-stopping-node-doubled-kinesis-records.md)
   - [An SDK's retry was stored again once its receipt had made way](bugs/a-retry-was-stored-again-once-its-receipt-had-gone.md)
   - [Kinesis checkpoints were refused after a restore](bugs/kinesis-checkpoints-were-refused-after-a-restore.md)

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 
 import boto3
@@ -46,6 +47,11 @@ class Nodes:
 
     def kill(self, node):
         os.kill(self.nodes[node]["pid"], signal.SIGKILL)
+
+    def is_listening(self, node):
+        host, port = self.nodes[node]["http"].split(":")
+        with socket.socket() as probe:
+            return probe.connect_ex((host, int(port))) == 0
 
     def url(self, node=0):
         return f"{self.scheme}://{self.nodes[node]['http']}"

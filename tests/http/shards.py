@@ -14,6 +14,14 @@ def refused(code):
     assert caught.value.response["Error"]["Message"]
 
 
+def as_one_call(kinesis, invocation):
+    def name(request, **_):
+        request.headers["amz-sdk-invocation-id"] = invocation
+
+    kinesis.meta.events.register("before-send.kinesis", name)
+    return kinesis
+
+
 def bounds(shard):
     keys = shard["HashKeyRange"]
     return int(keys["StartingHashKey"]), int(keys["EndingHashKey"])

@@ -4,7 +4,6 @@ import contextlib
 import os
 import shutil
 import signal
-import socket
 import subprocess
 import threading
 import time
@@ -14,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from botocore.exceptions import BotoCoreError, ClientError
 from nodes import Nodes, SecuredNodes
-from shards import iterator
+from shards import as_one_call, iterator
 
 from cluster import wait_until
 
@@ -86,14 +85,6 @@ def test_the_word_given_in_place_of_a_number_will_do_for_ordering(nodes, stream)
     record = dict(StreamName=stream, PartitionKey="k", Data=b"next")
     nodes.kinesis().put_record(**record, SequenceNumberForOrdering="unknown")
     assert values(nodes, stream) == ["next"]
-
-
-def as_one_call(kinesis, invocation):
-    def name(request, **_):
-        request.headers["amz-sdk-invocation-id"] = invocation
-
-    kinesis.meta.events.register("before-send.kinesis", name)
-    return kinesis
 
 
 def test_a_call_that_an_sdk_retries_at_another_node_is_stored_once_through_a_reshard(nodes, name):
@@ -179,19 +170,13 @@ def test_no_attempt_is_stored_twice_once_its_receipt_has_made_way(nodes, name, s
     assert list(filter(None, values(nodes, name))) == ["unheard", "overtaken", "new"]
 
 
-def is_listening(node):
-    host, port = node["http"].split(":")
-    with socket.socket() as probe:
-        return probe.connect_ex((host, int(port))) == 0
-
-
 def test_a_retry_that_reaches_a_node_before_it_has_joined_is_stored_once(tmp_path, name):
     with Nodes(tmp_path) as own, ThreadPoolExecutor() as threads, contextlib.ExitStack() as stack:
         own.kinesis().create_stream(StreamName=name, ShardCount=1)
         assert attempt(own, 0, name, "one", 1) is None
         wait_until(lambda: own.json("status")[0]["healthy"], "every replica has it")
         own.kill(2)
-        wait_until(lambda: not is_listening(own.nodes[2]), "it has gone")
+        wait_until(lambda: not own.is_listening(2), "it has gone")
         argv = own.nodes[2]["argv"]
         shutil.rmtree(argv[argv.index("--dir") + 1])
         stack.callback(os.kill, own.nodes[0]["pid"], signal.SIGCONT)
@@ -199,7 +184,7 @@ def test_a_retry_that_reaches_a_node_before_it_has_joined_is_stored_once(tmp_pat
         signal_all(own, signal.SIGSTOP, but=2)
         empty = stack.enter_context(subprocess.Popen(argv, stderr=subprocess.DEVNULL))
         stack.callback(empty.kill)
-        wait_until(lambda: is_listening(own.nodes[2]), "it has started")
+        wait_until(lambda: own.is_listening(2), "it has started")
         kinesis = as_one_call(own.kinesis(2, retries={"total_max_attempts": 5}), f"{name} one")
         records = [{"PartitionKey": "k", "Data": "one"}]
         retry = threads.submit(kinesis.put_records, StreamName=name, Records=records)

@@ -90,6 +90,9 @@ class Connection:
         slots = array([pack("i", slot) + blob(records) for slot, records in batches.items()])
         self.send(0, version, pack("hhi", -1, -1, 30000) + array([text(topic) + slots]))
 
+    def begin_deletion(self, topic):
+        self.send(20, 1, array([text(topic)]) + pack("i", 30000))
+
     def produced(self):
         """The error code and the offset."""
         return struct.unpack(">hq", self.receive()[-22:-12])

@@ -150,10 +150,15 @@ def test_a_write_that_has_waited_through_a_long_pause_is_refused(site):
     """Its client has given it up, and sent the records to another node."""
     topic, connection = site.create("stale", 1), Connection(site.nodes)
     assert connection.produce(topic, batch("before")) == (0, 0)
+    deleter = Connection(site.nodes)
+    deleter.count_brokers(topic)
     with paused(site.nodes.nodes[0]):
         time.sleep(1)
         connection.begin_produce(topic, batch("stale"))
+        deleter.begin_deletion(topic)
         time.sleep(16)
+    with contextlib.suppress(ConnectionError):
+        deleter.receive()
     with contextlib.suppress(ConnectionError):
         assert connection.produced()[0] == NOT_LEADER_OR_FOLLOWER
     assert [it["value"] for it in site.nodes.json("consume", topic, "--until-end") if "key" in it] == [

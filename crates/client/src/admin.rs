@@ -9,8 +9,8 @@ use tidelog_protocol::wire::{
     Risk, Routes,
 };
 use tidelog_protocol::{
-    Address, Credential, CredentialId, Grant, HashFunction, Hidden, Located, PartitionId, Stream,
-    StreamSettings, Version,
+    Address, Credential, CredentialId, Grant, HashFunction, Hidden, KinesisChange, Located, PartitionId,
+    Stream, StreamId, StreamSettings, Version,
 };
 use tidelog_security::{Proof, Secret};
 
@@ -37,6 +37,7 @@ use crate::{Client, Driver, Error};
 pub struct Admin {
     pub(crate) client: Client,
     driver: Driver<Endpoints>,
+    nonce: Option<Nonce>,
 }
 
 impl Client {
@@ -45,7 +46,7 @@ impl Client {
     /// # Panics
     /// Outside a tokio runtime.
     pub fn admin(&self) -> Admin {
-        Admin { client: self.clone(), driver: Driver::spawn(self, self.endpoints()) }
+        Admin { client: self.clone(), driver: Driver::spawn(self, self.endpoints()), nonce: None }
     }
 }
 
@@ -55,7 +56,15 @@ impl Admin {
         Self {
             client: self.client.clone(),
             driver: Driver::spawn(&self.client, Endpoints::pinned(address.clone(), fresh_random())),
+            nonce: self.nonce,
         }
+    }
+
+    /// An administrator for one change, of which others may be making attempts under the same nonce. It is made once, and all get
+    /// its answer, even if that is a refusal. [`amend_stream`](Self::amend_stream) may use the next few nonces too.
+    #[must_use]
+    pub fn once(&self, nonce: Nonce) -> Self {
+        Self { nonce: Some(nonce), ..self.clone() }
     }
 
     /// Who the node that answers is.
@@ -233,17 +242,22 @@ impl Admin {
         mut edit: impl FnMut(StreamSettings) -> Result<StreamSettings, E>,
     ) -> Result<(), E> {
         let can_compare = self.has_reached(Version::SAFEGUARDS).await?;
+        let (mut nonce, mut first) = (self.nonce(), None);
         loop {
             let Stream { id: stream, settings: from, .. } = self.stream_afresh(name).await?;
+            if *first.get_or_insert(stream) != stream {
+                return Err(Error::from(Refusal::UnknownStream(name.into())).into());
+            }
             let to = edit(from.clone())?;
             let change = match can_compare {
                 true => AdminChange::AmendStream(name.into(), Box::new(Amendment { stream, from, to })),
                 false => AdminChange::ConfigureStream(name.into(), to),
             };
             // It goes round again only when another change has succeeded.
-            if self.change(change).await? != AdminResponse::Outdated {
+            if self.once(nonce).change(change).await? != AdminResponse::Outdated {
                 return Ok(());
             }
+            nonce.0 = nonce.0.wrapping_add(1);
         }
     }
 
@@ -268,9 +282,36 @@ impl Admin {
         self.amend_stream(stream, |_| Ok(settings.clone())).await
     }
 
-    /// Deletes a stream and all its records.
-    pub async fn delete_stream(&self, stream: &str) -> Result<(), Error> {
-        self.change(AdminChange::DeleteStream(stream.into())).await.map(drop)
+    /// Deletes the stream that has this name now, and all its records.
+    pub async fn delete_stream(&self, name: &str) -> Result<(), Error> {
+        self.delete_this_stream(name, self.id_for_a_change(name).await?).await
+    }
+
+    /// The same, if it is still this one. Below [`Version::SAFEGUARDS`] the cluster cannot tell.
+    pub async fn delete_this_stream(&self, name: &str, id: StreamId) -> Result<(), Error> {
+        let change = match self.has_reached(Version::SAFEGUARDS).await? {
+            true => AdminChange::DeleteThisStream(name.into(), id),
+            false => AdminChange::DeleteStream(name.into()),
+        };
+        self.change(change).await.map(drop)
+    }
+
+    /// Changes what a stream keeps for the Kinesis API, on the same terms.
+    pub async fn change_kinesis(&self, name: &str, id: StreamId, change: KinesisChange) -> Result<(), Error> {
+        let change = match self.has_reached(Version::SAFEGUARDS).await? {
+            true => AdminChange::KinesisOfThisStream(name.into(), id, change),
+            false => AdminChange::Kinesis(name.into(), change),
+        };
+        self.change(change).await.map(drop)
+    }
+
+    /// The id of the stream that has this name, or else one that no stream has. The change is then refused too, unless an
+    /// earlier attempt has made it, and the cluster remembers that.
+    pub async fn id_for_a_change(&self, name: &str) -> Result<StreamId, Error> {
+        match self.stream_afresh(name).await {
+            Err(Error::Refused(Refusal::UnknownStream(_) | Refusal::Denied(_))) => Ok(StreamId(0)),
+            found => Ok(found?.id),
+        }
     }
 
     /// Splits, merges or rolls, and waits for the outcome.
@@ -393,7 +434,11 @@ impl Admin {
 
     /// Makes any change, once.
     pub async fn change(&self, change: AdminChange) -> Result<AdminResponse, Error> {
-        self.ask(AdminRequest::Change(Nonce(fresh_random().random()), change, None)).await
+        self.ask(AdminRequest::Change(self.nonce(), change, None)).await
+    }
+
+    fn nonce(&self) -> Nonce {
+        self.nonce.unwrap_or_else(|| Nonce(fresh_random().random()))
     }
 
     /// Asks any question.

@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tidelog_client::{Delivery, Outcome, Producer, Reason, Write};
+use tidelog_protocol::wire::Nonce;
 use tidelog_protocol::{CredentialId, HashFunction, KeyHash};
 use tokio::time::{Instant, timeout_at};
 
@@ -34,6 +35,11 @@ impl CallId {
 
     pub fn random() -> Self {
         Self(KeyHash(rand::random()), KeyHash(rand::random()))
+    }
+
+    /// Every node gives this step of the call the same.
+    pub fn nonce(self, step: u64) -> Nonce {
+        Nonce(HashFunction::default().hash([self.0.0, self.1.0, step].map(u64::to_le_bytes).as_flattened()).0)
     }
 
     /// Every node gives the call's record at this place the same.

@@ -48,6 +48,11 @@ impl Kind {
     }
 }
 
+/// For a request that has met two streams of one name.
+pub(crate) fn made_again() -> Error {
+    Kind::ServiceUnavailable.because("the stream has just been deleted and made again")
+}
+
 impl Serialize for Kind {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> std::result::Result<S::Ok, S::Error> {
         let suffix =

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidelog_client::Error;
 use tidelog_protocol::wire::End;
-use tidelog_protocol::{Located, Offset, Page, PartitionId, Timestamp};
+use tidelog_protocol::{Located, Offset, Page, PartitionId, StreamId, Timestamp};
 
 use crate::PATIENCE;
 use crate::error::{Kind, Result};
@@ -35,6 +35,10 @@ impl<'a> View<'a> {
             (Err(error), _) => return Err(error.into()),
         };
         Ok(Self { session, stream, offsets: located.partition.start..end, located, children })
+    }
+
+    pub fn stream(&self) -> StreamId {
+        self.located.partition.stream
     }
 
     pub fn is_closed(&self) -> bool {

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::{AdminChange, Refusal, Reshard};
-use tidelog_protocol::{Address, Autoscale, KinesisChange, Member, Stream, StreamSettings, Version};
+use tidelog_protocol::{
+    Address, Autoscale, KinesisChange, Member, Stream, StreamId, StreamSettings, Version,
+};
 
 use super::force_seal;
 use super::placement::{IDLE_WEIGHT, Placer};
@@ -53,6 +55,12 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
             Ok(Edit::ReplaceSettings(stream.id, settings, read))
         }
         AdminChange::DeleteStream(name) => Ok(Edit::DeleteStream(named(name)?.id)),
+        AdminChange::DeleteThisStream(name, id) => {
+            edit(survey, placer, AdminChange::DeleteStream(still_naming(map, name, id)?))
+        }
+        AdminChange::KinesisOfThisStream(name, id, change) => {
+            edit(survey, placer, AdminChange::Kinesis(still_naming(map, name, id)?, change))
+        }
         AdminChange::Reshard(name, reshard) => {
             if let Reshard::Merge(left, right) = reshard {
                 require(survey.loads.key_table_fullness(&[left, right]) <= 1.0, || {
@@ -92,6 +100,12 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
         }
         AdminChange::Upgrade(version) => upgrade(survey, version),
     }
+}
+
+/// A change may arrive long after its sender has given up, when the name is another stream's.
+fn still_naming(map: &Map, name: String, id: StreamId) -> Result<String, Refusal> {
+    let is_same = map.stream_named(&name).is_some_and(|it| it.id == id);
+    if is_same { Ok(name) } else { Err(Refusal::UnknownStream(name)) }
 }
 
 pub(super) fn node_at<'a>(map: &'a Map, address: &Address) -> Result<&'a NodeInfo, Refusal> {

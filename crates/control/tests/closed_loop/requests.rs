@@ -81,6 +81,20 @@ fn a_reshard_whose_children_die_is_rolled_back_and_the_parent_can_go_again() {
 }
 
 #[test]
+fn a_late_change_leaves_the_next_stream_of_that_name_alone() {
+    let mut cluster = Cluster::with_stream(3, 1, StreamSettings::default(), 1);
+    let (name, first) = (|| STREAM.to_string(), cluster.map.stream_named(STREAM).unwrap().clone());
+    let deletion = AdminChange::DeleteThisStream(name(), first.id);
+    cluster.change(deletion.clone()).unwrap();
+    let (hash, settings) = (first.hash, first.settings);
+    cluster.change(AdminChange::CreateStream { name: name(), partitions: 1, hash, settings }).unwrap();
+    let register = tidelog_protocol::KinesisChange::RegisterConsumer("billing".into());
+    for late in [deletion, AdminChange::KinesisOfThisStream(name(), first.id, register)] {
+        assert_refused(cluster.change(late), "no stream `vans`");
+    }
+}
+
+#[test]
 fn deleting_a_stream_ends_its_intents() {
     let mut cluster = Cluster::with_stream(3, 1, StreamSettings::default(), 1);
     let call = cluster.send(reshard(1, split(1)));

@@ -108,6 +108,8 @@ pub(super) async fn delete(cx: &Context, request: DeleteTopicsRequest) -> Delete
 
 /// A stream that is not a topic is out of reach.
 async fn delete_one(cx: &Context, name: Option<&TopicName>, id: Uuid) -> Result<Topic> {
+    // Kafka's calls have no id. One that lay in a socket through a pause has been made elsewhere, and its name may be in use again.
+    let _write = (cx.connection.begin_write)().map_err(|_| ResponseError::NotController)?;
     let topic = if let Some(name) = name {
         cx.session.topic_afresh(name).await?
     } else {
@@ -116,7 +118,7 @@ async fn delete_one(cx: &Context, name: Option<&TopicName>, id: Uuid) -> Result<
             .find(|it| cluster.topic_id(it.stream.id) == id)
             .ok_or(ResponseError::UnknownTopicId)?
     };
-    cx.session.admin.delete_stream(&topic.stream.name).await?;
+    cx.session.admin.delete_this_stream(&topic.stream.name, topic.stream.id).await?;
     cx.session.forget(&topic.stream.name);
     Ok(topic)
 }

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidelog_client::Error as ClientError;
-use tidelog_protocol::wire::{AdminChange, Refusal};
+use tidelog_protocol::wire::Refusal;
 use tidelog_protocol::{KinesisChange, Stream};
 
 use super::{Context, Done, page, page_size};
@@ -69,11 +69,11 @@ impl RegisterStreamConsumer {
         let is_name = Stream::check_name(&self.consumer_name).is_ok();
         Kind::Validation.unless(is_name, "a consumer's name is 1 to 128 letters, digits, `_`, `-` or `.`")?;
         let register = KinesisChange::RegisterConsumer(self.consumer_name.clone());
-        let registered =
-            context.session.admin.change(AdminChange::Kinesis(context.stream()?.into(), register)).await;
+        let (admin, name) = (context.step(0), context.stream()?);
+        let registered = admin.change_kinesis(name, admin.id_for_a_change(name).await?, register).await;
         let find = || Consumer::find(Some(&self.consumer_name), true, context);
         match registered {
-            Ok(_) => Ok(Described::Consumer(find().await?.0)),
+            Ok(()) => Ok(Described::Consumer(find().await?.0)),
             Err(ClientError::Refused(Refusal::Invalid(why))) => {
                 Err(if find().await.is_ok() { Kind::ResourceInUse } else { Kind::LimitExceeded }.because(why))
             }
@@ -90,9 +90,12 @@ pub(crate) struct DeregisterStreamConsumer {
 
 impl DeregisterStreamConsumer {
     pub(super) async fn run(self, context: &Context) -> Result<Done> {
-        let (consumer, stream) = Consumer::find(self.consumer_name.as_deref(), true, context).await?;
+        let (consumer, stream) = match Consumer::find(self.consumer_name.as_deref(), true, context).await {
+            Err(error) if error.kind == Kind::ResourceNotFound => return context.refuse(error).await,
+            found => found?,
+        };
         let deregister = KinesisChange::DeregisterConsumer(consumer.consumer_name);
-        context.session.admin.change(AdminChange::Kinesis(stream.name, deregister)).await?;
+        context.step(0).change_kinesis(&stream.name, stream.id, deregister).await?;
         Ok(Done {})
     }
 }

@@ -1,8 +1,8 @@
 //! Listing and describing streams.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::Stream;
 use tidelog_protocol::wire::Description;
+use tidelog_protocol::{PartitionId, Stream};
 
 use super::shards::{Shard, Wanted, list, start_after};
 use super::streams::{Mode, ModeDetails};
@@ -154,8 +154,8 @@ pub(super) struct Counts {
 
 impl DescribeStreamSummary {
     pub(super) async fn run(self, context: &Context) -> Result<Described> {
-        let Description { stream, partitions, .. } =
-            context.session.admin.describe(context.stream()?, false).await?;
+        let (Description { stream, partitions, .. }, _) =
+            list(context.stream()?, Wanted::Open, (PartitionId(0), usize::MAX), context).await?;
         let counts = Counts {
             open_shard_count: partitions.len(),
             consumer_count: stream.kinesis.consumers.len(),

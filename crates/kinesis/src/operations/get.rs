@@ -4,12 +4,12 @@
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Located, MAX_VALUE_BYTES, Page, PartitionId, SavedRecord, Timestamp};
+use tidelog_protocol::{MAX_VALUE_BYTES, Page, Partition, PartitionId, SavedRecord, Timestamp};
 
 use super::iterators::ShardIterator;
-use super::{Context, LONG_ANSWER_BYTES, page_size};
+use super::{Context, LONG_ANSWER_BYTES, gone, page_size};
 use crate::encoding::{Blob, Time};
-use crate::error::{Error, Kind, Result};
+use crate::error::{Error, Kind, Result, made_again};
 use crate::layout::Layout;
 use crate::names::{HashKeyRange, SequenceNumber, ShardId};
 use crate::token;
@@ -68,6 +68,9 @@ impl GetRecords {
         let sequel = |iterator: &ShardIterator| Sequel::NextShardIterator(token::encode(iterator));
         match iterator.read((limit, max_bytes), sequel, context).await {
             Ok(records) => Ok(records),
+            Err(error) if error.kind == Kind::ResourceNotFound && iterator.next == ShardIterator::GONE => {
+                iterator.leave_gone_shard(context).await
+            }
             Err(error) => Err(explain(error, &iterator.stream, context).await),
         }
     }
@@ -101,15 +104,29 @@ impl ShardIterator {
         let is_caught_up = self.next >= shard.offsets.end;
         let millis_behind_latest =
             read.last().filter(|_| !is_caught_up).map_or(0, |last| age_millis(last).max(1));
+        let of_stream = shard.stream();
         let sequel = match shard.children {
             Ok(children) if is_caught_up && !children.is_empty() => {
                 let stream = context.session.admin.stream(&self.stream).await?;
-                Sequel::ChildShards(ChildShard::all(&children, Layout::of(&stream)))
+                if stream.id != of_stream {
+                    return Err(made_again());
+                }
+                Sequel::ChildShards(ChildShard::all(
+                    children.iter().map(|it| &it.partition),
+                    Layout::of(&stream),
+                ))
             }
             Err(error) if is_caught_up && records.is_empty() => return Err(error),
             _ => sequel(self),
         };
         Ok(Records { records, millis_behind_latest, sequel })
+    }
+
+    /// The end of a shard that is no longer kept, unless there never was one.
+    pub async fn leave_gone_shard(&self, context: &Context) -> Result<Records> {
+        let (stream, children) = gone::successors(&self.stream, self.partition, context).await?;
+        let sequel = Sequel::ChildShards(ChildShard::all(children.iter(), Layout::of(&stream)));
+        Ok(Records { records: Vec::new(), millis_behind_latest: 0, sequel })
     }
 }
 
@@ -137,20 +154,20 @@ impl Record {
 }
 
 impl ChildShard {
-    fn all(children: &[Located], layout: Layout) -> Vec<Self> {
+    fn all<'a>(children: impl ExactSizeIterator<Item = &'a Partition>, layout: Layout) -> Vec<Self> {
         // Kinesis has no rolls. The KCL takes an only child for a merge's, and stops for good unless it has two parents.
         let parents_named = if children.len() == 1 { 2 } else { 1 };
-        let child = |Located { partition, .. }: &Located| Self {
+        let child = |partition: &Partition| Self {
             shard_id: layout.shard(partition.id),
             parent_shards: partition
                 .parents
                 .iter()
                 .cycle()
-                .take(parents_named)
+                .take(parents_named.max(partition.parents.len()))
                 .map(|it| layout.shard(*it))
                 .collect(),
             hash_key_range: layout.range(partition.range),
         };
-        children.iter().map(child).collect()
+        children.map(child).collect()
     }
 }

@@ -6,7 +6,7 @@ use tidelog_protocol::{Offset, PartitionId, Stream, Timestamp};
 
 use super::Context;
 use crate::encoding::Time;
-use crate::error::{Kind, Result};
+use crate::error::{Kind, Result, made_again};
 use crate::layout::Layout;
 use crate::names::{SequenceNumber, ShardId, Waiting};
 use crate::token;
@@ -19,6 +19,11 @@ pub(super) struct ShardIterator {
     pub next: Offset,
     /// Until a record has been given, those saved before this are passed over. It may lie in the future.
     pub not_before: Timestamp,
+}
+
+impl ShardIterator {
+    /// Where one is that was asked for after its shard had [gone](super::gone).
+    pub const GONE: Offset = Offset::MAX;
 }
 
 #[derive(Debug, Deserialize)]
@@ -63,21 +68,44 @@ impl GetShardIterator {
             starting_sequence_number: sequence_number,
             timestamp,
         } = self;
-        let stream = context.session.admin.stream(context.stream()?).await?;
-        let iterator =
-            Position { r#type, sequence_number, timestamp }.find(&stream, shard_id, context).await?;
+        let (admin, position) = (&context.session.admin, Position { r#type, sequence_number, timestamp });
+        let mut found = position.find(&admin.stream(context.stream()?).await?, shard_id, context).await?;
+        if found.is_none() {
+            found = position.find(&admin.current_stream(context.stream()?).await?, shard_id, context).await?;
+        }
+        let iterator = found.ok_or_else(made_again)?;
         Ok(Token { shard_iterator: token::encode(&iterator) })
     }
 }
 
 impl Position {
-    pub async fn find(&self, stream: &Stream, shard: ShardId, context: &Context) -> Result<ShardIterator> {
+    /// `stream` may be from a node's own map. There is no iterator if it has been deleted and made again.
+    pub async fn find(
+        &self,
+        stream: &Stream,
+        shard: ShardId,
+        context: &Context,
+    ) -> Result<Option<ShardIterator>> {
         let partition = Layout::of(stream).partition(shard);
-        let mut shard = View::of(&context.session, &stream.name, partition).await?;
-        // A node that is cut off can serve a closed shard of a stream that has been deleted and made again.
-        if shard.is_closed() && context.session.admin.current_stream(&stream.name).await?.id != stream.id {
-            return Err(Kind::ResourceNotFound.because("the stream has just been deleted and made again"));
+        let found = match View::of(&context.session, &stream.name, partition).await {
+            Err(error) if error.kind == Kind::ResourceNotFound => Err(error),
+            found => Ok(found?),
+        };
+        // The KCL takes "not found" for the end of the shard.
+        let is_same = match &found {
+            Ok(shard) if shard.stream() != stream.id => false,
+            Ok(shard) if !shard.is_closed() => true,
+            _ => context.session.admin.current_stream(&stream.name).await?.id == stream.id,
+        };
+        if !is_same {
+            return Ok(None);
         }
+        let Ok(mut shard) = found else {
+            let stream = stream.name.clone();
+            let gone =
+                ShardIterator { stream, partition, next: ShardIterator::GONE, not_before: Timestamp(0) };
+            return gone.leave_gone_shard(context).await.map(|_| Some(gone));
+        };
         let number = |text: &str| {
             let number = text.parse::<SequenceNumber>().map_err(|why| Kind::InvalidArgument.because(why))?;
             // A restore or a forced seal may have ended the shard below a number that it once gave.
@@ -111,6 +139,6 @@ impl Position {
                 ));
             }
         };
-        Ok(ShardIterator { stream: stream.name.clone(), partition, next, not_before })
+        Ok(Some(ShardIterator { stream: stream.name.clone(), partition, next, not_before }))
     }
 }

@@ -3,6 +3,7 @@
 mod consumers;
 mod descriptions;
 mod get;
+mod gone;
 mod iterators;
 mod placing;
 mod put;
@@ -18,11 +19,13 @@ use std::sync::{Arc, Mutex};
 use axum::body::Bytes;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Stream, StreamSettings};
+use tidelog_client::{Admin, Error as ClientError};
+use tidelog_protocol::wire::Refusal;
+use tidelog_protocol::{KinesisChange, Stream, StreamId, StreamSettings};
 
 use crate::calls::CallId;
 use crate::encoding::Encoding;
-use crate::error::{Kind, Result};
+use crate::error::{Error, Kind, Result};
 use crate::names;
 use crate::room::{self, Space};
 use crate::session::{Session, lock};
@@ -200,13 +203,30 @@ impl Context {
         names::arn(&self.region, stream)
     }
 
+    /// An administrator for one of the call's changes. Whichever attempt comes first makes it, and all get its answer.
+    fn step(&self, step: u64) -> Admin {
+        self.session.admin.once(self.call.unwrap_or_else(CallId::random).nonce(step))
+    }
+
+    /// Refuses the call's first change, for good: an earlier attempt that is still on its way will not make it either.
+    /// If one has made it already, the call has succeeded.
+    async fn refuse(&self, error: Error) -> Result<Done> {
+        // This takes the right to administer, and names neither a stream's id nor a consumer.
+        let nothing = KinesisChange::DeregisterConsumer(String::new());
+        match self.step(0).change_kinesis(self.stream()?, StreamId(0), nothing).await {
+            Ok(()) => Ok(Done {}),
+            Err(ClientError::Refused(Refusal::Invalid(_) | Refusal::UnknownStream(_))) => Err(error),
+            Err(other) => Err(other.into()),
+        }
+    }
+
     async fn settings(&self) -> Result<StreamSettings> {
         Ok(self.session.admin.stream_afresh(self.stream()?).await?.settings)
     }
 
     async fn configure(&self, edit: impl Fn(&mut StreamSettings) -> Result<()>) -> Result<Done> {
         let edit = |mut settings| edit(&mut settings).map(|()| settings);
-        self.session.admin.amend_stream(self.stream()?, edit).await?;
+        self.step(0).amend_stream(self.stream()?, edit).await?;
         Ok(Done {})
     }
 }

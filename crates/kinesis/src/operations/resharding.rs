@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidelog_client::{Admin, Error as ClientError};
-use tidelog_protocol::wire::{AdminChange, Description, Refusal, Reshard, ReshardOutcome};
-use tidelog_protocol::{HashRange, KeyHash, KinesisChange, PartitionId};
+use tidelog_protocol::wire::{Refusal, Reshard, ReshardOutcome, Routes};
+use tidelog_protocol::{HashRange, KeyHash, KinesisChange, PartitionId, Stream};
 
 use super::streams::check_shard_count;
 use super::{Context, Done};
@@ -35,8 +35,9 @@ impl SplitShard {
         let (parent, mut at) = (layout.partition(self.shard_to_split), layout.hash(key));
         if layout.edge(at) != key {
             at = KeyHash((key.0 >> 64) as u64);
-            admin
-                .change(AdminChange::Kinesis(stream.name.clone(), KinesisChange::SetEdge(at, key.0 as u64)))
+            context
+                .step(0)
+                .change_kinesis(&stream.name, stream.id, KinesisChange::SetEdge(at, key.0 as u64))
                 .await?;
         }
         reshard(context, &[parent], Reshard::Split(parent, Some(at))).await
@@ -61,7 +62,14 @@ impl MergeShards {
 
 async fn reshard(context: &Context, parents: &[PartitionId], reshard: Reshard) -> Result<Done> {
     let (admin, stream) = (&context.session.admin, context.stream()?);
-    match admin.reshard(stream, reshard).await {
+    // A rollback is remembered like any answer, so each attempt may go one step past those that came before.
+    let mut outcome = Ok(ReshardOutcome::RolledBack);
+    for step in 1..=context.attempt.clamp(1, MAX_ROUNDS as u32) {
+        if matches!(outcome, Ok(ReshardOutcome::RolledBack)) {
+            outcome = context.step(step.into()).reshard(stream, reshard).await;
+        }
+    }
+    match outcome {
         Ok(ReshardOutcome::Done(_)) => {
             context.session.on_stream_changed(stream);
             Ok(Done {})
@@ -111,13 +119,14 @@ impl UpdateShardCount {
         let Self { target_shard_count, scaling_type: ScalingType::UniformScaling } = self;
         check_shard_count(target_shard_count)?;
         let (admin, stream) = (&context.session.admin, context.stream()?);
-        let before = admin.describe(stream, false).await?;
-        let is_manual = before.stream.settings.autoscale.is_none();
+        // A node's own view would do for a description, and might show nothing to do.
+        let (before, routes) = admin.routes_afresh(stream).await?;
+        let is_manual = before.settings.autoscale.is_none();
         Kind::Validation.unless(is_manual, "an ON_DEMAND stream chooses its own number of shards")?;
-        let has_slots_enough = target_shard_count <= before.stream.hash.max_partitions();
+        let has_slots_enough = target_shard_count <= before.hash.max_partitions();
         Kind::Validation.unless(has_slots_enough, "a topic cannot have more shards than slots")?;
-        let current_shard_count = before.partitions.len();
-        rescale(admin, before, target_shard_count).await?;
+        let current_shard_count = routes.partitions.len();
+        rescale(admin, &before, routes, target_shard_count).await?;
         Ok(Rescaled {
             stream_name: stream.into(),
             stream_arn: context.arn(stream),
@@ -128,14 +137,12 @@ impl UpdateShardCount {
 }
 
 /// Each round is planned from the stream as it then is, so a request that was cut short can simply be repeated.
-async fn rescale(admin: &Admin, mut description: Description, shards: u32) -> Result<()> {
-    let edges = description.stream.hash.first_ranges(shards).into_iter().map(HashRange::first).collect();
-    let name = &description.stream.name.clone();
+async fn rescale(admin: &Admin, stream: &Stream, mut routes: Routes, shards: u32) -> Result<()> {
+    let edges = stream.hash.first_ranges(shards).into_iter().map(HashRange::first).collect();
+    let name = &stream.name;
     for _ in 0..MAX_ROUNDS {
-        let mut open: Vec<_> =
-            description.partitions.iter().map(|it| (it.partition.range, it.partition.id)).collect();
-        open.sort_unstable();
-        let round = next_round(&open, &edges);
+        routes.partitions.sort_unstable();
+        let round = next_round(&routes.partitions, &edges);
         if round.is_empty() {
             return Ok(());
         }
@@ -154,7 +161,9 @@ async fn rescale(admin: &Admin, mut description: Description, shards: u32) -> Re
         if had_setback {
             tokio::time::sleep(AFTER_A_SETBACK).await;
         }
-        description = admin.describe(name, false).await?;
+        let (latest, latest_routes) = admin.routes_afresh(name).await?;
+        Kind::ResourceNotFound.unless(latest.id == stream.id, "the stream has been deleted meanwhile")?;
+        routes = latest_routes;
     }
     Err(Kind::ResourceInUse
         .because("something else keeps resharding the stream, or its reshards keep failing"))

@@ -1,12 +1,15 @@
 //! Listing shards. Each page is of one moment, so it never shows an open parent beside its children.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Description, PartitionStatus};
+use tidelog_protocol::wire::{Description, PartitionStatus, Refusal};
 use tidelog_protocol::{HashRange, Partition, PartitionId, RangeMap, Timestamp};
 
 use super::{Context, LONG_ANSWER_BYTES, page, page_size};
 use crate::encoding::Time;
-use crate::error::{Kind, Result};
+use crate::error::{Kind, Result, made_again};
 use crate::layout::Layout;
 use crate::names::{HashKeyRange, SequenceNumber, ShardId};
 use crate::{kpl, token};
@@ -170,9 +173,8 @@ pub(super) async fn list(
     context: &Context,
 ) -> Result<(Description, bool)> {
     let admin = &context.session.admin;
-    let (mut description, cut) = admin
-        .describe_despite_bad_page(stream, wanted != Wanted::Open, window, |it| wanted.includes(it))
-        .await?;
+    let (mut description, cut) =
+        describe(stream, wanted != Wanted::Open, window, |it| wanted.includes(it), context).await?;
     let Some((last, refusal)) = cut else { return Ok((description, false)) };
     let is_past_pages = match wanted {
         Wanted::OpenAt(time) | Wanted::OpenAtOrAfter(time) => {
@@ -182,6 +184,30 @@ pub(super) async fn list(
     };
     let is_cut_short = wanted.cut(&mut description.partitions, last, is_past_pages).ok_or(refusal)?;
     Ok((description, is_cut_short))
+}
+
+/// As [`describe_despite_bad_page`](tidelog_client::Admin::describe_despite_bad_page). A node's own view names no leaders. It
+/// will do while the metadata group is down, but not from a node that is cut off, which no open shard answers either.
+pub(super) async fn describe(
+    stream: &str,
+    lineage: bool,
+    window: (PartitionId, usize),
+    is_wanted: impl Fn(&PartitionStatus) -> bool,
+    context: &Context,
+) -> Result<(Description, Option<(PartitionId, Refusal)>)> {
+    let (admin, names_a_leader) = (&context.session.admin, AtomicBool::new(false));
+    let watch = |it: &PartitionStatus| {
+        names_a_leader.fetch_or(it.leader.is_some(), Relaxed);
+        is_wanted(it)
+    };
+    let described = admin.describe_despite_bad_page(stream, lineage, window, watch).await?;
+    if names_a_leader.load(Relaxed) {
+        return Ok(described);
+    }
+    let current = admin.current_stream(stream).await?;
+    // That may have waited for a cut to heal.
+    let described = admin.describe_despite_bad_page(stream, lineage, window, is_wanted).await?;
+    if described.0.stream.id == current.id { Ok(described) } else { Err(made_again()) }
 }
 
 /// The partition after which a listing starts.
@@ -239,7 +265,10 @@ impl Wanted {
 
     fn includes(self, status: &PartitionStatus) -> bool {
         let had_opened = |time| status.opened_at <= time || status.is_oldest;
-        let had_closed = |time| status.sealed_at.is_some_and(|sealed_at| sealed_at <= time);
+        // The seal is dated by the controller's clock, and records by their leader's.
+        let last_saved_at = status.partition.ending.map_or(Timestamp(0), |it| it.last_saved_at);
+        let had_closed =
+            |time| status.sealed_at.is_some_and(|sealed_at| sealed_at <= time && last_saved_at < time);
         match self {
             Self::All | Self::Open => true,
             Self::OpenAt(time) => had_opened(time) && !had_closed(time),
@@ -250,7 +279,7 @@ impl Wanted {
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::StreamId;
+    use tidelog_protocol::{Ending, StreamId};
 
     use super::*;
 
@@ -293,6 +322,16 @@ mod tests {
     #[test]
     fn a_list_of_all_shards_goes_as_far_as_a_missing_page_and_never_past_it() {
         assert_eq!([0, 2].map(|after| listed(Wanted::All, after)), [Some((vec![1, 2], true)), None]);
+    }
+
+    #[test]
+    fn a_list_by_time_has_a_shard_whose_last_record_is_dated_after_its_seal() {
+        let (mut first, (position, digest)) = (rolled(1), Default::default());
+        first.partition.ending =
+            Some(Ending { offset: 1, position, digest, bytes: 1, last_saved_at: Timestamp(22) });
+        for wanted in [Wanted::OpenAt, Wanted::OpenAtOrAfter] {
+            assert_eq!([22, 23].map(|time| wanted(Timestamp(time)).includes(&first)), [true, false]);
+        }
     }
 
     #[test]

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tidelog_client::Error as ClientError;
-use tidelog_protocol::wire::{AdminChange, Refusal};
-use tidelog_protocol::{Autoscale, HashFunction, KinesisChange, MAX_VALUE_BYTES, Retention, StreamSettings};
+use tidelog_protocol::wire::Refusal;
+use tidelog_protocol::{Autoscale, HashFunction, MAX_VALUE_BYTES, Retention, StreamSettings};
 
 use super::tags::{self, Tags};
 use super::{Context, Done, retention};
@@ -61,10 +61,15 @@ impl CreateStream {
         let retention = Retention { age: Some(retention::SHORTEST), bytes: None };
         let mut settings = StreamSettings { autoscale, retention, ..StreamSettings::default() };
         tags::add(&mut settings, self.tags.unwrap_or_default())?;
+        // Just after `init`, this waits for the nodes that are joining. Only then is it worth counting them.
+        match context.step(0).create_stream(name, shards, HashFunction::Md5, settings.clone()).await {
+            Err(ClientError::Refused(Refusal::Invalid(_))) => {}
+            made => return Ok(made.map(|()| Done {})?),
+        }
         // Nodes that are down count too, so an outage never makes for a stream with fewer copies.
         let nodes = admin.status().await?.nodes.len();
         settings.replicas = nodes.min(settings.replicas.into()) as u8;
-        admin.create_stream(name, shards, HashFunction::Md5, settings).await?;
+        context.step(1).create_stream(name, shards, HashFunction::Md5, settings).await?;
         Ok(Done {})
     }
 }
@@ -83,18 +88,17 @@ pub(crate) struct DeleteStream {
 impl DeleteStream {
     pub(super) async fn run(self, context: &Context) -> Result<Done> {
         let (name, admin) = (context.stream()?, &context.session.admin);
-        if self.enforce_consumer_deletion != Some(true)
-            && !admin.stream_afresh(name).await?.kinesis.consumers.is_empty()
-        {
-            // One that lacks the right is told that instead. This takes the same right, and names no consumer.
-            let nobody = AdminChange::Kinesis(name.into(), KinesisChange::DeregisterConsumer(String::new()));
-            return Err(match admin.change(nobody).await {
-                Err(ClientError::Refused(denied @ Refusal::Denied(_))) => denied.into(),
-                _ => Kind::ResourceInUse
-                    .because("the stream has consumers: deregister them, or set EnforceConsumerDeletion"),
-            });
+        let stream = match admin.stream_afresh(name).await {
+            Err(ClientError::Refused(unknown @ Refusal::UnknownStream(_))) => {
+                return context.refuse(unknown.into()).await;
+            }
+            found => found?,
+        };
+        if self.enforce_consumer_deletion != Some(true) && !stream.kinesis.consumers.is_empty() {
+            let why = "the stream has consumers: deregister them, or set EnforceConsumerDeletion";
+            return context.refuse(Kind::ResourceInUse.because(why)).await;
         }
-        admin.delete_stream(name).await?;
+        context.step(0).delete_this_stream(name, stream.id).await?;
         Ok(Done {})
     }
 }

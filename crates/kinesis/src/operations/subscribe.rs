@@ -16,7 +16,7 @@ use super::get::{MAX_RECORDS, Records, Sequel};
 use super::iterators::{Position, ShardIterator};
 use super::{Answer, Context};
 use crate::encoding::Encoding;
-use crate::error::{Kind, Result};
+use crate::error::{Kind, Result, made_again};
 use crate::events;
 use crate::names::{SequenceNumber, ShardId, Waiting};
 use crate::room::Space;
@@ -50,7 +50,8 @@ impl SubscribeToShard {
             Err(error) if error.kind == Kind::ResourceNotFound => Consumer::find(None, true, context).await,
             found => found,
         }?;
-        let iterator = self.starting_position.find(&stream, self.shard_id, context).await?;
+        let iterator =
+            self.starting_position.find(&stream, self.shard_id, context).await?.ok_or_else(made_again)?;
         Ok(Subscription {
             iterator,
             ends_at: Instant::now() + Duration::from_mins(5),
@@ -83,6 +84,15 @@ impl Answer for Subscription {
 impl Subscription {
     /// Every few seconds there is an event even without records, by which the client knows that all is well.
     async fn next(&mut self, context: &Context) -> Result<Records> {
+        match self.read(context).await {
+            Err(error) if error.kind == Kind::ResourceNotFound => {
+                self.iterator.leave_gone_shard(context).await
+            }
+            read => read,
+        }
+    }
+
+    async fn read(&mut self, context: &Context) -> Result<Records> {
         if self.is_caught_up {
             // Otherwise a busy shard would have its leader confirmed for each record.
             tokio::time::sleep(RETRY).await;

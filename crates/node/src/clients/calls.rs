@@ -72,6 +72,8 @@ impl Clients {
                     AdminChange::AmendStream(..)
                     | AdminChange::ReplaceSettings(..)
                     | AdminChange::ForceSealAsAgreed(..)
+                    | AdminChange::DeleteThisStream(..)
+                    | AdminChange::KinesisOfThisStream(..)
                     | AdminChange::TakeOverStore
                     | AdminChange::OldKeysClaimed(..),
                     _,

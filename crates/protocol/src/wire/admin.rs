@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Address, ClusterId, HashFunction, KeyHash, Member, NodeId, Offset, Partition, PartitionId};
 use crate::{Credential, CredentialId, Hidden, KinesisChange, Stream, StreamSettings, Version, Versions};
 
-/// Drawn at random for each change that a client wants, and repeated when it asks again. It lets the
+/// New for each change that a client wants, and repeated when it asks again. It lets the
 /// controller give a retry the first attempt's answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Nonce(pub u64);
@@ -100,6 +100,10 @@ pub enum AdminChange {
     OldKeysClaimed(crate::StreamId, u64, super::Writers),
     /// A [`ForceSeal`](Self::ForceSeal) that does no more than this. From [`Version::SAFEGUARDS`] on.
     ForceSealAsAgreed(String, PartitionId, Box<super::Consent>),
+    /// Deletes the stream with this name, if it is still this one. From [`Version::SAFEGUARDS`] on.
+    DeleteThisStream(String, crate::StreamId),
+    /// The same for [`Kinesis`](Self::Kinesis).
+    KinesisOfThisStream(String, crate::StreamId, KinesisChange),
 }
 
 /// New settings, and those that they were made from.

@@ -164,7 +164,8 @@ impl<'a> Bearer<'a> {
             }
             Request::Admin(AdminRequest::Change(
                 _,
-                AdminChange::Kinesis(name, KinesisChange::RegisterConsumer(_)),
+                AdminChange::Kinesis(name, KinesisChange::RegisterConsumer(_))
+                | AdminChange::KinesisOfThisStream(name, _, KinesisChange::RegisterConsumer(_)),
                 _,
             )) => self.on_name(Right::Consume, Some(name)),
             Request::Admin(AdminRequest::Change(
@@ -174,7 +175,9 @@ impl<'a> Bearer<'a> {
                 | AdminChange::AmendStream(name, _)
                 | AdminChange::ReplaceSettings(name, ..)
                 | AdminChange::DeleteStream(name)
+                | AdminChange::DeleteThisStream(name, _)
                 | AdminChange::Kinesis(name, _)
+                | AdminChange::KinesisOfThisStream(name, ..)
                 | AdminChange::Reshard(name, _),
                 _,
             )) => self.on_name(Right::Admin, Some(name)),

@@ -1,0 +1,114 @@
+//! Shards that are no longer kept, since retention has deleted them or a restore has lost them.
+//!
+//! In Kinesis a shard goes only after a reshard, and here every shard rolls. The KCL takes one that is not found for one
+//! without children, and begins those at their end. So such a shard is served as a closed and empty one.
+//!
+//! Nothing remembers its hashes. It leads to all the oldest shards that *may* descend from it, so that nothing is skipped. A
+//! consumer that was up to date when it stopped has finished none of them, since they were sealed after the shard that has gone.
+
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+
+use tidelog_protocol::wire::PartitionStatus;
+use tidelog_protocol::{Partition, PartitionId, Stream};
+
+use super::{Context, LONG_ANSWER_BYTES, shards};
+use crate::error::{Kind, Result};
+use crate::session::lock;
+
+/// A restore leaves far more ids out than this, and nothing else does.
+const LEAST_JUMP: u64 = 1 << 32;
+
+/// Where to go on from a shard that was not found. Their parents are those that a consumer must finish first.
+pub(super) async fn successors(
+    name: &str,
+    gone: PartitionId,
+    context: &Context,
+) -> Result<(Stream, Vec<Partition>)> {
+    context.make_room(LONG_ANSWER_BYTES).await?;
+    let kept = Mutex::new(BTreeSet::new());
+    let may_follow = |it @ PartitionStatus { partition, .. }: &PartitionStatus| {
+        lock(&kept).insert(partition.id);
+        partition.id > gone && (it.is_oldest || partition.parents.len() > 1 || jumps_over(partition, gone))
+    };
+    let (description, cut) =
+        shards::describe(name, true, (PartitionId(0), usize::MAX), may_follow, context).await?;
+    if let Some((_, refusal)) = cut {
+        return Err(refusal.into());
+    }
+    let kept = lock(&kept);
+    Kind::ServiceUnavailable.unless(!kept.contains(&gone), "the shard has only just opened")?;
+    let successors = among(description.partitions.into_iter().map(|it| it.partition).collect(), gone, &kept);
+    let was_here = gone >= description.stream.kinesis.first_partition && !successors.is_empty();
+    Kind::ResourceNotFound.unless(was_here, &format!("stream `{name}` has no such shard"))?;
+    Ok((description.stream, successors))
+}
+
+fn jumps_over(partition: &Partition, id: PartitionId) -> bool {
+    partition
+        .parents
+        .iter()
+        .any(|parent| *parent < id && partition.id.0.saturating_sub(parent.0) > LEAST_JUMP)
+}
+
+fn among(mut later: Vec<Partition>, gone: PartitionId, kept: &BTreeSet<PartitionId>) -> Vec<Partition> {
+    // Children's ids are above their parents', and a split's two children have neighbouring ones.
+    let children: Vec<_> = later.iter().filter(|it| it.parents.contains(&gone)).collect();
+    let least_descendant = match children[..] {
+        [] => gone.0,
+        [child] if child.parents.len() == 1 => child.id.0 - 1,
+        _ => u64::MAX,
+    };
+    let leads_here =
+        |parent: &PartitionId| *parent == gone || parent.0 >= least_descendant && !kept.contains(parent);
+    later.retain(|it| it.parents.iter().any(leads_here) || jumps_over(it, gone));
+    for parent in later.iter_mut().flat_map(|it| &mut it.parents).filter(|it| !kept.contains(it)) {
+        *parent = gone;
+    }
+    later
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::{HashRange, StreamId};
+
+    use super::*;
+
+    /// Those that follow `gone`, with the parents that they are given.
+    fn after(gone: u64, kept: &[(u64, &[u64])]) -> Vec<(u64, Vec<u64>)> {
+        let partition = |(id, parents): &(u64, &[u64])| Partition {
+            id: PartitionId(*id),
+            stream: StreamId(1),
+            range: HashRange::ALL,
+            parents: parents.iter().copied().map(PartitionId).collect(),
+            children: Vec::new(),
+            replicas: Vec::new(),
+            start: 0,
+            ending: None,
+        };
+        let later = kept.iter().filter(|it| it.0 > gone).map(partition).collect();
+        let found = among(later, PartitionId(gone), &kept.iter().map(|it| PartitionId(it.0)).collect());
+        found.iter().map(|it| (it.id.0, it.parents.iter().map(|it| it.0).collect())).collect()
+    }
+
+    #[test]
+    fn a_shard_leads_to_its_own_children_while_they_are_kept() {
+        let kept = [(4, &[][..]), (10, &[1]), (11, &[2]), (12, &[2]), (13, &[3, 4]), (14, &[10])];
+        assert_eq!(after(1, &kept), [(10, vec![1])]);
+        assert_eq!(after(2, &kept), [(11, vec![2]), (12, vec![2])]);
+        assert_eq!(after(3, &kept), [(13, vec![3, 4])]);
+        assert_eq!(after(9, &kept), []);
+    }
+
+    #[test]
+    fn a_shard_whose_child_has_gone_too_leads_to_all_that_may_descend_from_that() {
+        let kept = [(6, &[2][..]), (11, &[3]), (20, &[10]), (21, &[12, 6])];
+        assert_eq!(after(3, &kept), [(11, vec![3]), (20, vec![3]), (21, vec![3, 6])]);
+    }
+
+    #[test]
+    fn a_shard_that_a_restore_has_lost_leads_to_those_that_the_restore_made() {
+        let heir = 1 << 40;
+        assert_eq!(after(2, &[(1, &[]), (heir, &[1]), (heir + 1, &[heir])]), [(heir, vec![1])]);
+    }
+}

@@ -1,0 +1,134 @@
+"""Attempts that arrive after their call has ended, and nodes that answer from an old map."""
+
+import os
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from nodes import Nodes
+from shards import as_one_call, ids, iterator, open_shards, refused, split
+
+from cluster import wait_until
+
+
+def test_a_late_attempt_at_a_deletion_leaves_the_next_stream_alone(nodes, kinesis, stream):
+    as_one_call(nodes.kinesis(0), stream).delete_stream(StreamName=stream)
+    as_one_call(nodes.kinesis(1), stream).delete_stream(StreamName=stream)
+    kinesis.create_stream(StreamName=stream, ShardCount=1)
+    as_one_call(nodes.kinesis(2), stream).delete_stream(StreamName=stream)
+    assert open_shards(kinesis, stream)
+
+
+def test_a_deletion_that_was_refused_is_not_made_by_a_late_attempt(nodes, kinesis, name):
+    for node in (0, 1):
+        with refused("ResourceNotFoundException"):
+            as_one_call(nodes.kinesis(node), name).delete_stream(StreamName=name)
+        if node == 0:
+            kinesis.create_stream(StreamName=name, ShardCount=1)
+    assert open_shards(kinesis, name)
+
+
+def test_late_attempts_at_other_changes_undo_nothing(nodes, kinesis, name):
+    def twice(operation, between, **request):
+        getattr(as_one_call(nodes.kinesis(0), name), operation)(**request)
+        between()
+        getattr(as_one_call(nodes.kinesis(1), name), operation)(**request)
+
+    def summary():
+        return kinesis.describe_stream_summary(StreamName=name)["StreamDescriptionSummary"]
+
+    def retain(hours):
+        kinesis.increase_stream_retention_period(StreamName=name, RetentionPeriodHours=hours)
+
+    twice("create_stream", lambda: kinesis.delete_stream(StreamName=name), StreamName=name, ShardCount=2)
+    kinesis.create_stream(StreamName=name, ShardCount=1)
+    retain(48)
+    twice("decrease_stream_retention_period", lambda: retain(72), StreamName=name, RetentionPeriodHours=24)
+    consumer = dict(StreamARN=summary()["StreamARN"], ConsumerName="billing")
+    kinesis.register_stream_consumer(**consumer)
+    twice("deregister_stream_consumer", lambda: kinesis.register_stream_consumer(**consumer), **consumer)
+    [shard] = ids(open_shards(kinesis, name))
+    twice("split_shard", summary, StreamName=name, ShardToSplit=shard, NewStartingHashKey="1" + "0" * 30)
+    assert [summary()[it] for it in ("RetentionPeriodHours", "ConsumerCount", "OpenShardCount")] == [72, 1, 2]
+
+
+@pytest.fixture
+def left_behind(tmp_path):
+    """The third node knows a stream of two shards that now has four. The others are paused."""
+    with Nodes(tmp_path) as nodes:
+        kinesis = nodes.kinesis(retries={"total_max_attempts": 5})
+        kinesis.create_stream(StreamName="s", ShardCount=2)
+        for shard in ids(open_shards(kinesis, "s")):
+            iterator(nodes.kinesis(2), "s", shard)
+        nodes.tidelog("node", "safe-to-stop", nodes.nodes[2]["listen"], "--wait", "60s")
+        nodes.kill(2)
+        kinesis.delete_stream(StreamName="s")
+        kinesis.create_stream(StreamName="s", ShardCount=4)
+        for shard in open_shards(kinesis, "s"):
+            key = shard["HashKeyRange"]["StartingHashKey"]
+            kinesis.put_record(StreamName="s", PartitionKey=shard["ShardId"], ExplicitHashKey=key, Data=b"")
+
+        def signal_others(which):
+            for node in nodes.nodes[:2]:
+                os.kill(node["pid"], which)
+
+        signal_others(signal.SIGSTOP)
+        with subprocess.Popen(nodes.nodes[2]["argv"], stderr=subprocess.DEVNULL) as third:
+            try:
+                wait_until(lambda: nodes.is_listening(2), "it has started")
+                time.sleep(2)
+                yield nodes, lambda: signal_others(signal.SIGCONT)
+            finally:
+                third.kill(), signal_others(signal.SIGCONT)
+
+
+def test_a_node_with_an_old_map_answers_for_the_stream_that_there_is(left_behind):
+    nodes, wake = left_behind
+    stale, shards = (
+        nodes.kinesis(2, retries={"total_max_attempts": 5}),
+        [f"shardId-{n:012}" for n in range(4)],
+    )
+    with ThreadPoolExecutor(8) as threads:
+        places = [threads.submit(iterator, stale, "s", shard) for shard in shards]
+        listed = threads.submit(open_shards, stale, "s")
+        time.sleep(4)
+        wake()
+        assert ids(listed.result()) == shards
+        read = [stale.get_records(ShardIterator=it.result())["Records"][0] for it in places]
+        assert [it["PartitionKey"] for it in read] == shards
+
+
+def test_a_node_with_an_old_map_confirms_no_reshard_that_it_has_not_made(left_behind):
+    nodes, wake = left_behind
+    stale = nodes.kinesis(2, retries={"total_max_attempts": 5})
+    with ThreadPoolExecutor() as threads:
+        request = dict(StreamName="s", TargetShardCount=2, ScalingType="UNIFORM_SCALING")
+        call = threads.submit(stale.update_shard_count, **request)
+        time.sleep(4)
+        wake()
+        call.result()
+    assert len(open_shards(stale, "s")) == 2
+
+
+def test_a_shard_that_has_expired_leads_to_its_children(nodes, kinesis, name):
+    kinesis.create_stream(StreamName=name, ShardCount=1)
+    last = kinesis.put_record(StreamName=name, PartitionKey="k", Data=b"old")
+    split(kinesis, name, open_shards(kinesis, name)[0])
+    children = ids(open_shards(kinesis, name))
+    nodes.tidelog("stream", "configure", name, "--retention", "1s")
+    wait_until(lambda: ids(kinesis.list_shards(StreamName=name)["Shards"]) == children, "it has expired")
+
+    def end():
+        start = dict(kind="AFTER_SEQUENCE_NUMBER", StartingSequenceNumber=last["SequenceNumber"])
+        return kinesis.get_records(ShardIterator=iterator(kinesis, name, last["ShardId"], **start))
+
+    arn = kinesis.describe_stream_summary(StreamName=name)["StreamDescriptionSummary"]["StreamARN"]
+    consumer = kinesis.register_stream_consumer(StreamARN=arn, ConsumerName="c")["Consumer"]["ConsumerARN"]
+    events = kinesis.subscribe_to_shard(
+        ConsumerARN=consumer, ShardId=last["ShardId"], StartingPosition={"Type": "LATEST"}
+    )["EventStream"]
+    for answer in (end(), list(events)[-1]["SubscribeToShardEvent"]):
+        assert ids(answer["ChildShards"]) == children
+        assert all(it["ParentShards"] == [last["ShardId"]] for it in answer["ChildShards"])
