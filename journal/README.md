@@ -341,6 +341,15 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [librdkafka's commit was undone by its own earlier one](bugs/an-older-commit-undid-a-newer-one.md)
   - [No groups, a lost retention, and a group that locked its members out](bugs/three-wrong-answers-to-kafkas-administrators.md)
   - [KafkaJS had records acknowledged and dropped](bugs/kafkajs-reused-its-numbers.md)
+  - [librdkafka doubled hundreds of records after a timeout](bugs/librdkafka-doubled-records-after-a-timeout.md)
+  - [Values that end in their own checksum all looked alike](bugs/values-that-end-in-their-checksum-looked-alike.md)
+  - [A batch overtook one that was on its way to a deleted topic](bugs/a-batch-overtook-one-for-a-deleted-topic.md)
+  - [A plain kill doubled a record of a shared KafkaJS producer](bugs/kafkajs-doubled-a-record-at-a-kill.md)
+  - [KafkaJS lost a record that was just like an earlier one](bugs/kafkajs-lost-an-equal-record-at-a-kill.md)
+  - [New records were called stored by their numbers alone](bugs/new-records-were-called-stored-by-their-numbers.md)
+  - [KafkaJS's retry of a record without a key went to another slot](bugs/kafkajs-doubled-a-record-without-a-key.md)
+  - [Java overtook itself at a new node, and was reordered or doubled](bugs/java-overtook-itself-at-a-new-node.md)
+  - [A gap that nothing would fill stalled a slot](bugs/a-gap-that-nothing-would-fill-stalled-a-slot.md)
   - [Kinesis answered with a number that was not the record's, and listed half of the hashes](bugs/kinesis-named-the-wrong-record.md)
   - [The KCL skipped what followed a shard that had gone](bugs/the-kcl-skipped-what-followed-a-shard-that-had-gone.md)
   - [Kinesis answered from an old map](bugs/kinesis-answered-from-an-old-map.md)

@@ -131,6 +131,16 @@ They changed with [the fix](bugs/a-holder-that-could-not-lead-kept-its-tail.md),
 
 Two other mutants survived their tests, with that fix and [the sixth of five replicas](bugs/five-replicas-elected-nobody.md) both in: the fix's own, and "a candidate does not count on a member that has refused it". Each now names a test that it was seen to fail.
 
+## A Kafka batch is called stored only on proof
+
+| test | change |
+|---|---|
+| `a_batch_that_is_in_doubt_when_its_producer_raises_its_epoch_is_stored_once` | It demanded an ack, by [a rule that is gone](bugs/librdkafka-doubled-records-after-a-timeout.md). It has the same faults, and now demands that the batch is refused as probably stored, is in the log, and is there once. |
+| `test_kafkajs_is_not_told_that_a_record_is_saved_because_another_had_its_number` | Its third send repeats one that failed for good. It was acknowledged and dropped, which was [a known issue](bugs/kafkajs-lost-an-equal-record-at-a-kill.md). Now it must be stored. |
+| `test_a_repeat_from_before_the_last_five_batches_is_called_saved`, and the simulator's producers | They name a library, since each exception now holds for one alone. |
+| `test_a_batch_whose_refusals_are_lost_is_never_stored_again_and_one_of_many_alike_is` | Its first and last batches have connections of their own, since nothing that was answered on the same one is doubted now. It demands the same answers. |
+| the unit tests of `row` | Those of the two-minute limit and of acks across epochs went with those rules. A batch that may be either of two rivals now fails, where it was acknowledged. |
+
 ## The billing example's lock
 
 `test_the_totals_come_out_exactly_right` failed once, with every worker waiting for the database. The test stops a worker while it holds SQLite's write lock itself. That worker takes a read lock at each try, and if it is stopped with that, nobody can ever commit.

@@ -51,7 +51,8 @@ def batch(value, producer=-1, first=-1, epoch=0, timestamp=None, key=None, has_l
 
 
 class Connection:
-    def __init__(self, nodes, node=0, credential=None, source="127.0.0.1"):
+    def __init__(self, nodes, node=0, credential=None, source="127.0.0.1", client_id="by-hand"):
+        self.client_id = client_id
         host, port = nodes.nodes[node]["kafka"].split(":")
         self.socket = socket.create_connection((host, port), 60, (source, 0))
         if nodes.authority:
@@ -65,7 +66,7 @@ class Connection:
             self.ask(36, 0, blob(f"\0{user}\0{password}".encode()))
 
     def send(self, key, version, body):
-        self.socket.sendall(blob(pack("hhi", key, version, 1) + text("by-hand") + body))
+        self.socket.sendall(blob(pack("hhi", key, version, 1) + text(self.client_id) + body))
 
     def receive(self):
         if len(length := self.answers.read(4)) < 4:

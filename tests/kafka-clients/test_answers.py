@@ -16,7 +16,7 @@ def values(site, topic, *flags):
 
 
 def test_kafkajs_is_not_told_that_a_record_is_saved_because_another_had_its_number(site):
-    """Its first send fails in one slot, so it takes back the numbers of both."""
+    """Its first send fails in one slot, so it takes back the numbers of both. The third is no retry."""
     script = """
         const kafka = new (require("kafkajs").Kafka)({ brokers: [process.argv[1]], logLevel: 0 });
         const producer = kafka.producer({ idempotent: true });
@@ -29,11 +29,11 @@ def test_kafkajs_is_not_told_that_a_record_is_saved_because_another_had_its_numb
           .then(() => process.exit());"""
     topic = site.create("reused", 2)
     site.start("kafkajs", "node", "-e", script, site.nodes.nodes[0]["kafka"]).finish()
-    assert values(site, topic) == ["first", "second"]
+    assert values(site, topic) == ["first", "second", "first"]
 
 
 def test_a_repeat_from_before_the_last_five_batches_is_called_saved(site):
-    topic, connection = site.create("old-repeat", 1), Connection(site.nodes)
+    topic, connection = site.create("old-repeat", 1), Connection(site.nodes).name_library("apache-kafka-java")
     producer = connection.producer_id()
     assert [connection.produce(topic, batch(str(n), producer, n)) for n in range(8)] == [
         (0, n) for n in range(8)

@@ -36,6 +36,20 @@ def test_a_kafkajs_record_is_stored_if_it_is_sent_while_one_just_like_it_waits_t
         expect(site, topic, ["parked", "parked"])
 
 
+@known_issue(
+    "the node sees the same when the answer was read, and the next heartbeat comes on a new connection"
+)
+def test_a_kafkajs_heartbeat_without_a_key_is_stored_once_though_its_answer_is_lost(site):
+    topic, old, new = site.create("heartbeats", 4), Connection(site.nodes, 0), Connection(site.nodes, 1)
+    producer = old.producer_id()
+    for connection, slot in [(old, 0), (old, 1), (new, 2)]:
+        wait_for(
+            lambda c=connection, s=slot: c.produce(topic, batch("alive", producer, 0), s)[0] <= 0,
+            lambda: "refused",
+        )
+    expect(site, topic, ["alive"] * 2)
+
+
 @known_issue("nothing in the two batches says that one producer sent them, or in which order")
 def test_a_producer_without_an_id_keeps_its_order_when_its_slot_moves_to_another_node(site):
     """librdkafka goes on at the new broker without waiting for what it has in flight at the old one."""

@@ -117,6 +117,7 @@ def test_a_batch_whose_refusals_are_lost_is_never_stored_again_and_one_of_many_a
     def is_stored(connection, epoch):
         return connection.produce(topic, batch("parked", producer, 0, epoch, timestamp=1000))[0] == 0
 
-    assert is_stored(connection, 0)
+    assert is_stored(Connection(site.nodes), 0)
     assert not any(is_stored(Connection(site.nodes, epoch % 3), epoch) for epoch in range(1, 300))
-    assert [is_stored(connection, epoch) for epoch in range(300, 318)] == [False] * 16 + [True, False]
+    assert [is_stored(connection, epoch) for epoch in range(300, 317)] == [False] * 16 + [True]
+    assert not is_stored(Connection(site.nodes), 317)

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tidelog_protocol::wire::{AdminChange, AdminResponse, ClaimStep, Sequence};
+use tidelog_protocol::wire::{AdminChange, AdminResponse, ClaimStep, Sequence, Unheard};
 use tidelog_protocol::{KeyHash, PartitionId, Stream, StreamId};
 use tokio::sync::{Mutex, oneshot};
 
@@ -67,6 +67,7 @@ type Target = (StreamId, Option<PartitionId>);
 
 /// What a batch holds beside its records.
 const BATCH_BYTES: usize = 256;
+const LOOKS_AT_ONCE: usize = 1024;
 
 /// Those who ask while one request is under way share the next.
 #[derive(Debug)]
@@ -163,6 +164,37 @@ impl SlotWriter {
     /// Notes that the caller has refused a batch itself, so that its producer's next cannot take its place in the slot.
     pub fn on_refused(&self, topic: &str, slot: u32, sequence: Sequence) {
         self.driver.with(|Dispatcher(it), now| it.on_refused(now.instant, (topic, slot), sequence));
+    }
+
+    /// Notes that the producer will never send again what has failed in this slot.
+    pub fn on_given_up(&self, topic: &str, slot: u32, producer: u64) {
+        self.driver.with(|Dispatcher(it), _| it.on_given_up((topic, slot), producer));
+    }
+
+    /// For each of the topic's slots that has one, the batch that KafkaJS is likeliest to have had no answer for, if it is now
+    /// writing through this [connection](tidelog_protocol::wire::Caution::connection).
+    pub async fn unheard(
+        &self,
+        topic: &Stream,
+        (producer, connection): (u64, u32),
+        timeout: Duration,
+    ) -> Result<Vec<(u32, Unheard)>, AppendError> {
+        let mut found = Vec::new();
+        // A node of release 0.2 would take the numbers for records.
+        if self.claim(topic, (0, &[]), ClaimStep::Ask, timeout).await? == SlotClaim::NotKept {
+            return Ok(found);
+        }
+        let (slots, numbers) = (topic.hash.slots().map_or(0, |it| it.count()), [producer, connection.into()]);
+        for first in (0..slots).step_by(LOOKS_AT_ONCE) {
+            let look = |slot| (slot, self.tell(topic, (slot, &numbers, ClaimStep::Look), timeout));
+            for (slot, answer) in Vec::from_iter((first..slots).take(LOOKS_AT_ONCE).map(look)) {
+                match answer.await {
+                    Ok(0) | Err(AppendError::AlreadyStored) => {}
+                    answer => found.push((slot, Unheard(answer?))),
+                }
+            }
+        }
+        Ok(found)
     }
 
     /// Takes a step in asking that keys which belong in `slot` may be put in other slots: those that have these hashes

@@ -19,6 +19,7 @@ const ENTRY_NODES: usize = 3;
 /// shown each entry node as several brokers. That is no default, since it costs a connection for each.
 const WIDE_SUFFIX: &str = "-wide";
 const WIDE_ALIASES: usize = 10;
+const LASTING_ID: BrokerId = BrokerId(0);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Broker {
@@ -34,7 +35,7 @@ pub(crate) struct Cluster {
     pub id: ClusterId,
     /// Those that can be used.
     pub brokers: Vec<Broker>,
-    /// The one that lists the groups, for every client.
+    /// The one that lists the groups, for every client but KafkaJS.
     pub lister: BrokerId,
     /// This node's place in `brokers`.
     own: Option<usize>,
@@ -101,6 +102,25 @@ impl Cluster {
     pub fn keep_one_entry_node(&mut self) {
         if self.entry_nodes.len() <= ENTRY_NODES {
             self.entry_nodes.truncate(1);
+        }
+    }
+
+    /// Has one broker lead every slot, whose id is the same whichever node it is.
+    ///
+    /// KafkaJS has one counter for each slot, but sends one request at a time to each broker *id*. Were that to change with
+    /// the node, a send that waited for a dead one would hold a number meanwhile, and take it back at any later time.
+    ///
+    /// The node is listed under its own id too, and before this one. KafkaJS renames its seed after each new entry that has the
+    /// seed's address, and would then release the wrong lock.
+    pub fn lead_under_one_id(&mut self) {
+        let entry_node = self.entry_nodes[0];
+        self.entry_nodes = vec![entry_node];
+        // That node would be asked under both its ids.
+        let others = self.brokers.iter().map(|it| it.id).filter(|id| *id != self.brokers[entry_node].id);
+        self.lister = others.min().unwrap_or(self.lister);
+        if self.brokers.len() + self.unusable.len() > 1 {
+            self.entry_nodes = vec![self.brokers.len()];
+            self.brokers.push(Broker { id: LASTING_ID, ..self.brokers[entry_node].clone() });
         }
     }
 

@@ -8,13 +8,15 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use tidelog_protocol::wire::{Caution, Times};
-use tidelog_protocol::{Record, StreamId, Timestamp};
-use twox_hash::XxHash3_64;
+use tidelog_protocol::wire::{Caution, Sequence, Times, Unheard};
+use tidelog_protocol::{Fingerprint, Fingerprints, Record, Timestamp};
+
+use crate::keeping::Slot;
 
 /// KafkaJS waits at most half a minute between tries.
 const MEMORY: Duration = Duration::from_secs(60);
 const MAX_REMEMBERED: usize = 1 << 14;
+const MAX_FAILED: usize = 1 << 10;
 /// What comes sooner than this after a refused batch was queued behind it, and is no retry. KafkaJS waits 300 ms by default.
 const LEAST_BACKOFF: Duration = Duration::from_millis(100);
 /// By default, a send that has failed once is back within 360 ms, and one that has failed twice takes longer. What is
@@ -23,7 +25,9 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(400);
 /// How much longer one try may take to arrive than another, beside half the time between them.
 const JITTER: Duration = Duration::from_millis(100);
 const LATEST_API_VERSIONS_OF_KAFKAJS: i16 = 2;
+const LATEST_LIST_GROUPS_OF_KAFKAJS: i16 = 2;
 const LATEST_PRODUCE_OF_KAFKAJS: i16 = 7;
+pub(crate) const LATEST_METADATA_OF_KAFKAJS: i16 = 6;
 
 /// One connection's.
 #[derive(Default)]
@@ -34,31 +38,42 @@ pub(crate) struct Contests {
     is_listening: bool,
     /// The batches of contested requests, and whether each has come back unchanged.
     refused: VecDeque<(Print, bool)>,
+    /// Those that are stored, or may be, and whose sends have failed for good.
+    failed: VecDeque<Print>,
 }
 
 /// One try of a batch.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Print {
-    /// Checksums.
-    records: u64,
-    times: u64,
+    pub slot: Slot,
+    pub sequence: Sequence,
+    pub unheard: Unheard,
+    pub lacks_a_key: bool,
+    records: Fingerprint,
+    times: Fingerprint,
     latest_time: Timestamp,
     arrived_at: Instant,
 }
 
 impl Print {
-    pub fn new(stream: StreamId, slot: u32, producer: u64) -> Self {
-        let place = [stream.0, slot.into(), producer].map(u64::to_le_bytes);
-        let records = XxHash3_64::oneshot(place.as_flattened());
-        Self { records, times: 0, latest_time: Timestamp(0), arrived_at: Instant::now() }
+    pub fn new<'a>(slot: Slot, sequence: Sequence, records: impl Iterator<Item = Record<'a>>) -> Self {
+        let (mut prints, mut lacks_a_key) = (Fingerprints::default(), false);
+        let (mut earliest, mut latest_time) = (Timestamp(u64::MAX), Timestamp(0));
+        for record in records {
+            prints.add(&record);
+            let time = record.created_at.unwrap_or_default();
+            (earliest, latest_time) = (earliest.min(time), latest_time.max(time));
+            lacks_a_key |= record.null_key;
+        }
+        let (records, times) = prints.finish();
+        let unheard = Unheard::new(records, earliest.0, false);
+        Self { slot, sequence, unheard, lacks_a_key, records, times, latest_time, arrived_at: Instant::now() }
     }
 
-    pub fn add(&mut self, record: &Record<'_>) {
-        let parts = [record.key, record.value, record.headers.encoded()];
-        self.records = parts.into_iter().fold(self.records, XxHash3_64::oneshot_with_seed);
-        let time = record.created_at.unwrap_or_default();
-        self.times = XxHash3_64::oneshot_with_seed(self.times, &time.0.to_le_bytes());
-        self.latest_time = self.latest_time.max(time);
+    /// Whether it has the same records, for the same slot, from the same producer.
+    fn is_like(&self, other: &Self) -> bool {
+        (self.slot, self.sequence.producer, self.records)
+            == (other.slot, other.sequence.producer, other.records)
     }
 
     /// Whether its times have moved on from an earlier try's as a clock would. Its caller may have given one that is later.
@@ -89,8 +104,11 @@ impl Contests {
 
     pub fn caution(&mut self, batch: &Print, is_listening: bool) -> Caution {
         while self.refused.pop_front_if(|(it, _)| batch.arrived_at - it.arrived_at >= MEMORY).is_some() {}
-        let mut alike: Vec<_> =
-            self.refused.iter_mut().filter(|(it, _)| it.records == batch.records).collect();
+        // Without a key, the batch that follows a contest goes to another slot. The next for this one must not be refused again.
+        let was_contested = |it: &Print| (it.slot, it.sequence) == (batch.slot, batch.sequence);
+        let is_listening =
+            is_listening || batch.lacks_a_key && self.refused.iter().any(|(it, _)| was_contested(it));
+        let mut alike: Vec<_> = self.refused.iter_mut().filter(|(it, _)| it.is_like(batch)).collect();
         let is_same =
             |it: &Print| it.times == batch.times && batch.arrived_at - it.arrived_at >= LEAST_BACKOFF;
         let times = if let Some((_, is_back)) = alike.iter_mut().find(|(it, _)| is_same(it)) {
@@ -107,8 +125,30 @@ impl Contests {
             may_be_given_up: !is_listening,
             times,
             follows_a_contest: is_listening,
+            repeats_a_failure: self.failed.iter().any(|it| it.is_like(batch)),
             ..Caution::default()
         }
+    }
+
+    /// This batch is stored, or may be, but its producer is told that its send has failed for good.
+    pub fn on_failed(&mut self, batch: &Print) {
+        self.failed.push_back(*batch);
+        self.failed.drain(..self.failed.len().saturating_sub(MAX_FAILED));
+    }
+
+    /// This batch's slot has taken it, or may have. So the next like it may be its retry.
+    pub fn on_taken(&mut self, batch: &Print) {
+        self.failed.iter().position(|it| it.is_like(batch)).and_then(|at| self.failed.remove(at));
+    }
+
+    /// Whether a client that asks for Metadata in this version may be KafkaJS.
+    pub fn may_be_kafkajs_asking(&self, metadata_version: i16) -> bool {
+        metadata_version == LATEST_METADATA_OF_KAFKAJS && !self.is_of_another_client
+    }
+
+    /// The same for ListGroups.
+    pub fn may_be_kafkajs_listing(&self, version: i16) -> bool {
+        version == LATEST_LIST_GROUPS_OF_KAFKAJS && !self.is_of_another_client
     }
 
     /// A request with these batches has failed only because some were contested. All of them will come again.
@@ -121,11 +161,16 @@ impl Contests {
 
 #[cfg(test)]
 mod tests {
+    use tidelog_protocol::{KeyHash, StreamId};
+
     use super::*;
 
     fn print(start: Instant, time: u64, after_ms: u64) -> Print {
         let arrived_at = start + Duration::from_millis(after_ms);
-        Print { records: 7, times: time, latest_time: Timestamp(time), arrived_at }
+        let record =
+            Record { created_at: Some(Timestamp(time)), ..Record::new(KeyHash(0), b"van", b"parked") };
+        let sequence = Sequence { producer: 7, epoch: 0, first: 0 };
+        Print { arrived_at, ..Print::new((StreamId(1), 0), sequence, [record].into_iter()) }
     }
 
     #[test]

@@ -12,8 +12,10 @@ use crate::brokers::Cluster;
 use crate::contests::Contests;
 use crate::departures::Prompts;
 use crate::doubts::Doubts;
+use crate::gaps::GapAges;
 use crate::group_state::GroupState;
 use crate::keeping::Keeper;
+use crate::keyless::Keyless;
 use crate::readers::Readers;
 use crate::redials::Redial;
 use crate::room::{Room, Space};
@@ -32,6 +34,8 @@ pub(crate) struct Connection {
     pub contests: Mutex<Contests>,
     pub software: Mutex<Software>,
     pub doubts: Mutex<Doubts>,
+    pub keyless: Mutex<Keyless>,
+    pub gap_ages: Mutex<GapAges>,
     pub redial: Redial,
     pub keeper: Mutex<Keeper>,
     /// It was made soon after a restart, and has not written yet.

@@ -6,38 +6,64 @@
 //! only when it has all its answers, and hangs up if it gives one up.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 
 use tidelog_client::Sequence;
 
 use crate::keeping::Slot;
 
-/// Five would do, since no more are in flight.
+/// Each connection leaves five unanswered at most.
 const ENOUGH_REFUSALS: u16 = 16;
 /// To forget one only has more of its batches refused.
 const MAX_REMEMBERED: usize = 256;
 
-/// One connection's. For each slot and producer, in how many epochs it has been refused, and the last of them.
-#[derive(Default)]
-pub(crate) struct Doubts(BTreeMap<(Slot, u64), (u16, u16)>);
+/// One connection's.
+pub(crate) struct Doubts {
+    /// For each slot and producer, in how many epochs it has been refused, and the last of them.
+    refused: BTreeMap<(Slot, u64), (u16, u16)>,
+    connection: u32,
+}
+
+impl Default for Doubts {
+    fn default() -> Self {
+        Self { refused: BTreeMap::new(), connection: any_but_zero() }
+    }
+}
+
+fn any_but_zero() -> u32 {
+    (std::hash::RandomState::new().hash_one(0) as u32).max(1)
+}
 
 impl Doubts {
+    /// See [`Caution::connection`](tidelog_protocol::wire::Caution::connection).
+    pub fn connection(&self) -> u32 {
+        self.connection
+    }
+
+    /// A batch may be stored, though its producer is not told so. Slots must doubt it as if it had come another way.
+    pub fn on_unanswered(&mut self) {
+        self.connection = any_but_zero();
+    }
+
     /// Whether this batch may be a retry from an earlier epoch.
     pub fn may_be_retry(&self, slot: Slot, Sequence { producer, epoch, .. }: Sequence) -> bool {
-        self.0.get(&(slot, producer)).is_none_or(|&(count, last)| count < ENOUGH_REFUSALS || epoch <= last)
+        self.refused
+            .get(&(slot, producer))
+            .is_none_or(|&(count, last)| count < ENOUGH_REFUSALS || epoch <= last)
     }
 
     /// Its producer is told that it may be stored.
     pub fn on_refused(&mut self, slot: Slot, Sequence { producer, epoch, .. }: Sequence) {
-        if self.0.len() >= MAX_REMEMBERED && !self.0.contains_key(&(slot, producer)) {
-            self.0.pop_last();
+        if self.refused.len() >= MAX_REMEMBERED && !self.refused.contains_key(&(slot, producer)) {
+            self.refused.pop_last();
         }
-        let (count, last) = self.0.entry((slot, producer)).or_insert((1, epoch));
+        let (count, last) = self.refused.entry((slot, producer)).or_insert((1, epoch));
         (*count, *last) = (count.saturating_add((epoch > *last).into()), epoch.max(*last));
     }
 
     /// A batch is stored, or may be, so there is another that could come again.
     pub fn on_stored(&mut self, slot: Slot, producer: u64) {
-        self.0.remove(&(slot, producer));
+        self.refused.remove(&(slot, producer));
     }
 }
 

@@ -16,6 +16,7 @@
 //! | `doubts` | when a batch that is just like a stored one is new |
 //! | `software` | which library a client is |
 //! | `contests` | how KafkaJS is made to show whether a batch is new |
+//! | `keyless` | when its record without a key may be in another slot already |
 //! | `claims` | when a key may go to another slot than the topic's choice |
 //! | `settings` | what Kafka calls a stream's settings |
 //! | `groups` | the same, for consumer groups |
@@ -39,6 +40,7 @@ mod group_state;
 mod groups;
 mod hearing;
 mod keeping;
+mod keyless;
 mod moves;
 mod probes;
 mod readers;
@@ -155,7 +157,7 @@ impl Service {
                 }
                 None => (None, self.deputy.session(None)),
             };
-            let (groups, readers, searches, prompts, redial, doubts) = Default::default();
+            let (groups, readers, searches, prompts, redial, doubts, keyless, gap_ages) = Default::default();
             let connection = Connection {
                 peer,
                 find_brokers,
@@ -166,6 +168,8 @@ impl Service {
                 prompts,
                 redial,
                 doubts,
+                keyless,
+                gap_ages,
                 contests: greeting.0.into(),
                 software: greeting.1.into(),
                 keeper: Keeper::new(session.writer.clone()).into(),

@@ -19,8 +19,8 @@ const RETRIED_WITHIN: Duration = Duration::from_secs(4);
 /// A client that is this long in retrying has given its records up.
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
-/// A record's checksum.
-pub(crate) type Sum = u64;
+/// A record's fingerprint, with its time.
+pub(crate) type Sum = u128;
 
 /// A record that has been queued: its batch, and how many are before it there.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -231,7 +231,7 @@ mod tests {
         let (start, mut retries) = (Instant::now(), Retries::new(Instant::now()));
         let at = |second| start + Duration::from_secs(second);
         for (batch, second) in [(1, 0), (2, 0), (3, 2)] {
-            let record = |index| Queued { sum: 10 * batch + u64::from(index), batch, index };
+            let record = |index| Queued { sum: Sum::from(10 * batch + u64::from(index)), batch, index };
             retries.expect(at(second), [0, 1].map(record));
         }
         assert!([10, 11, 21].into_iter().all(|sum| retries.recognise(sum).is_some()));
@@ -258,8 +258,8 @@ mod tests {
         let first = retries.on_refused(start, &[0]);
         let first_let_in = (1..60).find(|&second| {
             retries.expire(at(start, second));
-            let is_let_in = retries.is_turn_of(&[second]);
-            let refusal = retries.on_refused(at(start, second), &[second]);
+            let is_let_in = retries.is_turn_of(&[second.into()]);
+            let refusal = retries.on_refused(at(start, second), &[second.into()]);
             // Until then the answers wait behind another slot's.
             if second >= 20 {
                 [first, refusal].into_iter().for_each(|it| retries.on_told(at(start, second), it));

@@ -1,5 +1,7 @@
 //! Which library a client is, where the protocol leaves open what it will do.
 
+use tidelog_protocol::wire::Library;
+
 /// What a client has called itself in ApiVersions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Software {
@@ -38,8 +40,15 @@ impl Software {
 
     /// A Sarama that does not name itself leaves out a batch's latest time.
     /// To ask for no ApiVersions is no sign of it: franz-go before 1.21 asks only on its first connection to a broker.
-    pub fn may_be_sarama(self, has_latest_time: bool) -> bool {
-        self == Self::Sarama || (self == Self::Other && !has_latest_time)
+    pub fn library(self, may_be_kafkajs: bool, has_latest_time: bool) -> Library {
+        match self {
+            Self::Librdkafka => Library::Librdkafka,
+            Self::Java => Library::Java,
+            Self::Franz => Library::Franz,
+            Self::Other if may_be_kafkajs => Library::KafkaJs,
+            Self::Other if has_latest_time => Library::Other,
+            Self::Sarama | Self::Other => Library::Sarama,
+        }
     }
 
     /// What it takes for a batch without an offset. librdkafka would count on from -1, and Java from any other number.

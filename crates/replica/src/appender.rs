@@ -95,7 +95,6 @@ impl Draft {
             forgotten_writers: self.forgotten_writers,
             is_unread: self.is_unread,
             epoch: self.epoch,
-            second: (around.now.instant - Instant(0)).as_secs() as u32,
             wall: around.now.wall,
         }
     }
@@ -256,7 +255,7 @@ impl Appender {
         let drafting = draft.drafting(self.drafts, &has_key, around);
         let placement = self.stamper.place(batch, (spec, &state.slots), drafting)?;
         if placement.is_new {
-            for (record, encoded) in Records(batch.records).flatten() {
+            for (record, encoded) in Records(batch.records).flatten().skip(placement.left_out as usize) {
                 self.push(draft, (&record, encoded), (spec, state), around);
             }
         }

@@ -24,6 +24,7 @@ fn golden_formats() {
         .layout::<State>("a snapshot")
         .layout::<receipts::Calls>("what follows a note of calls among receipts")
         .layout::<crate::slots::Checks>("the end of a row that has its slot's top bit set")
+        .layout::<crate::slots::Proofs>("the end of a row that has its slot's second bit set")
         .layout::<crate::slots::SlotSafeguards>("the end of a slot that has its next offset's top bit set")
         .bytes("a key table's row", keys.encoded())
         .bytes("a piece's rows with a receipt", &Piece::rows_with(&receipt, keys.encoded().to_vec()))

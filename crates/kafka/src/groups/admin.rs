@@ -24,7 +24,10 @@ pub(crate) async fn begin_list(arrival: Arrival) -> anyhow::Result<Pending> {
     let label = arrival.label;
     let (cx, request) = arrival.decode::<ListGroupsRequest>().await?;
     Ok(Box::pin(async move {
-        let cluster = cx.cluster().await;
+        let mut cluster = cx.cluster().await;
+        if lock(&cx.connection.contests).may_be_kafkajs_listing(cx.version) {
+            cluster.lead_under_one_id();
+        }
         let known_lister = *lock(&cx.connection.groups).lister.get_or_insert(cluster.lister);
         // A client asks every broker for the groups that it coordinates, and joins the lists. So only one node has any.
         let response = if cluster.may_be_lister() {

@@ -17,8 +17,7 @@ use futures_util::future::Shared;
 use kafka_protocol::ResponseError;
 use tidelog_client::{AppendError, Appending, SlotBatch, SlotWriter};
 use tidelog_protocol::timing::{BACKOFF, REQUEST_TIMEOUT};
-use tidelog_protocol::{Record, Stream, StreamId};
-use twox_hash::XxHash3_64;
+use tidelog_protocol::{Fingerprints, Record, Stream, StreamId};
 
 use crate::hearing::Hearing;
 use crate::retries::{Queued, Refusal, Retries, Sum};
@@ -136,10 +135,7 @@ impl Keeper {
 
     /// Says whether the batch's next record has yet to be queued.
     pub fn is_new(&mut self, batch: &mut Kept, record: &Record<'_>) -> bool {
-        let nulls = u64::from(record.null_key) | u64::from(record.null_value) << 1;
-        let time = record.created_at.map_or(u64::MAX, |it| it.0).to_le_bytes();
-        let parts = [&time, record.key, record.value, record.headers.encoded()];
-        let sum = parts.into_iter().fold(nulls, XxHash3_64::oneshot_with_seed);
+        let sum = Fingerprints::of_one(record).whole();
         let Some(old) = self.slots.get_mut(&batch.slot).and_then(|it| it.retries.recognise(sum)) else {
             batch.new.push(sum);
             return true;

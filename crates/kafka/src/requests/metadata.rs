@@ -17,6 +17,7 @@ use twox_hash::XxHash3_64;
 use uuid::Uuid;
 
 use crate::brokers::{Broker, Cluster};
+use crate::contests::LATEST_METADATA_OF_KAFKAJS;
 use crate::context::Context;
 use crate::departures::still_listed;
 use crate::topic::Topic;
@@ -25,9 +26,6 @@ use crate::{lock, redials};
 /// What a slot takes in the answer, before and after that is encoded.
 const SLOT_BYTES: usize = 200;
 const LOOKUPS_AT_ONCE: usize = 16;
-/// When KafkaJS retries a send, it drops the records of slots that have moved to a broker which has answered already,
-/// and reports success. With one broker that cannot happen. Nothing but this version tells it from other clients.
-const LATEST_OF_KAFKAJS: i16 = 6;
 
 /// A topic, or the answer that says why there is none.
 type Found = Result<Topic, MetadataResponseTopic>;
@@ -38,15 +36,19 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
     let question = names.fold(0, |sum, name| sum ^ XxHash3_64::oneshot(name.as_bytes()));
     let is_stuck = lock(&cx.connection.prompts).on_question(Instant::now(), question);
     let mut cluster = cx.cluster().await;
-    lock(&cx.connection.groups).lister = Some(cluster.lister);
     // A node that is lost is reason enough to keep asking, and its slots have moved already.
     let is_stuck = is_stuck && cluster.passed_over.is_empty();
-    if cx.version <= LATEST_OF_KAFKAJS {
+    // When KafkaJS retries a send, it drops the records of slots that have moved to a broker which has answered already,
+    // and reports success. With one broker that cannot happen. Nothing but its versions tells it from other clients.
+    if lock(&cx.connection.contests).may_be_kafkajs_asking(cx.version) {
+        cluster.lead_under_one_id();
+    } else if cx.version <= LATEST_METADATA_OF_KAFKAJS {
         cluster.keep_one_entry_node();
     } else if is_stuck {
         lock(&cx.connection.prompts).led_at = Some(Instant::now());
         cluster.lead_from_here();
     }
+    lock(&cx.connection.groups).lister = Some(cluster.lister);
     let names_topics = request.topics.as_ref().is_some_and(|named| !named.is_empty());
     let idle = still_listed(cx, std::mem::take(&mut cluster.unusable), names_topics);
     let found = match request.topics.filter(|named| cx.version > 0 || !named.is_empty()) {

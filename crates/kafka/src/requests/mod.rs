@@ -7,6 +7,7 @@ mod configs;
 mod fetch;
 mod late_sasl;
 mod metadata;
+mod numbered;
 mod offsets;
 mod produce;
 mod topics;

@@ -10,18 +10,18 @@ use kafka_protocol::messages::produce_response::{PartitionProduceResponse, Topic
 use kafka_protocol::messages::{
     InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse, ProducerId, TopicName,
 };
-use tidelog_client::{AppendError, Appending, Sequence, SlotBatch};
+use tidelog_client::{AppendError, Appending, SlotBatch};
 use tidelog_protocol::timing::{REQUEST_TIMEOUT, RETRY};
-use tidelog_protocol::wire::{Refusal, Times};
+use tidelog_protocol::wire::Refusal;
 use tidelog_protocol::{MAX_KEY_BYTES, Record, Stream};
 use tokio::time::timeout_at;
 
+use super::numbered::{self, Numbered};
 use crate::arrival::{Answer, Arrival, Pending};
-use crate::contests::Print;
 use crate::context::Context;
 use crate::departures::{should_put_off_refusal, should_refuse_batch};
 use crate::error::{Error, Result};
-use crate::keeping::{Kept, Slot};
+use crate::keeping::Kept;
 use crate::records::Batch;
 use crate::session::Session;
 use crate::topic::Topic;
@@ -103,9 +103,11 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
             refused
                 .into_iter()
                 .for_each(|it| *it = describe(it.index, Err(ResponseError::NotLeaderOrFollower.into())));
-            verdicts.doubted.clear();
+            verdicts.numbered.withdraw_refusals();
         }
-        verdicts.report(&cx);
+        let slots = response.responses.iter().flat_map(|topic| &topic.partition_responses);
+        verdicts
+            .report(&cx, &Vec::from_iter(slots.filter_map(|it| ResponseError::try_from_code(it.error_code))));
         if request.acks != 0 {
             return Ok(Answer { frame: label.encode(&response)?, context: Some(cx) });
         }
@@ -162,6 +164,7 @@ async fn queue(
     let (session, sequence) = (&cx.session, theirs.as_ref().ok().and_then(|it| it.sequence));
     let is_kept = sender.will_retry_unchanged && theirs.is_ok() && sequence.is_none();
     redials::on_write(cx);
+    sequence.into_iter().for_each(|it| lock(&cx.connection.gap_ages).on_batch((name, slot), it));
     let queued = match topic {
         Ok(_) if !has_room && !is_kept => Err(ResponseError::NotEnoughReplicas.into()),
         Ok(topic) if should_refuse_batch(cx, (topic.stream.id, slot), sequence) => {
@@ -178,7 +181,7 @@ async fn queue(
 }
 
 async fn append(
-    Context { session, connection, version, .. }: &Context,
+    cx @ Context { session, .. }: &Context,
     (topic, slot): (&Topic, u32),
     theirs: &std::result::Result<Batch<'_>, ResponseError>,
     Sender { is_listening, overtime, .. }: Sender,
@@ -186,12 +189,7 @@ async fn append(
     let mut ours = SlotBatch::new(topic.slots, slot).ok_or(ResponseError::UnknownTopicOrPartition)?;
     let theirs = theirs.as_ref().map_err(|error| *error)?;
     let producer = theirs.sequence.map(|it| it.producer);
-    let may_be_kafkajs = lock(&connection.contests).may_be_kafkajs(*version, theirs.has_latest_time);
-    let mut print = producer.filter(|_| may_be_kafkajs).map(|it| Print::new(topic.stream.id, slot, it));
-    let copied = theirs.for_each(|record| {
-        print.iter_mut().for_each(|it| it.add(&record));
-        copy(record, &mut ours)
-    });
+    let copied = theirs.for_each(|record| copy(record, &mut ours));
     let on_refused = || producer.into_iter().for_each(|it| session.gaps.on_refused(it));
     copied.inspect_err(|_| on_refused())?;
     if !ours.strays().is_empty() {
@@ -202,22 +200,18 @@ async fn append(
         }
         claimed?;
     }
-    if let Some(print) = print {
-        ours.caution = lock(&connection.contests).caution(&print, is_listening);
-    } else if producer.is_some() && lock(&connection.software).may_be_sarama(theirs.has_latest_time) {
-        // So after a loss, its times do not show that a batch is new.
-        ours.caution.times = Times::Restamped;
-    }
-    let slot_id = (topic.stream.id, slot);
-    ours.caution.doubts_new_epochs =
-        theirs.sequence.is_some_and(|it| lock(&connection.doubts).may_be_retry(slot_id, it));
-    ours.overtime = if producer.is_none() { overtime } else { Duration::ZERO };
-    let appending = session.writer.append(&topic.stream, ours, theirs.sequence, PATIENCE);
     let wait = match theirs.sequence {
-        Some(sequence) => Wait::Numbered(appending, slot_id, sequence),
-        None => Wait::Unnumbered(appending, Instant::now()),
+        Some(sequence) => {
+            let numbered =
+                numbered::append(cx, (topic, slot), (theirs, sequence), ours, is_listening).await?;
+            Wait::Numbered(Box::new(numbered))
+        }
+        None => {
+            ours.overtime = overtime;
+            Wait::Unnumbered(session.writer.append(&topic.stream, ours, None, PATIENCE), Instant::now())
+        }
     };
-    Ok(Queued { wait, topic: topic.clone(), producer, print })
+    Ok(Queued { wait, topic: topic.clone() })
 }
 
 /// For a batch without a producer id, whose retry can be known.
@@ -270,7 +264,7 @@ async fn append_and_keep(
         }
         Err(error) => return Err(error),
     };
-    Ok(Queued { wait, topic: topic.clone(), producer: None, print: None })
+    Ok(Queued { wait, topic: topic.clone() })
 }
 
 fn copy(record: Record<'_>, ours: &mut SlotBatch) -> Result<()> {
@@ -291,7 +285,7 @@ fn describe(index: i32, outcome: Result<u64>) -> PartitionProduceResponse {
 }
 
 enum Wait {
-    Numbered(Appending, Slot, Sequence),
+    Numbered(Box<Numbered>),
     /// Since when. It may have been joined to a batch that is kept, and its client would not wait for that.
     Unnumbered(Appending, Instant),
     /// Since when, and its overtime.
@@ -302,40 +296,22 @@ enum Wait {
 struct Queued {
     wait: Wait,
     topic: Topic,
-    producer: Option<u64>,
-    /// If it may be from KafkaJS.
-    print: Option<Print>,
 }
 
-/// What has become of a request's batches. KafkaJS sends them all again if any fails.
+/// What has become of a request's batches.
 #[derive(Default)]
 struct Verdicts {
-    prints: Vec<Print>,
-    /// Those that may be stored under an earlier epoch.
-    doubted: Vec<(Slot, Sequence)>,
+    numbered: numbered::Outcomes,
     /// Those that their producer will send again once it has the answer, which may yet wait for other slots.
     expected: Vec<Kept>,
-    contested: usize,
-    failed: usize,
 }
 
 impl Verdicts {
     async fn wait_for(&mut self, queued: Result<Queued>, cx: &Context) -> Result<u64> {
         let session = &cx.session;
-        let Queued { wait, topic, producer, print } = queued.inspect_err(|_| self.failed += 1)?;
-        self.prints.extend(print);
+        let Queued { wait, topic } = queued?;
         let outcome = match wait {
-            Wait::Numbered(appending, slot, sequence) => {
-                let outcome = appending.await;
-                match outcome {
-                    Err(AppendError::MayBeStored) => self.doubted.push((slot, sequence)),
-                    Ok(_) | Err(AppendError::AlreadyStored | AppendError::TimedOut) => {
-                        lock(&cx.connection.doubts).on_stored(slot, sequence.producer);
-                    }
-                    Err(_) => {}
-                }
-                outcome
-            }
+            Wait::Numbered(batch) => self.numbered.wait_for(*batch, &topic, cx).await?,
             Wait::Unnumbered(appending, since) => {
                 let until = since + LONGEST_TIMEOUT - TIME_TO_ANSWER / 2;
                 timeout_at(until.into(), appending).await.unwrap_or(Err(AppendError::TimedOut))
@@ -347,35 +323,20 @@ impl Verdicts {
             }
             Wait::Refused(error, kept) => {
                 self.expected.push(kept);
-                self.failed += 1;
                 return Err(error);
             }
         };
-        outcome.map_err(|error| {
-            self.failed += 1;
-            match (&error, producer) {
-                (AppendError::Gap, Some(producer)) => {
-                    return Error::new(session.gaps.error_for(producer), error);
-                }
-                (AppendError::MayBeStored, Some(producer)) => session.gaps.on_refused(producer),
-                (AppendError::Unclaimed, _) => {
-                    session.claims.on_native_producers(&topic);
-                    session.forget(&topic.stream.name);
-                }
-                (AppendError::Contested, _) => self.contested += 1,
-                _ => {}
-            }
-            error.into()
-        })
+        if outcome == Err(AppendError::Unclaimed) {
+            session.claims.on_native_producers(&topic);
+            session.forget(&topic.stream.name);
+        }
+        Ok(outcome?)
     }
 
-    fn report(self, cx: &Context) {
-        self.doubted.into_iter().for_each(|(slot, it)| lock(&cx.connection.doubts).on_refused(slot, it));
+    fn report(self, cx: &Context, errors: &[ResponseError]) {
+        self.numbered.report(cx, errors);
         for kept in self.expected {
             lock(&cx.connection.keeper).on_failed(kept, &cx.session.rooms.retries);
-        }
-        if self.failed > 0 && self.failed == self.contested {
-            lock(&cx.connection.contests).on_contested(self.prints);
         }
     }
 }
@@ -412,6 +373,7 @@ pub(super) async fn init_producer_id(cx: &Context, request: InitProducerIdReques
             _ => ResponseError::CoordinatorLoadInProgress,
         }),
     };
+    lock(&cx.connection.keyless).new_producer = issued.ok();
     let response = InitProducerIdResponse::default();
     match issued {
         Ok(id) => response.with_producer_id(ProducerId(id as i64)),

@@ -122,8 +122,8 @@ pub enum AckStatus {
     Unclaimed,
     /// The batch is for a slot, which cannot judge it until its producer has sent it again: see [`Caution`](super::Caution).
     Contested,
-    /// The batch is for a slot, which has the very same records under an earlier epoch, or may have had them
-    /// before a loss. It did not store them again.
+    /// The batch is for a slot, which has the same records under other numbers, or may have had them before a
+    /// loss. It did not store those again.
     MayBeStored,
     /// A topic does not take these keys from native producers, for this reason, and none of the batch was stored. It may
     /// have more such keys. Only a batch that [asks for it](super::Batch::wants_refused_keys) gets this.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Batch;
-use crate::{CredentialId, Offset, ProducerId, codec};
+use crate::{CredentialId, Fingerprint, Offset, ProducerId, codec};
 
 /// How many of a producer's batches a slot remembers, and so how many may be in flight. It is Kafka's number.
 pub const REMEMBERED_BATCHES: usize = 5;
@@ -63,9 +63,8 @@ impl Sequence {
 /// A batch for a slot says more in the bits that its sequence leaves. Builds that do not know of
 /// these ignore them.
 impl Batch<'_> {
-    const NEEDS_NO_OFFSET: u128 = 1 << 80;
     const CLAIMS: u128 = 1 << 81;
-    const EPOCHS_BACK_AT: u32 = 82;
+    const HABITS_AT: u32 = 82;
     const HAS_UNCLAIMED_KEYS: u128 = 1 << 90;
     const CAUTION_AT: u32 = 91;
     const OWNER_AT: u32 = 96;
@@ -82,54 +81,33 @@ impl Batch<'_> {
         Self { producer: ProducerId(self.producer.0 & ((1 << Self::OWNER_AT) - 1) | owner), ..self }
     }
 
-    /// Whether its sender takes an ack that covers no numbers to mean that it is stored, too long ago to say where.
-    pub fn needs_no_offset(&self) -> bool {
-        self.producer.0 & Self::NEEDS_NO_OFFSET != 0
-    }
-
-    /// The same batch from such a sender.
-    #[must_use]
-    pub fn needing_no_offset(self) -> Self {
-        Self { producer: ProducerId(self.producer.0 | Self::NEEDS_NO_OFFSET), ..self }
-    }
-
-    /// The epoch and the first number under which it was sent before, with no answer, if its producer has raised its
-    /// epoch since. The producer has heard nothing of its later batches either.
-    pub fn sent_before_as(&self) -> Option<(u16, u32)> {
-        let back = u16::from((self.producer.0 >> Self::EPOCHS_BACK_AT) as u8);
-        let epoch = Sequence::of(self).epoch.checked_sub(back).filter(|_| back > 0)?;
-        Some((epoch, (self.first_seq >> 32) as u32))
-    }
-
-    /// The same batch, saying so. Past 255 epochs it names a later one, so that its slot takes fewer batches for unheard.
-    #[must_use]
-    pub fn having_been(self, former: Sequence) -> Self {
-        let back = u8::try_from(Sequence::of(&self).epoch.saturating_sub(former.epoch)).unwrap_or(u8::MAX);
-        let producer = ProducerId(self.producer.0 | u128::from(back) << Self::EPOCHS_BACK_AT);
-        Self { producer, first_seq: self.first_seq | u64::from(former.first) << 32, ..self }
-    }
-
     /// What its slot is not to guess.
     pub fn caution(&self) -> Caution {
-        let bits = (self.producer.0 >> Self::CAUTION_AT) as usize;
-        let times = [Times::Afresh, Times::Unknown, Times::Own, Times::Restamped][bits >> 2 & 3];
+        let [bits, habits] = [Self::CAUTION_AT, Self::HABITS_AT].map(|at| (self.producer.0 >> at) as usize);
         Caution {
             doubts_new_epochs: bits & 1 != 0,
             may_be_given_up: bits & 2 != 0,
-            times,
+            times: [Times::Own, Times::Unknown, Times::Own, Times::Restamped][bits >> 2 & 3],
             follows_a_contest: bits & 16 != 0,
+            library: Library::ALL.get(habits & 7).copied().unwrap_or_default(),
+            repeats_a_failure: habits & 8 != 0,
+            may_ignore_answers: habits & 16 != 0,
+            connection: (self.first_seq >> 32) as u32,
         }
     }
 
     /// The same batch, saying so.
     #[must_use]
     pub fn with_caution(self, caution: Caution) -> Self {
-        let Caution { doubts_new_epochs, may_be_given_up, times, follows_a_contest } = caution;
-        let bits = u128::from(doubts_new_epochs)
-            | u128::from(may_be_given_up) << 1
-            | (times as u128) << 2
-            | u128::from(follows_a_contest) << 4;
-        Self { producer: ProducerId(self.producer.0 | bits << Self::CAUTION_AT), ..self }
+        let bits = u128::from(caution.doubts_new_epochs)
+            | u128::from(caution.may_be_given_up) << 1
+            | (caution.times as u128) << 2
+            | u128::from(caution.follows_a_contest) << 4;
+        let habits = caution.library as u128
+            | u128::from(caution.repeats_a_failure) << 3
+            | u128::from(caution.may_ignore_answers) << 4;
+        let producer = ProducerId(self.producer.0 | bits << Self::CAUTION_AT | habits << Self::HABITS_AT);
+        Self { producer, first_seq: self.first_seq | u64::from(caution.connection) << 32, ..self }
     }
 
     /// Whether it has keys that belong in other slots, which have not been told since Kafka's producers have the whole topic.
@@ -160,10 +138,11 @@ impl Batch<'_> {
     }
 }
 
-/// Where numbers and records do not say whether a batch is new, a slot takes the likelier answer, unless it is told not to.
+/// What a gateway knows of a batch that its numbers and records do not say.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Caution {
-    /// If it begins an epoch, and is a recent batch down to its times, it gets [`MayBeStored`](super::AckStatus::MayBeStored).
+    /// If it begins an epoch with records that its producer may have had no answer for, it gets
+    /// [`MayBeStored`](super::AckStatus::MayBeStored).
     pub doubts_new_epochs: bool,
     /// Its producer may have gone on without it, so it is [contested](super::AckStatus::Contested) if it has another's numbers.
     pub may_be_given_up: bool,
@@ -171,20 +150,81 @@ pub struct Caution {
     pub times: Times,
     /// Its producer has just had a batch contested, and is waiting. That holds only for the first copy to arrive.
     pub follows_a_contest: bool,
+    /// Whose habits its producer has.
+    pub library: Library,
+    /// Its producer has been told that a stored batch with the same records has failed for good, so this is no retry of that.
+    pub repeats_a_failure: bool,
+    /// Its producer may have given a request up without hanging up.
+    pub may_ignore_answers: bool,
+    /// Stands for its producer's connection, for as long as every batch there has had a definite answer. Zero is unknown.
+    pub connection: u32,
+}
+
+/// The clients for which a slot's rules make an exception, each with the facts that allow it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Library {
+    /// It may overtake itself, and cut its records into other batches.
+    #[default]
+    Other,
+    /// It writes to a slot's new node without waiting for the old one. It never uses a number twice in an epoch, sends a
+    /// batch again only whole, and begins an epoch only if its oldest batch is called out of order.
+    Java,
+    /// It never has more than five batches of a slot unanswered. It cuts them anew when their first records time out.
+    Librdkafka,
+    /// franz-go never has more than five unanswered either, and sends them again only whole.
+    Franz,
+    /// It has one unanswered, and gives that new times when its connection fails.
+    Sarama,
+    /// It gives a failed batch's numbers to its next, and never begins an epoch.
+    KafkaJs,
+}
+
+impl Library {
+    const ALL: [Self; 6] =
+        [Self::Other, Self::Java, Self::Librdkafka, Self::Franz, Self::Sarama, Self::KafkaJs];
+
+    /// Whether a batch that it has had no answer for may be more than five back.
+    pub fn may_overtake_itself(self) -> bool {
+        matches!(self, Self::Other | Self::Java)
+    }
 }
 
 /// Where the times of a batch's records come from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Times {
-    /// They may be set at each try, so a repeat may have others.
-    #[default]
-    Afresh,
-    /// If only they tell it from a stored batch, it is [contested](super::AckStatus::Contested).
-    Unknown,
     /// They are part of the records.
-    Own,
+    #[default]
+    Own = 0,
+    /// If only they tell it from a stored batch, it is [contested](super::AckStatus::Contested).
+    Unknown = 1,
     /// A contest, or its producer's library, has shown that a retry gets new ones.
-    Restamped,
+    Restamped = 3,
+}
+
+/// A stored batch that KafkaJS may have had no answer for. It [fits in an ack's offset](ClaimStep::Look), and is never zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unheard(pub u64);
+
+impl Unheard {
+    /// One with these records, the earliest of which has this time. It `is_sure` if its producer is known to have had no answer.
+    pub fn new(records: Fingerprint, earliest_ms: u64, is_sure: bool) -> Self {
+        Self(records.short() << 32 | u64::from((earliest_ms as u32) << 2) | u64::from(is_sure) << 1 | 1)
+    }
+
+    /// Stands for its records.
+    pub fn records(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+
+    /// How many milliseconds older it is than the other, if that is under six days either way.
+    pub fn ms_before(self, other: Self) -> i32 {
+        ((other.0 as u32 & !3).wrapping_sub(self.0 as u32 & !3) as i32) >> 2
+    }
+
+    /// Whether its producer is known to have had no answer.
+    pub fn is_sure(self) -> bool {
+        self.0 & 2 != 0
+    }
 }
 
 /// What a [claim](Batch::claimed_slot) wants. It is the batch's first number.
@@ -207,6 +247,8 @@ pub enum ClaimStep {
     Reclaim,
     /// That its partition honour no claim from before an epoch, which is its record's value.
     Revoke,
+    /// To know which batch is [`Unheard`], if any. Its records' values are a [connection](Caution::connection) and a producer id.
+    Look,
 }
 
 /// The kinds of producer whose keys a read of a topic has found.
@@ -229,10 +271,19 @@ impl ClaimStep {
 
     /// That of a claim.
     pub fn of(batch: &Batch<'_>) -> Self {
-        [Self::Take, Self::Confirm, Self::Leave, Self::Recall, Self::NoteEnds, Self::Reclaim, Self::Revoke]
-            .into_iter()
-            .find(|it| *it as u64 == batch.first_seq)
-            .unwrap_or(Self::Ask)
+        [
+            Self::Take,
+            Self::Confirm,
+            Self::Leave,
+            Self::Recall,
+            Self::NoteEnds,
+            Self::Reclaim,
+            Self::Revoke,
+            Self::Look,
+        ]
+        .into_iter()
+        .find(|it| *it as u64 == batch.first_seq)
+        .unwrap_or(Self::Ask)
     }
 }
 
@@ -268,29 +319,38 @@ mod tests {
     use crate::{PartitionId, StreamId};
 
     #[test]
-    fn a_batch_says_that_it_was_sent_before_however_many_epochs_ago() {
-        let at = |epoch| Sequence { producer: 7, epoch, first: 0 };
-        let said = |epoch| {
-            let batch = Batch {
-                tag: Tag::default(),
-                producer: at(epoch).producer_id(),
-                stream: StreamId(1),
-                partition: PartitionId(1),
-                epoch: 0,
-                first_seq: 0,
-                unsettled: 0,
-                fresh: false,
-                for_slot: true,
-                follows_gaps: false,
-                wants_refused_keys: false,
-                claimed_in: None,
-                records: &[],
-            };
-            batch.having_been(Sequence { first: 9, ..at(1) }).sent_before_as()
+    fn a_batch_carries_its_caution_beside_its_sequence() {
+        let sequence = Sequence { producer: u64::MAX, epoch: u16::MAX, first: u32::MAX >> 1 };
+        let batch = Batch {
+            tag: Tag::default(),
+            producer: sequence.producer_id(),
+            stream: StreamId(1),
+            partition: PartitionId(1),
+            epoch: 0,
+            first_seq: sequence.first.into(),
+            unsettled: 0,
+            fresh: false,
+            for_slot: true,
+            follows_gaps: false,
+            wants_refused_keys: false,
+            claimed_in: None,
+            records: &[],
         };
-        assert_eq!(
-            [1, 2, 256, 257, 1000].map(said),
-            [None, Some((1, 9)), Some((1, 9)), Some((2, 9)), Some((745, 9))]
-        );
+        assert_eq!(batch.caution(), Caution::default());
+        for (number, library) in (0..).zip(Library::ALL) {
+            let caution = Caution {
+                library,
+                times: [Times::Own, Times::Unknown, Times::Restamped][number % 3],
+                repeats_a_failure: number % 2 == 0,
+                may_ignore_answers: number > 2,
+                connection: u32::MAX,
+                ..Caution::default()
+            };
+            let batch = batch.with_caution(caution);
+            assert_eq!(
+                (batch.caution(), Sequence::of(&batch), batch.claimed_slot()),
+                (caution, sequence, None)
+            );
+        }
     }
 }

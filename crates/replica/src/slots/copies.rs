@@ -21,15 +21,20 @@ pub(super) struct Request {
 
 impl Request {
     /// If it follows a contest.
-    pub fn of(Claim { sequence, contents, caution, .. }: &Claim, Tag(_, serial): Tag) -> Option<Self> {
-        let request = Self { epoch: sequence.epoch, first: sequence.first, sum: contents.all, serial };
+    pub fn of(Claim { sequence, contents, caution, .. }: &Claim<'_>, Tag(_, serial): Tag) -> Option<Self> {
+        let request = Self {
+            epoch: sequence.epoch,
+            first: sequence.first,
+            sum: contents.records.short() as u32,
+            serial,
+        };
         caution.follows_a_contest.then_some(request)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::wire::{AckStatus, Batch, Caution};
+    use tidelog_protocol::wire::{AckStatus, Batch, Caution, Library};
 
     use super::*;
     use crate::slots::placer::tests::{Partition, batch, partition, record_in, spec, vans};
@@ -41,19 +46,21 @@ mod tests {
     /// What a new leader answers to requests that each follow a contest. No two have the same round in their tags.
     fn lead(partition: &mut Partition, requests: &[Sent]) -> Vec<Result<u64, AckStatus>> {
         partition.entry(|stamper, table, drafting| {
-            let answer = |(round, &(serial, first_seq, van)): (u32, &Sent)| {
-                let record = record_in(0, &vans(3)[van]);
-                let batch = Batch { tag: Tag(round, serial), first_seq, ..batch(&record) }
-                    .with_caution(Caution { follows_a_contest: true, ..Caution::default() });
-                let placement = stamper.place(&batch, (&spec(), table), drafting)?;
-                if placement.is_new {
-                    stamper.stamp(0, table);
-                }
-                match placement.status {
-                    AckStatus::Committed { first_offset, .. } => Ok(first_offset),
-                    other => Err(other),
-                }
-            };
+            let answer =
+                |(round, &(serial, first_seq, van)): (u32, &Sent)| {
+                    let record = record_in(0, &vans(3)[van]);
+                    let batch = Batch { tag: Tag(round, serial), first_seq, ..batch(&record) }.with_caution(
+                        Caution { follows_a_contest: true, library: Library::KafkaJs, ..Caution::default() },
+                    );
+                    let placement = stamper.place(&batch, (&spec(), table), drafting)?;
+                    if placement.is_new {
+                        stamper.stamp(0, table);
+                    }
+                    match placement.status {
+                        AckStatus::Committed { first_offset, .. } => Ok(first_offset),
+                        other => Err(other),
+                    }
+                };
             (0..).zip(requests).map(answer).collect()
         })
     }

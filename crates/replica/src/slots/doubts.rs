@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::Slots;
 use tidelog_protocol::wire::REMEMBERED_BATCHES;
 
-use super::checks::Contents;
 use super::placer::Change;
 use super::row::RowKey;
 
@@ -25,7 +24,7 @@ const LEAST_ROOM: u32 = 4;
 const MAX_REFUSALS: usize = 16;
 
 /// The checksums of a batch's records, and of their times.
-type Sums = (u32, u32);
+pub(super) type Sums = (u32, u32);
 
 /// What an entry says of a batch that has been refused for the first time, or in a later epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,7 +90,7 @@ impl Refused {
 /// One try of a batch.
 #[derive(Clone, Copy)]
 pub(super) struct Attempt {
-    pub contents: Contents,
+    pub sums: Sums,
     /// Unless its producer is known to have missed the last answer.
     pub epoch: Option<u16>,
     /// Its gateway has no doubt that its producer heard the refusals in its earlier epochs.
@@ -113,13 +112,13 @@ impl Doubts {
     pub fn refuses(
         &mut self,
         key: RowKey,
-        Attempt { contents, epoch, has_heard, keeps_its_epoch }: Attempt,
+        Attempt { sums, epoch, has_heard, keeps_its_epoch }: Attempt,
         (slots, noted): (Slots, &Refused),
     ) -> bool {
         if self.own.len() >= MAX_PRODUCERS && !self.own.contains_key(&key) {
             self.own.pop_last();
         }
-        let (own, sums) = (self.own.entry(key).or_default(), (contents.all, contents.times));
+        let own = self.own.entry(key).or_default();
         // A refusal may be lost too, so only different batches count.
         let Notes { sums: mut different, last_epoch, epochs } =
             noted.batches.get(&(key.1, key.2)).cloned().unwrap_or_default();
@@ -169,16 +168,7 @@ mod tests {
         let (mut doubts, slots) = (Doubts::default(), Slots::new(Slots::MAX, Partitioner::Murmur2).unwrap());
         let noted = (slots, &table.slot(key.0.into()).refused);
         let judge = |all| {
-            doubts.refuses(
-                key,
-                Attempt {
-                    contents: Contents { all, ..Default::default() },
-                    epoch,
-                    has_heard,
-                    keeps_its_epoch: false,
-                },
-                noted,
-            )
+            doubts.refuses(key, Attempt { sums: (all, 0), epoch, has_heard, keeps_its_epoch: false }, noted)
         };
         let refusals = batches.into_iter().map(judge).collect();
         table.apply(SlotAdvances::default(), SlotChecks { placers: doubts.new, ..Default::default() });

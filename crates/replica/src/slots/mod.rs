@@ -2,6 +2,7 @@
 //!
 //! - [`row`] is what a slot remembers of one producer, and the rules by which that judges a batch.
 //! - [`checks`] is what it knows beside the numbers.
+//! - [`sums`] is what it knew in an earlier format.
 //! - [`copies`] tells a late copy of a request from a retry.
 //! - [`doubts`] refuses what may have been read before a loss.
 //! - [`placer`] keeps a key out of a second slot, through a leader's [`claims`] and its [`gathering`].
@@ -22,12 +23,13 @@ mod row;
 mod rows;
 mod slot;
 mod stamper;
+mod sums;
 mod table;
 
-#[cfg(test)]
-pub(crate) use checks::Checks;
 pub(crate) use gathering::Gathering;
 #[cfg(test)]
 pub(crate) use slot::SlotSafeguards;
 pub(crate) use stamper::{Drafting, Stamper};
 pub(crate) use table::{SlotAdvances, SlotChecks, SlotRows, SlotTable};
+#[cfg(test)]
+pub(crate) use {row::Proofs, sums::Checks};

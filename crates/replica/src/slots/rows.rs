@@ -1,4 +1,4 @@
-//! A partition's rows, end to end, and an index of their places. A row costs about 140 bytes.
+//! A partition's rows, end to end, and an index of their places. A row costs about 500 bytes.
 
 use std::hash::BuildHasher;
 
@@ -16,7 +16,7 @@ pub(super) struct Rows {
     rows: Vec<Row>,
     index: HashTable<u32>,
     hasher: KeyedHasher,
-    /// What a few of the rows hold elsewhere.
+    /// What the rows hold elsewhere.
     extra_bytes: usize,
 }
 
@@ -39,7 +39,7 @@ impl Rows {
             {
                 Entry::Occupied(place) => {
                     let row = &mut rows[*place.get() as usize];
-                    *extra_bytes -= row.checks.extra_bytes();
+                    *extra_bytes -= row.extra_bytes();
                     *row = change(Some(row));
                     *place.get()
                 }
@@ -52,7 +52,7 @@ impl Rows {
                     *place.insert(rows.len() as u32 - 1).get()
                 }
             };
-        *extra_bytes += rows[place as usize].checks.extra_bytes();
+        *extra_bytes += rows[place as usize].extra_bytes();
         place
     }
 
@@ -75,7 +75,7 @@ impl From<Vec<Row>> for Rows {
         let (mut index, hasher) = (HashTable::with_capacity(rows.len()), KeyedHasher::default());
         let hash = |place: &u32| hasher.hash_one(rows[*place as usize].key());
         (0..rows.len() as u32).for_each(|place| _ = index.insert_unique(hash(&place), place, hash));
-        let extra_bytes = rows.iter().map(|row| row.checks.extra_bytes()).sum();
+        let extra_bytes = rows.iter().map(|row| row.extra_bytes()).sum();
         Self { rows, index, hasher, extra_bytes }
     }
 }

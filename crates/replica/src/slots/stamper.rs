@@ -3,7 +3,7 @@
 use tidelog_protocol::wire::{AckStatus, Batch, Jump, Sequence, Times, Writers};
 use tidelog_protocol::{FastMap, Record, Records, Slots, Timestamp, marks};
 
-use super::checks::{Check, Contents};
+use super::checks::{Check, Contents, Logged, Proof, Taken};
 use super::claims::Claims;
 use super::copies::Request;
 use super::doubts::{Attempt, Doubts};
@@ -11,6 +11,7 @@ use super::placer::Change;
 use super::row::{Claim, Decision, Placed, Row, RowKey};
 use super::table::{SlotAdvances, SlotChecks, SlotTable};
 use crate::Spec;
+use crate::keys::second_of;
 
 /// A record whose time is further ahead than this is not from a true clock, and so may be of any age.
 const MAX_AHEAD_MS: u64 = 1000;
@@ -27,10 +28,6 @@ pub(crate) struct Stamper {
     checks: SlotChecks,
     pub claims: Claims,
     doubts: Doubts,
-    /// When it judged its first batch.
-    first_second: Option<u32>,
-    /// For each row whose displaced batches it has dated, the date that it takes that second to be.
-    origins: FastMap<RowKey, u32>,
 }
 
 /// How things stand for one entry.
@@ -50,8 +47,6 @@ pub(crate) struct Drafting<'a> {
     pub has_key: &'a dyn Fn(&[u8]) -> bool,
     /// That table has lost keys, or may yet.
     pub may_forget_keys: bool,
-    /// By the monotonic clock.
-    pub second: u32,
     pub wall: Timestamp,
 }
 
@@ -61,6 +56,8 @@ pub(crate) struct Placement {
     pub status: AckStatus,
     /// Whether its records are to be appended. Otherwise they have been, or it is refused.
     pub is_new: bool,
+    /// All but so many of the first.
+    pub left_out: u32,
 }
 
 impl Stamper {
@@ -82,7 +79,7 @@ impl Stamper {
     }
 
     /// Judges a well-formed batch for a slot, for this draft. If it is new, the very next records to
-    /// be stamped must be all of its own.
+    /// be stamped must be those of its own that are not left out.
     pub fn place(
         &mut self,
         batch: &Batch<'_>,
@@ -96,7 +93,7 @@ impl Stamper {
             first_offset,
             skipped: Vec::new(),
         };
-        let said = |status| Ok(Placement { status, is_new: false });
+        let said = |status| Ok(Placement { status, is_new: false, left_out: 0 });
         if batch.is_probe() && batch.claimed_slot().is_none() {
             return said(committed(0, sequence.first));
         }
@@ -109,7 +106,7 @@ impl Stamper {
                 Err(refusal) => refusal,
             });
         }
-        let (slot, count, contents) = measure(batch, slots).map_err(invalid)?;
+        let (slot, count) = measure(batch, slots).map_err(invalid)?;
         let row = |owner| {
             let key = (slot as u16, sequence.producer, owner);
             self.ahead.get(&key).map(|(row, _)| row).or_else(|| table.row(key))
@@ -117,24 +114,20 @@ impl Stamper {
         // Whoever goes on from a row that has no owner gets a copy of it.
         let known = row(batch.owner()).or_else(|| row(0)).cloned();
         let forgotten = || table.slot(slot).forgotten.max(spec.forgotten_producers.lowest(slots.range(slot)));
-        // No two clocks need agree, so a row's time goes on from the last date that an earlier leader gave it.
-        let row_key = (slot as u16, sequence.producer, batch.owner());
-        let origin = self.origins.get(&row_key).copied();
-        let origin = origin.or_else(|| known.as_ref()?.checks.last_date()).unwrap_or(0);
-        let elapsed = drafting.second - *self.first_second.get_or_insert(drafting.second);
-        let (draft, second) = (drafting.number, origin.saturating_add(elapsed));
-        let (sent_before_as, caution) = (batch.sent_before_as(), batch.caution());
+        let (row_key, draft, caution) =
+            ((slot as u16, sequence.producer, batch.owner()), drafting.number, batch.caution());
+        // A gateway never uses its own numbers twice.
+        let contents = if sequence.is_issued() { Contents::of(batch.records) } else { Contents::default() };
         let mut claim = Claim {
             sequence,
             count,
             follows: batch.unsettled > 0,
+            records: batch.records,
             contents,
-            second,
-            sent_before_as,
             caution,
         };
         let request = Request::of(&claim, batch.tag);
-        let accepted = known.as_ref().map_or(&[][..], |row| row.checks.requests());
+        let accepted = known.as_ref().map_or(&[][..], |row| row.requests());
         claim.caution.may_be_given_up |= request.is_some_and(|it| accepted.contains(&it));
         let next = sequence.after(count).first;
         let is_before_a_jump = |row: &Row| table.slot(slot).next.saturating_sub(row.rank().0) >= Jump::LEAST;
@@ -169,12 +162,14 @@ impl Stamper {
         let is_later = |at: Timestamp| (loss.before..=drafting.wall.0 + MAX_AHEAD_MS).contains(&at.0);
         let may_be_older = |(record, _): (Record<'_>, _)| record.created_at.is_some_and(|at| !is_later(at));
         // KafkaJS sets them at each try. So they say neither when a batch was made, nor that it differs from another.
-        let has_own_times = !matches!(caution.times, Times::Unknown | Times::Restamped);
-        let doubted = Contents { times: if has_own_times { contents.times } else { 0 }, ..contents };
-        let epoch = sent_before_as.is_none().then_some(sequence.epoch);
+        let has_own_times = caution.times == Times::Own;
+        let sums =
+            (contents.records.short() as u32, if has_own_times { contents.times.short() as u32 } else { 0 });
         let (has_heard, keeps_its_epoch) = (!caution.doubts_new_epochs, !has_own_times);
-        let attempt = Attempt { contents: doubted, epoch, has_heard, keeps_its_epoch };
-        if decision == Decision::Append
+        let attempt = Attempt { sums, epoch: Some(sequence.epoch), has_heard, keeps_its_epoch };
+        let is_new =
+            matches!(decision, Decision::Append | Decision::AppendBeside(_) | Decision::AppendAfter(_));
+        if is_new
             && loss.before > 0
             && is_from_before
             && sequence.producer <= spec.forgotten_producers.lowest(slots.range(slot))
@@ -185,43 +180,47 @@ impl Stamper {
             marks::reached("a batch may have been read before a loss");
             return Err(AckStatus::MayBeStored);
         }
-        let slot_offset = match decision {
+        let (slot_offset, taken, left_out) = match decision {
             Decision::Repeat(slot_offset) => {
                 if let Some(row) = known.and_then(|it| self.note(&it, row_key, request)) {
                     self.ahead.insert(row.key(), (row, draft));
                 }
                 return said(committed(slot_offset, next));
             }
-            Decision::OldRepeat if batch.needs_no_offset() => return said(committed(0, sequence.first)),
-            Decision::OldRepeat => return Err(AckStatus::Behind),
-            Decision::Renumber(slot_offset) => slot_offset,
-            Decision::Append => self.next_of(slot, table).0,
+            Decision::OldRepeat => return said(committed(0, sequence.first)),
+            Decision::Renumber(slot_offset) => (slot_offset, Taken::Renumbered, 0),
+            Decision::Append => (self.next_of(slot, table).0, Taken::Whole, 0),
+            Decision::AppendBeside(other) => (self.next_of(slot, table).0, Taken::Beside(other), 0),
+            Decision::AppendAfter(count) => (self.next_of(slot, table).0, Taken::InPart, count),
         };
         if known.is_none() && drafting.refuses_new_rows {
             marks::reached("new producer of a slot refused for want of memory");
             return Err(AckStatus::NoRoomForProducer);
         }
-        if decision == Decision::Append {
+        if is_new {
             self.claims.admit_strays((slot, batch), (slots, table), drafting)?;
             self.doubts.on_stored(row_key);
         }
         // An earlier leader may have heard of the version before this node has.
-        let may_check = drafting.has_safeguards || known.as_ref().is_some_and(|row| row.checks.run > 0);
-        let is_new = decision == Decision::Append;
-        let check = Check { owner: batch.owner(), contents, second, is_renumbered: !is_new, sent_before_as };
+        let may_check = drafting.has_safeguards || known.as_ref().is_some_and(Row::has_checks);
+        let check = Check {
+            owner: batch.owner(),
+            proof: Proof::Contents(contents),
+            connection: caution.connection,
+            second: second_of(drafting.wall),
+            may_be_overtaken: caution.library.may_overtake_itself(),
+            taken,
+        };
         let check = (may_check && sequence.is_issued()).then_some(check);
         let key = (slot as u16, sequence.producer);
         let placed = Placed { key, epoch: sequence.epoch, first: sequence.first, next, slot_offset };
         let row = Row::with(known.as_ref(), placed, check);
         let row = self.note(&row, row_key, request).unwrap_or(row);
-        match row.checks.last_date() {
-            Some(_) => self.origins.insert(row.key(), origin),
-            None => self.origins.remove(&row.key()),
-        };
         self.ahead.insert(row.key(), (row, draft));
         self.draft.batches.push(placed);
-        self.checks.batches.push(check);
-        Ok(Placement { status: committed(slot_offset, next), is_new })
+        self.checks.batches.push(check.map_or(Logged::Unchecked, Logged::Checked));
+        let status = if left_out > 0 { AckStatus::MayBeStored } else { committed(slot_offset, next) };
+        Ok(Placement { status, is_new, left_out })
     }
 
     /// Has the draft note an accepted request, if its row needs to. Gives the row as it will then be.
@@ -248,16 +247,15 @@ impl Stamper {
     }
 }
 
-/// The batch's slot, how many records it has, and their checksums. Each must take the next offset, so none may be skipped.
-fn measure(batch: &Batch<'_>, slots: Slots) -> Result<(u32, u32, Contents), &'static str> {
-    let (mut slot, mut count, mut contents) = (None, 0, Contents::default());
+/// The batch's slot, and how many records it has. Each must take the next offset, so none may be skipped.
+fn measure(batch: &Batch<'_>, slots: Slots) -> Result<(u32, u32), &'static str> {
+    let (mut slot, mut count) = (None, 0);
     for (record, _) in Records(batch.records).flatten() {
         let own = slots.of_hash(record.hash);
         if record.filler || record.key_seq.is_some() || *slot.get_or_insert(own) != own {
             return Err("a batch for a slot has records of that slot alone, with no fillers and no key_seq");
         }
         count += 1;
-        contents.add(&record);
     }
-    Ok((slot.ok_or("the batch has no records")?, count, contents))
+    Ok((slot.ok_or("the batch has no records")?, count))
 }

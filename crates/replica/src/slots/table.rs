@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Jump, Sequence, SlotEnds};
 use tidelog_protocol::{HashRange, KeyHash, Offset, Timestamp, marks};
 
-use super::checks::Check;
+use super::checks::{Logged, Taken};
 use super::doubts::Refused;
 use super::placer::{Change, Stage};
 use super::row::{Placed, Row, RowKey};
@@ -51,7 +51,7 @@ pub(crate) struct SlotAdvances {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SlotChecks {
     /// One for each of its batches.
-    pub(super) batches: Vec<Option<Check>>,
+    pub(super) batches: Vec<Logged>,
     pub(super) placers: Vec<Change>,
 }
 
@@ -92,13 +92,13 @@ impl SlotAdvances {
 
 impl SlotChecks {
     pub fn is_empty(&self) -> bool {
-        self.placers.is_empty() && self.batches.iter().all(Option::is_none)
+        self.placers.is_empty() && self.batches.iter().all(|it| matches!(it, Logged::Unchecked))
     }
 }
 
 impl SlotTable {
     /// What a row weighs in memory. In a snapshot or a piece it is nearly always less.
-    pub const ROW_BYTES: usize = size_of::<Row>();
+    pub const ROW_BYTES: usize = Row::BYTES;
 
     /// A partition that has no parent to ask starts every slot at its own `start`, which no slot offset has reached.
     pub fn new(slots: Range<u32>, start: Offset) -> Self {
@@ -143,9 +143,10 @@ impl SlotTable {
             self.summary.take();
         }
         for (number, batch) in batches.into_iter().enumerate() {
-            let ((slot, producer), check) = (batch.key, checks.batches.get(number).copied().flatten());
+            let ((slot, producer), check) = (batch.key, checks.batches.get(number).and_then(|it| it.check()));
             let key = (slot, producer, check.map_or(0, |it| it.owner));
-            if check.is_some_and(|it| !it.is_renumbered) && self.slot_mut(slot.into()).refused.on_stored(key)
+            if check.is_some_and(|it| it.taken != Taken::Renumbered)
+                && self.slot_mut(slot.into()).refused.on_stored(key)
             {
                 self.summary.take();
             }

@@ -73,6 +73,7 @@ fn a_slot_remembers_a_producer_for_longer_than_its_topics_keys() {
 #[test]
 fn a_batch_that_is_in_doubt_when_its_producer_raises_its_epoch_is_stored_once() {
     Scenario::of(3, 1).with_slots(2).play(|s| {
+        s.make_gateways_cautious();
         let id = s.issue_producer_id();
         s.add_slot_producer(Sending {
             id,
@@ -92,12 +93,9 @@ fn a_batch_that_is_in_doubt_when_its_producer_raises_its_epoch_is_stored_once() 
             }
             s.save_in_every_slot();
         });
-        // A batch that is not recognised is doubled, or is refused if its gateway is cautious.
-        let is_refused = reached.contains_key("a batch that began an epoch was just like an earlier one");
-        s.expect(Promise::Saved, !is_refused, "a batch that is stored has failed at its producer");
         // Only reading the topic back shows a double, and a script that has missed its case ends before that.
         s.settle().unwrap_or_else(|it| s.expect(it.promise, false, it.detail));
-        let is_recognised = reached.contains_key("slot recognised a batch under a new epoch");
+        let is_recognised = reached.contains_key("a batch that began an epoch was just like an earlier one");
         s.expect(Promise::Scenario, is_recognised, "no batch came again under a new epoch");
     });
 }

@@ -24,6 +24,7 @@ mod scaling;
 mod security;
 mod settings;
 mod slot_claims;
+mod slot_epochs;
 mod slot_jumps;
 mod slot_retries;
 mod slots;

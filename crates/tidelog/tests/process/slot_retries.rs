@@ -3,7 +3,7 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use tidelog_client::{AppendError, Client, Sequence, SlotBatch};
-use tidelog_protocol::wire::{Caution, Times};
+use tidelog_protocol::wire::{Caution, Library, Times};
 use tidelog_protocol::{KeyHash, Record, Timestamp};
 
 use crate::support::{PATIENCE, TestCluster, eventually, tidelog};
@@ -26,7 +26,8 @@ async fn a_cautious_batch_is_neither_dropped_nor_doubled_by_a_guess() {
         doubts_new_epochs: true,
         may_be_given_up: true,
         times: Times::Unknown,
-        follows_a_contest: false,
+        library: Library::KafkaJs,
+        ..Caution::default()
     };
     let second_try = |times| Caution { may_be_given_up: false, times, follows_a_contest: true, ..first_try };
 
@@ -36,7 +37,6 @@ async fn a_cautious_batch_is_neither_dropped_nor_doubled_by_a_guess() {
     assert_eq!(send(("parked", 1), 0, first_try).await, Ok(0));
     assert_eq!(send(("moving", 1), 0, first_try).await, Err(AppendError::Contested));
     assert_eq!(send(("parked", 2), 0, second_try(Times::Unknown)).await, Err(AppendError::Contested));
-    assert_eq!(send(("parked", 3), 0, second_try(Times::Afresh)).await, Ok(0));
     assert_eq!(send(("parked", 3), 0, second_try(Times::Restamped)).await, Ok(0));
     assert_eq!(send(("parked", 2), 0, second_try(Times::Own)).await, Ok(1));
     assert_eq!(send(("parked", 2), 1, first_try).await, Err(AppendError::MayBeStored));

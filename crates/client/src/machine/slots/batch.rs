@@ -61,10 +61,10 @@ pub enum AppendError {
     /// It is not stored, and its [caution](SlotBatch::caution) kept the slot from guessing whether it is new.
     #[error("the slot has a batch with the same numbers or records: send this one again")]
     Contested,
-    /// It is stored already, unless its producer has made the same records twice, down to their times. Or a forced seal or
-    /// a restore may have lost it after it was read.
+    /// It is stored already, unless its producer has made the same records twice. Or a forced seal or a restore may have
+    /// lost it after it was read.
     #[error(
-        "these records may have been stored before, under this producer's earlier epoch or before a forced seal or a restore, and are not stored now"
+        "these records may have been stored before, by a try that had no answer or before a forced seal or a restore, and are not stored again"
     )]
     MayBeStored,
     /// It may or may not be stored. With a sequence, it is safe to send again.
@@ -116,6 +116,11 @@ impl SlotBatch {
         self.count += 1;
         self.strays.extend(home.filter(|_| explicit_hash).map(|home| self.slots.place(home, key)));
         Ok(())
+    }
+
+    /// Its records so far.
+    pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
+        Records(&self.encoded).flatten().map(|(record, _)| record)
     }
 
     /// Its keys that belong in other slots by the topic's partitioner, by the hashes that they have there. A native

@@ -1,33 +1,31 @@
-//! The batches that have lately failed, and that their producers have yet to send again.
+//! The batches that are unsettled or have lately failed, by the *name* of their topic.
 //!
 //! A slot takes any first number from a producer that it may have forgotten. If that producer's previous batch has just
-//! failed here, the slot would be left without it, and librdkafka takes a later batch's ack for an earlier one's too.
-//! So the later batch still says that it follows another, and such a slot refuses it.
-//!
-//! When one of its batches is refused for good, librdkafka raises its epoch, and sends all that are open again from
-//! zero. Some of those may be stored. Only here is it known which it had no answer for, so the slot is told.
+//! failed here, or is on its way to a deleted topic of the same name, the slot would be left without it. And librdkafka takes
+//! a later batch's ack for an earlier one's too. So the later batch says that it follows another, and such a slot refuses it.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidelog_protocol::wire::Sequence;
-use tidelog_protocol::{FastMap, Instant, codec};
+use tidelog_protocol::{FastMap, Fingerprint, Instant};
 
 /// At least this long, and at most twice. Clients hear of a failure, or give its request up, within a minute.
 const LIFE: Duration = Duration::from_mins(5);
 const MAX_HOLES: usize = 1 << 16;
-/// A batch is doubted for this many epochs after it last had no answer. A producer whose batches are all alike then gets through.
-const EPOCHS_IN_DOUBT: u16 = 255;
+/// A producer has five batches of a slot on a connection, and seldom leaves more than one connection behind.
+const MAX_COMPARED: usize = 32;
 
 /// A slot, in whichever topic has a certain name. A producer does not know when a topic is made again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Place {
-    name: u32,
+    name: Fingerprint,
     pub slot: u32,
 }
 
 impl Place {
     pub fn new(topic: &str, slot: u32) -> Self {
-        Self { name: codec::checksum(topic.as_bytes()), slot }
+        Self { name: Fingerprint::of(topic.as_bytes()), slot }
     }
 }
 
@@ -35,6 +33,8 @@ impl Place {
 pub(super) struct Holes {
     /// Each producer's first failed batch in each place.
     firsts: FastMap<(Place, u64), Hole>,
+    /// Each producer's unsettled batches in each place, in the order in which they came.
+    unsettled: FastMap<(Place, u64), VecDeque<Sequence>>,
     /// Counts lives.
     age: u64,
     /// The last age in which there were too many to remember.
@@ -46,10 +46,6 @@ struct Hole {
     sequence: Sequence,
     /// The age in which it last failed.
     failed_in: u64,
-    /// If it may be stored: the checksum of its records with their times, and the first sequence that they had.
-    doubt: Option<(u32, Sequence)>,
-    /// The last epoch in which they had no answer.
-    unanswered_in: u16,
 }
 
 impl Holes {
@@ -61,20 +57,34 @@ impl Holes {
         }
     }
 
-    /// Its records are given if it may be stored.
-    pub fn on_failed(&mut self, place: Place, sequence: Sequence, in_doubt: Option<&[u8]>) {
+    /// A claim has no records, and is nobody's.
+    pub fn on_queued(&mut self, place: Place, sequence: Sequence, count: u32) {
+        if sequence.is_issued() && count > 0 {
+            self.unsettled.entry((place, sequence.producer)).or_default().push_back(sequence);
+        }
+    }
+
+    pub fn on_settled(&mut self, place: Place, sequence: Sequence, count: u32) {
+        let key = (place, sequence.producer);
+        if let Some(unsettled) = self.unsettled.get_mut(&key).filter(|_| count > 0) {
+            unsettled.iter().position(|it| *it == sequence).and_then(|at| unsettled.remove(at));
+            if unsettled.is_empty() {
+                self.unsettled.remove(&key);
+            }
+        }
+    }
+
+    pub fn on_failed(&mut self, place: Place, sequence: Sequence) {
         if self.firsts.len() >= MAX_HOLES {
             self.overflowed_in = Some(self.age);
         } else if !self.has_one_below(place, sequence) {
-            let (key, sum) = ((place, sequence.producer), in_doubt.map(codec::checksum));
-            let hole = self.firsts.get(&key);
-            let before = hole.and_then(|hole| hole.doubt);
-            let unanswered_in = hole.filter(|_| sum.is_none()).map_or(sequence.epoch, |it| it.unanswered_in);
-            let doubt = before
-                .filter(|(was, _)| sum.is_none_or(|sum| sum == *was))
-                .or(sum.map(|sum| (sum, sequence)));
-            self.firsts.insert(key, Hole { sequence, failed_in: self.age, doubt, unanswered_in });
+            self.firsts.insert((place, sequence.producer), Hole { sequence, failed_in: self.age });
         }
+    }
+
+    /// The producer has given up whatever has failed.
+    pub fn forget(&mut self, place: Place, producer: u64) {
+        self.firsts.remove(&(place, producer));
     }
 
     /// The slot knows the producer, and judges its batches by itself. A later one may have failed already, though.
@@ -87,15 +97,11 @@ impl Holes {
     }
 
     pub fn may_be_below(&self, place: Place, sequence: Sequence) -> bool {
-        sequence.is_issued() && (self.overflowed_in.is_some() || self.has_one_below(place, sequence))
-    }
-
-    /// The sequence under which these very records had no answer, if this is their producer's first batch in a later epoch.
-    pub fn former(&self, place: Place, sequence: Sequence, records: &[u8]) -> Option<Sequence> {
-        let is_recent = |hole: &&Hole| sequence.epoch.saturating_sub(hole.unanswered_in) <= EPOCHS_IN_DOUBT;
-        let (sum, former) = self.firsts.get(&(place, sequence.producer)).filter(is_recent)?.doubt?;
-        (former.epoch < sequence.epoch && sequence.first == 0 && sum == codec::checksum(records))
-            .then_some(former)
+        let mut oldest =
+            self.unsettled.get(&(place, sequence.producer)).into_iter().flatten().take(MAX_COMPARED);
+        let follows_unsettled = oldest.any(|it| it.epoch == sequence.epoch && sequence.is_past(it.first));
+        sequence.is_issued()
+            && (follows_unsettled || self.overflowed_in.is_some() || self.has_one_below(place, sequence))
     }
 
     fn has_one_below(&self, place: Place, sequence: Sequence) -> bool {
@@ -106,6 +112,10 @@ impl Holes {
 
 #[cfg(test)]
 mod tests {
+    use tidelog_protocol::{KeyHash, Partitioner, Record, Slots, StreamId};
+
+    use super::super::queue::{Outcomes, Queue};
+    use super::super::{AppendError, SlotBatch};
     use super::*;
 
     fn at(epoch: u16, first: u32) -> Sequence {
@@ -113,24 +123,35 @@ mod tests {
     }
 
     #[test]
-    fn a_batch_is_doubted_for_as_long_as_it_has_no_answer_and_not_for_ever_after() {
-        let (mut holes, place) = (Holes::default(), Place::new("readings", 3));
-        (0..=1000).for_each(|epoch| holes.on_failed(place, at(epoch, 0), Some(b"a")));
-        (1001..1255).for_each(|epoch| holes.on_failed(place, at(epoch, 0), None));
-        assert_eq!([1255, 1256].map(|epoch| holes.former(place, at(epoch, 0), b"a")), [Some(at(0, 0)), None]);
+    fn a_batch_follows_one_that_waits_for_a_deleted_topic_of_the_same_name() {
+        let mut outcomes = Outcomes { answers: VecDeque::new(), held_bytes: 0, holes: Holes::default() };
+        let place = Place::new("readings", 0);
+        let [old, _new] = [0, 1].map(|first| {
+            let mut queue = Queue::new(StreamId(first.into()), place, KeyHash(0), 7);
+            let mut batch = SlotBatch::new(Slots::new(1, Partitioner::Murmur2).unwrap(), 0).unwrap();
+            batch.push(Record::new(KeyHash(0), b"van", b"parked")).unwrap();
+            queue.push((), (batch, Some(at(0, first))), Instant::NEVER, &mut outcomes);
+            queue
+        });
+        let follow = |holes: &Holes| [0, 1].map(|first| holes.may_be_below(place, at(0, first)));
+        assert_eq!(follow(&outcomes.holes), [false, true]);
+        old.abandon(&AppendError::StreamDeleted, &mut outcomes);
+        assert_eq!(follow(&outcomes.holes), [false, true]);
+        outcomes.holes.on_stored(place, at(0, 0));
+        assert_eq!(follow(&outcomes.holes), [false; 2]);
     }
 
     #[test]
     fn a_hole_lasts_until_it_is_filled_or_the_epoch_rises_or_long_after() {
         let (mut holes, place) = (Holes::default(), Place::new("readings", 3));
-        [10, 20].into_iter().for_each(|first| holes.on_failed(place, at(0, first), None));
+        [10, 20].into_iter().for_each(|first| holes.on_failed(place, at(0, first)));
         let follow =
             |holes: &Holes| [at(0, 10), at(0, 20), at(1, 20)].map(|it| holes.may_be_below(place, it));
         holes.set_time(Instant(0) + LIFE);
         assert_eq!(follow(&holes), [false, true, false]);
         holes.on_stored(place, at(0, 10));
         assert_eq!(follow(&holes), [false; 3]);
-        holes.on_failed(place, at(0, 10), None);
+        holes.on_failed(place, at(0, 10));
         holes.set_time(Instant(0) + 3 * LIFE);
         assert_eq!(follow(&holes), [false; 3]);
     }

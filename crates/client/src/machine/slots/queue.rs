@@ -117,13 +117,13 @@ impl<T> Pending<T> {
 
 impl<T> Outcomes<T> {
     fn give(&mut self, place: Place, batch: Pending<T>, answer: Result<u64, AppendError>) {
+        self.holes.on_settled(place, batch.sequence, batch.count);
         match answer {
             _ if !batch.sequence.is_issued() || batch.count == 0 => {}
             Ok(_) | Err(AppendError::AlreadyStored) => self.holes.on_stored(place, batch.sequence),
             // The slot is past it.
             Err(AppendError::Behind | AppendError::StaleEpoch) => {}
-            Err(AppendError::TimedOut) => self.holes.on_failed(place, batch.sequence, Some(&batch.records)),
-            Err(_) => self.holes.on_failed(place, batch.sequence, None),
+            Err(_) => self.holes.on_failed(place, batch.sequence),
         }
         self.held_bytes -= batch.bytes();
         self.answers.push_back((batch.token, answer.clone()));
@@ -190,6 +190,7 @@ impl<T> Queue<T> {
             sent_at,
         };
         outcomes.held_bytes += batch.bytes();
+        outcomes.holes.on_queued(self.place, sequence, count);
         if given.is_some() { self.enqueue(batch) } else { self.unnumbered.push_back(batch) }
     }
 

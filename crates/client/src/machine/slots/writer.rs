@@ -226,7 +226,12 @@ impl<T> SlotWriter<T> {
     /// The caller has refused a batch itself, and must say so before it submits that producer's next.
     pub fn on_refused(&mut self, now: Instant, (topic, slot): (&str, u32), sequence: Sequence) {
         self.outcomes.holes.set_time(now);
-        self.outcomes.holes.on_failed(Place::new(topic, slot), sequence, None);
+        self.outcomes.holes.on_failed(Place::new(topic, slot), sequence);
+    }
+
+    /// The producer will never send again what has failed in this slot.
+    pub fn on_given_up(&mut self, (topic, slot): (&str, u32), producer: u64) {
+        self.outcomes.holes.forget(Place::new(topic, slot), producer);
     }
 
     fn enqueue(
@@ -455,14 +460,9 @@ impl<T> SlotWriter<T> {
                 let unsettled = (follows || self.outcomes.holes.may_be_below(place, pending.sequence)).into();
                 let claimed_in = pending.claimed_in;
                 let batch = Batch { tag, producer, first_seq, unsettled, claimed_in, records, ..empty };
-                let former = self.outcomes.holes.former(place, pending.sequence, records);
-                let batch = former.map_or(batch, |former| batch.having_been(former));
                 let batch = match pending.count {
                     0 => batch.claiming(place.slot),
-                    _ => batch
-                        .needing_no_offset()
-                        .with_caution(pending.caution)
-                        .with_unclaimed_keys(pending.has_unclaimed_keys),
+                    _ => batch.with_caution(pending.caution).with_unclaimed_keys(pending.has_unclaimed_keys),
                 };
                 frames.add(conn, &batch, net);
                 bytes += records.len();

@@ -75,7 +75,6 @@ impl Partition {
             forgotten_writers: Default::default(),
             is_unread: false,
             epoch: 5,
-            second: 0,
             wall: Default::default(),
         };
         let outcome = act(&mut stamper, &self.table, drafting);

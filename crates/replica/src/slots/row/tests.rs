@@ -1,18 +1,22 @@
+use tidelog_protocol::wire::{AckStatus, Caution, Library, Times};
 use tidelog_protocol::{KeyHash, Record, Timestamp, codec};
 
 use super::*;
+use crate::slots::checks::{Contents, Logged};
+use crate::slots::sums::Sums;
 
 const APPEND: Result<Decision, AckStatus> = Ok(Decision::Append);
+const MAY_BE_STORED: Result<Decision, AckStatus> = Err(AckStatus::MayBeStored);
+const BEHIND: Result<Decision, AckStatus> = Err(AckStatus::Behind);
 
-fn claim(epoch: u16, first: u32, count: u32) -> Claim {
-    let (contents, second, sent_before_as, caution) = Default::default();
+fn claim(epoch: u16, first: u32, count: u32) -> Claim<'static> {
+    let (records, contents, caution) = Default::default();
     Claim {
         sequence: Sequence { producer: 7, epoch, first },
         count,
         follows: false,
+        records,
         contents,
-        second,
-        sent_before_as,
         caution,
     }
 }
@@ -67,6 +71,12 @@ fn only_a_producer_that_may_have_been_forgotten_starts_above_zero() {
     assert_eq!(Claim { follows: true, ..claim(0, 5, 1) }.judge(None, 7), gap(0));
 }
 
+#[test]
+fn java_starts_at_zero_though_it_may_have_been_forgotten() {
+    let caution = Caution { library: Library::Java, ..Caution::default() };
+    assert_eq!([0, 5].map(|first| Claim { caution, ..claim(0, first, 1) }.judge(None, 7)), [APPEND, gap(0)]);
+}
+
 /// A slot that keeps checks, and takes batches of one producer whose records are each a letter.
 #[derive(Default)]
 struct Slot {
@@ -74,56 +84,95 @@ struct Slot {
     log: String,
     second: u32,
     epoch: u16,
-    sent_before_as: Option<(u16, u32)>,
+    /// A record's time is so much after its letter's number.
     time: u64,
     caution: Caution,
 }
 
+fn encoded<V: AsRef<[u8]>>(records: impl IntoIterator<Item = (V, u64)>) -> Vec<u8> {
+    let mut encoded = Vec::new();
+    for (value, time) in records {
+        let record = Record::new(KeyHash(0), b"van", value.as_ref());
+        Record { created_at: Some(Timestamp(time)), ..record }.encode_into(&mut encoded);
+    }
+    encoded
+}
+
 impl Slot {
+    fn of(library: Library) -> Self {
+        let caution = Caution { library, doubts_new_epochs: true, connection: 1, ..Caution::default() };
+        Self { caution, ..Self::default() }
+    }
+
     fn send(&mut self, first: u32, letters: &str) -> Result<Decision, AckStatus> {
-        let (second, epoch, sent_before_as) = (self.second, self.epoch, self.sent_before_as.take());
-        let mut claim = claim(epoch, first, letters.len() as u32);
-        let (created_at, caution) = (Some(Timestamp(self.time)), self.caution);
-        letters.bytes().for_each(|it| {
-            claim.contents.add(&Record { created_at, ..Record::new(KeyHash(0), b"van", &[it]) })
-        });
-        let decision = Claim { second, sent_before_as, caution, ..claim }.judge(self.row.as_ref(), 7)?;
-        let (slot_offset, is_renumbered) = match decision {
-            Decision::Append => (self.log.len() as u64, false),
-            Decision::Renumber(slot_offset) => (slot_offset, true),
+        self.send_as(first, letters, &encoded(letters.bytes().map(|it| ([it], self.time + u64::from(it)))))
+    }
+
+    fn send_as(&mut self, first: u32, letters: &str, records: &[u8]) -> Result<Decision, AckStatus> {
+        let Self { second, epoch, caution, .. } = *self;
+        let (contents, end) = (Contents::of(records), self.log.len() as u64);
+        let claim = Claim { records, contents, caution, ..claim(epoch, first, letters.len() as u32) };
+        let decision = claim.judge(self.row.as_ref(), 7)?;
+        let (slot_offset, taken, stored) = match decision {
+            Decision::Append => (end, Taken::Whole, letters),
+            Decision::AppendBeside(other) => (end, Taken::Beside(other), letters),
+            Decision::AppendAfter(count) => (end, Taken::InPart, &letters[count as usize..]),
+            Decision::Renumber(slot_offset) => (slot_offset, Taken::Renumbered, ""),
             Decision::Repeat(_) | Decision::OldRepeat => return Ok(decision),
         };
-        self.log += if is_renumbered { "" } else { letters };
+        self.log += stored;
         let placed = Placed { key: (0, 7), epoch, first, next: first + claim.count, slot_offset };
-        let check = Check { owner: 1, contents: claim.contents, second, is_renumbered, sent_before_as };
+        let (connection, may_be_overtaken) = (caution.connection, caution.library.may_overtake_itself());
+        let check =
+            Check { owner: 1, proof: Proof::Contents(contents), connection, second, may_be_overtaken, taken };
         let row = Row::with(self.row.as_ref(), placed, Some(check));
         assert!(self.row.as_ref().is_none_or(|before| before.rank() < row.rank()));
         self.row = Some(codec::decode(&codec::encode(&row)).unwrap());
         assert_eq!(self.row, Some(row));
         Ok(decision)
     }
+
+    /// The producer has lost its connection, and raised its epoch.
+    fn begin_afresh(&mut self) {
+        (self.epoch, self.caution.connection) = (self.epoch + 1, self.caution.connection + 1);
+    }
 }
 
 #[test]
 fn other_records_under_the_same_numbers_are_stored_and_the_first_are_not_stored_again() {
-    let mut slot = Slot::default();
+    let mut slot = Slot::of(Library::KafkaJs);
     assert_eq!([slot.send(0, "a"), slot.send(0, "b"), slot.send(0, "cd")], [APPEND; 3]);
     assert_eq!([slot.send(2, "b"), slot.send(2, "b")], [Ok(Decision::Renumber(1)), Ok(Decision::Repeat(1))]);
     assert_eq!([slot.send(3, "a"), slot.send(4, "a")], [Ok(Decision::Renumber(0)), APPEND]);
-    assert_eq!((slot.log.as_str(), slot.row.unwrap().checks.reuse), ("abcda", None));
+    assert_eq!((slot.log.as_str(), slot.row.unwrap().aside), ("abcda", None));
+}
+
+/// KafkaJS may have given the first up by then.
+#[test]
+fn a_displaced_batch_that_comes_much_later_with_new_times_is_neither_stored_again_nor_called_saved() {
+    let mut slot = Slot::of(Library::KafkaJs);
+    assert_eq!([slot.send(0, "a"), slot.send(0, "b"), slot.send(0, "c")], [APPEND; 3]);
+    (slot.second, slot.time, slot.caution.times) = (0, 600, Times::Restamped);
+    assert_eq!(slot.send(1, "b"), Ok(Decision::Renumber(1)));
+    (slot.second, slot.time) = (6000, 6_000_000);
+    assert_eq!([slot.send(2, "d"), slot.send(3, "a")], [APPEND, MAY_BE_STORED]);
+    slot.caution.repeats_a_failure = true;
+    assert_eq!(slot.send(3, "a"), Ok(Decision::AppendBeside(0)));
+    slot.caution.repeats_a_failure = false;
+    assert_eq!(slot.send(4, "a"), APPEND);
 }
 
 #[test]
-fn a_displaced_batch_is_not_taken_for_the_same_records_much_later() {
-    let mut slot = Slot::default();
+fn a_displaced_batch_that_is_retried_much_later_is_not_stored_again() {
+    let mut slot = Slot::of(Library::KafkaJs);
     assert_eq!([slot.send(0, "a"), slot.send(0, "b")], [APPEND; 2]);
-    slot.second = 600;
-    assert_eq!(slot.send(1, "a"), APPEND);
+    slot.second = 6000;
+    assert_eq!([slot.send(1, "c"), slot.send(2, "a")], [APPEND, Ok(Decision::Renumber(0))]);
 }
 
 #[test]
 fn a_request_that_was_given_up_and_arrives_late_does_not_stop_its_producer() {
-    let mut slot = Slot::default();
+    let mut slot = Slot::of(Library::KafkaJs);
     assert_eq!([slot.send(0, "b"), slot.send(0, "xyz"), slot.send(1, "b")], [APPEND; 3]);
     assert_eq!(slot.send(2, "xyz"), Ok(Decision::Renumber(1)));
 }
@@ -131,32 +180,11 @@ fn a_request_that_was_given_up_and_arrives_late_does_not_stop_its_producer() {
 /// "a" fails, "b" is acknowledged, and "xyz", which failed before that, arrives late.
 #[test]
 fn a_failed_batch_is_not_forgotten_because_the_acknowledged_one_had_the_same_numbers() {
-    let mut slot = Slot::default();
+    let mut slot = Slot::of(Library::KafkaJs);
     assert_eq!([slot.send(0, "a"), slot.send(0, "b"), slot.send(0, "xyz"), slot.send(1, "c")], [APPEND; 4]);
-    assert_eq!(
-        [slot.send(2, "a"), slot.send(3, "xyz")],
-        [Ok(Decision::Renumber(0)), Ok(Decision::Renumber(2))]
-    );
-}
-
-/// As above. Nothing says which of "a" and "b" was acknowledged, so both are remembered.
-#[test]
-#[should_panic(expected = "a new record is dropped")]
-fn known_issue_a_batch_just_like_an_acknowledged_one_is_stored_after_a_late_request() {
-    let mut slot = Slot::default();
-    assert_eq!([slot.send(0, "a"), slot.send(0, "b"), slot.send(0, "xyz"), slot.send(1, "c")], [APPEND; 4]);
-    assert_eq!(slot.send(2, "b"), APPEND, "a new record is dropped");
-}
-
-/// Each leader goes on from the row's date, and a busy partition has a new one every minute.
-#[test]
-fn a_displaced_batch_is_forgotten_though_no_leader_lasts_for_two_minutes() {
-    let mut slot = Slot::default();
-    assert_eq!([slot.send(0, "a"), slot.send(0, "b")], [APPEND; 2]);
-    for (first, letter) in [(1, "c"), (2, "d"), (3, "a")] {
-        slot.second = slot.row.as_ref().unwrap().checks.last_date().unwrap() + 60;
-        assert_eq!(slot.send(first, letter), APPEND);
-    }
+    assert_eq!([slot.send(2, "a"), slot.send(2, "xyz")], [MAY_BE_STORED, Ok(Decision::Renumber(2))]);
+    // Nothing says which of "a" and "b" was acknowledged.
+    assert_eq!(slot.send(5, "b"), MAY_BE_STORED);
 }
 
 /// Its producer has changed nodes before each refusal reached it.
@@ -179,40 +207,123 @@ fn numbers_alone_never_make_a_remembered_batch_a_repeat() {
 }
 
 #[test]
-fn a_batch_from_before_the_last_five_is_called_stored_only_if_it_is() {
-    let mut slot = Slot::default();
-    (1..9).for_each(|first| assert_eq!(slot.send(first, "a"), APPEND));
+fn only_java_is_told_that_a_batch_from_before_the_last_five_is_stored_and_only_if_it_is() {
+    let mut slot = Slot::of(Library::Java);
+    (0..9).for_each(|first| assert_eq!(slot.send(first, "a"), APPEND));
     assert_eq!([slot.send(1, "a"), slot.send(3, "a")], [Ok(Decision::OldRepeat), Ok(Decision::OldRepeat)]);
-    assert_eq!([slot.send(0, "a"), slot.send(3, "aa")], [Err(AckStatus::Behind), Err(AckStatus::Behind)]);
+    assert_eq!(slot.send(3, "aa"), BEHIND);
+    for library in [Library::Other, Library::Librdkafka, Library::Franz, Library::Sarama, Library::KafkaJs] {
+        slot.caution.library = library;
+        assert_eq!(slot.send(1, "a"), BEHIND);
+    }
 }
 
 #[test]
-fn batches_that_had_no_answer_are_not_stored_again_under_a_new_epoch() {
-    let mut slot = Slot::default();
-    assert_eq!([slot.send(0, "a"), slot.send(1, "a"), slot.send(2, "bc")], [APPEND; 3]);
-    (slot.epoch, slot.sent_before_as) = (1, Some((0, 1)));
-    assert_eq!(slot.send(0, "a"), Ok(Decision::Renumber(1)));
-    // That answer is lost too.
-    (slot.epoch, slot.sent_before_as) = (2, Some((0, 1)));
+fn a_producer_that_begins_its_numbers_again_is_given_no_older_records_offset() {
+    for library in [Library::Other, Library::Franz] {
+        let mut slot = Slot::of(library);
+        assert_eq!([slot.send(0, "a"), slot.send(0, "b")], [APPEND, BEHIND]);
+        slot.time = 1;
+        assert_eq!(slot.send(0, "a"), BEHIND);
+    }
+}
+
+#[test]
+fn saramas_retry_has_new_times_only_on_a_new_connection_and_only_if_it_is_the_latest() {
+    let mut slot = Slot::of(Library::Sarama);
+    slot.caution.times = Times::Restamped;
+    assert_eq!([slot.send(0, "a"), slot.send(1, "b")], [APPEND; 2]);
+    slot.time = 1;
+    assert_eq!(slot.send(1, "b"), BEHIND);
+    slot.caution.connection = 2;
+    assert_eq!([slot.send(0, "a"), slot.send(1, "b")], [BEHIND, Ok(Decision::Repeat(1))]);
+}
+
+#[test]
+fn values_that_end_in_their_own_checksum_are_told_apart() {
+    let record = |value: &[u8]| encoded([([value, &codec::checksum(value).to_le_bytes()].concat(), 1)]);
+    let (mut slot, a, b) = (Slot::of(Library::KafkaJs), record(b"a"), record(b"b"));
+    assert_eq!(Sums::of(&a), Sums::of(&b));
+    assert_eq!([slot.send_as(0, "a", &a), slot.send_as(0, "b", &b)], [APPEND; 2]);
+}
+
+#[test]
+fn no_record_is_stored_again_under_a_new_epoch_however_the_batches_are_cut() {
+    let letters = "abcdefghijkl";
+    for (from, size) in (0..9).flat_map(|from| (1..=12).map(move |size| (from, size))) {
+        let mut slot = Slot::of(Library::Librdkafka);
+        assert_eq!([slot.send(0, "abc"), slot.send(3, "d"), slot.send(4, "efghi")], [APPEND; 3]);
+        slot.begin_afresh();
+        let mut first = 0;
+        for batch in letters.as_bytes()[from..].chunks(size).map(|it| str::from_utf8(it).unwrap()) {
+            let verdict = slot.send(first, batch);
+            assert_eq!(verdict == APPEND, batch >= "j", "{batch} after {}", slot.log);
+            if verdict == APPEND {
+                first += batch.len() as u32;
+            } else {
+                assert_eq!(slot.send(0, batch), MAY_BE_STORED, "its refusal was lost");
+                slot.epoch += 1;
+            }
+        }
+        assert_eq!(slot.log, letters);
+    }
+}
+
+#[test]
+fn nothing_that_was_answered_on_the_same_connection_is_doubted_unless_answers_may_be_ignored() {
+    let mut slot = Slot::of(Library::Librdkafka);
+    assert_eq!(slot.send(0, "aa"), APPEND);
+    slot.epoch = 1;
+    assert_eq!(slot.send(0, "aa"), APPEND);
+    (slot.epoch, slot.caution.may_ignore_answers) = (2, true);
+    assert_eq!(slot.send(0, "ab"), Ok(Decision::AppendAfter(1)));
+}
+
+#[test]
+fn a_batch_that_java_has_overtaken_is_known_however_far_back_it_is() {
+    let mut slot = Slot::of(Library::Java);
+    assert_eq!([slot.send(0, "a"), slot.send(1, "b")], [APPEND; 2]);
+    slot.caution.connection = 2;
+    (2..100).for_each(|first| assert_eq!(slot.send(first, "c"), APPEND));
+    assert_eq!([slot.send(0, "a"), slot.send(1, "x")], [Ok(Decision::Repeat(0)), BEHIND]);
+    assert_eq!(slot.row.as_ref().unwrap().set_aside().len(), 2);
+    slot.epoch = 1;
     assert_eq!(
-        [slot.send(0, "a"), slot.send(1, "bc")],
-        [Ok(Decision::Renumber(1)), Ok(Decision::Renumber(2))]
+        [slot.send(0, "a"), slot.send(0, "b"), slot.send(0, "c")],
+        [MAY_BE_STORED, MAY_BE_STORED, APPEND]
     );
-    assert_eq!(slot.send(3, "a"), APPEND);
-    slot.epoch = 3;
-    assert_eq!((slot.send(0, "a"), slot.log.as_str()), (APPEND, "aabcaa"));
+    assert_eq!(slot.row.unwrap().aside, None);
+}
+
+#[test]
+fn a_row_and_an_entry_that_have_checksums_are_judged_by_those() {
+    let [a, b, c] = [b"a", b"b", b"c"].map(|it| Sums::of(&encoded([(it, u64::from(it[0]))])));
+    let reuse = Some(((1u64, 1u32), vec![(0u32, 1u32, a.all, a.times, 0u64, 0u32)], 0u32, Vec::<u8>::new()));
+    let checks = (1u32, 1u32, [b.all, 0, 0, 0, 0], [b.times, 0, 0, 0, 0], b.all, 0u32, reuse);
+    let row = (1u16 << 15, 7u64, 0u16, 1u32, [0u32; 5], 1u64, [0u32; 4], 0u32, checks);
+    let row: Row = codec::decode(&codec::encode(&row)).unwrap();
+    let check = Some((1u32, (c.all, c.all, c.times), 0u32, false, None::<(u16, u32)>));
+    let check = codec::decode::<Logged>(&codec::encode(&check)).unwrap().check();
+    let row =
+        Row::with(Some(&row), Placed { key: (0, 7), epoch: 0, first: 1, next: 2, slot_offset: 2 }, check);
+    let mut slot = Slot { row: Some(row), log: "abc".into(), ..Slot::of(Library::KafkaJs) };
+    let verdicts = [(0, "b"), (1, "c"), (0, "x"), (2, "a")].map(|(first, letter)| slot.send(first, letter));
+    assert_eq!(
+        verdicts,
+        [Ok(Decision::Repeat(1)), Ok(Decision::Repeat(2)), BEHIND, Ok(Decision::Renumber(0))]
+    );
 }
 
 #[test]
 fn a_batch_that_differs_only_in_its_times_is_judged_once_it_is_known_whose_they_are() {
-    let mut slot = Slot::default();
+    let mut slot = Slot::of(Library::KafkaJs);
     let mut send = |first, time, times| {
         (slot.time, slot.caution.times) = (time, times);
         slot.send(first, "a")
     };
     assert_eq!([send(0, 1, Times::Unknown), send(0, 1, Times::Unknown)], [APPEND, Ok(Decision::Repeat(0))]);
     assert_eq!(
-        [send(0, 2, Times::Unknown), send(0, 2, Times::Afresh)],
+        [send(0, 2, Times::Unknown), send(0, 2, Times::Restamped)],
         [Err(AckStatus::Contested), Ok(Decision::Repeat(0))]
     );
     assert_eq!(send(0, 2, Times::Own), APPEND);
@@ -223,8 +334,8 @@ fn a_batch_that_differs_only_in_its_times_is_judged_once_it_is_known_whose_they_
 
 #[test]
 fn a_request_that_may_have_been_given_up_takes_no_numbers_back() {
-    let mut slot =
-        Slot { caution: Caution { may_be_given_up: true, ..Caution::default() }, ..Slot::default() };
+    let mut slot = Slot::of(Library::KafkaJs);
+    slot.caution.may_be_given_up = true;
     assert_eq!(
         [slot.send(0, "b"), slot.send(0, "a"), slot.send(1, "a")],
         [APPEND, Err(AckStatus::Contested), APPEND]
@@ -243,27 +354,34 @@ fn a_batch_that_may_be_stored_under_an_earlier_epoch_is_neither_stored_nor_calle
     assert_eq!(slot.send(0, "bc"), APPEND);
     slot.epoch += 1000;
     assert_eq!(slot.send(0, "bc"), Err(AckStatus::MayBeStored));
-    slot.sent_before_as = Some((999, 0));
-    assert_eq!(slot.send(0, "bc"), Err(AckStatus::MayBeStored));
     slot.caution.doubts_new_epochs = false;
     assert_eq!(slot.send(0, "bc"), APPEND);
 }
 
+/// "a" followed a contest, so it has the right to another's numbers. But it was given up, and "b" has overtaken it.
 #[test]
-#[should_panic(expected = "it is stored twice")]
-fn known_issue_a_displaced_batch_that_is_retried_much_later_is_stored_again() {
-    let mut slot = Slot::default();
-    assert_eq!([slot.send(0, "a"), slot.send(0, "b")], [APPEND; 2]);
-    slot.second = 600;
-    assert_ne!(slot.send(1, "a"), APPEND, "it is stored twice");
+fn a_request_that_is_given_up_after_a_contest_is_not_stored_again() {
+    for between in ["", "c"] {
+        let mut slot = Slot::of(Library::KafkaJs);
+        assert_eq!(slot.send(0, "b"), APPEND);
+        slot.caution.connection = 2;
+        assert_eq!(slot.send(0, "a"), APPEND);
+        slot.caution.connection = 1;
+        assert!(between.is_empty() || slot.send(1, between) == APPEND);
+        let first = 1 + between.len() as u32;
+        assert_eq!([slot.send(first, "a"), slot.send(first + 1, "b")], [Ok(Decision::Renumber(1)), APPEND]);
+    }
 }
 
-/// "a" followed a contest, so it has the right to another's numbers. But it was given up, and "b" has overtaken it.
+/// As above, but its producer has changed its connection once more, so nothing shows which was acknowledged.
 #[test]
 #[should_panic(expected = "it is stored twice")]
 fn known_issue_a_request_that_is_given_up_after_a_contest_is_stored_again() {
-    let mut slot = Slot::default();
-    assert_eq!([slot.send(0, "b"), slot.send(0, "a"), slot.send(1, "c")], [APPEND; 3]);
+    let mut slot = Slot::of(Library::KafkaJs);
+    for (first, letter) in [(0, "b"), (0, "a"), (1, "c")] {
+        slot.caution.connection += 1;
+        assert_eq!(slot.send(first, letter), APPEND);
+    }
     assert_ne!(slot.send(2, "a"), APPEND, "it is stored twice");
 }
 

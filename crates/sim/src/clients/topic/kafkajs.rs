@@ -10,6 +10,7 @@ use rand::Rng;
 use tidelog_client::machine::{Endpoints, SlotWriter};
 use tidelog_client::{AppendError, Sequence, SlotBatch};
 use tidelog_protocol::net::{Endpoint, Network};
+use tidelog_protocol::wire::Library;
 use tidelog_protocol::{Instant, KeyHash, Random, Record, Stream};
 
 use super::{Sending, TopicClient};
@@ -73,6 +74,7 @@ impl KafkaJs {
             batch.push(Record::new(KeyHash(0), &index.to_le_bytes(), &value)).expect("it is small");
         }
         let sequence = Some(self.next[slot as usize]);
+        batch.caution.library = Library::KafkaJs;
         batch.caution.may_be_given_up = !self.is_listening && checker.topic.has_cautious_gateways;
         batch.caution.follows_a_contest = self.is_listening;
         let timeout = if self.is_listening { secs(3600) } else { self.sending.timeout };

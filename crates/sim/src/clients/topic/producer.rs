@@ -10,7 +10,7 @@ use rand::Rng;
 use tidelog_client::machine::{Endpoints, SlotWriter};
 use tidelog_client::{AppendError, Sequence, SlotBatch};
 use tidelog_protocol::net::{Endpoint, Network};
-use tidelog_protocol::wire::REMEMBERED_BATCHES;
+use tidelog_protocol::wire::{Library, REMEMBERED_BATCHES};
 use tidelog_protocol::{Instant, KeyHash, Random, Record, Stream, marks};
 
 use super::TopicClient;
@@ -141,6 +141,8 @@ impl SlotProducer {
                     let value = value_of(open.id, index, open.id as usize % (self.sending.padding_bytes + 1));
                     batch.push(Record::new(KeyHash(0), &index.to_le_bytes(), &value)).expect("it is small");
                 }
+                // Whatever its habits, it has five batches unanswered at most, and sends them again only whole.
+                batch.caution.library = Library::Franz;
                 batch.caution.doubts_new_epochs =
                     open.sequence.is_some() && checker.topic.has_cautious_gateways;
                 if self.sending.habits == Habits::Patient {

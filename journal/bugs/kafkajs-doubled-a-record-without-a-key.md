@@ -1,0 +1,18 @@
+# KafkaJS's retry of a record without a key went to another slot
+
+**Found by** an outside tester, and reproduced on bfbccf96 in eight runs of eight. Apache Kafka 4.4.0 doubles the record too, and loses the next one for the first partition.
+
+**Cause.** KafkaJS picks a slot again at each try, and a row is for one slot.
+
+**Fix.** Before a producer's first batch without a key on a later connection, [the gateway](../../crates/kafka/src/keyless.rs) asks every slot for that producer's last batch. It also notes those of its own failed requests.
+A batch like one of those, in another slot, fails once as probably stored. It cannot be acknowledged, since a repeat on purpose is the same bytes.
+
+**What was weighed.** Metadata that gave only the first slot a leader would bring the retry back there, with a number that tells. But KafkaJS asks any node, would fail its other sends meanwhile,
+and would join the batches of one send. That was not built.
+
+**Tests.** `test_a_kafkajs_record_without_a_key_is_not_stored_again_in_another_slot`, and the unit test of `keyless`.
+
+**Cost.** That send fails though it is stored. The first such batch waits for all of the topic's partitions.
+
+**What is left.** Records that a producer has sent to several slots are not doubted, or each reconnection would fail a heartbeat. So their retry is still stored twice:
+`test_a_kafkajs_heartbeat_without_a_key_is_stored_once_though_its_answer_is_lost` is expected to fail.

@@ -1,0 +1,86 @@
+"""A batch is called stored only on proof, whatever its client does with its numbers."""
+
+import struct
+import time
+
+import pytest
+from by_hand import Connection, array, batch, text
+from confluent_kafka import Producer
+from programs import wait_for
+from proxy import Proxy
+from test_answers import values
+from test_retries import kafkajs
+
+UNKNOWN_SERVER_ERROR, OUT_OF_ORDER_SEQUENCE_NUMBER = -1, 45
+
+
+@pytest.mark.parametrize("library", ["kgo", "sarama", "librdkafka"])
+def test_new_records_under_old_numbers_are_never_called_saved(site, library):
+    topic, connection = site.create(f"again-{library}", 1), Connection(site.nodes).name_library(library)
+    producer = connection.producer_id()
+    for n in range(8):
+        assert connection.produce(topic, batch("parked", producer, n, timestamp=1000)) == (0, n)
+    errors = {connection.produce(topic, batch("parked", producer, n, timestamp=2000))[0] for n in range(8)}
+    assert errors == {UNKNOWN_SERVER_ERROR if library == "librdkafka" else OUT_OF_ORDER_SEQUENCE_NUMBER}
+
+
+@pytest.mark.parametrize("node", [0, 1], ids=["on the same connection", "on another"])
+def test_the_tail_of_a_batch_whose_first_records_timed_out_is_not_stored_again(site, node):
+    topic = site.create(f"tail-{node}", 1)
+    connections = [Connection(site.nodes, it).name_library("librdkafka") for it in (0, 1)]
+    producer, made_at = connections[0].producer_id(), int(time.time() - 5) * 1000
+    assert connections[0].produce(topic, batch(list("abc"), producer, 0, 0, made_at)) == (0, 0)
+    error, _ = connections[node].produce(topic, batch(list("bcd"), producer, 0, 1, made_at))
+    assert (error, values(site, topic)) == (UNKNOWN_SERVER_ERROR, list("abcd"))
+
+
+def test_kafkajs_is_shown_one_leader_whose_id_is_the_same_for_any_node(site):
+    topic, leaders = site.create("one-id", 12), set()
+    for name in ["kafkajs-wide", *(f"van-{n}" for n in range(8))]:
+        answer = Connection(site.nodes, client_id=name).ask(3, 6, array([text(topic)]) + b"\0")
+        leaders |= {leader for _, _, leader, *_ in struct.iter_unpack(">h7i", answer[-30 * 12 :])}
+    assert len(leaders) == 1
+
+
+def test_kafkajs_lists_a_group_once(site):
+    topic = site.create("kafkajs-groups", 1)
+    script = """
+        const admin = kafka.admin();
+        await admin.connect();
+        await admin.setOffsets({ groupId: topic, topic, partitions: [{ partition: 0, offset: "0" }] });
+        for (let n = 0; n < 12; n++) {
+          const other = new kafka.constructor({ brokers: [broker], clientId: `van-${n}` }).admin();
+          await other.connect();
+          console.log((await other.listGroups()).groups.filter((it) => it.groupId == topic).length);
+        }"""
+    assert kafkajs(site, site.nodes.nodes[0]["kafka"], topic, script).finish().lines() == ["1"] * 12
+
+
+def test_a_kafkajs_record_without_a_key_is_not_stored_again_in_another_slot(site):
+    topic = site.create("keyless", 4)
+    script = """
+        for (let n = 0; n < 12; n++)
+          await send({ partition: undefined, value: `${n}` }).catch((it) => console.log(n, it.type));"""
+    with Proxy(site.nodes, *[None] * 5, "unanswered") as proxy:
+        assert kafkajs(site, proxy.address, topic, script).finish().lines() in ([], ["5 UNKNOWN"])
+    assert sorted(map(int, values(site, topic))) == list(range(12))
+
+
+def test_librdkafka_gets_past_a_record_that_it_has_given_up(site):
+    topic, outcomes = site.create("purged", 1), {}
+    settings = {"enable.idempotence": True, "linger.ms": 20_000, "message.timeout.ms": 60_000}
+    producer = Producer(site.settings() | settings)
+
+    def send(value):
+        note = lambda error, _: outcomes.update({value: error and error.name()})  # noqa: E731
+        producer.produce(topic, value, partition=0, on_delivery=note)
+
+    send("before")
+    assert producer.flush(60) == 0
+    send("purged")
+    producer.purge(in_flight=False)
+    wait_for(lambda: producer.poll(0.1) >= 0 and "purged" in outcomes, lambda: outcomes)
+    send("after")
+    wait_for(lambda: producer.flush(1) == 0, lambda: outcomes, 90)
+    assert outcomes == {"before": None, "purged": "_PURGE_QUEUE", "after": None}
+    assert values(site, topic) == ["before", "after"]
