@@ -408,6 +408,14 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [`consume --group` committed lines that waited in a socket](bugs/consume-committed-lines-in-a-socket.md)
   - [`consume --group` repeated lines behind a reader that was slow, or had ended](bugs/consume-repeated-lines-behind-a-slow-reader.md)
   - [Members on one pipe tore each other's long lines](bugs/members-tore-each-others-long-lines.md)
+  - [A reader that had had no record yet skipped expired ones in silence](bugs/a-live-reader-skipped-expired-records.md)
+  - [A restored cluster's checkpoint skipped everything in the original](bugs/a-checkpoint-beyond-the-end-skipped-everything.md)
+  - [A running copy dropped records once its source was given a key expiry](bugs/a-running-copy-dropped-records.md)
+  - [After a short pause, a read from a time skipped records that were sent later](bugs/a-pause-dated-records-too-early.md)
+  - [The fenced billing recipe stopped for good after a quiet spell](bugs/the-fenced-recipe-expired-in-a-quiet-spell.md)
+  - [Python hid failed records when a `with` block ended by `sys.exit()`](bugs/python-hid-failed-records-at-an-exit.md)
+  - [A first reading that was too large was passed by the next](bugs/a-first-reading-that-was-too-large-was-passed.md)
+  - [`node drain` waited for ever for a node that was no longer draining](bugs/a-drain-waited-for-a-node-that-was-not-draining.md)
   - [A group's reset that was refused was made later](bugs/a-refused-reset-was-made-later.md)
   - [A stream that had been made again was called deleted](bugs/a-live-stream-was-called-deleted.md)
   - [A producer refused a key for good, over a reading that was saved](bugs/a-gateway-refused-a-van-for-good.md)

@@ -5,6 +5,7 @@ a worker that has been replaced from adding the batch that it still holds.
 """
 
 import argparse
+import contextlib
 import sqlite3
 
 import tidelog
@@ -18,6 +19,7 @@ SCHEMA = """
 """
 CLAIM = "INSERT INTO fences VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET fence = max(fence, excluded.fence)"
 LATER_CLAIM = "SELECT 1 FROM fences WHERE last >= ? AND first <= ? AND fence > ?"
+QUIET_S = 2
 
 
 def in_hex(hashes: tidelog.HashRange) -> tuple[str, str]:
@@ -50,11 +52,29 @@ def add(
         return True
 
 
+def store_place(path: str, member: tidelog.GroupMember, fence: int) -> bool:
+    """After a quiet spell. A place that stayed behind other workers' readings would expire with them."""
+    with contextlib.closing(sqlite3.connect(path, timeout=0, isolation_level=None)) as database:
+        try:
+            return add(database, member, fence, [])
+        except sqlite3.OperationalError:
+            return False  # The database is busy, and this can wait.
+
+
 def main(stream: str, path: str, until_end: bool) -> None:
     database, fence = sqlite3.connect(path, timeout=300, isolation_level=None), 0
+    stored: dict[tidelog.HashRange, str] = {}
     database.executescript("PRAGMA synchronous = EXTRA;" + SCHEMA)
     with tidelog.Client().join(stream, "fleet-total", until_end=until_end) as member:
-        for event in iter(member.next_event, None):
+        while True:
+            try:
+                event = member.next_event(timeout=QUIET_S)
+            except tidelog.Timeout:
+                if member.checkpoints() != stored and store_place(path, member, fence):
+                    stored = member.checkpoints()
+                continue
+            if event is None:
+                break
             if isinstance(event, tidelog.Gained):
                 claim(database, member, event)
                 fence = event.fence

@@ -175,3 +175,33 @@ def test_a_total_with_no_row_for_each_van_comes_out_exactly_right(cluster, strea
 
     next(worker for worker in workers if worker is not sleeper).kill()
     drive_and_check()
+
+
+def test_a_place_does_not_stay_behind_another_workers_readings(client, tmp_path):
+    client.create_stream("quiet", partitions=1)
+    depot = Depot("quiet", tmp_path)
+
+    def places():
+        with contextlib.closing(sqlite3.connect(depot.database, timeout=60)) as database:
+            return [checkpoint for (checkpoint,) in database.execute("SELECT checkpoint FROM places")]
+
+    def is_all_covered():
+        with client.join("quiet", f"check-{next(checks)}") as member:
+            member.next_event()
+            for checkpoint in places():
+                member.start_from(checkpoint)
+            return member.checkpoints() == end
+
+    try:
+        workers = [depot.start_worker(EXAMPLE / "fleet_total.py") for _ in range(2)]
+        wait_until(lambda: depot.drive() or all(worker.said() for worker in workers), "both have work")
+        with client.producer("quiet") as producer:
+            producer.send("van-7", "1")
+        with client.join("quiet", "end", start="latest") as member:
+            member.next_event()
+            end, checks = member.checkpoints(), itertools.count()
+        wait_until(is_all_covered, "both places are at the end")
+    finally:
+        for process in depot.processes:
+            process.kill()
+            process.wait()

@@ -253,3 +253,22 @@ def test_a_record_that_may_not_be_first_is_refused_until_its_key_has_one(client,
             other.send("van", "1", key_seq=1, may_be_first=False).result()
         one.send("van", "0", key_seq=0).result()
         other.send("van", "1", key_seq=1, may_be_first=False).result()
+
+
+def test_a_block_that_ends_by_exiting_with_success_does_not_hide_a_failed_record(client, stream, caplog):
+    with pytest.raises(tidelog.RecordRefused), client.producer(stream) as producer:
+        producer.send("van", bytes(2**20 + 1))
+        raise SystemExit
+    with pytest.raises(SystemExit), client.producer(stream) as producer:
+        producer.send("van", bytes(2**20 + 1))
+        raise SystemExit(3)
+    assert "while the producer was closed" in caplog.text
+
+
+def test_a_first_reading_that_is_too_large_is_not_passed_by_the_next(client, stream):
+    with client.producer(stream) as producer:
+        for key_seq, value in [(1, bytes(2**20 + 1)), (2, "second")]:
+            with pytest.raises(tidelog.RecordRefused):
+                producer.send("van", value, key_seq=key_seq).result()
+        for key_seq in (1, 2):
+            producer.send("van", "again", key_seq=key_seq).result()

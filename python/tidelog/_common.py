@@ -1,9 +1,10 @@
 """What the blocking and asyncio classes share: everything that does not wait."""
 
 import asyncio
+import logging
 import os
-from collections.abc import Callable, Iterable, Mapping
-from contextlib import AbstractContextManager, nullcontext, suppress
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from datetime import datetime
 from typing import Any, TypeAlias
 
@@ -102,9 +103,16 @@ class MemberBase:
         self._native.abandon()
 
 
-def unless_raising(kind: type[BaseException] | None) -> AbstractContextManager[None]:
-    """Keeps a failed record from hiding the exception that a `with` block is already ending with."""
-    return nullcontext() if kind is None else suppress(RecordRefused, OutcomeUnknown)
+@contextmanager
+def unless_raising(error: BaseException | None) -> Iterator[None]:
+    """Keeps a failed record from hiding the error that a `with` block is already ending with."""
+    is_success = isinstance(error, SystemExit) and not error.code
+    try:
+        yield
+    except (RecordRefused, OutcomeUnknown) as failure:
+        if error is None or is_success or isinstance(error, GeneratorExit):
+            raise
+        logging.getLogger("tidelog").error("while the producer was closed after an error: %s", failure)
 
 
 def as_bytes(data: bytes | str) -> bytes:

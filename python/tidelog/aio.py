@@ -206,9 +206,11 @@ class Producer(ProducerBase):
     async def __aenter__(self) -> Producer:
         return self
 
-    async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
+    async def __aexit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, _: object
+    ) -> None:
         if self._must_close(kind):
-            with unless_raising(kind):
+            with unless_raising(error):
                 await self.close()
 
 

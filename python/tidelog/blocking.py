@@ -202,9 +202,9 @@ class Producer(ProducerBase):
     def __enter__(self) -> Producer:
         return self
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, _: object) -> None:
         if self._must_close(kind):
-            with unless_raising(kind):
+            with unless_raising(error):
                 self.close()
 
 

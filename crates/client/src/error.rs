@@ -77,6 +77,20 @@ pub enum Error {
         "the checkpoint is not of stream `{0}`, but of another, or of one that had its name here or in another cluster"
     )]
     OtherStream(String),
+    /// The checkpoint, or the group's commit, is further on than the stream has ever been here.
+    #[error(
+        "the checkpoint is at offset {next} for hashes {range}, but the stream ends at {end}, so it would skip all that \
+         is saved until then. It is of another cluster, such as one that was restored from this one's store, \
+         or this one has gone back to a backup. Choose a place of this cluster's"
+    )]
+    BeyondEnd {
+        /// The first hashes that were found to be.
+        range: HashRange,
+        /// The checkpoint's offset.
+        next: Offset,
+        /// The stream's end, as its leader has confirmed it.
+        end: Offset,
+    },
     /// The checkpoint speaks for other hashes than are to be read.
     #[error(
         "the checkpoint is of hashes {checkpoint}, not {asked}: resume with the range that it was taken with"

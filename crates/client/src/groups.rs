@@ -106,8 +106,10 @@ impl Admin {
 
     /// Moves a group that has no members to `start`, or makes it there.
     pub async fn reset_group(&self, stream: &str, group: &str, start: Start) -> Result<(), Error> {
+        // A reader that knows the end refuses a checkpoint that is beyond it.
+        let until_end = matches!(start, Start::Checkpoint(_));
         let (waited, options) =
-            (self.client.options().call_timeout, ReaderOptions { start, ..Default::default() });
+            (self.client.options().call_timeout, ReaderOptions { start, until_end, ..Default::default() });
         let timed_out =
             |_| Error::TimedOut { waited, trouble: "the place to move to could not be found".into() };
         let reader =

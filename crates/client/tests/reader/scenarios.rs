@@ -367,6 +367,31 @@ fn a_reader_leaves_a_stranded_holder_of_a_tail_that_retention_has_deleted() {
     assert_eq!(world.ending(reader), Err(Error::Expired { range: ALL, missing: 10..20 }));
 }
 
+#[test]
+fn a_reader_that_has_had_no_record_yet_is_told_of_those_that_expired_since_it_began() {
+    let mut world = World::new(1, Lineage::new(1, 1, 16));
+    let reader = world.read(ReaderOptions::default());
+    world.run_ms(1000);
+    let holder = world.cluster.serving().next().unwrap();
+    world.cluster.ailing.insert(holder, Ailment::Stranded);
+    world.cluster.lineage.write(10);
+    world.cluster.lineage.reshard(0, 1, 2);
+    world.cluster.lineage.expire_oldest();
+    assert_eq!(world.ending(reader), Err(Error::Expired { range: ALL, missing: 0..10 }));
+}
+
+/// It is of a cluster that was restored from this one's store, and so has the same stream.
+#[test]
+fn a_checkpoint_beyond_the_end_is_an_error() {
+    for until_end in [true, false] {
+        let (mut world, mut place) = (merged(), Checkpoint::origin(STREAM, ALL));
+        place.next.raise(ALL, 1 << 40);
+        let reader = world.read(ReaderOptions { until_end, ..from(place) });
+        let end = world.cluster.lineage.parts[&PartitionId(3)].next_offset();
+        assert_eq!(world.ending(reader), Err(Error::BeyondEnd { range: ALL, next: 1 << 40, end }));
+    }
+}
+
 /// Both streams were made before cluster version 3, so they have one id. The token is just what ours could have given.
 #[test]
 #[should_panic(expected = "it passed over records")]

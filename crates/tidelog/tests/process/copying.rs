@@ -35,3 +35,19 @@ fn a_key_that_expired_and_began_again_is_copied_whole() {
     save("friday");
     assert_eq!(copy(&cluster, "e"), ["van-7\tmonday", "van-7\tfriday"]);
 }
+
+#[test]
+fn a_running_copy_hears_that_its_source_has_been_given_a_key_expiry() {
+    let cluster = TestCluster::with_stream(1, 1);
+    let reader = cluster.tidelog("consume s --json").spawn();
+    let save_and_read = || {
+        cluster.tidelog("produce s").input(r#"{"key": "van-7", "value": "", "key_seq": 0}"#).succeeds();
+        std::iter::repeat_with(|| reader.next_json()).find(|line| line["key"].is_string()).unwrap()
+    };
+    assert!(save_and_read()["key_seq_may_repeat"].is_null());
+    cluster.tidelog("stream configure s --key-expiry 2s").succeeds();
+    eventually("the key expires", || {
+        cluster.tidelog("stream last-key-seq s van-7 --json").json()["key_seq"].as_null()
+    });
+    assert_eq!(save_and_read()["key_seq_may_repeat"], true);
+}

@@ -7,6 +7,7 @@ mod bench;
 mod callers;
 mod certificates;
 mod copying;
+mod dates;
 mod disks;
 mod failing_calls;
 mod faults;

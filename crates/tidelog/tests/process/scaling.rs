@@ -92,3 +92,17 @@ fn retention_deletes_old_records_and_says_so_to_a_reader_that_missed_them() {
     assert_eq!(cluster.read_numbers(Some(&caught_up)).0, Vec::from_iter(200..300));
     cluster.tidelog(&format!("consume s --until-end --checkpoint {behind}")).fails(1, "retention");
 }
+
+/// The node is dead and has the only copy, so the drain would go on for ever.
+#[test]
+fn a_drain_fails_once_its_node_is_no_longer_draining() {
+    let mut cluster = TestCluster::running(4);
+    cluster.tidelog("stream create s --replicas 1").succeeds();
+    let holder = cluster.led(0).1;
+    let address = cluster.nodes()[holder].listen.clone();
+    cluster.kill(holder).unwrap();
+    let drain = cluster.tidelog(&format!("node drain {address}")).spawn();
+    until("it waits", || drain.stderr().contains("still holds"));
+    cluster.tidelog(&format!("node undrain {address}")).succeeds();
+    assert!(drain.finish().stderr.contains("no longer draining"));
+}

@@ -48,16 +48,22 @@ impl Gaps {
 
     /// The record is not known to be stored.
     pub fn open<T>(&mut self, record: &Pending<T>) {
-        self.note(record, false);
+        self.note(numbered(record), false);
     }
 
     /// The record's status is lost, and it will be sent again.
     pub fn open_while_asking<T>(&mut self, record: &Pending<T>) {
-        self.note(record, true);
+        self.note(numbered(record), true);
     }
 
-    fn note<T>(&mut self, record: &Pending<T>, is_being_asked: bool) {
-        if let Some((key, key_seq)) = numbered(record)
+    /// The record was turned away as it was given.
+    pub fn open_unsent(&mut self, now: Instant, producer: ProducerHandle, key: &[u8], key_seq: u64) {
+        self.now = now;
+        self.note(Some(((producer, HashFunction::default().hash(key)), key_seq)), false);
+    }
+
+    fn note(&mut self, numbered: Option<((ProducerHandle, KeyHash), u64)>, is_being_asked: bool) {
+        if let Some((key, key_seq)) = numbered
             && (self.lowest.len() < self.most || self.lowest.contains_key(&key))
         {
             let gap = self.lowest.entry(key).or_insert(Gap {

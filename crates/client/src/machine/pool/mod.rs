@@ -169,6 +169,9 @@ impl<T> Pool<T> {
             return Err(Full(token));
         }
         if let Err(reason) = if self.is_stopped { Err(Reason::Stopped) } else { write.check() } {
+            if let Some(key_seq) = write.key_seq {
+                self.buffer.gaps.open_unsent(now, producer, write.key, key_seq);
+            }
             self.buffer.turn_away(token, reason);
             self.wants_turn = true;
             return Ok(());

@@ -110,10 +110,11 @@ impl Reader {
         if self.open.is_none()
             && let Some(bounds) = self.opening.advance(now, &mut self.endpoints)?
         {
-            let mut walk = Walk::new(&bounds.stream, self.options.eager, self.options.buffer_bytes);
+            let mut walk =
+                Walk::new(&bounds.stream, self.options.eager, self.options.buffer_bytes).checking_ends();
             walk.adopt(self.options.range, &bounds.start, &mut self.endpoints);
             if self.options.start == Start::Earliest {
-                walk.follow_floor();
+                walk.follow_floor(bounds.open.clone());
             }
             self.open = Some((bounds, walk));
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::timing::RETRY;
-use tidelog_protocol::wire::{CallId, End, Refusal, Request, Response};
+use tidelog_protocol::wire::{CallId, End, Refusal, Request, Response, Routes};
 use tidelog_protocol::{
     Checkpoint, HashRange, Instant, Offset, PartitionId, RangeMap, Stream, StreamId, marks,
 };
@@ -23,6 +23,8 @@ pub(crate) struct Bounds {
     pub start: RangeMap<Offset>,
     /// Above every record that was saved before the opening began, if that was asked for.
     pub end: RangeMap<Offset>,
+    /// The partitions that were open, as far as the entry node knew.
+    pub open: RangeMap<PartitionId>,
 }
 
 /// Finds the [`Bounds`] of a read.
@@ -103,6 +105,14 @@ impl Opening {
         if let (Some(bounds), Some(Start::Latest)) = (&mut bounds, &self.start) {
             bounds.start = bounds.end.clone();
         }
+        if let Some(Bounds { start, end, .. }) = bounds.as_ref().filter(|_| self.needs_end) {
+            let mut runs =
+                end.within(self.range).flat_map(|(run, end)| start.within(run).map(move |it| (it, *end)));
+            let is_given = matches!(self.start, Some(Start::Checkpoint(_)));
+            if let Some(((range, &next), end)) = runs.find(|((_, next), end)| is_given && *next > end) {
+                return Err(Error::BeyondEnd { range, next, end });
+            }
+        }
         Ok(bounds)
     }
 
@@ -118,12 +128,12 @@ impl Opening {
         let Some(proof) = &mut self.proof else { return Ok(()) };
         let Some(verdict) = proof.advance(now, endpoints)? else { return Ok(()) };
         self.proof = None;
-        if let Verdict::Named(named) = verdict
+        if let Verdict::Named(named, routes) = verdict
             && self.bounds.take_if(|bounds| bounds.stream.id != named.id).is_some()
         {
             marks::reached("reader was given a deleted stream, and found the new one");
             self.open.drain(..).for_each(|(call, _)| endpoints.cancel(call));
-            self.on_stream(*named, endpoints)?;
+            self.on_stream(*named, &routes, endpoints)?;
         }
         Ok(())
     }
@@ -163,7 +173,7 @@ impl Opening {
                 ));
             }
             (Question::Stream | Question::StreamAfresh, Ok(Response::Resolve(stream, routes)), _) => {
-                self.on_stream(stream, endpoints)?;
+                self.on_stream(stream, &routes, endpoints)?;
                 if self.needs_proof() {
                     self.proof = Some(Proof::begin(now, (&self.name, self.range), &routes, endpoints));
                 }
@@ -196,13 +206,14 @@ impl Opening {
         by_checkpoint || self.latest > Some(stream.id)
     }
 
-    fn on_stream(&mut self, stream: Stream, endpoints: &mut Endpoints) -> Result<(), Error> {
+    fn on_stream(&mut self, stream: Stream, routes: &Routes, endpoints: &mut Endpoints) -> Result<(), Error> {
         if let Some(bounds) = &self.bounds {
             let is_same = bounds.stream.id == stream.id;
             return if is_same { Ok(()) } else { Err(Error::StreamDeleted(stream.name)) };
         }
         self.latest = self.latest.max(Some(stream.id));
-        let mut start = RangeMap::default();
+        let (mut start, mut open) = (RangeMap::default(), RangeMap::default());
+        routes.partitions.iter().for_each(|(range, partition)| open.set(*range, *partition));
         match &self.start {
             Some(Start::Checkpoint(checkpoint)) => start = offsets_of(checkpoint, &stream, self.range)?,
             Some(Start::Earliest) => {
@@ -211,7 +222,7 @@ impl Opening {
             }
             Some(Start::Latest) | None => {}
         }
-        self.bounds = Some(Bounds { stream, start, end: RangeMap::default() });
+        self.bounds = Some(Bounds { stream, start, end: RangeMap::default(), open });
         Ok(())
     }
 

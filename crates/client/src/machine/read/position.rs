@@ -66,8 +66,9 @@ pub(super) struct Position {
     known: BTreeMap<PartitionId, Known>,
     /// A hash need not wait for the others of a merged child.
     eager: bool,
-    /// It was asked for the oldest records there are and has delivered none, so none can have expired.
-    pub follows_floor: bool,
+    /// It was asked for the oldest records there are, and has delivered none. These partitions were open then. Whatever
+    /// expires before them was saved before it began, so it has missed nothing that it was owed.
+    pub follows_floor: Option<RangeMap<PartitionId>>,
 }
 
 impl Position {
@@ -80,7 +81,7 @@ impl Position {
             reading: RangeMap::default(),
             known: BTreeMap::new(),
             eager,
-            follows_floor: false,
+            follows_floor: None,
         }
     }
 
@@ -198,7 +199,7 @@ impl Position {
             records = records.unread(&self.next);
         }
         self.next.raise(leg.range, span.end);
-        self.follows_floor &= records.is_empty();
+        self.follows_floor.take_if(|_| !records.is_empty());
         records
     }
 
@@ -245,12 +246,10 @@ impl Position {
 
     /// Takes in a page of lineage. If it is a first page, `places` is the range that was asked about.
     pub fn on_lineage(&mut self, page: LineagePage, places: Option<HashRange>) -> Result<(), Error> {
-        self.heed_floor(&page.floor)?;
         let mut oldest = RangeMap::filled(UNPLACED);
-        for located in page.partitions.into_iter().rev() {
-            oldest.set(located.partition.range, located.partition.id);
-            self.learn(located);
-        }
+        page.partitions.iter().rev().for_each(|it| oldest.set(it.partition.range, it.partition.id));
+        self.heed_floor(&page.floor, &oldest, places)?;
+        page.partitions.into_iter().rev().for_each(|located| self.learn(located));
         for (run, partition) in places.into_iter().flat_map(|range| oldest.within(range)) {
             self.enter(run, *partition);
         }
@@ -258,14 +257,28 @@ impl Position {
         Ok(())
     }
 
-    fn heed_floor(&mut self, floor: &RangeMap<Offset>) -> Result<(), Error> {
-        for (run, &floor) in self.reading.ranges().flat_map(|range| floor.within(range)) {
-            let gap = self.next.within(run).find(|(_, next)| **next < floor);
-            if let Some((range, &next)) = gap.filter(|_| !self.follows_floor) {
-                marks::reached("reader's checkpoint had expired");
-                return Err(Error::Expired { range, missing: next..floor });
+    fn heed_floor(
+        &mut self,
+        floor: &RangeMap<Offset>,
+        oldest: &RangeMap<PartitionId>,
+        places: Option<HashRange>,
+    ) -> Result<(), Error> {
+        for (whole, &floor) in self.reading.ranges().flat_map(|range| floor.within(range)) {
+            for (run, &oldest) in oldest.within(whole) {
+                match &self.follows_floor {
+                    _ if self.next.lowest(run) >= floor => {}
+                    Some(_) if oldest == UNPLACED => {}
+                    Some(open) if oldest <= open.lowest(run) => self.next.raise(run, floor),
+                    // Only the page that places a hash says which of its partitions is the oldest.
+                    Some(_) if places.is_none_or(|it| !it.overlaps(run)) => {}
+                    _ => {
+                        marks::reached("reader's checkpoint had expired");
+                        let mut gaps = self.next.within(whole).filter(|(_, next)| **next < floor);
+                        let (range, &next) = gaps.find(|(it, _)| it.overlaps(run)).expect("one is below it");
+                        return Err(Error::Expired { range, missing: next..floor });
+                    }
+                }
             }
-            self.next.raise(run, floor);
         }
         Ok(())
     }

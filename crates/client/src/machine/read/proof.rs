@@ -29,7 +29,7 @@ pub(super) enum Verdict {
     /// One of its partitions is open.
     Alive,
     /// The metadata group's word on what the name means.
-    Named(Box<Stream>),
+    Named(Box<Stream>, Routes),
 }
 
 impl Proof {
@@ -80,7 +80,9 @@ impl Proof {
             self.calls.swap_remove(at);
             match answer {
                 Ok(Response::End(End::Open(_))) => return Ok(Some(Verdict::Alive)),
-                Ok(Response::Resolve(stream, _)) => return Ok(Some(Verdict::Named(stream.into()))),
+                Ok(Response::Resolve(stream, routes)) => {
+                    return Ok(Some(Verdict::Named(stream.into(), routes)));
+                }
                 // One child will do, or the questions would double with each reshard that the node has missed.
                 Ok(Response::End(End::Sealed(succession))) => {
                     let child = succession.children.first().map(|child| child.partition.id);

@@ -9,9 +9,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidelog_protocol::Instant;
 use tidelog_protocol::timing::{BACKOFF, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::{CallId, End, Refusal, Request, Response};
+use tidelog_protocol::{HashRange, Instant, Offset, RangeMap};
 
 use super::feed::Feed;
 use super::position::Leg;
@@ -27,7 +27,10 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(750);
 
 #[derive(Debug, Default)]
 pub(super) struct QuietTails {
-    asked: Vec<(Leg, CallId)>,
+    /// Each with the furthest offset that any of its hashes had got to by then.
+    asked: Vec<(Leg, CallId, Offset)>,
+    /// Hashes that had got further than their partition was then confirmed to end, and those two offsets.
+    pub beyond_end: Option<(HashRange, Offset, Offset)>,
     /// How many of this round's questions have been answered.
     answered: usize,
     /// How many it may have, since a round in which some were not.
@@ -45,13 +48,24 @@ impl QuietTails {
     }
 
     /// Says whether a feed has been found to be behind.
-    pub fn turn(&mut self, now: Instant, feeds: &mut BTreeMap<Leg, Feed>, endpoints: &mut Endpoints) -> bool {
+    pub fn turn(
+        &mut self,
+        now: Instant,
+        feeds: &mut BTreeMap<Leg, Feed>,
+        next: &RangeMap<Offset>,
+        endpoints: &mut Endpoints,
+    ) -> bool {
         let (mut is_behind, was_asking) = (false, self.is_asking());
-        self.asked.retain(|(leg, call)| {
+        self.asked.retain(|(leg, call, furthest)| {
             let Some(answer) = endpoints.take_answer(*call) else { return true };
             self.answered += 1;
             is_behind |= match (feeds.get_mut(leg), answer) {
-                (Some(feed), Ok(Response::End(End::Open(end)))) => feed.on_end(now, Some(end)),
+                (Some(feed), Ok(Response::End(End::Open(end)))) => {
+                    if *furthest > end {
+                        self.beyond_end = Some((leg.range, *furthest, end));
+                    }
+                    feed.on_end(now, Some(end))
+                }
                 (Some(feed), Ok(Response::End(End::Sealed(_))) | Err(Refusal::NotFound(_))) => {
                     feed.on_end(now, None)
                 }
@@ -64,25 +78,32 @@ impl QuietTails {
             self.due = if is_behind { now } else { now + BETWEEN_ROUNDS };
         }
         if self.due <= now {
-            self.begin_round(now, feeds, endpoints);
+            self.begin_round(now, feeds, next, endpoints);
         }
         is_behind
     }
 
-    fn begin_round(&mut self, now: Instant, feeds: &mut BTreeMap<Leg, Feed>, endpoints: &mut Endpoints) {
+    fn begin_round(
+        &mut self,
+        now: Instant,
+        feeds: &mut BTreeMap<Leg, Feed>,
+        next: &RangeMap<Offset>,
+        endpoints: &mut Endpoints,
+    ) {
         let answered = std::mem::take(&mut self.answered);
         self.most = match self.is_asking() {
             true => Some(answered * 2 + 1),
             false => self.most.and_then(|most| most.checked_mul(ROUNDS)),
         };
         let most = self.most.unwrap_or(usize::MAX).min(feeds.len().div_ceil(ROUNDS));
-        self.asked.drain(..).for_each(|(_, call)| endpoints.cancel(call));
+        self.asked.drain(..).for_each(|(_, call, _)| endpoints.cancel(call));
         let unheard = feeds.iter_mut().filter_map(|(leg, feed)| Some((feed.unheard_since()?, *leg, feed)));
         let mut quiet: Vec<_> = unheard.filter(|(since, ..)| now - *since >= QUIET_TIME).collect();
         quiet.sort_by_key(|(since, ..)| *since);
         for (_, leg, feed) in quiet.into_iter().take(most) {
             feed.on_asked_about(now);
-            self.asked.push((leg, endpoints.call(Request::End(leg.partition))));
+            let furthest = next.within(leg.range).map(|(_, next)| *next).max().unwrap_or(0);
+            self.asked.push((leg, endpoints.call(Request::End(leg.partition)), furthest));
         }
         self.due = now + if self.is_asking() { ANSWER_WITHIN } else { BETWEEN_ROUNDS };
     }

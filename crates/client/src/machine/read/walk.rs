@@ -48,6 +48,7 @@ pub(crate) struct Walk {
     buffer_bytes: usize,
     buffered_bytes: usize,
     max_ahead_feeds: usize,
+    checks_ends: bool,
     must_replan: bool,
     sweep_at: Instant,
 }
@@ -69,6 +70,7 @@ impl Walk {
             buffer_bytes,
             buffered_bytes: 0,
             max_ahead_feeds: (buffer_bytes / BUFFER_BYTES_PER_AHEAD_FEED).clamp(1, MAX_AHEAD_FEEDS),
+            checks_ends: false,
             must_replan: false,
             sweep_at: Instant::NEVER,
         }
@@ -80,9 +82,15 @@ impl Walk {
         Self { subscriptions: Subscriptions::above(id), max_ahead_feeds: 0, ..self }
     }
 
-    /// Until it delivers a record, retention moves it on rather than failing it.
-    pub fn follow_floor(&mut self) {
-        self.position.follows_floor = true;
+    /// Until it delivers a record, retention moves it on rather than failing it, as far as the partitions that are `open` now.
+    pub fn follow_floor(&mut self, open: RangeMap<PartitionId>) {
+        self.position.follows_floor = Some(open);
+    }
+
+    /// For a walk from a checkpoint or a commit. It fails if that is beyond the end, where it would skip all that comes.
+    pub fn checking_ends(mut self) -> Self {
+        self.checks_ends = true;
+        self
     }
 
     /// Starts reading `range` from `next`.
@@ -241,8 +249,11 @@ impl Walk {
             self.replan();
         }
         self.check_pages()?;
-        if self.quiet.turn(now, &mut self.feeds, endpoints) {
+        if self.quiet.turn(now, &mut self.feeds, self.position.next(), endpoints) {
             self.sweep_at = AT_ONCE;
+        }
+        if let Some((range, next, end)) = self.quiet.beyond_end.take().filter(|_| self.checks_ends) {
+            return Err(Error::BeyondEnd { range, next, end });
         }
         if self.sweep_at <= now {
             self.sweep_at = self.sweep(now, endpoints, net);

@@ -3,14 +3,17 @@
 use std::borrow::Cow;
 use std::fmt::{self, Write};
 use std::io;
+use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::Serialize;
 use serde_json::json;
-use tidelog_client::Records;
+use tidelog_client::{Admin, Client, Records};
 use tidelog_protocol::{Checkpoint, Header, Offset, PartitionId, SavedRecord, Stream, Timestamp};
+use tokio::time::Instant;
 
+use super::open;
 use crate::interrupt::Interrupt;
 use crate::printer::Printer;
 
@@ -19,12 +22,17 @@ use crate::printer::Printer;
 const MOST_UNCOVERED_BYTES: usize = 128 << 10;
 /// About what a line has beside its key and value.
 const LINE_OVERHEAD_BYTES: usize = 80;
+/// No key is forgotten until a second after its leader has heard of an expiry.
+const SETTINGS_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub struct Lines {
     printer: Printer,
     json: bool,
     keys_may_expire: bool,
+    /// When it last asked whether they may.
+    asked_at: Instant,
+    admin: Option<Admin>,
     last_checkpoint: Option<Checkpoint>,
     uncovered_bytes: usize,
     /// Where each record that has yet to be written begins in the output, and its offset.
@@ -37,6 +45,8 @@ impl Lines {
             printer: Printer::new()?,
             json,
             keys_may_expire: false,
+            asked_at: Instant::now(),
+            admin: None,
             last_checkpoint: None,
             uncovered_bytes: 0,
             unwritten: Vec::new(),
@@ -45,6 +55,27 @@ impl Lines {
 
     pub fn on_opened(&mut self, stream: &Stream) {
         self.keys_may_expire = stream.had_key_expiry || stream.settings.key_expiry.is_some();
+    }
+
+    /// Call this before records are printed, since their stream may have been given a key expiry. It waits out an outage,
+    /// and gives false if it is interrupted first.
+    pub async fn follow_settings(
+        &mut self,
+        records: &Records,
+        (client, stream): (&Client, &Stream),
+        interrupt: &Interrupt,
+    ) -> anyhow::Result<bool> {
+        let is_due = self.json && !self.keys_may_expire && self.asked_at.elapsed() >= SETTINGS_INTERVAL;
+        if is_due && records.iter().any(|saved| saved.record.key_seq.is_some()) {
+            let admin = self.admin.get_or_insert_with(|| client.admin());
+            let (asked_at, ask) = (Instant::now(), async || Ok(admin.stream(&stream.name).await?));
+            let Some(latest) = open(ask, client, interrupt).await? else { return Ok(false) };
+            if latest.id == stream.id {
+                self.asked_at = asked_at;
+                self.on_opened(&latest);
+            }
+        }
+        Ok(true)
     }
 
     pub fn printer(&mut self) -> &mut Printer {

@@ -123,6 +123,10 @@ async fn wait_until_drained(admin: &Admin, address: &Address) -> Result<()> {
         if node.drained {
             return Ok(());
         }
+        anyhow::ensure!(
+            node.draining || status.leader.is_none(),
+            "{address} is no longer draining: it has been undrained, or has come back as a new node. Drain it again"
+        );
         let held @ (open, sealed) = (node.open_replicas, node.sealed_replicas);
         if last_held.replace(held) != Some(held) {
             output::note(format_args!("{address} still holds {open} open and {sealed} sealed partitions"));
