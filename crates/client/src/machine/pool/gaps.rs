@@ -16,14 +16,16 @@ use tidelog_protocol::{HashFunction, Instant, KeyHash};
 use super::ProducerHandle;
 use super::pending::Pending;
 
-/// There is room for one to so many bytes of the pool's buffer. Each takes about half as much again.
-const GAP_BYTES: usize = 48;
+/// More than a whole fleet's keys. Each takes about 72 bytes, and only once it has failed.
+const MOST_GAPS: usize = 5_000_000;
 
 #[derive(Debug)]
 pub(super) struct Gaps {
     /// For each producer and key.
     lowest: BTreeMap<(ProducerHandle, KeyHash), Gap>,
     most: usize,
+    /// The lowest number among each producer's failures that there was no room for. It stands for every key of theirs.
+    unlisted: BTreeMap<ProducerHandle, u64>,
     /// The time of the pool's last turn, or its last acks.
     pub now: Instant,
 }
@@ -41,9 +43,8 @@ struct Gap {
 }
 
 impl Gaps {
-    /// Beyond the room that `limit_bytes` gives, further keys go unguarded.
-    pub fn new(limit_bytes: usize) -> Self {
-        Self { lowest: BTreeMap::new(), most: limit_bytes.max(1 << 20) / GAP_BYTES, now: Instant(0) }
+    pub fn new() -> Self {
+        Self { lowest: BTreeMap::new(), most: MOST_GAPS, unlisted: BTreeMap::new(), now: Instant(0) }
     }
 
     /// The record is not known to be stored.
@@ -63,18 +64,16 @@ impl Gaps {
     }
 
     fn note(&mut self, numbered: Option<((ProducerHandle, KeyHash), u64)>, is_being_asked: bool) {
-        if let Some((key, key_seq)) = numbered
-            && (self.lowest.len() < self.most || self.lowest.contains_key(&key))
-        {
-            let gap = self.lowest.entry(key).or_insert(Gap {
-                key_seq,
-                is_being_asked,
-                used_at: self.now,
-                longest_rest: Duration::ZERO,
-            });
-            gap.key_seq = gap.key_seq.min(key_seq);
-            gap.is_being_asked &= is_being_asked;
+        let Some((key, key_seq)) = numbered else { return };
+        if self.lowest.len() >= self.most && !self.lowest.contains_key(&key) {
+            let lowest = self.unlisted.entry(key.0).or_insert(key_seq);
+            *lowest = key_seq.min(*lowest);
+            return;
         }
+        let fresh = Gap { key_seq, is_being_asked, used_at: self.now, longest_rest: Duration::ZERO };
+        let gap = self.lowest.entry(key).or_insert(fresh);
+        gap.key_seq = gap.key_seq.min(key_seq);
+        gap.is_being_asked &= is_being_asked;
     }
 
     /// Forgets the gap of a new record's key, if that may have expired. It says whether one is left after a rest, which
@@ -119,11 +118,17 @@ impl Gaps {
 
     /// Whether a lower number of the record's key has failed.
     pub fn has_one_before<T>(&self, record: &Pending<T>) -> bool {
-        let is_behind = |(key, key_seq)| self.lowest.get(&key).is_some_and(|gap| gap.key_seq < key_seq);
-        !self.lowest.is_empty() && numbered(record).is_some_and(is_behind)
+        let is_in_use = !self.lowest.is_empty() || !self.unlisted.is_empty();
+        is_in_use && numbered(record).is_some_and(|(key, key_seq)| self.is_behind_one(key, key_seq))
+    }
+
+    fn is_behind_one(&self, key: (ProducerHandle, KeyHash), key_seq: u64) -> bool {
+        self.lowest.get(&key).is_some_and(|gap| gap.key_seq < key_seq)
+            || self.unlisted.get(&key.0).is_some_and(|lowest| *lowest < key_seq)
     }
 
     pub fn forget(&mut self, producer: ProducerHandle) {
+        self.unlisted.remove(&producer);
         let keys = (producer, KeyHash(0))..=(producer, KeyHash(u64::MAX));
         self.lowest.extract_if(keys, |_, _| true).for_each(drop);
     }
@@ -133,4 +138,23 @@ impl Gaps {
 fn numbered<T>(pending: &Pending<T>) -> Option<((ProducerHandle, KeyHash), u64)> {
     let record = pending.has_key_seq.then(|| pending.record())?;
     Some(((pending.owner, HashFunction::default().hash(record.key)), record.key_seq?))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use tidelog_protocol::{Address, Random};
+
+    use super::*;
+    use crate::machine::{Endpoints, Pool};
+
+    #[test]
+    fn a_failure_that_there_is_no_room_for_still_holds_its_key_back() {
+        let endpoints = Endpoints::new([Address::from("a")], Random::seed_from_u64(1));
+        let producer = Pool::<()>::new(endpoints, Default::default()).open("s");
+        let mut gaps = Gaps { most: 2, ..Gaps::new() };
+        let keys = [1, 2, 3].map(|hash| (producer, KeyHash(hash)));
+        keys.iter().for_each(|key| gaps.note(Some((*key, 1)), false));
+        assert!(keys.iter().all(|key| gaps.is_behind_one(*key, 2) && !gaps.is_behind_one(*key, 1)));
+    }
 }

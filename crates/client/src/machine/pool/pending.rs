@@ -114,7 +114,7 @@ impl<T> Buffer<T> {
             next_serial: 0,
             outcomes: VecDeque::new(),
             spares: Vec::new(),
-            gaps: Gaps::new(limit_bytes),
+            gaps: Gaps::new(),
         }
     }
 

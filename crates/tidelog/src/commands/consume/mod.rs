@@ -64,7 +64,10 @@ pub async fn run(args: Args) -> Result<()> {
         None => alone::run(&args, &client, lines, &interrupt).await,
         Some(group) => in_group::run(&args, group, &client, lines, &interrupt).await,
     };
-    outcome.or_else(|error| if output::is_closed(&error) { Ok(()) } else { Err(error) })
+    outcome.or_else(|error| if output::is_closed(&error) { Ok(()) } else { Err(error) })?;
+    // Success is a script's only sign that it has had everything.
+    ensure!(!(args.until_end && interrupt.is_raised()), "interrupted before the end");
+    Ok(())
 }
 
 /// Waits for a reader or member to open, however long that takes. `None` if it is interrupted.

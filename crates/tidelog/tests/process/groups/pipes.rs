@@ -76,6 +76,19 @@ fn a_reader_that_is_terminated_within_a_batch_ends_with_an_exact_checkpoint() {
 }
 
 #[test]
+fn a_read_until_the_end_fails_if_a_signal_cuts_it_short() {
+    let cluster = TestCluster::with_stream(1, 1);
+    cluster.save_numbers(0..20_000);
+    for flags in [&["--until-end"][..], &["--until-end", "--group", "g"]] {
+        let mut reader = unread(&cluster, flags, 50_000);
+        terminate(&reader);
+        std::thread::sleep(Duration::from_secs(1));
+        all_lines(&mut reader);
+        assert_eq!(reader.wait().unwrap().code(), Some(1));
+    }
+}
+
+#[test]
 fn lines_that_a_busy_reader_has_yet_to_take_are_not_committed_at_the_end() {
     let cluster = TestCluster::with_stream(1, 1);
     cluster.save_numbers(0..10);
