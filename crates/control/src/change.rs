@@ -86,6 +86,8 @@ pub enum Change {
     /// As [`ForcedSeal`](Self::ForcedSeal), with the first entry of each term in the logs that it keeps. From
     /// [`Version::SAFEGUARDS`] on.
     ForcedSealWithTerms(ForcedSeal, Vec<(PartitionId, Vec<LogPosition>)>),
+    /// The same, where these parents are cut short of what a child of theirs has inherited.
+    ForcedSealWithGaps(ForcedSeal, Vec<(PartitionId, Vec<LogPosition>)>, Vec<PartitionId>),
 }
 
 /// A step of archiving.

@@ -159,8 +159,12 @@ fn has_same_subject(one: &Change, other: &Change) -> bool {
         }
         (Change::SetVoters(one, _), Change::SetVoters(other, _)) => one == other,
         (
-            Change::ForcedSeal(one) | Change::ForcedSealWithTerms(one, _),
-            Change::ForcedSeal(other) | Change::ForcedSealWithTerms(other, _),
+            Change::ForcedSeal(one)
+            | Change::ForcedSealWithTerms(one, _)
+            | Change::ForcedSealWithGaps(one, ..),
+            Change::ForcedSeal(other)
+            | Change::ForcedSealWithTerms(other, _)
+            | Change::ForcedSealWithGaps(other, ..),
         ) => one.partition == other.partition,
         (Change::Archive(one), Change::Archive(other)) => discriminant(one) == discriminant(other),
         (Change::Elapsed(_), Change::Elapsed(_)) => true,

@@ -215,9 +215,16 @@ fn best_remains(
         Some((*id, survivors::terms(logs, remains.iter().find(|it| it.partition == *id)?)))
     };
     let terms = groups.iter().filter_map(terms).collect();
+    // A child's tables count all that its parents really had.
+    let is_cut_short = |id: &PartitionId| {
+        let kept = remains.iter().find(|it| it.partition == *id).map_or(0, |it| it.ending.offset);
+        let start = map.entry(*id).map_or(0, |it| it.partition.start);
+        ending_by_a_child(*id).is_some_and(|real| kept.max(start) < real.offset)
+    };
+    let gaps = groups.iter().map(|it| it.0).filter(is_cut_short).collect();
     let seal = ForcedSeal { partition, remains, replicas, at: survey.time.latest };
     Some(if survey.map.has_safeguards() {
-        Change::ForcedSealWithTerms(seal, terms)
+        Change::ForcedSealWithGaps(seal, terms, gaps)
     } else {
         Change::ForcedSeal(seal)
     })

@@ -47,8 +47,11 @@ impl Map {
                 }
             }
             Change::SetVoters(group, voters) => self.set_voters(*group, voters),
-            Change::ForcedSeal(seal) => self.seal_by_force(seal, &[], &mut applied),
-            Change::ForcedSealWithTerms(seal, terms) => self.seal_by_force(seal, terms, &mut applied),
+            Change::ForcedSeal(seal) => self.seal_by_force(seal, &[], &[], &mut applied),
+            Change::ForcedSealWithTerms(seal, terms) => self.seal_by_force(seal, terms, &[], &mut applied),
+            Change::ForcedSealWithGaps(seal, terms, gaps) => {
+                self.seal_by_force(seal, terms, gaps, &mut applied)
+            }
             Change::Slow(nodes) => self.slow.clone_from(nodes),
             Change::Silent(nodes) => self.silent.clone_from(nodes),
             Change::Archive(archival) => self.archive(archival, &mut applied),

@@ -163,6 +163,7 @@ impl Map {
         &mut self,
         seal: &ForcedSeal,
         terms: &[(PartitionId, Vec<LogPosition>)],
+        gaps: &[PartitionId],
         applied: &mut Applied,
     ) {
         let ForcedSeal { partition, remains, replicas, at } = seal;
@@ -172,6 +173,7 @@ impl Map {
         let Some(nonce) = self.forcing.pending.remove(partition) else { return };
         marks::reached("partition sealed by force");
         self.safeguards.kept_terms.extend(terms.iter().cloned());
+        gaps.iter().for_each(|id| self.note_gap(*id));
         let last = match self.intent_of(*partition).cloned() {
             Some(intent) => {
                 let left_open = self.settle(&intent, remains, *at, applied);

@@ -7,6 +7,7 @@ use tidelog_sim::{Damage, Progress};
 use tidelog_storage::{Disk, FileName};
 
 use crate::damage::lose_the_only_copies;
+use crate::heirs::{expect_outcome, numbered};
 use crate::object_store::archiving;
 use crate::script::*;
 
@@ -133,6 +134,27 @@ fn a_deposed_leaders_tail_does_not_hide_the_records_of_a_child() {
         expect_end(s, P1, 1);
         let reader = s.read(ReaderOptions::default());
         s.delivered(reader, write);
+    });
+}
+
+#[test]
+fn a_child_that_outlives_its_parents_records_does_not_call_them_saved() {
+    Scenario::of(9, 1).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
+        let [holder] = s.members(P1);
+        s.save(numbered(1, 0));
+        let news = s.hold(outcomes());
+        let roll = s.roll(P1);
+        s.reach(&roll, Step::Opened);
+        s.wait(ms(200));
+        let heirs = s.nodes_of(&roll.0.children[0].replicas);
+        s.assume(heirs != [holder] && s.map().intent_of(P1).is_some());
+        s.cut_power(holder);
+        s.wait(secs(15));
+        force(s, P1);
+        s.lift(news);
+        s.write_through(heirs[0]);
+        expect_outcome(s, numbered(1, 0), "unknown");
+        expect_outcome(s, numbered(1, 1), "stored");
     });
 }
 
