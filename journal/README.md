@@ -442,6 +442,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A restore revived an expired key, and its new readings were called saved](bugs/a-restore-revived-an-expired-key.md)
   - [Keys were refused after a salvage that lost nothing](bugs/keys-were-refused-after-a-salvage-that-lost-nothing.md)
   - [A child called its parent's lost records saved](bugs/a-child-called-its-parents-lost-records-saved.md)
+  - [What a salvage left behind, and what it left out](bugs/what-a-salvage-left-behind.md)
   - [A node that was given up kept a fork to itself](bugs/a-given-up-node-kept-a-fork-to-itself.md)
   - [Giving up a witness forced a needless seal](bugs/giving-up-a-witness-forced-a-needless-seal.md)
   - [An heir went on without keys that it could have had](bugs/an-heir-went-on-without-keys-that-it-could-have-had.md)

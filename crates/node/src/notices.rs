@@ -61,7 +61,7 @@ fn set_aside(me: &Address, store: &Store) -> impl Iterator<Item = String> {
     });
     missing.into_iter().chain(listed(unchecked).map(|(records, files)| {
         format!(
-            "{me} has {records} record(s) of damaged files, which may or may not be in the log, in {files} in its folder. If \
+            "{me} has {records} record(s) of damaged files or of a salvage, which may or may not be in the log, in {files} in its folder. If \
              such a file stays, compare its lines with what the stream has at their offsets, and then move it away"
         )
     }))

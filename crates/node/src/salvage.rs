@@ -11,7 +11,7 @@ use tidelog_control::{Attempt, Folder, Map, Remains, Salvaged, Standing};
 use tidelog_protocol::{ClusterId, LogId, Partition, PartitionId, Random};
 use tidelog_replica::{Spec, SurvivingLog};
 use tidelog_storage::{Disk, Export, FileName, OpenError, Store, WriteError};
-use tidelog_tiering::{Bucket, Catalogue, salvage, unlisted};
+use tidelog_tiering::{Bucket, Catalogue, salvage, verify};
 
 use crate::map_copy::MapCopy;
 use crate::partitions::remains_of;
@@ -147,7 +147,7 @@ impl Salvage {
             log.is_intact &= log.object.is_some() || log.remains.start.is_none();
             folder.logs.insert(id, log);
         }
-        self.put_back_missing_objects(bucket).await?;
+        self.put_back_bad_objects(bucket).await?;
         salvage::add_commits(bucket, self.cluster, &groups::surviving_commits(&mut self.store, &self.map))
             .await?;
         self.marker.boots.push(self.store.boot());
@@ -171,26 +171,60 @@ impl Salvage {
         let mut folder = self.empty_folder();
         folder.boots.splice(..0, self.marker.boots.iter().copied());
         self.publish(bucket, folder).await?;
+        self.doubt_tails()?;
         Ok(Marker::remove(&*self.disk)?)
     }
 
-    /// The map takes these for archived, so each goes under the name that it has there.
-    async fn put_back_missing_objects(&mut self, bucket: &dyn Bucket) -> Result<(), SalvageError> {
-        let held: Vec<_> = self.map.placed_on(self.store.node()).collect();
-        for name @ (id, _) in unlisted(bucket, &self.map, held.into_iter()).await? {
+    /// What the salvage set aside is still in its log, which now goes on. So a replay would double it.
+    fn doubt_tails(&self) -> Result<(), OpenError> {
+        let disk = &*self.disk;
+        for file in disk.list()? {
+            let FileName::SetAside(id) = file else { continue };
+            if self.store.has_log(LogId::Partition(id)) && !self.map.is_condemned(id) {
+                // An earlier salvage may have left some.
+                let (unchecked, lines) =
+                    (FileName::Unchecked(id), disk.read(file, 0, disk.size(file)? as usize)?);
+                match disk.size(unchecked)? {
+                    0 => disk.rename(file, unchecked)?,
+                    end => {
+                        disk.write(unchecked, end, &lines)?;
+                        disk.sync(unchecked)?;
+                        disk.remove(file)?
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The map takes these for archived, so each goes under the name that it has there. The files may be wiped after this,
+    /// so each object is read back first, as before any release.
+    async fn put_back_bad_objects(&mut self, bucket: &dyn Bucket) -> Result<(), SalvageError> {
+        for id in self.map.placed_on(self.store.node()).collect::<Vec<_>>() {
+            let (Standing::Sealed(&Partition { ending: Some(ending), .. }), Some(object)) =
+                (self.map.standing(id), self.map.object(id))
+            else {
+                continue;
+            };
+            let is_damaged = match verify(bucket, id, object, ending).await {
+                Ok(()) => continue,
+                Err(error) if error.bad_object().is_none() => return Err(error.into()),
+                Err(_) => !salvage::is_missing(bucket, (id, object.attempt)).await?,
+            };
             // The object had no key table if it was made before the cluster had its safeguards.
             for has_keys in [true, false] {
-                let Standing::Sealed(&Partition { ending: Some(ending), .. }) = self.map.standing(id) else {
-                    break;
+                let export = || {
+                    let export = self.store.export(id, self.chunk_bytes)?().ok()?;
+                    Some(if has_keys { export } else { export.with_keys(Default::default()) })
                 };
-                let Some(Ok(export)) = self.store.export(id, self.chunk_bytes).map(|export| export()) else {
-                    break;
+                // What is left of it makes way only for a whole one.
+                let fits = |mut it: Export| {
+                    it.by_ref().all(|part| part.is_ok()) && it.sizes() == (object.bytes, object.footer_bytes)
                 };
-                if has_keys && !salvage::is_missing(bucket, name).await? {
-                    break;
-                }
-                let export = if has_keys { export } else { export.with_keys(Default::default()) };
-                if salvage::upload(bucket, name, ending, export).await? == self.map.object(id) {
+                if (!is_damaged || export().is_some_and(fits))
+                    && let Some(export) = export()
+                    && salvage::upload(bucket, (id, object.attempt), ending, export).await? == Some(object)
+                {
                     break;
                 }
             }

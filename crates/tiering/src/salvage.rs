@@ -29,6 +29,11 @@ pub fn attempt(map: &Map, draw: u64) -> Attempt {
     Attempt(map.last_attempt().0 + JUMP / 2 + draw % (JUMP / 4))
 }
 
+/// Whether a salvage of this cluster's folders may have drawn it, and the cluster has yet to get that far.
+pub(crate) fn may_have_drawn(map: &Map, attempt: Attempt) -> bool {
+    (JUMP / 4..=JUMP / 4 * 3).contains(&attempt.0.saturating_sub(map.last_attempt().0))
+}
+
 /// Uploads one partition and reads it back. It gives `None` if the folder's own copy is damaged.
 pub async fn upload(
     bucket: &dyn Bucket,

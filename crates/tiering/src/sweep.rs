@@ -16,7 +16,7 @@ use crate::bucket::LISTING_LENGTH;
 use crate::catalogue::has;
 use crate::horizon::Horizon;
 use crate::name::{CATALOGUE_COPIES, CATALOGUES, DATA, PAGES, SALVAGE};
-use crate::{Bucket, Error, Name, record};
+use crate::{Bucket, Error, Name, record, salvage};
 
 /// A listing that is not atomic must not miss the newest catalogue because that was replaced as it went.
 pub(crate) const KEPT_CATALOGUES: u64 = 4;
@@ -89,6 +89,10 @@ impl Sweep<'_> {
             Name::Salvage(cluster, ..) => {
                 map.bootstrap().is_some_and(|ours| ours.cluster != cluster) && self.is_older(name).await?
             }
+            // Every restore from now on has this map or a later one, and so no use for it.
+            Name::Data(id, attempt) if salvage::may_have_drawn(map, attempt) => {
+                map.standing(id) == Standing::Gone
+            }
             Name::Data(_, attempt) | Name::Page(attempt) if attempt > map.last_attempt() => false,
             Name::Data(_, attempt) | Name::Page(attempt) if map.has_skipped(attempt) => false,
             Name::Page(attempt) => map.pending_page() != Some(attempt) && map.pages().all(|it| it != attempt),
@@ -124,7 +128,7 @@ impl Sweep<'_> {
 
     /// Whether a salvage list is of a cluster that came before this one, and not of one that has replaced it.
     async fn is_older(&self, name: Name) -> Result<bool, Error> {
-        match record::read::<crate::salvage::List>(self.bucket, name).await {
+        match record::read::<salvage::List>(self.bucket, name).await {
             Err(Error::Missing(_) | Error::Damaged(_)) => Ok(false),
             list => Ok(list?.map.last_attempt() < self.map.last_attempt()),
         }

@@ -1,8 +1,9 @@
 //! A restore from salvaged folders keeps a prefix of each key, and says what it may have lost.
 
 use tidelog_protocol::PartitionId;
+use tidelog_protocol::wire::AdminChange;
 use tidelog_sim::Service;
-use tidelog_storage::MemoryDisk;
+use tidelog_storage::{Disk, FileName, MemoryDisk};
 
 use crate::object_store::archiving;
 use crate::script::*;
@@ -247,5 +248,68 @@ fn no_salvaged_map_knows_of_the_reshard_that_sealed_a_log() {
         s.save_everywhere();
         salvage_only(s, &followers, &[roll.child()]);
         restore_a_prefix(s);
+    });
+}
+
+#[test]
+fn a_salvage_that_is_withdrawn_leaves_nothing_to_replay() {
+    disaster(3, 1).play(|s| {
+        let has = |s: &Stage, file| s.nodes().any(|node| s.back_up(node).size(file).unwrap() > 0);
+        for _ in 0..2 {
+            save_and_salvage_all(s);
+            s.assume(has(s, FileName::SetAside(P1)));
+            s.nodes().for_each(|node| s.start(node));
+            s.expect(Promise::Saved, !has(s, FileName::SetAside(P1)), "records of the log are set aside");
+        }
+        s.rolled(P1);
+        s.wait(secs(20));
+        s.expect(Promise::Saved, !has(s, FileName::SetAside(P1)), "records of the file are set aside");
+    });
+}
+
+#[test]
+fn a_salvage_that_is_withdrawn_does_not_outlive_its_stream() {
+    disaster(3, 1).play(|s| {
+        save_and_salvage_all(s);
+        s.nodes().for_each(|node| s.start(node));
+        s.until_healthy();
+        s.administer(AdminChange::DeleteStream(STREAM.into()));
+        let is_swept = s.comes_true(secs(90), |world| world.objects_in("data/").is_empty());
+        s.expect(Promise::Recovery, is_swept, "its objects stay");
+    });
+}
+
+#[test]
+fn a_salvage_mends_a_damaged_object_from_its_file() {
+    disaster(3, 1).with_stream(|it| it.local_retention = secs(3600)).play(|s| {
+        s.save_everywhere();
+        s.rolled(P1);
+        s.wait(secs(5));
+        cut_all_power(s);
+        let name = s.object_of(P1).unwrap();
+        let whole = s.replace_object(&name, None);
+        s.replace_object(&name, Some(whole.iter().map(|byte| byte ^ 1).collect()));
+        s.salvage(0).unwrap();
+        let is_mended = s.replace_object(&name, Some(whole.clone())) == whole;
+        s.expect(Promise::Saved, is_mended, "the object is still damaged");
+        restore_a_prefix(s);
+    });
+}
+
+/// Nothing shows when the copies were made, so they count towards no majority.
+#[test]
+#[should_panic(expected = "the restore lists a loss")]
+fn known_issue_a_salvage_of_copies_of_every_folder_leaves_the_last_records_out() {
+    disaster(3, 1).play(|s| {
+        s.save_everywhere();
+        cut_all_power(s);
+        for node in s.nodes() {
+            let copy = s.back_up(node);
+            s.restore(node, &copy, Restoration::Files);
+            s.salvage(node).unwrap();
+        }
+        s.restore_beside(3);
+        let is_whole = s.restored().is_some_and(|it| it.losses.is_empty());
+        s.expect(Promise::Saved, is_whole, "the restore lists a loss");
     });
 }
