@@ -15,6 +15,7 @@ mod force_seal;
 mod groups;
 mod hostile;
 mod library;
+mod lost_group;
 mod lost_parent;
 mod nodes;
 mod object_store;

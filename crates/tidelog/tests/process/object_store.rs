@@ -9,7 +9,7 @@ use tidelog_local::Signal;
 use crate::support::{Load, Run, Running, TestCluster, eventually, tidelog};
 
 /// A cluster with the stream `s`, and the folder that is its store.
-fn archiving(nodes: usize, flags: &str) -> (TestCluster, PathBuf) {
+pub fn archiving(nodes: usize, flags: &str) -> (TestCluster, PathBuf) {
     let mut cluster = TestCluster::planned(nodes);
     let store = cluster.folder().join("store");
     cluster.up_with(&["--object-store".into(), format!("file://{}", store.display())]).unwrap();
@@ -26,7 +26,7 @@ fn restored(store: &std::path::Path) -> (TestCluster, Value) {
 }
 
 impl TestCluster {
-    fn roll_all(&self) {
+    pub fn roll_all(&self) {
         for partition in self.open() {
             self.reshard(&format!("roll s {}", partition["id"]));
         }

@@ -31,7 +31,7 @@ impl Creation {
     pub fn new(stream: &str, start: Start, former: Option<Former>) -> Self {
         Self {
             stream: stream.into(),
-            opening: Opening::new(stream, HashRange::ALL, Some(start), false),
+            opening: Opening::new(stream, HashRange::ALL, Some(start), former.is_some()),
             former,
             inquiry: None,
             call: None,
@@ -69,7 +69,7 @@ impl Creation {
             if bounds.stream.id != key.stream {
                 return Err(Error::StreamDeleted(self.stream.clone()));
             }
-            match self.former.take().filter(|former| former.is_lost(&bounds.start)) {
+            match self.former.take().filter(|former| former.is_lost(&bounds.end)) {
                 None => self.create(key, bounds.start, endpoints),
                 Some(former) => {
                     let call = endpoints.call(Request::Group(GroupRequest::Describe(key.clone())));

@@ -1,6 +1,6 @@
 //! Where a member has known its group to be, in case a restore loses the group.
 //!
-//! A restored cluster knows nothing of a group that is newer than its catalogue. To make that anew at the stream's end would
+//! A restored cluster knows nothing of a group that is newer than its catalogue. To make that anew at the stream's end, or at any start but the earliest, would
 //! skip all that it had yet to read. So a member that would do so looks once at the commits of the whole group.
 
 use tidelog_protocol::wire::{CallId, GroupKey, GroupRequest, GroupResponse, Request, Response};

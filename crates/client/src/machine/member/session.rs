@@ -195,7 +195,7 @@ impl Session {
         match self.membership.listen(endpoints)? {
             Some(News::Accepted(progress)) => {
                 progress.into_iter().for_each(|(range, next)| self.confirmed.raise(range, next));
-                if self.options.start == Start::Latest
+                if self.options.start != Start::Earliest
                     && let Some(assignment) = self.membership.assignment()
                 {
                     self.landmark.look(&self.key, assignment.fence, endpoints);
