@@ -58,6 +58,8 @@ pub(crate) struct LastWords {
     words: BTreeMap<NodeId, LastWord>,
     /// The write that saves them.
     write: u64,
+    /// Those that wait for it. A member whose disk takes no writes could not answer the next run, so it must not be counted on.
+    unanswered: BTreeMap<NodeId, BootId>,
 }
 
 struct LastWord {
@@ -76,7 +78,8 @@ impl LastWords {
         let saved: Option<SavedWords> = store.note(LAST_WORDS_NOTE).and_then(|it| codec::decode(&it).ok());
         let saved = saved.filter(|(run, _)| is_proved && was_last_run(*run, store));
         let word = |(node, boot)| (node, LastWord { boot, recent_until: Instant(0), runs: 0 });
-        let mut loaded = Self { words: saved.into_iter().flat_map(|it| it.1).map(word).collect(), write: 0 };
+        let mut loaded =
+            Self { words: saved.into_iter().flat_map(|it| it.1).map(word).collect(), ..Self::default() };
         if !loaded.words.is_empty() {
             loaded.save(store);
         }
@@ -96,6 +99,12 @@ impl LastWords {
 
     pub fn hear(&mut self, from: NodeId, boot: BootId, now: Instant) {
         self.words.insert(from, LastWord { boot, recent_until: now + IDLE_TIMEOUT, runs: 0 });
+        self.unanswered.insert(from, boot);
+    }
+
+    /// The last words that may now be answered.
+    pub fn take_saved(&mut self, store: &Store) -> BTreeMap<NodeId, BootId> {
+        if self.are_durable(store) { std::mem::take(&mut self.unanswered) } else { BTreeMap::new() }
     }
 
     /// Says whether they must be saved.

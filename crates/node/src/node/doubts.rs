@@ -43,6 +43,9 @@ impl Node {
 
     /// Once it has handed over all that it can, a node that is stopping takes no more part in any group.
     pub(super) fn mind_farewell(&mut self) {
+        for (node, boot) in self.last_words.take_saved(&self.cx.store) {
+            self.cx.peers.post(node, PeerMessage::Witness(Message::Heard(boot)));
+        }
         let (now, peers) = (self.cx.now.instant, &self.cx.peers);
         if !self.cx.is_stopping {
             return;
@@ -92,7 +95,6 @@ impl Node {
             Message::LastWord(boot) => {
                 self.last_words.hear(from, boot, self.cx.now.instant);
                 self.last_words.save(&mut self.cx.store);
-                self.cx.peers.post(from, PeerMessage::Witness(Message::Heard(boot)));
             }
             Message::Heard(_) => self.farewell.on_heard(from),
             Message::Claim(boot) if self.last_words.vouches_for(from, boot) => {

@@ -150,6 +150,21 @@ fn one_node_is_dead_and_the_others_reboot_in_turn() {
     }
 }
 
+#[test]
+fn a_node_reboots_cleanly_beside_a_hung_disk() {
+    Scenario::of(3, 1).reaches("a witness vouched for a disk").play(|s| {
+        let [_, b, hung] = s.members(P1);
+        s.stall_disk(hung, secs(30));
+        s.save(Van(1));
+        s.wait(secs(5));
+        s.stop(b);
+        s.reboot(b);
+        s.start(b);
+        s.save(Van(1));
+        s.wait(secs(25));
+    });
+}
+
 /// The snapshot is of a node that had stopped cleanly, so it has the note that names its witness.
 #[test]
 fn a_witness_vouches_for_a_disk_only_once() {
