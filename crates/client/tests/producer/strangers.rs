@@ -2,6 +2,7 @@
 
 use tidelog_client::{PoolOptions, ProducerHandle, Write};
 use tidelog_protocol::wire::{ClientFrame, NodeFrame, Request};
+use tidelog_protocol::{HashRange, PartitionId};
 
 use crate::model::STREAM;
 use crate::world::{NODES, World};
@@ -67,4 +68,25 @@ fn known_issue_a_producer_whose_first_contact_is_a_stranger_stays_with_it() {
     world.submit(producer, Write::new("van", "x"));
     world.run_ms(1000);
     assert!(world.outcomes.is_empty(), "it has joined a stranger");
+}
+
+#[test]
+fn what_is_taken_in_during_an_outage_is_not_put_in_doubt_by_a_restore() {
+    let mut world = World::new(1, 1, PoolOptions::default());
+    let producer = world.pool.open(STREAM);
+    world.run_ms(10);
+    world.cut_off.extend(NODES.map(Into::into));
+    world.submit(producer, Write::new("van", "in doubt"));
+    world.run_ms(10);
+    // No node of its own answers for a while.
+    world.strangers.extend(NODES.map(Into::into));
+    world.tell(&NodeFrame::Goodbye("stopping".into()));
+    world.run_ms(1000);
+    let later = world.submit(producer, Write::new("van", "never sent")).unwrap();
+    world.run_ms(1000);
+    world.model.reshard(&[PartitionId(1)], vec![HashRange::ALL]);
+    world.model.expire(PartitionId(1));
+    (world.strangers_are_restored, world.cut_off) = (true, Default::default());
+    world.run_ms(3000);
+    assert!(world.outcomes[&later].is_saved(), "{:?}", world.outcomes);
 }

@@ -46,8 +46,9 @@ pub(super) struct Queue<T> {
     numbered: usize,
     /// No number from here on has been sent twice.
     resent_below: u64,
-    /// Fillers are outside the buffer's limit. So no new record is numbered until all below this are decided.
-    fillers_below: u64,
+    /// No new record is numbered until all below this are decided: fillers are outside the buffer's limit, and the answer to
+    /// a probe may be that nothing is known.
+    held_below: u64,
     withdrawn: Option<Box<Withdrawn>>,
     /// One lost batch draws a gap for every batch behind it, and only the first is news.
     rewound_to: Option<u64>,
@@ -126,7 +127,7 @@ impl<T> Queue<T> {
             cursor: 0,
             numbered: 0,
             resent_below: 0,
-            fillers_below: 0,
+            held_below: 0,
             withdrawn: None,
             rewound_to: None,
             in_flight_bytes: 0,
@@ -231,7 +232,7 @@ impl<T> Queue<T> {
 
     /// How many of its records may be in flight.
     fn sendable(&self) -> usize {
-        if self.next_seq < self.fillers_below { self.numbered } else { self.records.len() }
+        if self.next_seq < self.held_below { self.numbered } else { self.records.len() }
     }
 
     pub fn wants_to_send(&self) -> bool {
@@ -404,7 +405,7 @@ impl<T> Queue<T> {
         // Otherwise it is the answer to an earlier attempt.
         if withdrawn.keys.len() > known {
             marks::reached("a topic refused a native producer's key");
-            (withdrawn.below, self.fillers_below) = (self.end_seq(), self.end_seq());
+            (withdrawn.below, self.held_below) = (self.end_seq(), self.end_seq());
             (self.cursor, self.in_flight_bytes, self.rewound_to) = (0, 0, None);
         }
         self.withdrawn = Some(withdrawn);
@@ -449,6 +450,8 @@ impl<T> Queue<T> {
         if !self.was_busy {
             self.backoff.relent();
         }
+        // The new way may lead to a restored cluster, which can tell nothing of whatever has a number.
+        self.held_below = self.end_seq();
         self.probe();
     }
 
@@ -484,7 +487,7 @@ impl<T> Queue<T> {
         });
         if left_filler {
             marks::reached("producer gave up on a record in doubt");
-            self.fillers_below = self.end_seq();
+            self.held_below = self.end_seq();
         }
     }
 }
