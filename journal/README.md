@@ -443,6 +443,10 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Keys were refused after a salvage that lost nothing](bugs/keys-were-refused-after-a-salvage-that-lost-nothing.md)
   - [A child called its parent's lost records saved](bugs/a-child-called-its-parents-lost-records-saved.md)
   - [What a salvage left behind, and what it left out](bugs/what-a-salvage-left-behind.md)
+  - [A member with a start time skipped records after a restore](bugs/a-member-with-a-start-skipped-after-a-restore.md)
+  - [A restore made a producer drop records that it had never sent](bugs/a-restore-dropped-records-that-were-never-sent.md)
+  - [A clean reboot beside a hung disk stopped all writes](bugs/a-clean-reboot-beside-a-hung-disk-stopped-writes.md)
+  - [Retention kept an upgrade from ever ending](bugs/retention-kept-an-upgrade-from-ending.md)
   - [A node that was given up kept a fork to itself](bugs/a-given-up-node-kept-a-fork-to-itself.md)
   - [Giving up a witness forced a needless seal](bugs/giving-up-a-witness-forced-a-needless-seal.md)
   - [An heir went on without keys that it could have had](bugs/an-heir-went-on-without-keys-that-it-could-have-had.md)

@@ -123,7 +123,8 @@ impl Client {
     }
 
     async fn reader_of_all(&self, topic: &str) -> Result<Reader, Error> {
-        self.reader(topic, ReaderOptions { until_end: true, ..Default::default() }).await
+        // To begin again would move the end too, and a topic may be written faster than this reads.
+        self.reader(topic, ReaderOptions { until_end: true, skips_expired: true, ..Default::default() }).await
     }
 }
 

@@ -71,7 +71,8 @@ async fn open(session: &Session, Question { stream, key, after, since }: &Questi
         (None, Some(time)) => Start::Checkpoint(session.admin.checkpoint_at(stream, range, *time).await?),
         (None, None) => Start::Earliest,
     };
-    let options = ReaderOptions { range, start, until_end: true, buffer_bytes: READ_BYTES, eager: false };
+    let options =
+        ReaderOptions { range, start, until_end: true, buffer_bytes: READ_BYTES, ..Default::default() };
     session.client.reader(stream, options).await
 }
 

@@ -266,6 +266,14 @@ fn an_expired_checkpoint_names_the_gap_and_the_start_is_the_floor() {
 }
 
 #[test]
+fn a_reader_that_has_no_use_for_expired_records_passes_over_them() {
+    let mut world = merged();
+    world.cluster.lineage.expire_oldest();
+    let reader = world.read(ReaderOptions { skips_expired: true, ..from(Checkpoint::origin(STREAM, ALL)) });
+    assert_eq!(world.ending(reader), Ok(()));
+}
+
+#[test]
 fn a_checkpoint_of_another_stream_or_range_is_an_error() {
     let (mut world, half) = (merged(), ALL.slices(2).next().unwrap());
     let reader = world.read(from(Checkpoint::origin(StreamId(99), ALL)));

@@ -302,6 +302,7 @@ impl Workload {
             ]),
             until_end: random.chance(0.4),
             eager: random.chance(0.3),
+            skips_expired: false,
             buffer_bytes: random.magnitude(4 << 10, 1 << 20) as usize,
         };
         let slowness = if random.chance(0.3) { random.span(ms(1), ms(30)) } else { Duration::ZERO };

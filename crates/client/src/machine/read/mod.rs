@@ -116,6 +116,9 @@ impl Reader {
             if self.options.start == Start::Earliest {
                 walk.follow_floor(bounds.open.clone());
             }
+            if self.options.skips_expired {
+                walk.skip_expired();
+            }
             self.open = Some((bounds, walk));
         }
         let due = match &mut self.open {

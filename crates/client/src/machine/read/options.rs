@@ -29,6 +29,8 @@ pub struct ReaderOptions {
     /// Each key stays in order. It keeps one lost parent from holding up its neighbours, at the cost of
     /// fetching some records twice.
     pub eager: bool,
+    /// Pass over records that expire before they are read, in place of failing with [`Error::Expired`](crate::Error::Expired).
+    pub skips_expired: bool,
     /// About the most that is held of records which have not been handed out.
     pub buffer_bytes: usize,
 }
@@ -40,6 +42,7 @@ impl Default for ReaderOptions {
             start: Start::Earliest,
             until_end: false,
             eager: false,
+            skips_expired: false,
             buffer_bytes: 16 << 20,
         }
     }

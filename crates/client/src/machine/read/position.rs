@@ -69,6 +69,8 @@ pub(super) struct Position {
     /// It was asked for the oldest records there are, and has delivered none. These partitions were open then. Whatever
     /// expires before them was saved before it began, so it has missed nothing that it was owed.
     pub follows_floor: Option<RangeMap<PartitionId>>,
+    /// Its reader has no use for records once they have expired.
+    pub skips_expired: bool,
 }
 
 impl Position {
@@ -82,6 +84,7 @@ impl Position {
             known: BTreeMap::new(),
             eager,
             follows_floor: None,
+            skips_expired: false,
         }
     }
 
@@ -267,6 +270,7 @@ impl Position {
             for (run, &oldest) in oldest.within(whole) {
                 match &self.follows_floor {
                     _ if self.next.lowest(run) >= floor => {}
+                    _ if self.skips_expired => self.next.raise(run, floor),
                     Some(_) if oldest == UNPLACED => {}
                     Some(open) if oldest <= open.lowest(run) => self.next.raise(run, floor),
                     // Only the page that places a hash says which of its partitions is the oldest.

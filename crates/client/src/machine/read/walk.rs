@@ -120,6 +120,10 @@ impl Walk {
         self.position.unplaced().next().is_none()
     }
 
+    pub fn skip_expired(&mut self) {
+        self.position.skips_expired = true;
+    }
+
     pub fn has_reached(&self, end: &RangeMap<Offset>) -> bool {
         self.position.has_reached(end)
     }
