@@ -35,5 +35,5 @@ async fn a_member_with_a_later_start_of_its_own_makes_its_group_anew_where_it_wa
     cluster.up_with(&["--restore".into(), format!("file://{}", store.display())]).unwrap();
     eventually("it has made the group anew", || describe(&cluster));
     let group = client.admin().describe_group("s", "g").await.unwrap();
-    assert!(group.committed.iter().all(|(_, next)| *next == 0), "the group has skipped records");
+    assert!(group.committed.next.iter().all(|(_, next)| *next == 0), "the group has skipped records");
 }
