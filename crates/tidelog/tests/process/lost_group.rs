@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use tidelog_client::{Client, GroupOptions, Start};
+use tidelog_client::{Client, GroupEvent, GroupOptions, Start};
 
 use crate::object_store::archiving;
 use crate::support::{TestCluster, eventually};
@@ -20,7 +20,15 @@ async fn a_member_with_a_later_start_of_its_own_makes_its_group_anew_where_it_wa
     cluster.tidelog("group reset s g --from earliest").succeeds();
     let start = Start::Checkpoint(cluster.place_at_end("s"));
     let client = Client::new(&cluster.addresses()).unwrap();
-    let _member = client.join("s", "g", GroupOptions { start, ..Default::default() }).await.unwrap();
+    let mut member = client.join("s", "g", GroupOptions { start, ..Default::default() }).await.unwrap();
+    tokio::spawn(async move {
+        loop {
+            match member.peek().await.unwrap() {
+                Some(GroupEvent::Records(_)) => tokio::time::sleep(Duration::from_millis(50)).await,
+                _ => member.advance(),
+            }
+        }
+    });
     let describe = |cluster: &TestCluster| {
         let group = cluster.tidelog("group describe s g --json").run();
         (group.code == Some(0)).then(|| group.json().remove(0))
