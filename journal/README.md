@@ -351,6 +351,9 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Java overtook itself at a new node, and was reordered or doubled](bugs/java-overtook-itself-at-a-new-node.md)
   - [A gap that nothing would fill stalled a slot](bugs/a-gap-that-nothing-would-fill-stalled-a-slot.md)
   - [Kinesis answered with a number that was not the record's, and listed half of the hashes](bugs/kinesis-named-the-wrong-record.md)
+  - [Kinesis accepted another cluster's checkpoint, and hid keys and aggregated records](bugs/kinesis-took-numbers-keys-and-aggregates-for-others.md)
+  - [Kinesis writes took more than they were charged for](bugs/kinesis-writes-outlived-their-room.md)
+  - [Kinesis readers got nothing from a slow store or link, and starved others](bugs/kinesis-readers-starved.md)
   - [The KCL skipped what followed a shard that had gone](bugs/the-kcl-skipped-what-followed-a-shard-that-had-gone.md)
   - [Kinesis answered from an old map](bugs/kinesis-answered-from-an-old-map.md)
   - [A late attempt at a deletion deleted the next stream of that name](bugs/a-late-attempt-deleted-the-next-stream.md)

@@ -3,10 +3,13 @@
 import http.server
 import subprocess
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from nodes import Nodes
 from s3 import BUCKET, S3, free_ports
+from shards import iterator
 from test_metrics import eventually, scrape
 
 from cluster import PROGRAM
@@ -137,3 +140,23 @@ def test_a_store_without_conditional_writes_is_refused(s3, tmp_path):
         variables = s3.variables | {"AWS_ENDPOINT": f"http://127.0.0.1:{server.server_port}"}
         assert "lacks conditional writes" in refusal(tmp_path, variables, "--object-store", "s3://any/prefix")
         server.shutdown()
+
+
+def test_readers_that_wait_for_the_store_hold_up_no_reader_of_recent_records(s3, tmp_path):
+    with cluster(tmp_path / "nodes", s3, "--object-store", f"s3://{BUCKET}/waiting") as nodes:
+        nodes.tidelog("stream", "create", "s", "--partitions", 1, "--local-retention", "1s")
+        kinesis = nodes.kinesis(max_pool_connections=50)
+        old = kinesis.put_record(StreamName="s", PartitionKey="k", Data=b"old")["ShardId"]
+        roll(nodes)
+        new = kinesis.put_record(StreamName="s", PartitionKey="k", Data=b"new")["ShardId"]
+        eventually(lambda: not any(each["replicas"] for each in sealed(nodes)))
+        old, new = (iterator(kinesis, "s", shard) for shard in (old, new))
+        with ThreadPoolExecutor(40) as threads:
+            s3.pause()
+            try:
+                waiting = [threads.submit(kinesis.get_records, ShardIterator=old) for _ in range(40)]
+                time.sleep(2)
+                assert kinesis.get_records(ShardIterator=new)["Records"]
+                assert not any(it.done() and it.exception() for it in waiting), "it waited for them to fail"
+            finally:
+                s3.resume()

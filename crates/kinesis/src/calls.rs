@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tidelog_client::{Delivery, Outcome, Producer, Reason, Write};
+use tidelog_client::{Delivery, Outcome, Producer, Reason, Share, Write};
 use tidelog_protocol::wire::Nonce;
-use tidelog_protocol::{CredentialId, HashFunction, KeyHash};
+use tidelog_protocol::{CredentialId, HashFunction, KeyHash, StreamId};
 use tokio::time::{Instant, timeout_at};
 
 use crate::PATIENCE;
-use crate::session::lock;
+use crate::session::{Lane, lock};
 
 /// A record weighs one, and a call this much more.
 const CALL_WEIGHT: usize = 8;
@@ -61,6 +61,22 @@ pub(crate) fn was_deleted(outcome: &Outcome) -> bool {
 
 /// One attempt at a time has it.
 pub(crate) type SharedCall = Arc<tokio::sync::Mutex<Call>>;
+
+/// Has the call's share given back, even if its attempt is cancelled.
+pub(crate) struct Settler(pub SharedCall);
+
+impl Drop for Settler {
+    fn drop(&mut self) {
+        if !self.0.try_lock().is_ok_and(|call| call.share.is_none()) {
+            let call = self.0.clone();
+            tokio::spawn(async move {
+                let mut call = call.lock().await;
+                call.settle().await;
+                call.share = None;
+            });
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Calls(Mutex<Recent>);
@@ -114,6 +130,8 @@ pub(crate) struct Call {
     wanted: Vec<usize>,
     on_their_way: Vec<Delivery>,
     answered: usize,
+    /// They fill the producer's buffer until they have their outcomes, whether or not anyone is waiting for those.
+    share: Option<Share<(StreamId, Lane)>>,
     attempts_seen: u32,
     /// Some of its records have been sent as retries.
     has_retried: bool,
@@ -145,19 +163,22 @@ impl Call {
     /// Sends those of `writes` that are neither saved nor `kept_back`, and gives the outcomes of all.
     pub async fn attempt(
         &mut self,
-        writes: &[Write<'_>],
+        mut writes: Vec<Write<'_>>,
         kept_back: &[bool],
-        producer: &Producer,
+        (producer, share): (&Producer, Share<(StreamId, Lane)>),
     ) -> Vec<Outcome> {
         self.outcomes.resize(writes.len(), Outcome::Refused(Reason::Deadline));
         // The producer would take them to the next stream of that name.
         if self.settle().await && !self.outcomes.iter().any(was_deleted) {
+            self.share = Some(share);
             self.wanted =
                 (0..writes.len()).filter(|at| !self.outcomes[*at].is_saved() && !kept_back[*at]).collect();
-            let writes: Vec<_> = self.wanted.iter().map(|at| writes[*at]).collect();
+            self.wanted.iter().enumerate().for_each(|(place, at)| writes[place] = writes[*at]);
+            writes.truncate(self.wanted.len());
             // Those that the buffer has had no room for by then are not stored.
             _ = timeout_at(Instant::now() + PATIENCE, producer.send_rest(&writes, &mut self.on_their_way))
                 .await;
+            drop(writes);
             self.settle().await;
         }
         self.outcomes.clone()
@@ -179,7 +200,7 @@ impl Call {
             };
             self.answered += 1;
         }
-        (self.wanted, self.on_their_way, self.answered) = Default::default();
+        (self.wanted, self.on_their_way, self.answered, self.share) = Default::default();
         true
     }
 }

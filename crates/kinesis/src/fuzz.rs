@@ -105,7 +105,7 @@ proptest! {
 
     #[test]
     fn sequence_numbers_parse_back_and_sort_as_text(a: (Offset, bool, u64), b: (Offset, bool, u64), damage in damage()) {
-        let number = |(offset, is_record, id)| SequenceNumber { offset, is_record, partition: PartitionId(id) };
+        let number = |(offset, is_record, id)| SequenceNumber { offset, is_record, partition: PartitionId(id), mark: None };
         prop_assert_eq!(number(a).to_string().parse(), Ok(number(a)));
         prop_assert_eq!(number(a).to_string().cmp(&number(b).to_string()), a.cmp(&b));
         let _ = String::from_utf8_lossy(&damaged(number(a).to_string(), &damage)).parse::<SequenceNumber>();

@@ -40,6 +40,13 @@ pub(crate) struct UserRecord<'a> {
     pub data: &'a [u8],
 }
 
+/// The most records that [`unpack`] would give. It takes no memory.
+pub(crate) fn count(data: &[u8]) -> usize {
+    let message = data.strip_prefix(&MAGIC).and_then(<[u8]>::split_last_chunk::<16>);
+    let fields = fields(message.map_or(&[], |(message, _)| message)).map_while(Result::ok);
+    fields.filter(|field| matches!(field, (3, Field::Bytes(_)))).count()
+}
+
 /// The records in `data`, if it is an aggregate: the magic number, a protobuf message, and that message's MD5.
 pub(crate) fn unpack(data: &[u8]) -> Option<Vec<UserRecord<'_>>> {
     let (message, sum) = data.strip_prefix(&MAGIC)?.split_last_chunk::<16>()?;
@@ -107,6 +114,7 @@ mod tests {
             UserRecord { key: "a", explicit_hash: Some(HashKey(7)), data: b"" },
         ];
         assert_eq!(unpack(&packed).unwrap(), records);
+        assert_eq!((count(&packed), count(b"reading")), (2, 0));
         packed[6] = b'c';
         assert_eq!(unpack(&packed), None);
     }

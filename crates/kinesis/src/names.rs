@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Offset, PartitionId, Timestamp};
+use tidelog_protocol::{Offset, PartitionId, StreamId, Timestamp};
 
 /// Gives a type the serde of its `Display` and `FromStr`.
 macro_rules! serde_as_text {
@@ -49,6 +49,16 @@ pub(crate) fn consumer_in(arn: &str) -> Option<(&str, &str, u64)> {
     let (stream, consumer) = stream_in(arn)?.split_once("/consumer/")?;
     let (name, second) = consumer.split_once(':')?;
     Some((stream, name, second.parse().ok()?))
+}
+
+/// A key that is not UTF-8 has U+FFFD and two hex digits for each byte that is at fault, so no two such keys look alike.
+pub(crate) fn key_as_text(key: &[u8]) -> String {
+    if let Ok(text) = str::from_utf8(key) {
+        return text.into();
+    }
+    let escaped = |bytes: &[u8]| String::from_iter(bytes.iter().map(|it| format!("\u{fffd}{it:02x}")));
+    let own = escaped("\u{fffd}".as_bytes());
+    key.utf8_chunks().map(|it| it.valid().replace('\u{fffd}', &own) + &escaped(it.invalid())).collect()
 }
 
 /// A shard's number in its stream. [`Layout`](crate::layout::Layout) says which partition that is.
@@ -96,7 +106,7 @@ pub(crate) struct HashKeyRange {
 }
 
 /// A record, or the gap before it. It prints as `1`, the offset, `0` for the gap or `1` for the record, and
-/// the partition, at fixed widths.
+/// the partition, at fixed widths. Any mark follows.
 ///
 /// A child starts at its parents' highest end, so a key's numbers rise through splits and merges, whether
 /// they are compared as numbers or as text. A shard's first and last numbers are gaps, because clients
@@ -106,21 +116,30 @@ pub(crate) struct SequenceNumber {
     pub offset: Offset,
     pub is_record: bool,
     pub partition: PartitionId,
+    /// Partitions' ids begin at 1 in every cluster. This tells clusters apart, if the stream's id does.
+    pub mark: Option<u64>,
 }
 
 impl SequenceNumber {
     pub fn of(partition: PartitionId, offset: Offset) -> Self {
-        Self { offset, is_record: true, partition }
+        Self { offset, is_record: true, partition, mark: None }
     }
 
     pub fn before(partition: PartitionId, offset: Offset) -> Self {
-        Self { offset, is_record: false, partition }
+        Self { offset, is_record: false, partition, mark: None }
+    }
+
+    /// A stream's id ends in some bits of its cluster's, unless it is from before cluster version 3.
+    pub fn marked(self, StreamId(id): StreamId) -> Self {
+        const MARKS: u64 = 1 << 24;
+        Self { mark: (id >= MARKS).then_some(id % MARKS), ..self }
     }
 }
 
 impl fmt::Display for SequenceNumber {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "1{:020}{}{:020}", self.offset, u8::from(self.is_record), self.partition.0)
+        write!(f, "1{:020}{}{:020}", self.offset, u8::from(self.is_record), self.partition.0)?;
+        self.mark.map_or(Ok(()), |mark| write!(f, "{mark:08}"))
     }
 }
 
@@ -130,9 +149,15 @@ impl FromStr for SequenceNumber {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let parse = || {
             let (offset, rest) = text.strip_prefix('1')?.split_at_checked(20)?;
-            let (mark, partition) = rest.split_at_checked(1)?;
+            let (kind, rest) = rest.split_at_checked(1)?;
+            let (partition, mark) = rest.split_at_checked(20)?;
             let partition = PartitionId(partition.parse().ok()?);
-            Some(Self { offset: offset.parse().ok()?, is_record: mark == "1", partition })
+            Some(Self {
+                offset: offset.parse().ok()?,
+                is_record: kind == "1",
+                partition,
+                mark: mark.parse().ok(),
+            })
         };
         parse()
             .filter(|number| number.to_string() == text)
@@ -141,7 +166,7 @@ impl FromStr for SequenceNumber {
 }
 
 /// The gap before an offset, for a subscription that passes over records until a time. It has that time where a
-/// [`SequenceNumber`] has its partition, and is a digit shorter. So it is below every later number, as a number and as text.
+/// [`SequenceNumber`] has its partition, and is shorter. So it is below every later number, as a number and as text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Waiting {
     pub offset: Offset,
@@ -161,5 +186,17 @@ impl Waiting {
 impl fmt::Display for Waiting {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "1{:020}0{:019}", self.offset, self.until.0.min(Self::LATEST))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_that_are_not_text_stay_apart() {
+        let keys: [&[u8]; 4] = [b"van\xff", b"van\xfe", b"\xff\xff", b"\xff\xef\xbf\xbdff"];
+        let texts = ["van~ff", "van~fe", "~ff~ff", "~ff~ef~bf~bdff"];
+        assert_eq!(keys.map(|it| key_as_text(it).replace('\u{fffd}', "~")), texts);
     }
 }

@@ -18,6 +18,8 @@ const MAX_WRITERS: usize = 1024;
 /// Their requests fit a caller's room even as base64, and they leave some of the producers' buffer for the records of
 /// requests that have ended.
 const WRITING_BYTES: usize = 20 << 20;
+/// One stream's aggregates have about half of this.
+const UNPACKING_BYTES: usize = 32 << 20;
 pub(crate) const BUFFER_BYTES: usize = 32 << 20;
 
 pub(crate) struct Session {
@@ -27,6 +29,7 @@ pub(crate) struct Session {
     pub requests: Room,
     /// The records that are on their way, by stream.
     pub writing: Arc<Shares<(StreamId, Lane)>>,
+    pub unpacking: Arc<Shares<StreamId>>,
     pub answers: Room,
     pub subscriptions: Room,
     client: Client,
@@ -59,6 +62,7 @@ impl Session {
             calls: Calls::default(),
             requests,
             writing: Shares::of(WRITING_BYTES),
+            unpacking: Shares::of(UNPACKING_BYTES),
             answers,
             subscriptions,
             client,

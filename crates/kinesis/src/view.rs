@@ -5,10 +5,14 @@ use std::time::Duration;
 
 use tidelog_client::Error;
 use tidelog_protocol::wire::End;
-use tidelog_protocol::{Located, Offset, Page, PartitionId, StreamId, Timestamp};
+use tidelog_protocol::{Located, MAX_VALUE_BYTES, Offset, Page, PartitionId, StreamId, Timestamp};
+use tokio::time::error::Elapsed;
+use tokio::time::timeout;
 
 use crate::PATIENCE;
 use crate::error::{Kind, Result};
+use crate::pages::Purpose;
+use crate::room::Space;
 use crate::session::Session;
 
 const BETWEEN_TRIES: Duration = Duration::from_millis(200);
@@ -45,20 +49,48 @@ impl<'a> View<'a> {
         !self.children.as_ref().is_ok_and(Vec::is_empty)
     }
 
-    /// At least the first of `offsets`.
-    pub async fn read(&mut self, offsets: Range<Offset>, max_bytes: u32) -> Result<Vec<Page>> {
+    /// At least the first of `offsets`, and room for an answer that has them. No room is held between tries, or while the object
+    /// store is waited for, since readers of what is down would take it all.
+    pub async fn read(&mut self, offsets: Range<Offset>, max_bytes: u32) -> Result<(Vec<Page>, Space)> {
+        let (Session { pages, answers, .. }, first) = (self.session, offsets.start..offsets.start + 1);
         let reading = async {
             loop {
-                let pages = self.session.pages.fetch(&self.located, offsets.clone(), max_bytes).await;
+                let is_local = !self.located.partition.replicas.is_empty();
+                if is_local
+                    || !pages.fetch(&mut self.located, first.clone(), (1, Purpose::Probe)).await.is_empty()
+                {
+                    // The last record may be of any size.
+                    let space = answers.reserve(max_bytes as usize + MAX_VALUE_BYTES).await?;
+                    let pages =
+                        pages.fetch(&mut self.located, offsets.clone(), (max_bytes, Purpose::Read)).await;
+                    if !pages.is_empty() {
+                        return Ok((pages, space));
+                    }
+                }
+                self.look_again().await?;
+            }
+        };
+        timeout(PATIENCE, reading).await.map_err(unserved)?
+    }
+
+    async fn read_one(&mut self, offset: Offset) -> Result<Vec<Page>> {
+        let reading = async {
+            loop {
+                let pages =
+                    self.session.pages.fetch(&mut self.located, offset..offset + 1, (1, Purpose::Seek)).await;
                 if !pages.is_empty() {
                     return Ok(pages);
                 }
-                tokio::time::sleep(BETWEEN_TRIES).await;
-                self.located = self.session.admin.partition(self.stream, self.located.partition.id).await?;
+                self.look_again().await?;
             }
         };
-        let unserved = |_| Kind::ServiceUnavailable.because("no node that holds the shard is serving it");
-        tokio::time::timeout(PATIENCE, reading).await.map_err(unserved)?
+        timeout(PATIENCE, reading).await.map_err(unserved)?
+    }
+
+    async fn look_again(&mut self) -> Result<()> {
+        tokio::time::sleep(BETWEEN_TRIES).await;
+        self.located = self.session.admin.partition(self.stream, self.located.partition.id).await?;
+        Ok(())
     }
 
     /// The first record saved at `time` or later, by bisection. It is as exact as leaders' clocks agree.
@@ -66,7 +98,7 @@ impl<'a> View<'a> {
         let mut doubt = self.offsets.clone();
         while !doubt.is_empty() {
             let middle = doubt.start.midpoint(doubt.end);
-            let pages = self.read(middle..middle + 1, 1).await?;
+            let pages = self.read_one(middle).await?;
             let first = pages.iter().flat_map(Page::iter).flatten().next();
             if first.is_some_and(|record| record.saved_at < time) {
                 doubt.start = middle + 1;
@@ -76,4 +108,9 @@ impl<'a> View<'a> {
         }
         Ok(doubt.start)
     }
+}
+
+fn unserved(_: Elapsed) -> crate::error::Error {
+    Kind::ServiceUnavailable
+        .because("no node that holds the shard is serving it, or this caller has too many reads under way")
 }

@@ -4,14 +4,15 @@
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{MAX_VALUE_BYTES, Page, Partition, PartitionId, SavedRecord, Timestamp};
+use tidelog_protocol::{Page, Partition, PartitionId, SavedRecord, StreamId, Timestamp};
 
 use super::iterators::ShardIterator;
 use super::{Context, LONG_ANSWER_BYTES, gone, page_size};
 use crate::encoding::{Blob, Time};
 use crate::error::{Error, Kind, Result, made_again};
 use crate::layout::Layout;
-use crate::names::{HashKeyRange, SequenceNumber, ShardId};
+use crate::names::{HashKeyRange, SequenceNumber, ShardId, key_as_text};
+use crate::session::lock;
 use crate::token;
 use crate::view::View;
 
@@ -85,17 +86,19 @@ impl ShardIterator {
         context: &Context,
     ) -> Result<Records> {
         let mut shard = View::of(&context.session, &self.stream, self.partition).await?;
+        self.of_stream = shard.stream();
         let from = self.next.max(shard.offsets.start);
         let offsets = from..shard.offsets.end.min(from.saturating_add(limit as u64));
         let mut pages = Vec::new();
         if !offsets.is_empty() {
-            // The last record may be of any size.
-            context.make_room(max_bytes + MAX_VALUE_BYTES).await?;
-            pages = shard.read(offsets, max_bytes as u32).await?;
+            let space;
+            (pages, space) = shard.read(offsets, max_bytes as u32).await?;
+            *lock(&context.space) = Some(space);
         }
         let read: Vec<_> = pages.iter().flat_map(Page::iter).map_while(|it| it.ok()).take(limit).collect();
         let wanted = read.iter().skip_while(|saved| saved.saved_at < self.not_before);
-        let records: Vec<_> = wanted.map(|saved| Record::new(self.partition, saved)).collect();
+        let records: Vec<_> =
+            wanted.map(|saved| Record::new(self.partition, self.of_stream, saved)).collect();
 
         self.next = read.last().map_or(from, |last| last.offset + 1);
         if !records.is_empty() {
@@ -104,11 +107,10 @@ impl ShardIterator {
         let is_caught_up = self.next >= shard.offsets.end;
         let millis_behind_latest =
             read.last().filter(|_| !is_caught_up).map_or(0, |last| age_millis(last).max(1));
-        let of_stream = shard.stream();
         let sequel = match shard.children {
             Ok(children) if is_caught_up && !children.is_empty() => {
                 let stream = context.session.admin.stream(&self.stream).await?;
-                if stream.id != of_stream {
+                if stream.id != self.of_stream {
                     return Err(made_again());
                 }
                 Sequel::ChildShards(ChildShard::all(
@@ -143,11 +145,11 @@ fn age_millis(record: &SavedRecord<'_>) -> u64 {
 }
 
 impl Record {
-    fn new(partition: PartitionId, saved: &SavedRecord<'_>) -> Self {
+    fn new(partition: PartitionId, stream: StreamId, saved: &SavedRecord<'_>) -> Self {
         Self {
-            sequence_number: SequenceNumber::of(partition, saved.offset),
+            sequence_number: SequenceNumber::of(partition, saved.offset).marked(stream),
             approximate_arrival_timestamp: Time(saved.saved_at),
-            partition_key: String::from_utf8_lossy(saved.record.key).into_owned(),
+            partition_key: key_as_text(saved.record.key),
             data: Blob(saved.record.value.to_vec()),
         }
     }

@@ -2,7 +2,7 @@
 //! partition is kept.
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{Offset, PartitionId, Stream, Timestamp};
+use tidelog_protocol::{Offset, PartitionId, Stream, StreamId, Timestamp};
 
 use super::Context;
 use crate::encoding::Time;
@@ -19,6 +19,9 @@ pub(super) struct ShardIterator {
     pub next: Offset,
     /// Until a record has been given, those saved before this are passed over. It may lie in the future.
     pub not_before: Timestamp,
+    /// Known once it has been read from.
+    #[serde(skip)]
+    pub of_stream: StreamId,
 }
 
 impl ShardIterator {
@@ -101,16 +104,24 @@ impl Position {
             return Ok(None);
         }
         let Ok(mut shard) = found else {
-            let stream = stream.name.clone();
-            let gone =
-                ShardIterator { stream, partition, next: ShardIterator::GONE, not_before: Timestamp(0) };
+            let (stream, of_stream) = (stream.name.clone(), stream.id);
+            let gone = ShardIterator {
+                stream,
+                partition,
+                next: ShardIterator::GONE,
+                not_before: Timestamp(0),
+                of_stream,
+            };
             return gone.leave_gone_shard(context).await.map(|_| Some(gone));
         };
         let number = |text: &str| {
             let number = text.parse::<SequenceNumber>().map_err(|why| Kind::InvalidArgument.because(why))?;
             // A restore or a forced seal may have ended the shard below a number that it once gave.
             let is_closed = shard.is_closed();
-            let is_here = number.partition == partition && (is_closed || number.offset <= shard.offsets.end);
+            // Earlier builds gave numbers without a mark.
+            let is_ours = number.mark.is_none() || number == number.marked(stream.id);
+            let is_here =
+                is_ours && number.partition == partition && (is_closed || number.offset <= shard.offsets.end);
             Kind::InvalidArgument
                 .unless(is_here, "that sequence number is not of this shard")
                 .map(|()| number)
@@ -139,6 +150,12 @@ impl Position {
                 ));
             }
         };
-        Ok(Some(ShardIterator { stream: stream.name.clone(), partition, next, not_before }))
+        Ok(Some(ShardIterator {
+            stream: stream.name.clone(),
+            partition,
+            next,
+            not_before,
+            of_stream: stream.id,
+        }))
     }
 }

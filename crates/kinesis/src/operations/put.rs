@@ -5,24 +5,27 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize, Serializer};
-use tidelog_client::{Outcome, Reason, Receipt, Write};
+use tidelog_client::{Outcome, Reason, Receipt, Share, Write};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::{HashFunction, MAX_VALUE_BYTES, RECEIPTS_PER_CALL, Stream};
+use tidelog_protocol::{HashFunction, MAX_VALUE_BYTES, RECEIPTS_PER_CALL, Stream, StreamId};
+use tokio::time::timeout;
 
 use super::{Context, placing};
-use crate::calls::{Call, CallId, SharedCall, was_deleted};
+use crate::calls::{Call, CallId, Settler, SharedCall, was_deleted};
 use crate::encoding::Blob;
 use crate::error::{Error, Kind, Result};
 use crate::kpl::UserRecord;
 use crate::layout::Layout;
 use crate::names::{HashKey, SequenceNumber, ShardId};
-use crate::session::{Lane, Writer};
+use crate::session::{Lane, Session, Writer};
 use crate::{PATIENCE, kpl};
 
 const MAX_RECORDS: usize = 500;
 const MAX_TOTAL_BYTES: usize = 5 << 20;
 /// What a record that is on its way takes beside its key and its data.
 const RECORD_BYTES: usize = 128;
+/// What a record of an aggregate takes while it waits to be on its way.
+const UNPACKED_RECORD_BYTES: usize = 512;
 /// Requests up to this size have a share of their own, so large ones for a shard that is down do not keep them out.
 const SMALL_BYTES: usize = 64 << 10;
 /// A full request has fewer, unless they take under 20 bytes each.
@@ -70,7 +73,7 @@ impl PutRecord {
     }
 
     /// What is to be stored for it.
-    fn unpack(&self, is_from_kpl: bool) -> Vec<UserRecord<'_>> {
+    fn unpack(&self, unpacks: bool) -> Vec<UserRecord<'_>> {
         let itself = || {
             vec![UserRecord {
                 key: &self.partition_key,
@@ -78,7 +81,7 @@ impl PutRecord {
                 data: &self.data.0,
             }]
         };
-        is_from_kpl.then(|| kpl::unpack(&self.data.0)).flatten().unwrap_or_else(itself)
+        unpacks.then(|| kpl::unpack(&self.data.0)).flatten().unwrap_or_else(itself)
     }
 }
 
@@ -144,14 +147,13 @@ impl PutRecords {
 
 /// An aggregate has its first record's place, unless any has failed.
 async fn put(entries: &[PutRecord], grace_seconds: u16, context: &Context) -> Result<Vec<Result<Placed>>> {
+    let share = room_to_unpack(entries, context).await?;
     let (mut records, mut counts) = (Vec::new(), Vec::new());
-    for unpacked in entries.iter().map(|entry| entry.unpack(context.is_from_kpl)) {
+    for unpacked in entries.iter().map(|entry| entry.unpack(share.is_some())) {
         counts.push(unpacked.len());
         records.extend(unpacked);
-        Kind::Validation
-            .unless(records.len() <= MAX_UNPACKED_RECORDS, "a request's aggregates hold too many records")?;
     }
-    let mut results = store(&records, grace_seconds, context).await?.into_iter();
+    let mut results = store(&records, (grace_seconds, share), context).await?.into_iter();
     let answer = |(entry, count): (&PutRecord, usize)| {
         let result =
             results.by_ref().take(count).reduce(|first, next| match (first, next) {
@@ -169,33 +171,58 @@ async fn put(entries: &[PutRecord], grace_seconds: u16, context: &Context) -> Re
     Ok(entries.iter().zip(counts).map(answer).collect())
 }
 
+/// Waits for room to unpack the request's aggregates, unless it has none that are to be unpacked.
+async fn room_to_unpack(entries: &[PutRecord], context: &Context) -> Result<Option<Share<StreamId>>> {
+    let count: usize = entries.iter().map(|entry| kpl::count(&entry.data.0)).sum();
+    if count == 0 {
+        return Ok(None);
+    }
+    let (name, Session { admin, unpacking, .. }) = (context.stream()?, &*context.session);
+    let stream = context.session.writer(name).await?.stream(name, admin).await?;
+    // The KCL drops those of an aggregate's records whose MD5 is not in its shard.
+    if !context.is_from_kpl && stream.hash == HashFunction::Md5 {
+        return Ok(None);
+    }
+    let fits = count + entries.len() <= MAX_UNPACKED_RECORDS;
+    Kind::Validation.unless(fits, "a request's aggregates hold too many records")?;
+    if timeout(PATIENCE, unpacking.room_for(&stream.id, PATIENCE)).await != Ok(true) {
+        let full = Kind::ProvisionedThroughputExceeded.because("not stored: too many aggregates are waiting");
+        return Err(if context.attempt > 1 { full.in_doubt() } else { full });
+    }
+    Ok(Some(unpacking.take(stream.id, count * UNPACKED_RECORD_BYTES)))
+}
+
 async fn store(
     records: &[UserRecord<'_>],
-    grace_seconds: u16,
+    (grace_seconds, unpacked): (u16, Option<Share<StreamId>>),
     context: &Context,
 ) -> Result<Vec<Result<Placed>>> {
     let began = Instant::now();
     records.iter().try_for_each(UserRecord::check)?;
     let writer = context.session.writer(context.stream()?).await?;
-    let call =
+    let shared =
         context.call.map_or_else(SharedCall::default, |id| context.session.calls.join(id, records.len()));
-    let mut call = call.lock().await;
+    let _settler = Settler(shared.clone());
+    let mut call = shared.lock().await;
     let has_missed_any = call.has_missed_any_before(context.attempt);
     let doubted = |error: Error| if has_missed_any { error.in_doubt() } else { error };
     // A call without an id still has its records found by their receipts.
     let receipts = context.has_receipts.then(|| context.call.unwrap_or_else(CallId::random));
     let is_retry = receipts.is_some() && call.must_retry(context.attempt);
     let sending = Sending { records, grace_seconds, receipts, is_retry };
-    let (mut stream, mut outcomes) = send(sending, &mut call, &writer, context).await.map_err(doubted)?;
+    let (mut stream, mut outcomes) =
+        send(sending, (&mut call, unpacked), &writer, context).await.map_err(doubted)?;
     // The producer outlives requests, so it may have been aiming at an earlier stream of this name.
     if outcomes.iter().all(was_deleted) {
         *call = Call::default();
-        (stream, outcomes) = send(sending, &mut call, &writer, context).await.map_err(doubted)?;
+        (stream, outcomes) = send(sending, (&mut call, None), &writer, context).await.map_err(doubted)?;
     }
     let producer = &writer.producer;
     let ask = |questions: Vec<_>| async move { producer.send_all(&questions).await };
     let within = placing::time_to_ask(context.is_from_kpl, began.elapsed());
-    placing::ask_for_offsets(&sending.writes(&stream), &mut outcomes, within, ask).await;
+    if outcomes.iter().any(|it| matches!(it, Outcome::Saved { offset: None, .. })) {
+        placing::ask_for_offsets(&sending.writes(&stream), &mut outcomes, within, ask).await;
+    }
     // Another request may have shown the producer the next stream of this name, while this one waited.
     let mut latest = stream.clone();
     if producer.stream_id() != Some(stream.id) && outcomes.iter().any(Outcome::is_saved) {
@@ -207,9 +234,9 @@ async fn store(
         // Its ack, which was lost, may have said that it was not stored.
         Outcome::Saved { offset: None, .. } if is_retry => Err(may_be_forgotten()),
         Outcome::Saved { partition, .. } if partition >= latest.kinesis.first_partition => {
-            result_of(outcome, Layout::of(&latest))
+            result_of(outcome, Layout::of(&latest), latest.id)
         }
-        _ => result_of(outcome, Layout::of(&stream)).map_err(doubted),
+        _ => result_of(outcome, Layout::of(&stream), stream.id).map_err(doubted),
     };
     Ok(outcomes.into_iter().map(result).collect())
 }
@@ -235,7 +262,7 @@ impl<'a> Sending<'a> {
 
 async fn send(
     sending @ Sending { records, .. }: Sending<'_>,
-    call: &mut Call,
+    (call, unpacked): (&mut Call, Option<Share<StreamId>>),
     writer: &Writer,
     context: &Context,
 ) -> Result<(Arc<Stream>, Vec<Outcome>)> {
@@ -264,8 +291,9 @@ async fn send(
             false => Kind::ProvisionedThroughputExceeded.because(format!("not stored: {why}")),
         });
     }
-    let _share = writing.take(kind, bytes);
-    let outcomes = call.attempt(&writes, &kept_back, &writer.producer).await;
+    // From here they count as records on their way, so those of a shard that is down keep no other aggregate waiting.
+    drop(unpacked);
+    let outcomes = call.attempt(writes, &kept_back, (&writer.producer, writing.take(kind, bytes))).await;
     Ok((stream, outcomes))
 }
 
@@ -284,11 +312,11 @@ fn may_be_forgotten() -> Error {
         .because("perhaps stored: the shard cannot tell whether an earlier attempt has stored it")
 }
 
-fn result_of(outcome: Outcome, layout: Layout) -> Result<Placed> {
+fn result_of(outcome: Outcome, layout: Layout, stream: StreamId) -> Result<Placed> {
     match outcome {
         Outcome::Saved { partition, offset } => Ok(Placed {
             shard_id: layout.shard(partition),
-            sequence_number: offset.map(|offset| SequenceNumber::of(partition, offset)),
+            sequence_number: offset.map(|offset| SequenceNumber::of(partition, offset).marked(stream)),
         }),
         Outcome::Refused(Reason::Cluster(refusal)) | Outcome::Unknown(Reason::Cluster(refusal)) => {
             Err((*refusal).into())
@@ -309,7 +337,7 @@ mod tests {
 
     fn answer_for_a_record_that_cannot_be_found() -> serde_json::Value {
         let lost = Outcome::Saved { partition: PartitionId(1), offset: None };
-        serde_json::to_value(result_of(lost, Layout(&KinesisState::default())).unwrap()).unwrap()
+        serde_json::to_value(result_of(lost, Layout(&KinesisState::default()), StreamId(1)).unwrap()).unwrap()
     }
 
     #[test]

@@ -56,10 +56,11 @@ impl Shard {
             adjacent_parent_shard_id: parents.next(),
             hash_key_range: layout.range(partition.range),
             sequence_number_range: SequenceNumberRange {
-                starting_sequence_number: SequenceNumber::before(partition.id, partition.start),
+                starting_sequence_number: SequenceNumber::before(partition.id, partition.start)
+                    .marked(partition.stream),
                 ending_sequence_number: partition
                     .ending
-                    .map(|it| SequenceNumber::before(partition.id, it.offset)),
+                    .map(|it| SequenceNumber::before(partition.id, it.offset).marked(partition.stream)),
             },
         }
     }

@@ -104,7 +104,7 @@ impl Subscription {
         let sequel = |it: &ShardIterator| {
             Sequel::ContinuationSequenceNumber(match it.not_before > Timestamp(0) {
                 true => Waiting { offset: it.next, until: it.not_before }.to_string(),
-                false => SequenceNumber::before(it.partition, it.next).to_string(),
+                false => SequenceNumber::before(it.partition, it.next).marked(it.of_stream).to_string(),
             })
         };
         let records = self.iterator.read((MAX_RECORDS, EVENT_BYTES), sequel, context).await?;

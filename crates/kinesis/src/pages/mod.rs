@@ -3,7 +3,7 @@
 //! The client's reader follows a hash range through the lineage and reads ahead. A Kinesis consumer does
 //! both for itself, so each of its requests is one short subscription, on a connection that they all share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -16,6 +16,23 @@ use tokio::sync::oneshot;
 
 /// A holder that answers pings may yet be far behind, or have a stuck disk.
 const HOLDER_TIME: Duration = Duration::from_secs(2);
+/// One that serves from the object store may be waiting for room or for a chunk, and says so if the store fails. To ask the next
+/// would only fetch that chunk again.
+const STORE_TIME: Duration = Duration::from_secs(15);
+/// A subscription to the object store stays so long after its pages, so that its holder keeps the chunk for the next request.
+const LINGER: Duration = Duration::from_secs(1);
+/// A link that takes this long over one frame is thin, and its fetches get more time for as long as bytes come.
+const SLOW_FRAME: Duration = Duration::from_millis(250);
+
+/// What a fetch is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Read,
+    /// To learn whether the holder serves. Its pages are emptied as they come, so it needs no room.
+    Probe,
+    /// For a step of a search, after which the next is elsewhere.
+    Seek,
+}
 
 pub(crate) struct Pages(Driver<Fetcher>);
 
@@ -25,12 +42,19 @@ impl Pages {
     }
 
     /// Pages that begin at the first of `offsets`, which must be saved already. They go on until they cover
-    /// them all or have `max_bytes`. There are none if no holder serves the partition.
-    pub async fn fetch(&self, located: &Located, offsets: Range<Offset>, max_bytes: u32) -> Vec<Page> {
-        for holder in &located.holders {
+    /// them all or have `max_bytes`. There are none if no holder serves the partition. One that does is put first.
+    pub async fn fetch(
+        &self,
+        located: &mut Located,
+        offsets: Range<Offset>,
+        (max_bytes, purpose): (u32, Purpose),
+    ) -> Vec<Page> {
+        for at in 0..located.holders.len() {
+            let holder = &located.holders[at].address;
             let pages =
-                self.fetch_from(&holder.address, &located.partition, offsets.clone(), max_bytes).await;
-            if pages.iter().any(|page| !page.bytes.is_empty()) {
+                self.fetch_from(holder, &located.partition, offsets.clone(), (max_bytes, purpose)).await;
+            if !pages.is_empty() {
+                located.holders.rotate_left(at);
                 return pages;
             }
         }
@@ -40,7 +64,8 @@ impl Pages {
     /// Returns once the partition may have a record at `offset`, or may have ended, and at the latest in a few seconds.
     pub async fn wait_for(&self, located: &Located, offset: Offset) {
         if let Some(holder) = located.holders.first() {
-            self.fetch_from(&holder.address, &located.partition, offset..offset + 1, 1).await;
+            self.fetch_from(&holder.address, &located.partition, offset..offset + 1, (1, Purpose::Probe))
+                .await;
         }
     }
 
@@ -49,8 +74,9 @@ impl Pages {
         holder: &Address,
         partition: &Partition,
         offsets: Range<Offset>,
-        credit: u32,
+        (credit, purpose): (u32, Purpose),
     ) -> Vec<Page> {
+        let terms = Terms { until: offsets.end, purpose, is_released: partition.replicas.is_empty() };
         let Partition { id: partition, stream, range, .. } = *partition;
         let wanted = |id: SubscriptionId| Subscription {
             id: id.naming(stream),
@@ -59,7 +85,7 @@ impl Pages {
             from: offsets.start,
             credit,
         };
-        let (id, pages) = self.0.with(|fetcher, now| fetcher.begin(now.instant, holder, wanted, offsets.end));
+        let (id, pages) = self.0.with(|fetcher, now| fetcher.begin(now.instant, holder, wanted, terms));
         let _forget = Forget(&self.0, id);
         pages.await.unwrap_or_default()
     }
@@ -70,7 +96,7 @@ struct Forget<'a>(&'a Driver<Fetcher>, SubscriptionId);
 
 impl Drop for Forget<'_> {
     fn drop(&mut self) {
-        self.0.with(|fetcher, _| fetcher.forget(self.1));
+        self.0.with(|fetcher, now| fetcher.forget(now.instant, self.1));
     }
 }
 
@@ -78,19 +104,32 @@ struct Fetcher {
     endpoints: Endpoints,
     fetches: BTreeMap<SubscriptionId, Fetch>,
     unsubscribes: Vec<(ConnId, SubscriptionId)>,
+    /// In the order in which they end.
+    lingering: VecDeque<(Instant, ConnId, SubscriptionId)>,
+    /// Since when part of a frame has been waiting for the rest.
+    mid_frame: BTreeMap<ConnId, Instant>,
     last_id: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Terms {
+    until: Offset,
+    purpose: Purpose,
+    is_released: bool,
 }
 
 struct Fetch {
     holder: Address,
     /// Its credit is what is left.
     subscription: Subscription,
-    until: Offset,
+    terms: Terms,
     deadline: Instant,
     /// Set once it has been asked for.
     conn: Option<ConnId>,
     pages: Vec<Page>,
     is_over: bool,
+    /// It has been served, and its holder has been told that more will be wanted.
+    lingers: bool,
     /// Thousands may be waiting, so each is woken only for its own pages.
     waiter: Option<oneshot::Sender<Vec<Page>>>,
 }
@@ -99,7 +138,8 @@ impl Fetcher {
     fn new(mut endpoints: Endpoints) -> Self {
         // So that it learns its cluster from its own node, and not from the first holder.
         endpoints.call(Request::Identify);
-        Self { endpoints, fetches: BTreeMap::new(), unsubscribes: Vec::new(), last_id: 0 }
+        let (fetches, unsubscribes, lingering, mid_frame) = Default::default();
+        Self { endpoints, fetches, unsubscribes, lingering, mid_frame, last_id: 0 }
     }
 
     fn begin(
@@ -107,21 +147,41 @@ impl Fetcher {
         now: Instant,
         holder: &Address,
         wanted: impl FnOnce(SubscriptionId) -> Subscription,
-        until: Offset,
+        terms: Terms,
     ) -> (SubscriptionId, oneshot::Receiver<Vec<Page>>) {
         self.last_id += 1;
+        let patience = if terms.is_released { STORE_TIME } else { HOLDER_TIME };
         let subscription = wanted(SubscriptionId(self.last_id));
-        let (id, holder, deadline) = (subscription.id, holder.clone(), now + HOLDER_TIME);
-        let (conn, pages, is_over) = Default::default();
+        let (id, holder, deadline) = (subscription.id, holder.clone(), now + patience);
+        let (conn, pages, is_over, lingers) = Default::default();
         let (waiter, answer) = oneshot::channel();
         let waiter = Some(waiter);
-        self.fetches
-            .insert(id, Fetch { holder, subscription, until, deadline, conn, pages, is_over, waiter });
+        self.fetches.insert(
+            id,
+            Fetch { holder, subscription, terms, deadline, conn, pages, is_over, lingers, waiter },
+        );
         (id, answer)
     }
 
-    fn forget(&mut self, id: SubscriptionId) {
-        self.unsubscribes.extend(self.fetches.remove(&id).and_then(|fetch| Some((fetch.conn?, id))));
+    fn on_push(&mut self, conn: ConnId, id: SubscriptionId, push: Push, net: &mut dyn Network) {
+        let Some(fetch) = self.fetches.get_mut(&id).filter(|fetch| !fetch.is_over) else { return };
+        fetch.on_push(push);
+        let Terms { is_released, purpose, .. } = fetch.terms;
+        if fetch.is_over && is_released && purpose != Purpose::Seek && !fetch.pages.is_empty() {
+            // Without this it would be taken for a reader that only looks ahead.
+            net.send(conn, &ClientFrame::Credit(id, 0));
+            fetch.lingers = true;
+        }
+    }
+
+    fn forget(&mut self, now: Instant, id: SubscriptionId) {
+        match self.fetches.remove(&id) {
+            Some(Fetch { conn: Some(conn), lingers: true, .. }) => {
+                self.lingering.push_back((now + LINGER, conn, id))
+            }
+            Some(Fetch { conn: Some(conn), .. }) => self.unsubscribes.push((conn, id)),
+            _ => {}
+        }
     }
 }
 
@@ -131,8 +191,11 @@ impl Fetch {
             Push::Page(page) => {
                 let credit = &mut self.subscription.credit;
                 *credit = credit.saturating_sub(page.bytes.len() as u32);
-                self.is_over |= *credit == 0 || page.next >= self.until;
-                self.pages.push(page);
+                self.is_over |= *credit == 0 || page.next >= self.terms.until;
+                if !page.bytes.is_empty() {
+                    let is_probe = self.terms.purpose == Purpose::Probe;
+                    self.pages.push(if is_probe { Page { bytes: Default::default(), ..page } } else { page });
+                }
             }
             Push::Leader(_) => {}
             Push::Finished(_) | Push::Elsewhere | Push::BadObject(_) => self.is_over = true,
@@ -143,26 +206,36 @@ impl Fetch {
 impl Endpoint for Fetcher {
     fn on_bytes(&mut self, now: Now, conn: ConnId) {
         self.endpoints.on_bytes(now, conn);
+        let since = self.mid_frame.entry(conn).or_insert(now.instant);
+        if now.instant - *since >= SLOW_FRAME {
+            *since = now.instant;
+            for fetch in self.fetches.values_mut().filter(|it| it.conn == Some(conn)) {
+                fetch.deadline = fetch.deadline.max(now.instant + HOLDER_TIME);
+            }
+        }
     }
 
     fn on_frame(&mut self, now: Now, conn: ConnId, body: &[u8], net: &mut dyn Network) {
-        if let Some(NodeFrame::Push(id, push)) = self.endpoints.receive(now.instant, conn, body, net)
-            && let Some(fetch) = self.fetches.get_mut(&id).filter(|fetch| !fetch.is_over)
-        {
-            fetch.on_push(push);
+        self.mid_frame.remove(&conn);
+        if let Some(NodeFrame::Push(id, push)) = self.endpoints.receive(now.instant, conn, body, net) {
+            self.on_push(conn, id, push, net);
         }
     }
 
     fn on_closed(&mut self, now: Now, conn: ConnId, net: &mut dyn Network) {
+        self.mid_frame.remove(&conn);
         self.endpoints.on_closed(now, conn, net);
     }
 
     fn turn(&mut self, Now { instant: now, .. }: Now, net: &mut dyn Network) -> Instant {
+        while let Some((_, conn, id)) = self.lingering.pop_front_if(|(until, ..)| *until <= now) {
+            self.unsubscribes.push((conn, id));
+        }
         for (conn, id) in self.unsubscribes.drain(..) {
             net.send(conn, &ClientFrame::Unsubscribe(id));
             self.endpoints.release(now, conn);
         }
-        let mut due = Instant::NEVER;
+        let mut due = self.lingering.front().map_or(Instant::NEVER, |(until, ..)| *until);
         for fetch in self.fetches.values_mut().filter(|fetch| !fetch.is_over) {
             let conn = *fetch.conn.get_or_insert_with(|| {
                 let conn = self.endpoints.acquire(now, &fetch.holder, net);
@@ -189,3 +262,6 @@ impl Endpoint for Fetcher {
         due.min(self.endpoints.tend_reads(now, net))
     }
 }
+
+#[cfg(test)]
+mod tests;
