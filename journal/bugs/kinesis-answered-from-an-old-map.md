@@ -1,6 +1,6 @@
 # Kinesis answered from an old map
 
-**Found by** a review of bfbccf96, with a node cut off while a stream was made again or resharded. All but the last two are shown by `test_kinesis_late_calls.py`.
+**Found by** a review of bfbccf96, with a node cut off while a stream was made again or resharded. The first three are shown by `test_kinesis_late_calls.py`. The retried put, and the stream made just after `init`, are shown only by the review's scripts.
 
 - **An iterator read another shard, or its shard was "not found",** which the KCL takes for its end. The shard's number was added to the old stream's first partition, and looked up in the new stream.
   The partition's stream is now compared with the one whose numbers were used. "Not found" is said only once the stream is known to be current.
@@ -12,4 +12,4 @@
 
 **Also.** A stream that was made just after `init` got two replicas, since the nodes were counted at once. `CreateStream` now asks for three first, which waits for nodes that are joining.
 
-**Left.** `ListStreams` at a node that is cut off is still that node's own list.
+**Cost.** `ListStreams` has no shard to confirm it, so it now fails while the metadata group is out of reach.

@@ -102,6 +102,8 @@ def test_a_node_with_an_old_map_answers_for_the_stream_that_there_is(left_behind
 
 def test_a_node_with_an_old_map_confirms_no_reshard_that_it_has_not_made(left_behind):
     nodes, wake = left_behind
+    with refused("ServiceUnavailable"):
+        nodes.kinesis(2).list_streams()
     stale = nodes.kinesis(2, retries={"total_max_attempts": 5})
     with ThreadPoolExecutor() as threads:
         request = dict(StreamName="s", TargetShardCount=2, ScalingType="UNIFORM_SCALING")

@@ -8,7 +8,7 @@ use super::shards::{Shard, Wanted, list, start_after};
 use super::streams::{Mode, ModeDetails};
 use super::{Context, LONG_ANSWER_BYTES, page, page_size, retention};
 use crate::encoding::Time;
-use crate::error::Result;
+use crate::error::{Kind, Result};
 use crate::layout::Layout;
 use crate::names::ShardId;
 use crate::token;
@@ -38,6 +38,9 @@ impl ListStreams {
             Some(token) => Some(token::decode("NextToken", token)?),
             None => self.exclusive_start_stream_name,
         };
+        // The node would give its own list, and nothing here can say that it may be old.
+        let is_led = context.session.admin.status().await?.leader.is_some();
+        Kind::ServiceUnavailable.unless(is_led, "the metadata group is out of this node's reach")?;
         context.make_room(LONG_ANSWER_BYTES).await?;
         let all = context.session.admin.streams().await?;
         let (streams, has_more_streams) = page(all.iter().filter(|it| Some(&it.name) > after.as_ref()), size);
