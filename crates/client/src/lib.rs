@@ -23,6 +23,7 @@ mod member;
 mod old_keys;
 mod pool;
 mod producer;
+mod producer_ids;
 mod rations;
 mod reader;
 mod reader_memory;

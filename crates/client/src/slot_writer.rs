@@ -1,19 +1,18 @@
 //! Writing to a topic's slots by Kafka's rules, as a gateway does for Kafka's producers.
 
-use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tidelog_protocol::wire::{AdminChange, AdminResponse, ClaimStep, Sequence, Unheard};
+use tidelog_protocol::wire::{ClaimStep, Sequence, Unheard};
 use tidelog_protocol::{KeyHash, PartitionId, Stream, StreamId};
-use tokio::sync::{Mutex, oneshot};
+use tokio::sync::oneshot;
 
 use crate::dispatcher::{Dispatch, Dispatcher};
 use crate::machine::{self, AppendError, SlotBatch};
-use crate::{Admin, Client, Driver, Error, Share, Shares};
+use crate::producer_ids::ProducerIds;
+use crate::{Client, Driver, Error, Share, Shares};
 
 /// Appends batches to the slots of any topics, for any number of producers. Clones share one connection.
 ///
@@ -69,14 +68,6 @@ type Target = (StreamId, Option<PartitionId>);
 const BATCH_BYTES: usize = 256;
 const LOOKS_AT_ONCE: usize = 1024;
 
-/// Those who ask while one request is under way share the next.
-#[derive(Debug)]
-struct ProducerIds {
-    admin: Admin,
-    waiting: AtomicUsize,
-    issued: Mutex<Range<u64>>,
-}
-
 impl Client {
     /// A writer with a connection of its own, and as much memory as [a pool](crate::PoolOptions::buffer_bytes).
     ///
@@ -84,10 +75,9 @@ impl Client {
     /// Outside a tokio runtime.
     pub fn slot_writer(&self) -> SlotWriter {
         let writer = machine::SlotWriter::new(self.endpoints(), self.options().pool.buffer_bytes);
-        let ids = ProducerIds { admin: self.admin(), waiting: AtomicUsize::new(0), issued: Mutex::new(0..0) };
         SlotWriter {
             driver: Driver::spawn(self, Dispatcher(writer)),
-            ids: Arc::new(ids),
+            ids: Arc::new(ProducerIds::new(self.admin())),
             shares: Shares::of(self.options().pool.buffer_bytes),
         }
     }
@@ -97,21 +87,14 @@ impl SlotWriter {
     /// The most keys that one [claim](Self::claim) should name.
     pub const MAX_CLAIMED_KEYS: usize = 2048;
 
-    /// An id that no other producer has, or has had. It needs the metadata group.
+    /// An id that no other producer has, or has had. It needs the metadata group, or else a [spare](Self::keep_spare_ids).
     pub async fn producer_id(&self) -> Result<u64, Error> {
-        let ProducerIds { admin, waiting, issued } = &*self.ids;
-        waiting.fetch_add(1, Ordering::Relaxed);
-        let mut issued = issued.lock().await;
-        // None is kept for later. An old id looks as if it may have been forgotten, and is not made to start at zero.
-        if issued.is_empty() {
-            let count = waiting.swap(0, Ordering::Relaxed).clamp(1, u16::MAX.into()) as u16;
-            let AdminResponse::ProducerIds(ids) = admin.change(AdminChange::IssueProducerIds(count)).await?
-            else {
-                return Err(Error::Protocol);
-            };
-            *issued = ids;
-        }
-        issued.next().ok_or(Error::Protocol)
+        self.ids.take().await
+    }
+
+    /// Sees to it that there are ids for when the metadata group does not answer. Call it often: it seldom does anything.
+    pub fn keep_spare_ids(&self) {
+        self.ids.keep_spares();
     }
 
     /// Queues a batch at once, however full the writer is. A repeat of one of its producer's last five in the slot is

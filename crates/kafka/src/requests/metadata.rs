@@ -32,6 +32,8 @@ type Found = Result<Topic, MetadataResponseTopic>;
 
 /// No topic is made by being asked for, since its number of slots could never be changed.
 pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> MetadataResponse {
+    // Every client asks this every few minutes, so a node that is in use has them.
+    cx.session.writer.keep_spare_ids();
     let names = request.topics.iter().flatten().flat_map(|it| &it.name);
     let question = names.fold(0, |sum, name| sum ^ XxHash3_64::oneshot(name.as_bytes()));
     let is_stuck = lock(&cx.connection.prompts).on_question(Instant::now(), question);

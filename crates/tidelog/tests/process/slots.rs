@@ -128,3 +128,22 @@ async fn an_offset_is_not_called_out_of_range_by_an_answer_from_before_the_consu
     append(&writer, &topic, 0, sequence).await.unwrap();
     assert_eq!(first_at(&reader, 0, 5).await, Ok((Some(5), 5u32.to_le_bytes().to_vec())));
 }
+
+#[tokio::test]
+async fn a_producer_gets_an_id_of_its_own_without_the_metadata_group() {
+    let mut cluster = TestCluster::running(3);
+    let writer = Client::new(&cluster.addresses()).unwrap().slot_writer();
+    // Fresh ones come one at a time, so a gap is the spares.
+    let mut given = vec![writer.producer_id().await.unwrap()];
+    while given.is_sorted_by(|one, next| next - one < 100) {
+        writer.keep_spare_ids();
+        given.push(writer.producer_id().await.unwrap());
+    }
+    given.push(writer.producer_id().await.unwrap());
+    (1..3).for_each(|node| cluster.kill(node).unwrap());
+    let (one, other) = tokio::join!(writer.producer_id(), writer.producer_id());
+    for id in [one.unwrap(), other.unwrap()] {
+        assert!(!given.contains(&id));
+        given.push(id);
+    }
+}
