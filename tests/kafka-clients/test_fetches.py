@@ -8,6 +8,7 @@ from typing import NamedTuple
 from by_hand import Connection, array, batch, pack, text
 from programs import wait_for
 from test_failover import paused
+from test_known_issues import WrongLog, known_issue
 
 OFFSET_OUT_OF_RANGE = 1
 
@@ -108,3 +109,39 @@ def test_a_slot_whose_leader_is_silent_has_no_end_and_slows_no_other(site):
 
         wait_for(is_quick, lambda: "every fetch waits for it", 30)
     wait_for(lambda: site.nodes.json("status")[0]["healthy"], lambda: site.nodes.json("status"))
+
+
+def test_a_consumer_is_out_of_range_in_a_topic_that_was_made_again_and_has_passed_its_offset(site):
+    topic, connection = site.create("remade", 2), Connection(site.nodes)
+    for slot in range(2):
+        write(site, topic, slot, batch(["old"] * 2))
+        fetch_until(connection, [(topic, slot, 0)], lambda it, n=slot: it[topic, n].has_records)
+    site.nodes.tidelog("stream", "delete", topic)
+    site.create(topic, 2)
+    for slot in range(2):
+        write(site, topic, slot, batch(["new"] * 3))
+
+    def first_news(slot, offset):
+        def is_news(answer):
+            return answer[topic, slot].has_records or answer[topic, slot].error == OFFSET_OUT_OF_RANGE
+
+        return fetch_until(connection, [(topic, slot, offset)], is_news)[-1][topic, slot].error
+
+    # It is told once, and not at all if it begins at the start.
+    assert [first_news(0, 2), first_news(0, 2), first_news(1, 0)] == [OFFSET_OUT_OF_RANGE, 0, 0]
+
+
+@known_issue("the node sees the same when a consumer means that offset of the new topic")
+def test_a_consumer_that_dials_again_is_out_of_range_in_a_topic_that_was_made_again(site):
+    topic = site.create("redialled", 1)
+    write(site, topic, 0, batch(["old"] * 2))
+    fetch_until(Connection(site.nodes), [(topic, 0, 0)], lambda it: it[topic, 0].has_records)
+    site.nodes.tidelog("stream", "delete", topic)
+    write(site, site.create(topic, 1), 0, batch(["new"] * 3))
+    answers = fetch_until(
+        Connection(site.nodes),
+        [(topic, 0, 2)],
+        lambda it: it[topic, 0].has_records or it[topic, 0].error == OFFSET_OUT_OF_RANGE,
+    )
+    if answers[-1][topic, 0].has_records:
+        raise WrongLog("it skips two records")

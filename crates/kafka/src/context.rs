@@ -16,6 +16,7 @@ use crate::gaps::GapAges;
 use crate::group_state::GroupState;
 use crate::keeping::Keeper;
 use crate::keyless::Keyless;
+use crate::positions::Positions;
 use crate::readers::Readers;
 use crate::redials::Redial;
 use crate::room::{Room, Space};
@@ -43,6 +44,7 @@ pub(crate) struct Connection {
     pub groups: Mutex<GroupState>,
     pub readers: Readers,
     pub searches: Searches,
+    pub positions: Mutex<Positions>,
     /// For what is small, when its credential's rooms are full.
     pub room: Room,
 }

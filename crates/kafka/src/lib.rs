@@ -21,6 +21,7 @@
 //! | `settings` | what Kafka calls a stream's settings |
 //! | `groups` | the same, for consumer groups |
 //! | `brokers`, `departures` | which nodes a client is sent to, and how it hears that one is lost |
+//! | `positions` | whether a consumer's offset is of a topic that has been made again |
 //! | `searches` | how offsets are looked for, through any number of requests |
 //! | `session`, `readers`, `room` | one caller's connections and memory |
 
@@ -42,6 +43,7 @@ mod hearing;
 mod keeping;
 mod keyless;
 mod moves;
+mod positions;
 mod probes;
 mod readers;
 mod records;
@@ -165,6 +167,7 @@ impl Service {
                 groups,
                 readers,
                 searches,
+                positions: Default::default(),
                 prompts,
                 redial,
                 doubts,

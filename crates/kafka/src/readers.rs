@@ -39,6 +39,8 @@ static WARNING: Once = Once::new();
 pub(crate) struct ReaderRooms {
     readers: Room,
     searches: Room,
+    /// A part of that.
+    positions: Room,
     /// What they are meant to read ahead, beyond the least.
     read_ahead: Room,
     /// What they do hold.
@@ -88,6 +90,7 @@ impl ReaderRooms {
         let [readers, searches, read_ahead] = [4, 16, 8].map(|part| Room::of(memory_bytes / part));
         Self {
             readers,
+            positions: searches.part(searches.bytes() / 4),
             searches,
             read_ahead,
             memory: ReaderMemory::shared(memory_bytes / 4),
@@ -145,6 +148,10 @@ impl ReaderSupply {
         self.find_descriptors()?;
         let space = self.searches.try_reserve(bytes_of(topic));
         self.reader(topic, 0, vec![space.ok_or(ResponseError::KafkaStorageError)?])
+    }
+
+    pub fn room_for_positions(&self) -> &Room {
+        &self.rooms.positions
     }
 
     pub fn room_for_a_search(&self) -> Result<Space> {

@@ -13,7 +13,7 @@ use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, Partition
 use kafka_protocol::messages::{FetchRequest, FetchResponse, TopicName};
 use tidelog_client::{Fetch, FetchError, Fetched, headroom};
 use tidelog_protocol::timing::{BACKOFF, RECENT, RETRY};
-use tidelog_protocol::{FastSet, Slots};
+use tidelog_protocol::{FastSet, Slots, StreamId};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::context::Context;
@@ -22,7 +22,7 @@ use crate::error::Error;
 use crate::readers::OpenReader;
 use crate::room::SMALL_BYTES;
 use crate::topic::Topic;
-use crate::{PATIENCE, records};
+use crate::{PATIENCE, lock, records};
 
 /// Clients ask for 50 MiB, and take less without complaint.
 const MAX_ANSWER_BYTES: usize = 4 << 20;
@@ -30,6 +30,7 @@ const MAX_ANSWER_BYTES: usize = 4 << 20;
 /// What is asked of one topic.
 struct Wanted {
     name: TopicName,
+    stream: Option<StreamId>,
     reader: Option<Arc<OpenReader>>,
     fetches: Vec<Fetch>,
     refused: Vec<PartitionData>,
@@ -100,7 +101,7 @@ pub(super) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
     let is_idle = may_wait && found.iter().flatten().all(|it| it.as_ref().is_ok_and(Fetched::is_empty));
     let ends = confirm_ends(&topics, is_idle).await;
     let answers =
-        topics.into_iter().zip(found).zip(ends).map(|((topic, found), ends)| topic.answer(found, ends));
+        topics.into_iter().zip(found).zip(ends).map(|((topic, found), ends)| topic.answer(cx, found, ends));
     FetchResponse::default().with_responses(answers.collect())
 }
 
@@ -178,22 +179,33 @@ impl Wanted {
         for partition in partitions {
             let fetch = opened.as_ref().map_err(for_consumer).and_then(|(_, topic)| {
                 let fetch = check(&partition, topic.slots)?;
-                seen.insert(fetch.slot).then_some(fetch).ok_or(ResponseError::InvalidRequest)
+                if !seen.insert(fetch.slot) {
+                    return Err(ResponseError::InvalidRequest);
+                }
+                let is_stale = lock(&cx.connection.positions).take_stale(&name, topic.stream.id, &fetch);
+                if is_stale { Err(ResponseError::OffsetOutOfRange) } else { Ok(fetch) }
             });
             match fetch {
                 Ok(fetch) => fetches.push(fetch),
                 Err(error) => refused.push(refusal(partition.partition, error)),
             }
         }
-        Self { name, reader: opened.ok().map(|(reader, _)| reader), fetches, refused }
+        let (reader, stream) = opened.ok().map(|(reader, topic)| (reader, topic.stream.id)).unzip();
+        Self { name, stream, reader, fetches, refused }
     }
 
     fn answer(
         self,
+        cx: &Context,
         found: Vec<Result<Fetched, FetchError>>,
         ends: Vec<Option<u64>>,
     ) -> FetchableTopicResponse {
-        let Self { name, reader, fetches, refused } = self;
+        let Self { name, stream, reader, fetches, refused } = self;
+        let (mut positions, room) = (lock(&cx.connection.positions), cx.session.readers.room_for_positions());
+        for (fetch, found) in fetches.iter().zip(&found) {
+            let next = found.as_ref().ok().and_then(Fetched::next_offset).unwrap_or(fetch.offset);
+            stream.inspect(|stream| positions.note(&name, *stream, fetch.slot, fetch.offset..=next, room));
+        }
         if let Some(reader) = reader.filter(|_| found.iter().flatten().any(|it| !it.is_empty())) {
             reader.on_served();
         }

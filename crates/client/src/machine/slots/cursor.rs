@@ -54,6 +54,7 @@ pub struct Fetched {
     /// If there are no records because a forced seal or a restore has left a gap, the slot offset to go on from.
     pub gap_end: Option<u64>,
     from: u64,
+    to: Option<u64>,
     pages: Vec<Page>,
 }
 
@@ -62,6 +63,11 @@ impl Fetched {
     pub fn iter(&self) -> impl Iterator<Item = SavedRecord<'_>> {
         let records = self.pages.iter().flat_map(|page| page.iter().map_while(Result::ok));
         records.filter(|saved| saved.record.slot_offset >= Some(self.from))
+    }
+
+    /// The slot offset to go on from, if it has moved.
+    pub fn next_offset(&self) -> Option<u64> {
+        self.to.or(self.gap_end)
     }
 
     /// Whether there are none.
@@ -152,7 +158,7 @@ impl Cursor {
             pages.push(page.clone());
         }
         next.into_iter().for_each(|next| self.hand_out_to(next));
-        Fetched { gap_end: self.gap_end, from: self.offsets.start, pages }
+        Fetched { gap_end: self.gap_end, from: self.offsets.start, to: next, pages }
     }
 
     /// Drops its records. The walk that was reading for it had got to `next`.

@@ -1,0 +1,17 @@
+# A consumer read on from its old offset in a topic that was made again
+
+**Found by** reading, beside [the fetch that named a topic twice](a-fetch-named-a-topic-twice.md).
+
+**How it showed.** If the new topic's slot passed the consumer's offset before its next fetch, it was served from there. It skipped the records before that, with no error.
+
+**Cause.** A fetch has only a name and an offset. "Out of range" was said only while the new slot was shorter.
+
+**Fix.** A connection [remembers where its consumer is](../../crates/kafka/src/positions.rs) in each slot, and of which stream. A first fetch of the namesake that goes on from there is out of range, once.
+So `auto.offset.reset` acts, as it would have a moment sooner.
+
+**Test.** `test_a_consumer_is_out_of_range_in_a_topic_that_was_made_again_and_has_passed_its_offset`.
+
+**Cost.** 80 bytes for each slot that a connection has fetched, within a sixty-fourth of `--memory`. A consumer that is put at that very offset of the new topic on purpose is told so too.
+
+**Left.** A consumer that has come to another connection meanwhile cannot be told from one that means the new topic, and nor can a commit of its old offset. Nor is one remembered once that room is full.
+Later versions of Fetch name a topic by its id, and were not tried. `test_a_consumer_that_dials_again_is_out_of_range_in_a_topic_that_was_made_again` is expected to fail.
