@@ -220,7 +220,7 @@ impl Coordinator {
     fn check(&mut self, now: Instant, shard: &CoordinatorShard, is_deleted: impl Fn(StreamId) -> bool) {
         let late = now - self.check_at;
         if late >= SLACK {
-            self.kafka_timers = Timers::default();
+            self.kafka_timers.on_late(now, late);
         }
         let mut steps = self.liveness.expired(now, late, shard);
         let timeouts = self.kafka_timers.expired(now, shard.kafka());

@@ -264,6 +264,19 @@ fn a_deleted_kafka_group_stays_deleted_and_a_new_one_stays() {
 }
 
 #[test]
+fn a_coordinator_that_is_often_late_expels_a_dead_member_and_no_other() {
+    let (mut shard, generation) = Shard::with(&["a", "b"]);
+    shard.wait(1);
+    let mut heartbeats = (0..4).map(|_| {
+        shard.now = shard.now + Duration::from_secs(20);
+        shard.wait(3);
+        shard.ask(Action::Heartbeat(speaker("a", generation)))
+    });
+    assert_eq!(heartbeats.next(), Some(DONE));
+    assert_eq!(heartbeats.find(Result::is_err), Some(Err(Error::RebalanceInProgress)));
+}
+
+#[test]
 fn offsets_go_with_their_topic() {
     let mut shard = Shard::new();
     shard.commit(None, 5).unwrap();

@@ -1,6 +1,7 @@
 //! Sessions and rebalances that have lasted too long. No safety rests on these: generations fence whoever is expelled.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{Instant, marks};
@@ -24,6 +25,8 @@ pub(crate) struct Timers(BTreeMap<String, GroupTimers>);
 struct GroupTimers {
     stage: Option<(Stage, Instant)>,
     heard_at: BTreeMap<String, Instant>,
+    /// When the coordinator was last late.
+    excused_at: Option<Instant>,
 }
 
 impl Timers {
@@ -34,6 +37,17 @@ impl Timers {
     pub fn on_heard(&mut self, now: Instant, group: &str, member: &str) {
         if let Some(heard_at) = self.0.get_mut(group).and_then(|group| group.heard_at.get_mut(member)) {
             *heard_at = now;
+        }
+    }
+
+    /// The coordinator could hear nobody for so long. A timer starts afresh, but only once: if its member has not been
+    /// heard since the last time, it just stands still. Or else a coordinator that is often late would expel nobody.
+    pub fn on_late(&mut self, now: Instant, late: Duration) {
+        for GroupTimers { stage, heard_at, excused_at } in self.0.values_mut() {
+            let last = excused_at.replace(now);
+            for since in heard_at.values_mut().chain(stage.iter_mut().map(|(_, since)| since)) {
+                *since = if Some(*since) > last { now } else { now.min(*since + late) };
+            }
         }
     }
 
