@@ -343,6 +343,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A new idempotent producer needed the metadata group](bugs/a-new-producer-needed-the-metadata-group.md)
   - [A consumer read on from its old offset in a topic that was made again](bugs/a-consumer-read-on-in-a-topic-made-again.md)
   - [A coordinator that was often late expelled no Kafka member](bugs/a-late-coordinator-expelled-nobody.md)
+  - [A consumer was taken across a jump of unknown start without a word](bugs/a-consumer-was-taken-across-a-jump-of-unknown-start.md)
   - [KafkaJS had records acknowledged and dropped](bugs/kafkajs-reused-its-numbers.md)
   - [librdkafka doubled hundreds of records after a timeout](bugs/librdkafka-doubled-records-after-a-timeout.md)
   - [Values that end in their own checksum all looked alike](bugs/values-that-end-in-their-checksum-looked-alike.md)

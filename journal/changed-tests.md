@@ -15,6 +15,7 @@ No old test's seed has changed.
 | `random/bad_disks.rs`, `disaster.rs`, `topic.rs` | More kinds of fault, so a copied folder is drawn less often. A cluster with nothing to restore must recover. |
 | `check/topic.rs` | As strict for the old clients. Only KafkaJS's concurrent batches are let off order. The new excuse for a jump needs a partition that an operator gave up. Implied acks are now owed. |
 | `clients/topic/consumer.rs` | Later: it no longer checks that a fetch's end is above its records, since [a reader's fetch has no end now](bugs/a-slot-ended-before-saved-records.md). Ends come from the leaders as a search's do, and those are still checked. |
+| `process/slot_jumps.rs` | Later: where a jump's start is unknown, `a_consumer_that_has_missed_nothing_is_served_across_a_jump_that_a_damaged_table_had` now expects [an error that moves nobody](bugs/a-consumer-was-taken-across-a-jump-of-unknown-start.md), and the same record from offset 0. "Out of range" still fails it. The simulator's consumer takes that error as its operator would, and goes to the earliest offset. |
 | `check/objects.rs` | **More is excused:** an object may stay if it may be the last copy, as after a restore. It must still go with its partition. In runs with a stray node, only releases are checked. |
 | `check/ages.rs`, `resent.rs`, `lineage.rs` | Stricter on clocks and sizes. A key may jump only over a forced seal or a restore. |
 | `audit/scenarios/shared_files.py`, `busy.py` | As strict. The loads are the same or larger, and the demand that stubs need shared files stands. A file of under eight pages has all of them blanked. |

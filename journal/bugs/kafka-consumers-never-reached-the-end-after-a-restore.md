@@ -52,7 +52,7 @@ Also `an_heir_finds_where_a_quiet_slot_ended_though_its_keys_have_expired` and `
 
 A slot's last record may have expired before a restore from release 0.2, or be unreadable. Take two clusters in which it had five records and ten. Their stores can be the same, since the other slots can make up the difference.
 A consumer that asks for offset 5 has read everything in the first, and missed five in the second. To say "out of range" to both makes the first skip, by default, what has been written since the restore, and that is every consumer of a quiet slot.
-So it is served from the jump, and misses only what no longer exists: `known_issue_a_consumer_is_not_told_of_records_that_expired_before_a_restore_from_version_2`.
+So it was served from the jump, and missed only what no longer exists. [Now both are stopped](a-consumer-was-taken-across-a-jump-of-unknown-start.md).
 
 ## A second reader: a consumer that had missed nothing was made to skip
 

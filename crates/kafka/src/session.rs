@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use kafka_protocol::ResponseError;
-use tidelog_client::{Admin, Client, SlotWriter};
+use tidelog_client::{Admin, Client, Fetch, SlotWriter};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::Routes;
 use tidelog_protocol::{RangeMap, Stream, StreamId};
@@ -36,13 +36,15 @@ pub(crate) struct Session {
     pub rooms: Rooms,
     /// The topics for which the log has a warning about partitioners.
     warned: Mutex<BTreeSet<StreamId>>,
+    /// And one about a consumer that may have missed records.
+    warned_of_jumps: Mutex<BTreeSet<StreamId>>,
     /// Each as it was last heard of, and when it was last asked for.
     topics: Mutex<BTreeMap<String, (Topic, Instant)>>,
 }
 
 impl Session {
     pub fn new(client: Client, rooms: Rooms, readers: Arc<ReaderRooms>, probes: Arc<Probes>) -> Self {
-        let (warned, topics) = Default::default();
+        let (warned, warned_of_jumps, topics) = Default::default();
         Self {
             admin: client.admin(),
             writer: client.slot_writer(),
@@ -54,6 +56,7 @@ impl Session {
             readers: ReaderSupply::new(client, readers),
             rooms,
             warned,
+            warned_of_jumps,
             topics,
         }
     }
@@ -110,6 +113,19 @@ impl Session {
                 topic = stream.name,
                 partitioner = ?slots.partitioner(),
                 "a Kafka producer does not use the topic's partitioner: a key that other Kafka producers write too will be in no order"
+            );
+        }
+    }
+
+    /// A fetch's answer has no place for the reason.
+    pub fn on_stopped_consumer(&self, stream: StreamId, topic: &str, Fetch { slot, offset, .. }: &Fetch) {
+        if lock(&self.warned_of_jumps).insert(stream) {
+            tracing::warn!(
+                topic,
+                slot,
+                offset,
+                "a Kafka consumer gets POLICY_VIOLATION, since records after its offset may have expired before a restore \
+                 or a forced seal: move it to the earliest offset, from which it gets all that is kept, and repeats nothing"
             );
         }
     }

@@ -203,6 +203,9 @@ impl Wanted {
         let Self { name, stream, reader, fetches, refused } = self;
         let (mut positions, room) = (lock(&cx.connection.positions), cx.session.readers.room_for_positions());
         for (fetch, found) in fetches.iter().zip(&found) {
+            if found.as_ref().is_err_and(|it| *it == FetchError::MayHaveMissed) {
+                stream.inspect(|stream| cx.session.on_stopped_consumer(*stream, &name, fetch));
+            }
             let next = found.as_ref().ok().and_then(Fetched::next_offset).unwrap_or(fetch.offset);
             stream.inspect(|stream| positions.note(&name, *stream, fetch.slot, fetch.offset..=next, room));
         }
@@ -242,6 +245,8 @@ fn describe(fetch: &Fetch, found: Result<Fetched, FetchError>, end: Option<u64>)
                 .with_records(Some(batch.into()))
         }
         Err(FetchError::OutOfRange) => refusal(slot, ResponseError::OffsetOutOfRange),
+        // Clients show this to their application, and stay where they are.
+        Err(FetchError::MayHaveMissed) => refusal(slot, ResponseError::PolicyViolation),
         Err(FetchError::Failed(error)) => refusal(slot, for_consumer(&error.into())),
     }
 }

@@ -292,15 +292,16 @@ async fn a_consumer_that_has_missed_nothing_is_served_across_a_jump_that_a_damag
         Client::new(&new.addresses()).unwrap().admin().last_key_seq("s", "van-0").await.unwrap();
         expire_the_first(&new);
         new.tidelog("upgrade --to 3").succeeds();
-        assert_eq!(fetch(&new, 10).await, Ok(first), "it is made to skip");
+        // If nothing says where the jump began, it is stopped where it is, and gets the same from the earliest offset.
+        let answer = if has_expired { Err(FetchError::MayHaveMissed) } else { Ok(first) };
+        assert_eq!(fetch(&new, 10).await, answer, "it is made to skip");
+        assert!(!has_expired || fetch(&new, 0).await == Ok(first));
         assert!(has_expired || fetch(&new, 9).await == Err(FetchError::OutOfRange), "it is not told");
     }
 }
 
 /// Nothing in the store says where the slot ended.
-#[tokio::test]
-#[should_panic(expected = "it is not told")]
-async fn known_issue_a_consumer_is_not_told_of_records_that_expired_before_a_restore_from_version_2() {
+async fn restore_of_expired_records() -> (TestCluster, TestCluster) {
     let ((mut old, url), mut new) = (store_of_version_2(2).await, TestCluster::planned(1));
     old.up().unwrap();
     expire_all(&old);
@@ -308,5 +309,24 @@ async fn known_issue_a_consumer_is_not_told_of_records_that_expired_before_a_res
     old.until_archived();
     old.kill_all().unwrap();
     new.up_with(&["--restore".into(), url]).unwrap();
-    expect_only_those_behind_to_be_told(&new).await;
+    expire_all(&new);
+    save(&new, 1);
+    (old, new)
+}
+
+#[tokio::test]
+async fn a_consumer_is_stopped_if_records_may_have_expired_before_a_restore_from_version_2() {
+    let (_old, new) = restore_of_expired_records().await;
+    for offset in [9, 10] {
+        assert_eq!(fetch(&new, offset).await, Err(FetchError::MayHaveMissed));
+    }
+}
+
+/// It cannot be told from one that begins at the earliest offset.
+#[tokio::test]
+#[should_panic(expected = "it is not told")]
+async fn known_issue_a_consumer_at_zero_is_not_told_of_records_that_expired_before_a_restore_from_version_2()
+{
+    let (_old, new) = restore_of_expired_records().await;
+    assert!(fetch(&new, 0).await.is_err(), "it is not told");
 }

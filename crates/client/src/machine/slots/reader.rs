@@ -40,6 +40,10 @@ pub enum FetchError {
     /// Retention has deleted the offset, or a confirmed leader says that the slot has not got that far.
     #[error("the offset is below what retention has kept, or beyond the slot's end")]
     OutOfRange,
+    /// The offset is in a jump that is taken to begin at zero, and retention has deleted all before that. So nothing says
+    /// whether the consumer had read everything. To go on might skip records, and a reset might skip more.
+    #[error("records after this offset may have expired before a restore or a forced seal")]
+    MayHaveMissed,
     /// Anything else.
     #[error(transparent)]
     Failed(Error),
@@ -206,7 +210,7 @@ impl SlotReader {
         {
             let end = place.as_ref().ok().map(|it| it.found).filter(|found| found.saved_at.is_none());
             cursor.is_beyond_end = end.is_some_and(|end| end.offset < offset);
-            cursor.source = source_of(offset, place);
+            cursor.source = source_of(offset, place, self.ends.jumps(slot));
             if cursor.source == Source::Unknown {
                 self.ends.want_jumps();
             }
@@ -293,7 +297,7 @@ impl SlotReader {
 }
 
 /// Where to read from, for a fetch of `offset` that has been searched for. It is unknown if that depends on the slot's jumps.
-fn source_of(offset: u64, place: Result<Place, Error>) -> Source {
+fn source_of(offset: u64, place: Result<Place, Error>, jumps: &[Jump]) -> Source {
     let Place { found, from, is_at_floor, past_jumps } = match place {
         Ok(place) => place,
         Err(error) => return Source::Failed(FetchError::Failed(error)),
@@ -304,6 +308,8 @@ fn source_of(offset: u64, place: Result<Place, Error>) -> Source {
         Source::Unknown
     } else if is_deleted || found.offset < offset {
         Source::Failed(FetchError::OutOfRange)
+    } else if is_at_floor && jumps.iter().any(|jump| jump.from == 0 && (1..jump.to).contains(&offset)) {
+        Source::Failed(FetchError::MayHaveMissed)
     } else {
         Source::Parked(from)
     }

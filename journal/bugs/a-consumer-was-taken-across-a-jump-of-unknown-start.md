@@ -1,0 +1,15 @@
+# A consumer was taken across a jump of unknown start without a word
+
+**Found by** a review of bfbccf96's known issues. [The first attempt](kafka-consumers-never-reached-the-end-after-a-restore.md#what-has-no-fix) weighed only silence and "out of range".
+
+**Cause.** If a slot's last record before a jump had expired or was unreadable, the jump is taken to begin at zero. A consumer that had missed records then looked like one that had read them all, and both were served.
+
+**Fix.** Both get `POLICY_VIOLATION`, which is true of both and moves neither, and the node logs why. That is for an offset above zero, in a jump that begins at zero, where retention has deleted what came before.
+Its operator moves it to the earliest offset, which is then 0. It gets all that is kept, and repeats nothing.
+
+**Test.** `a_consumer_is_stopped_if_records_may_have_expired_before_a_restore_from_version_2`, which replaces an expected failure.
+
+**Cost.** A consumer that had missed nothing must be moved by hand too. So must one that had read a slot whose every record was then lost, if it comes back after retention has passed the jump.
+
+**Left.** A consumer at offset 0 cannot be told from one that begins at the earliest. And a jump does not say whether its start is exact, so one that begins at an older ancestor's end is trusted.
+Both would need a flag in each stored jump. `known_issue_a_consumer_at_zero_is_not_told_of_records_that_expired_before_a_restore_from_version_2` shows the first.
