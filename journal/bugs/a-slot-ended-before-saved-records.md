@@ -14,4 +14,5 @@ An answer without records waits up to 3 s for slow leaders, unless records come.
 **Tests.** `test_a_slot_does_not_end_before_saved_records_while_its_neighbour_has_a_backlog` and `test_a_slot_whose_leader_is_silent_has_no_end_and_slows_no_other`.
 
 **Cost.** Every fetch takes a round trip to the leader of each partition that it names, and that leader one to its followers. An idle consumer makes two a second.
+With eight partitions on one busy machine, the median from a write to its consumer rose from 1.5 ms to 5 ms, and a backlog of 200 MB took about as long as before.
 When a leader dies, one fetch of each consumer is half a second late. Java keeps the last end that it was told while it gets -1.
