@@ -288,6 +288,11 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A deleted stream said "saved" after its name was used again](bugs/a-deleted-stream-said-saved.md)
   - [A drain ended before the last change of voters was over](bugs/a-drain-ended-before-its-vote-had-gone.md)
   - [A drain ended on an old report of a group's voters](bugs/a-drain-ended-on-an-old-report.md)
+  - [A drained node was given new partitions](bugs/a-drained-node-was-given-new-partitions.md)
+  - [The last copy of a file was chosen unseen](bugs/the-last-copy-was-chosen-unseen.md)
+  - [An emptied store was not filled again](bugs/an-emptied-store-was-not-filled-again.md)
+  - [An emptied store could not be claimed again](bugs/an-emptied-store-could-not-be-claimed.md)
+  - [A restore did not list what old history had lost](bugs/a-restore-did-not-look-in-pages.md)
   - [A few slow callers stopped all the others](bugs/a-few-slow-callers-stopped-all-others.md)
   - [A flipped bit took gigabytes](bugs/a-flipped-bit-took-gigabytes.md)
   - [A forced seal moved, hid and dropped records](bugs/a-forced-seal-moved-hid-and-dropped-records.md)

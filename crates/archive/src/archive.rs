@@ -104,9 +104,15 @@ impl Archive {
         self.puller.is_damaged(partition)
     }
 
-    /// How many files may have been damaged while the node was down, and have yet to be read.
+    /// How many files have yet to be read, of those that may have been damaged while the node was down, and those that
+    /// it was told to [`check_soon`](Self::check_soon).
     pub fn unchecked(&self) -> usize {
-        self.scrubber.suspects()
+        self.scrubber.unchecked()
+    }
+
+    /// Reads a file through, since it may be about to become the only copy.
+    pub fn check_soon(&mut self, partition: PartitionId) {
+        self.scrubber.check_soon(partition);
     }
 
     /// How long the node's syncs now take. The check after a start slows down for them.

@@ -1,11 +1,12 @@
 //! Reading files that nobody has asked for, so that damage is found while other replicas are still good.
 //!
-//! Three passes take turns, the most urgent first, and each keeps to its own rate:
+//! Four passes take turns, the most urgent first, and each keeps to its own rate:
 //!
 //! - *Suspects* are the files that something may have touched while the node was down. The node does not
 //!   count as healthy until they have been read. On a small disk that is every file. On a large one it is
 //!   the open segments, the newest sealed files, and any that has lost its stamp. They give way to slow syncs.
 //!   Shared files have stamps too, and are likewise taken on trust once a sample has been read.
+//! - *Last copies* may be about to become the only ones. They are like suspects, but nothing is taken on trust.
 //! - *Fresh* files have just been sealed. A seal does not read the segment, so it keeps any damage.
 //! - The *round* is every file, again and again, at a rate that gets through them all in a set time.
 //!
@@ -32,6 +33,7 @@ const BURST_SPEED: u64 = 8;
 
 pub struct Scrubber {
     suspects: Pass,
+    last_copies: Pass,
     fresh: Pass,
     round: Pass,
     /// Holds back those two's bursts, and the suspects while syncs are slow. They would take the whole disk.
@@ -76,6 +78,7 @@ impl Scrubber {
                 files: store.files().collect(),
                 ..pass(check_bytes_per_s, check_bytes_per_s / 4)
             },
+            last_copies: pass(check_bytes_per_s, check_bytes_per_s / 4),
             fresh: pass(options.scrub_bytes_per_s, options.scrub_burst_bytes),
             round: pass(options.scrub_bytes_per_s, options.scrub_burst_bytes),
             ceiling: RateLimit::new(options.scrub_bytes_per_s * BURST_SPEED, 0),
@@ -90,8 +93,12 @@ impl Scrubber {
         }
     }
 
-    pub fn suspects(&self) -> usize {
-        self.suspects.files.len()
+    pub fn unchecked(&self) -> usize {
+        self.suspects.files.len() + self.last_copies.files.len()
+    }
+
+    pub fn check_soon(&mut self, partition: PartitionId) {
+        self.last_copies.files.insert(partition);
     }
 
     pub fn on_sync_time(&mut self, sync_time: Duration) {
@@ -148,9 +155,15 @@ impl Scrubber {
         let scattered_bytes = step.scattered_reads * BYTES_A_SCATTERED_READ;
         let cost = step.bytes.max(scattered_bytes);
         self.sampled_bytes += if was_suspect { scattered_bytes } else { 0 };
-        self.ceiling.spend(now, if was_suspect && !self.are_syncs_slow { 0 } else { cost });
+        let is_urgent = was_suspect || self.last_copies.files.contains(&partition);
+        self.ceiling.spend(now, if is_urgent && !self.are_syncs_slow { 0 } else { cost });
         // The round must get through its bytes in time, whatever they cost.
-        let passes = [(&mut self.suspects, cost), (&mut self.fresh, cost), (&mut self.round, step.bytes)];
+        let passes = [
+            (&mut self.suspects, cost),
+            (&mut self.last_copies, cost),
+            (&mut self.fresh, cost),
+            (&mut self.round, step.bytes),
+        ];
         // If two passes are at the very same place, the step is as good for one as for the other.
         if let Some((pass, bytes)) =
             passes.into_iter().find(|(pass, _)| pass.place == Some((partition, step.from)))
@@ -186,6 +199,7 @@ impl Scrubber {
             if self.sampled_bytes < self.options.spot_check_bytes { Depth::Entries } else { Depth::Stamps };
         let mut passes = [
             (self.suspects.due_at().max(allowed_at), &mut self.suspects, depth),
+            (self.last_copies.due_at().max(allowed_at), &mut self.last_copies, Depth::Entries),
             (self.fresh.due_at().max(allowed_at), &mut self.fresh, Depth::Entries),
             (self.round.due_at().max(allowed_at), &mut self.round, Depth::Entries),
         ];

@@ -64,6 +64,8 @@ pub(crate) struct Cataloguer {
     doubts_the_archived: bool,
     /// They all see this one now.
     is_agreed: bool,
+    /// A chain has begun, and no look has yet found all that is called archived. One look finds only so many missing.
+    is_refilling: bool,
     /// For the metadata group.
     pub proposals: Vec<Change>,
     round_error: Option<Error>,
@@ -86,6 +88,7 @@ pub(crate) enum Outcome {
     UploadsChecked(Result<Vec<Ended>, Error>),
     Checked(Arc<Written>, Result<Presence, Error>),
     CheckedAgain(Arc<Written>, Result<Presence, Error>),
+    Refilled(Arc<Written>, Result<Presence, Error>),
     Reread(Arc<Written>, Vec<Stored>, Result<Presence, Error>),
     Swept(Result<String, Error>),
     PageWritten(Attempt, Result<(), Error>),
@@ -128,6 +131,7 @@ impl Cataloguer {
             has_catalogue_to_show: false,
             doubts_the_archived: true,
             is_agreed: false,
+            is_refilling: false,
             proposals: Vec::new(),
             round_error: None,
             sweep_error: None,
@@ -362,8 +366,11 @@ impl Cataloguer {
                 return missing;
             }
             Outcome::CheckedAgain(written, presence) => {
-                let has_all = |it: &Presence| it.missing.is_empty() && it.unreadable.is_empty();
-                self.doubts_the_archived |= !presence.as_ref().is_ok_and(has_all);
+                self.doubts_the_archived |= !presence.as_ref().is_ok_and(Presence::has_all);
+                return self.on_checked(&written.map, presence).missing;
+            }
+            Outcome::Refilled(written, presence) => {
+                self.is_refilling |= !presence.as_ref().is_ok_and(Presence::has_all);
                 return self.on_checked(&written.map, presence).missing;
             }
             Outcome::Reread(written, batch, presence) => {
@@ -438,14 +445,15 @@ impl Cataloguer {
                 Outcome::Checked(written, presence)
             });
         }
-        if self.is_agreed
-            && std::mem::take(&mut self.doubts_the_archived)
+        let is_refilling = std::mem::replace(&mut self.is_refilling, written.begins_a_chain);
+        if (is_refilling || self.is_agreed && std::mem::take(&mut self.doubts_the_archived))
             && written.map.all_held().next().is_some()
         {
-            let written = written.clone();
+            let (written, outcome) =
+                (written.clone(), if is_refilling { Outcome::Refilled } else { Outcome::CheckedAgain });
             jobs.spawn_blocking(async move |bucket| {
                 let presence = presence::check_the_held(&*bucket, (&written.map, written.number)).await;
-                Outcome::CheckedAgain(written, presence)
+                outcome(written, presence)
             });
         }
         (self.written, self.has_catalogue_to_show) = (Some(written), true);

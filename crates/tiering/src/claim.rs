@@ -4,33 +4,35 @@
 //! newest, and has the restored map. So one conditional write both fences the old cluster and publishes the new
 //! offsets and ids, before any of them is used.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
 use tidelog_control::{Folder, Map};
-use tidelog_protocol::wire::{Bootstrap, Loss, Restored, StorePlan};
+use tidelog_protocol::wire::{Bootstrap, Restored, StorePlan};
 use tidelog_protocol::{ClusterId, CredentialId, NodeId, Timestamp, marks};
 
 use crate::catalogue::{self, Shards};
 use crate::horizon::Horizon;
+use crate::lost_objects::LostObjects;
 use crate::name::DATA;
-use crate::{Bucket, Catalogue, Error, Stored, salvage, unlisted};
+use crate::{Bucket, Catalogue, Error, Name, Stored, salvage, unlisted};
 
 /// How many writes race for one name. Some stores honour the condition only when they are not busy.
 const RACERS: usize = 8;
 /// A cluster that is still running adds a catalogue every few seconds, so a claim seldom loses twice.
 const CLAIM_TRIES: usize = 4;
 
-/// `racer` must differ from one call to the next. A cluster that `is_running` may begin again in an emptied store.
+/// `racer` must differ from one call to the next. A cluster that is `running`, with that map, may begin again in an emptied store.
 pub(crate) async fn prepare(
     bucket: &dyn Bucket,
     StorePlan { url, bootstrap, claim }: &StorePlan,
     racer: (NodeId, Timestamp),
-    is_running: bool,
+    running: Option<&Map>,
     allows_restore: bool,
     accepts_gaps: bool,
 ) -> Result<Option<Restored>, Error> {
     let is_restore = bootstrap.restore_from.as_ref() == Some(url);
+    let mut lost = LostObjects::new(*claim);
     for _ in 0..CLAIM_TRIES {
         let mut horizons = Vec::new();
         let (number, draft) = match Catalogue::newest(bucket).await? {
@@ -44,15 +46,16 @@ pub(crate) async fn prepare(
             }
             Some((_, ours)) if ours.cluster == bootstrap.cluster => return Ok(ours.restored),
             Some((number, old)) if is_restore => {
-                let (draft, ended_at) = restore(bucket, old, bootstrap, racer.1, accepts_gaps).await?;
+                let (draft, ended_at) =
+                    restore(bucket, old, bootstrap, racer.1, accepts_gaps, &mut lost).await?;
                 horizons = ended_at;
                 (number, draft)
             }
             Some((_, other)) => return Err(belongs_to(other.cluster)),
-            None if is_restore && !is_running => {
+            None if is_restore && running.is_none() => {
                 return Err(Error::Failed("it has no catalogue, so there is nothing to restore".into()));
             }
-            None if !bucket.list(DATA, "", 1).await?.is_empty() => {
+            None if has_foreign_objects(bucket, running).await? => {
                 return Err(Error::Failed(format!(
                     "it is not empty: `{DATA}/` has objects. Give another prefix"
                 )));
@@ -101,6 +104,7 @@ async fn restore(
     bootstrap: &Bootstrap,
     now: Timestamp,
     accepts_gaps: bool,
+    lost: &mut LostObjects,
 ) -> Result<(Catalogue, Vec<Horizon>), Error> {
     let (mut lists, catalogued) = (salvage::lists(bucket, old.cluster).await?, old.map()?);
     lists.retain(|list| !salvage::is_of_a_copy(&list.map, &catalogued));
@@ -124,7 +128,7 @@ async fn restore(
     let commits = shards.values().map(|(_, commits)| &**commits).collect();
     let horizons = Horizon::of(&map);
     let (map, mut losses) = map.restored(bootstrap, (commits, &folders), now, accepts_gaps);
-    losses.extend(missing_objects(bucket, &map).await?);
+    losses.extend(lost.find(bucket, &map).await?);
     // What earlier restores lost is lost still.
     let earlier = old.restored.into_iter().flat_map(|restored| restored.losses);
     losses.extend(earlier.filter(|loss| map.stream_named(&loss.stream).is_some()));
@@ -133,25 +137,17 @@ async fn restore(
     Ok((Catalogue { restored: Some(restored), ..claim }, horizons(&map)))
 }
 
-/// The partitions, other than those in pages, whose objects are gone. They stay in the map, so they can be put back.
-async fn missing_objects(bucket: &dyn Bucket, map: &Map) -> Result<Vec<Loss>, Error> {
-    let mut losses = BTreeMap::new();
-    for stream in map.streams() {
-        for (it, life) in map.history(stream.id, None, usize::MAX).into_iter().flat_map(|page| page.sealed) {
-            let (stream, since) = (stream.name.clone(), life.start);
-            if it.ending.is_some_and(|ending| ending.offset > it.start) {
-                losses.insert(
-                    it.id,
-                    Loss { stream, range: it.range, from: it.start, since, has_majority: false },
-                );
-            }
-        }
-    }
-    let missing = unlisted(bucket, map, losses.keys().copied().collect::<Vec<_>>().into_iter()).await?;
-    // A range's first loss stands for all its later ones.
-    let mut told = BTreeSet::new();
-    let lost = missing.iter().filter_map(|(id, _)| losses.remove(id));
-    Ok(lost.filter(|loss| told.insert((loss.stream.clone(), loss.range))).collect())
+/// Whether the store has any object but those that the running cluster's own uploads may have left. One that was under way
+/// when the store was emptied still lands.
+async fn has_foreign_objects(bucket: &dyn Bucket, running: Option<&Map>) -> Result<bool, Error> {
+    let Some(map) = running.filter(|map| map.is_archiving()) else {
+        return Ok(!bucket.list(DATA, "", 1).await?.is_empty());
+    };
+    let is_ours = |name: &String| match Name::parse(name) {
+        Some(Name::Data(_, its)) => its <= map.last_attempt() && !map.has_skipped(its),
+        _ => false,
+    };
+    Ok(!bucket.list_all(DATA).await?.iter().all(is_ours))
 }
 
 /// Everything rests on the store's letting only one of several writers have a name.

@@ -29,6 +29,7 @@ mod golden;
 mod horizon;
 mod job;
 mod keys;
+mod lost_objects;
 mod name;
 mod pages;
 mod presence;

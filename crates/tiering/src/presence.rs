@@ -18,7 +18,7 @@ use crate::{Bucket, Error, Name, Stored, catalogue, verify};
 pub(crate) const MAX_OBJECTS: usize = 1024;
 pub(crate) const SMALL_BYTES: u64 = 256 << 10;
 /// Above 30, `join_all` needs wakers, which the simulator has not.
-const AT_ONCE: usize = 24;
+pub(crate) const AT_ONCE: usize = 24;
 /// One failure would otherwise hold up all of a partition's descendants until the next catalogue.
 const TRIES: usize = 3;
 
@@ -46,6 +46,11 @@ impl Presence {
             }
         }
         !results.iter().all(|result| matches!(result, Err(Error::Failed(_))))
+    }
+
+    /// Whether all that were tried are there.
+    pub fn has_all(&self) -> bool {
+        self.missing.is_empty() && self.unreadable.is_empty()
     }
 
     pub fn missing_attempts(&self) -> Vec<(PartitionId, Attempt)> {

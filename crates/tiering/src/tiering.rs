@@ -148,13 +148,26 @@ impl Tiering {
     }
 
     /// Tries a store for `tidelog init`, on the node `me`. A call that comes during another is to be repeated.
-    pub fn prepare(&mut self, now: Now, me: NodeId, call: Call, plan: StorePlan, accepts_gaps: bool) {
+    pub fn prepare(
+        &mut self,
+        now: Now,
+        (me, map): (NodeId, &Map),
+        call: Call,
+        plan: StorePlan,
+        accepts_gaps: bool,
+    ) {
         if !std::mem::replace(&mut self.is_preparing, true) {
-            let (url, is_running) = (plan.url.clone(), *self.jobs.url == *plan.url);
+            let (url, running) = (plan.url.clone(), (*self.jobs.url == *plan.url).then(|| map.clone()));
             let allows_restore = self.options.allows_restore;
             let job = self.jobs.spawn_blocking(async move |bucket| {
-                let preparing =
-                    claim::prepare(&*bucket, &plan, (me, now.wall), is_running, allows_restore, accepts_gaps);
+                let preparing = claim::prepare(
+                    &*bucket,
+                    &plan,
+                    (me, now.wall),
+                    running.as_ref(),
+                    allows_restore,
+                    accepts_gaps,
+                );
                 Outcome::Prepared(call, preparing.await)
             });
             job.aim_at(&url);

@@ -68,6 +68,21 @@ impl Agenda {
         })
     }
 
+    /// Whether a change that is on its way would give `node` a replica, a file or a vote.
+    pub fn is_giving_to(&self, node: NodeId) -> bool {
+        let names = |groups: &[Vec<NodeId>]| groups.iter().any(|group| group.contains(&node));
+        self.proposals().any(|change| match change {
+            Change::Reshard(plan) | Change::Asked(_, Ok(Edit::Reshard(plan)), _) => names(&plan.replicas),
+            Change::Asked(_, Ok(Edit::CreateStream(new)), _) => names(&new.replicas),
+            Change::ForcedSeal(seal) | Change::ForcedSealWithTerms(seal, _) => names(&seal.replicas),
+            Change::SetVoters(_, nodes) | Change::Asked(_, Ok(Edit::GiveUpHistory(_, nodes)), _) => {
+                nodes.contains(&node)
+            }
+            Change::MoveFiles { add, .. } => add.iter().any(|(_, holder)| *holder == node),
+            _ => false,
+        })
+    }
+
     /// Keeps the policies off a partition for a while.
     pub fn rest(&mut self, now: Instant, partition: PartitionId) {
         let rest = self.rests.entry(partition).or_default();

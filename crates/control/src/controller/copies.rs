@@ -3,6 +3,9 @@
 //! A move is two changes: a holder is added, and the old one is dropped only once the full count of
 //! others have reported the file. So a copy that fails costs nothing, and a dead node that comes back in
 //! the middle still has its file. A file that is in the object store is [released](super::archiving) instead.
+//!
+//! When the count falls, the map is told first, and holders are dropped only on reports that are later than that. If one
+//! copy is to be left, each holder has by then read its own through.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -57,7 +60,9 @@ impl Copier {
                 stayers(survey, entry).into_iter().partition(|node| has_file(survey, *node, entry));
             let kept = keepers(survey, &[&proven[..], &awaited].concat(), wanted);
             let is_done = kept.len() == wanted && kept.iter().all(|node| proven.contains(node));
-            if is_done && are_apart(survey, &kept) && drop.len().max(recount.len()) < FILES_PER_TICK {
+            if usize::from(entry.copies) > wanted {
+                recount.extend((recount.len() < FILES_PER_TICK).then_some((id, wanted as u8)));
+            } else if is_done && are_apart(survey, &kept) && drop.len().max(recount.len()) < FILES_PER_TICK {
                 let spare = entry.partition.replicas.iter().filter(|node| !kept.contains(node));
                 drop.extend(spare.map(|node| (id, *node)));
                 let is_miscounted = usize::from(entry.copies) != wanted && survey.map.has_safeguards();

@@ -3,7 +3,7 @@
 //! Replicas have a machine each, if there are that many. Each goes to the fittest node; among those, to the
 //! zone that the partition uses least; and there, to the node with the least load. Load is counted as it will
 //! be once every reshard under way has finished, so a hundred placements in one tick do not all pick the same
-//! node.
+//! node. A draining node that holds nothing may have been called safe to stop, so it gets none, however bad the rest are.
 //!
 //! In a large cluster, nodes that already share a partition are put together again where their load
 //! allows. A node then replicates with a few others, its *copyset*, however many partitions it has.
@@ -129,12 +129,14 @@ impl Placer {
     pub fn place(&mut self, survey: &Survey, count: usize, weight: f64) -> Vec<NodeId> {
         let by_machine = survey.has_machines_for(count);
         let are_apart = |a: &Host, b: &Host| if by_machine { a.machine != b.machine } else { a.id != b.id };
+        let hosts: Vec<_> = self.hosts.iter().filter(|host| !survey.map.is_drained(host.id)).collect();
         let mut chosen: Vec<&Host> = Vec::with_capacity(count);
         let stranger_cost =
             STRANGER_COST * weight * (1.0 - (FEW_NODES / self.hosts.len() as f64).powi(2)).max(0.0);
         for _ in 0..count {
             let crowding = |host: &Host| chosen.iter().filter(|other| other.zone == host.zone).count();
-            let others = self.hosts.iter().filter(|host| chosen.iter().all(|other| are_apart(host, other)));
+            let others =
+                hosts.iter().copied().filter(|host| chosen.iter().all(|other| are_apart(host, other)));
             let strangers = |host: &Host| chosen.iter().filter(|it| !it.copyset.contains(&host.id)).count();
             let costed = others.map(|host| (host, host.load + stranger_cost * strangers(host) as f64));
             let best = costed.min_by(|(a, a_cost), (b, b_cost)| {

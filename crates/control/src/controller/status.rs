@@ -45,7 +45,7 @@ pub(super) fn cluster(survey: &Survey, census: &Census, deadline: Instant) -> Op
     for node in &mut status.nodes {
         let (id, heard) = (node.member.id, liveness.latest(now, map, node.member.id));
         node.up = heard.is_some();
-        node.drained = node.draining && liveness.is_idle(now, map, id);
+        node.drained = node.draining && liveness.is_idle(now, map, id) && !survey.agenda.is_giving_to(id);
         node.surplus = surplus.contains(&id);
         node.leads = leads.get(&id).copied().unwrap_or(0);
         node.commit_waits = heard.map(|it| it.report.commit_waits.clone()).unwrap_or_default();
@@ -193,7 +193,7 @@ fn node_problem(survey: &Survey, node: &NodeInfo) -> Option<String> {
             format!("{address} has {} sealed files to fetch or repair", report.lacking_count)
         }
         Some(report) if report.unchecked > 0 => {
-            format!("{address} has just started, and has {} files to check", report.unchecked)
+            format!("{address} has {} files to check", report.unchecked)
         }
         Some(_) => return None,
     })

@@ -46,10 +46,18 @@ impl Map {
         };
         let holders = entry.partition.replicas.len();
         if (1..=holders).contains(&copies.into()) {
+            if copies < entry.copies {
+                entry.holders_since = self.index;
+            }
             entry.copies = copies;
             _ = if holders > copies.into() { self.moving.insert(id) } else { self.moving.remove(&id) };
             applied.touched.push(id);
         }
+    }
+
+    /// Whether all holders of a sealed file but one are about to be dropped.
+    pub fn awaits_last_holder(&self, id: PartitionId) -> bool {
+        self.moving.contains(&id) && self.entry(id).is_some_and(|entry| entry.copies == 1)
     }
 
     pub(super) fn drop_holder(&mut self, id: PartitionId, node: NodeId, applied: &mut Applied) {

@@ -105,7 +105,7 @@ pub struct Map {
 pub(crate) struct Entry {
     pub partition: Partition,
     planned_at: u64,
-    /// The index at which it was sealed, or last gained a holder.
+    /// The index at which it was sealed, or last gained a holder, or was last to keep fewer copies.
     pub holders_since: u64,
     /// The stream's epoch when it opened.
     epoch: u64,
@@ -370,6 +370,11 @@ impl Map {
     /// Whether any partition or group names `node`.
     pub(crate) fn needs(&self, node: NodeId) -> bool {
         self.placed_on(node).next().is_some() || self.groups().any(|(_, voters)| voters.contains(&node))
+    }
+
+    /// Whether `node` is draining, and nothing names it any more.
+    pub(crate) fn is_drained(&self, node: NodeId) -> bool {
+        self.node(node).is_some_and(|it| it.draining) && !self.needs(node)
     }
 
     pub(crate) fn answer(&self, nonce: Nonce) -> Option<&Answer> {

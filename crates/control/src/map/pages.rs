@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
+use tidelog_protocol::wire::Loss;
 use tidelog_protocol::{
     Checkpoint, HashRange, Offset, Partition, PartitionId, RangeMap, StreamId, Timestamp, marks,
 };
@@ -179,6 +180,20 @@ impl Map {
     /// The stream of a partition that has been moved to a page.
     pub fn stream_of_paged(&self, id: PartitionId) -> Option<StreamId> {
         self.lineages().find(|lineage| lineage.pages.iter().any(|page| page.has(id))).map(|it| it.stream.id)
+    }
+
+    /// What cannot be read without a page: its hashes, from where the pages before it end.
+    pub fn losses_without_page(&self, page: Attempt) -> Vec<Loss> {
+        let mut losses = Vec::new();
+        for lineage in self.lineages() {
+            let Some(place) = lineage.pages.iter().position(|it| it.attempt == page) else { continue };
+            for (range, _) in lineage.pages[place].ends.iter().filter(|(_, end)| **end > 0) {
+                let from = lineage.pages.range(..place).map(|it| it.ends.lowest(range)).max().unwrap_or(0);
+                let (stream, since) = (lineage.stream.name.clone(), lineage.stream.created_at);
+                losses.push(Loss { stream, range, from, since, has_majority: false });
+            }
+        }
+        losses
     }
 
     /// Where to begin a search for `time`, so as to need none of the pages that have nothing as late. A page that has no

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use tidelog_protocol::wire::{AdminChange, NodeStatus, Refusal};
-use tidelog_protocol::{LogId, NodeId, StreamSettings};
+use tidelog_protocol::wire::{AdminChange, AdminRequest, NodeStatus, Nonce, Refusal};
+use tidelog_protocol::{HashFunction, LogId, NodeId, StreamSettings};
 
 use crate::cluster::{Cluster, STREAM, Tally};
 
@@ -252,6 +252,35 @@ fn a_draining_node_keeps_each_file_until_the_new_holder_has_it() {
 
     let another = cluster.nodes[2].member.address.clone();
     assert!(matches!(cluster.change(AdminChange::Drain(another)), Err(Refusal::Invalid(_))));
+}
+
+#[test]
+fn a_drained_node_is_given_nothing_whatever_becomes_of_the_others() {
+    let mut cluster = busy(5, 1);
+    for n in [3, 4] {
+        cluster.change(AdminChange::Drain(cluster.nodes[n].member.address.clone())).unwrap();
+        cluster.run_until(20, |cluster| status_of(cluster, n).drained);
+    }
+    for (is_up, is_full) in [(true, true), (false, false)] {
+        (cluster.nodes[2].up, cluster.nodes[2].disk_full) = (is_up, is_full);
+        cluster.run(3);
+        cluster.make_history(1);
+        assert_eq!([3, 4].map(|n| open_on(&cluster, n)), [0, 0]);
+    }
+}
+
+#[test]
+fn a_node_is_not_drained_while_a_plan_that_names_it_is_on_its_way() {
+    let mut cluster = Cluster::bootstrap(4, 1);
+    cluster.run(10);
+    let spare = (0..4).find(|n| !is_member(&cluster, cluster.nodes[*n].member.id)).unwrap();
+    let drain = AdminChange::Drain(cluster.nodes[spare].member.address.clone());
+    let (name, hash, settings) = (STREAM.into(), HashFunction::Xxh3, StreamSettings::default());
+    cluster.send(AdminRequest::Change(Nonce(1), drain, None));
+    let create = AdminChange::CreateStream { name, partitions: 8, hash, settings };
+    cluster.send(AdminRequest::Change(Nonce(2), create, None));
+    let status = cluster.status_after_one_commit();
+    assert!(status.nodes.iter().any(|it| it.draining) && !status.nodes.iter().any(|it| it.drained));
 }
 
 #[test]

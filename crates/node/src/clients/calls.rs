@@ -34,8 +34,8 @@ impl Clients {
                 let reply = bootstrap::on_request(bootstrap, map, cx);
                 cx.reply(call, reply);
             }
-            Request::PrepareStore(plan) => cx.tiering.prepare(cx.now, cx.me, call, plan, false),
-            Request::PrepareStoreWithGaps(plan) => cx.tiering.prepare(cx.now, cx.me, call, plan, true),
+            Request::PrepareStore(plan) => cx.tiering.prepare(cx.now, (cx.me, map), call, plan, false),
+            Request::PrepareStoreWithGaps(plan) => cx.tiering.prepare(cx.now, (cx.me, map), call, plan, true),
             _ if cx.peers.transport().bootstrap.is_none() => cx.reply(call, Err(Refusal::NoCluster)),
             // The node has answered these itself.
             Request::Waits | Request::GiveUp(_) => {}

@@ -61,6 +61,9 @@ impl Partitions {
                     Some(ending) => cx.store.expect_ending(id, ending),
                     None => self.begin_finalizing(id, map, cx),
                 }
+                if has_file && map.awaits_last_holder(id) {
+                    self.files.archive.check_soon(id);
+                }
             }
             // A map that has gone back may not have got to where this node was given the file.
             Standing::Sealed(_) if has_file && registered_at(map, &cx.store).is_none() => {

@@ -1,6 +1,7 @@
 //! What an administrator asks of the cluster.
 
 use rand::Rng;
+use tidelog_control::Order;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::*;
 use tidelog_protocol::*;
@@ -64,6 +65,20 @@ impl Cluster {
             Ok(AdminResponse::Status(status)) => status,
             other => panic!("{other:?}"),
         }
+    }
+
+    /// The status once only the first change that waits has been committed.
+    pub fn status_after_one_commit(&mut self) -> ClusterStatus {
+        let first = self.orders.iter().position(|it| matches!(it, Order::Propose(_))).unwrap();
+        let first = self.orders.remove(first);
+        self.obey(first);
+        let call = self.send(AdminRequest::Status);
+        self.step_without_commits(1);
+        let reply = self.orders.iter().find_map(|order| match order {
+            Order::Reply(to, Ok(Response::Admin(AdminResponse::Status(it)))) if to.id == call => Some(it),
+            _ => None,
+        });
+        reply.unwrap().clone()
     }
 
     pub fn is_healthy(&mut self) -> bool {

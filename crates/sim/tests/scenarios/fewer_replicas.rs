@@ -1,0 +1,55 @@
+//! A stream goes down to one replica while a copy is bad: `journal/bugs/the-last-copy-was-chosen-unseen.md`.
+
+use tidelog_control::Standing;
+use tidelog_protocol::StreamSettings;
+use tidelog_protocol::wire::AdminChange;
+use tidelog_sim::Damage;
+use tidelog_storage::FileName;
+
+use crate::script::*;
+
+fn holders(world: &World) -> Vec<usize> {
+    let Standing::Sealed(partition) = world.map().standing(P1) else { return Vec::new() };
+    partition.replicas.iter().filter_map(|id| world.node_of(*id)).collect()
+}
+
+/// Seals a file, which the scrubbers then leave alone. Gives the holder that is the first choice to keep it.
+fn seal(s: &mut Stage) -> usize {
+    (0..12).for_each(|_| s.save_everywhere());
+    s.rolled(P1);
+    s.finalized(P1);
+    s.wait(secs(2));
+    s.until_healthy();
+    holders(s)[0]
+}
+
+fn keep_one_copy(s: &mut Stage) {
+    let settings = StreamSettings { replicas: 1, ..StreamSettings::default() };
+    s.administer(AdminChange::ConfigureStream(STREAM.into(), settings));
+    s.until("one holder is left", |world| holders(world).len() == 1);
+}
+
+fn seldom_scrubbed() -> Scenario {
+    Scenario::of(3, 1).with_nodes(|config| config.archive.scrub_rest = secs(3600))
+}
+
+#[test]
+fn a_copy_is_read_through_before_it_becomes_the_last() {
+    seldom_scrubbed().play(|s| {
+        let first = seal(s);
+        s.damage(first, Some(FileName::Sealed(P1)), Damage::Garble);
+        keep_one_copy(s);
+    });
+}
+
+#[test]
+fn the_last_copy_is_not_left_to_a_node_that_has_just_died() {
+    seldom_scrubbed().play(|s| {
+        let first = seal(s);
+        let leader = s.leader(METADATA);
+        s.assume(first != leader);
+        s.kill(first);
+        keep_one_copy(s);
+        s.expect(Promise::Saved, holders(s) != [first], "only the dead node has the file");
+    });
+}
