@@ -289,6 +289,8 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A drain ended before the last change of voters was over](bugs/a-drain-ended-before-its-vote-had-gone.md)
   - [A drain ended on an old report of a group's voters](bugs/a-drain-ended-on-an-old-report.md)
   - [A drained node was given new partitions](bugs/a-drained-node-was-given-new-partitions.md)
+  - [A drain spoke for a node or a folder that it had not looked at](bugs/a-drain-spoke-for-what-it-had-not-seen.md)
+  - [Giving a partition up had its last copy swept](bugs/a-given-up-partitions-object-was-swept.md)
   - [The last copy of a file was chosen unseen](bugs/the-last-copy-was-chosen-unseen.md)
   - [An emptied store was not filled again](bugs/an-emptied-store-was-not-filled-again.md)
   - [An emptied store could not be claimed again](bugs/an-emptied-store-could-not-be-claimed.md)

@@ -165,3 +165,7 @@ They changed with [the fix](bugs/a-retry-was-stored-again-once-its-receipt-had-g
 
 With [that fix](bugs/a-forced-seal-lost-more-than-it-said.md), one command line in `process/object_store.rs` gains `--give-up-history`. The simulator's operator says the same whenever a scenario forces a partition
 that the map shows sealed and not archived, so no scenario has changed. Its `give-up` now sends the consent that the command does. No fault, limit or check is different.
+
+## The simulator's check for objects that nothing names
+
+It now excuses the objects of a partition that was sealed by force with no records, since [those are kept on purpose](bugs/a-given-up-partitions-object-was-swept.md).

@@ -5,12 +5,13 @@
 //! is safe however late a request lands. An object that is written late is found by the next sweep.
 //!
 //! While a sealed partition is kept, no object of it goes until another has been archived in its place, and is still there.
+//! None goes at all if it was sealed by force with no records: an upload that was never reported may have the last copy of them.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use tidelog_control::{Attempt, Map, MapPage, Standing};
-use tidelog_protocol::marks;
+use tidelog_protocol::{Partition, marks};
 
 use crate::bucket::LISTING_LENGTH;
 use crate::catalogue::has;
@@ -97,14 +98,19 @@ impl Sweep<'_> {
             Name::Data(_, attempt) | Name::Page(attempt) if map.has_skipped(attempt) => false,
             Name::Page(attempt) => map.pending_page() != Some(attempt) && map.pages().all(|it| it != attempt),
             Name::Data(id, attempt) => {
+                let is_emptied = |it: &Partition| {
+                    map.is_condemned(id) && it.ending.is_some_and(|end| end.offset == it.start)
+                };
                 // The object that it is known to be safe in, if the partition is still kept.
                 let named = match map.page_of(id) {
-                    None if matches!(map.standing(id), Standing::Sealed(_)) => {
-                        Some(map.object(id).filter(|_| map.is_archived(id)))
-                    }
-                    None => None,
+                    None => match map.standing(id) {
+                        Standing::Sealed(it) => {
+                            Some(map.object(id).filter(|_| map.is_archived(id) && !is_emptied(it)))
+                        }
+                        _ => None,
+                    },
                     Some(page) => match self.page(page).await? {
-                        Some(page) => page.get(id).map(|paged| paged.object),
+                        Some(page) => page.get(id).map(|it| it.object.filter(|_| !is_emptied(&it.partition))),
                         None => return Ok(false),
                     },
                 };

@@ -74,7 +74,9 @@ impl Agenda {
         self.proposals().any(|change| match change {
             Change::Reshard(plan) | Change::Asked(_, Ok(Edit::Reshard(plan)), _) => names(&plan.replicas),
             Change::Asked(_, Ok(Edit::CreateStream(new)), _) => names(&new.replicas),
-            Change::ForcedSeal(seal) | Change::ForcedSealWithTerms(seal, _) => names(&seal.replicas),
+            Change::ForcedSeal(seal)
+            | Change::ForcedSealWithTerms(seal, _)
+            | Change::ForcedSealWithGaps(seal, ..) => names(&seal.replicas),
             Change::SetVoters(_, nodes) | Change::Asked(_, Ok(Edit::GiveUpHistory(_, nodes)), _) => {
                 nodes.contains(&node)
             }

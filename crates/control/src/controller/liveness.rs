@@ -46,6 +46,8 @@ pub(super) struct Liveness {
     voters_set_at: Option<u64>,
     /// How far the map had got on the leader that last reported each group's voters.
     voters_known_at: BTreeMap<LogId, u64>,
+    /// When another node last asked for each node's address, if that was lately.
+    claimed_at: BTreeMap<NodeId, Instant>,
 }
 
 #[derive(Debug)]
@@ -79,6 +81,7 @@ impl Liveness {
             holder_added_at: None,
             voters_set_at: None,
             voters_known_at: BTreeMap::new(),
+            claimed_at: BTreeMap::new(),
         }
     }
 
@@ -139,6 +142,8 @@ impl Liveness {
         if since_last > self.patience(map) {
             self.listening_since = now;
         }
+        let patience = self.patience(map);
+        self.claimed_at.retain(|_, at| now - *at < patience);
         self.holder_added_at.get_or_insert(map.index());
         self.voters_set_at.get_or_insert(map.index());
         let up: Vec<_> = self.heard.values().filter(|it| self.is_up(now, map, it.report.member.id)).collect();
@@ -272,6 +277,16 @@ impl Liveness {
         let is_dead = move |id| self.downtime(now, map, id) >= self.policy.forget_after;
         let dead = map.nodes().filter(move |node| node.superseded || is_dead(node.member.id));
         dead.map(|node| node.member.id).filter(move |id| self.is_idle(now, map, *id))
+    }
+
+    pub fn on_claim(&mut self, now: Instant, map: &Map, claim: &Registration) {
+        let holder = map.node_at(&claim.member.address).map(|node| node.member.id);
+        self.claimed_at.extend(holder.filter(|id| *id != claim.member.id).map(|id| (id, now)));
+    }
+
+    /// Whether a new node is waiting to take this one's address. What is said of that address would be taken to be of the new one.
+    pub fn has_successor(&self, id: NodeId) -> bool {
+        self.claimed_at.contains_key(&id)
     }
 
     /// Whether the node whose address `claim` would take may still be running. Then the claim is a late one from before

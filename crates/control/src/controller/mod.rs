@@ -161,6 +161,9 @@ impl Controller {
             };
             // One that is removed while it stops would otherwise join again with its last breath.
             let is_leaving = report.stopping && map.node(member.id).is_none();
+            if map.is_news(&claim) && !is_leaving {
+                self.liveness.on_claim(now.instant, map, &claim);
+            }
             if map.is_news(&claim) && !is_leaving && !self.liveness.is_contested(now.instant, map, &claim) {
                 self.agenda.propose(now.instant, Change::Register(claim), orders);
                 self.liveness.record(now.instant, report);

@@ -45,7 +45,10 @@ pub(super) fn cluster(survey: &Survey, census: &Census, deadline: Instant) -> Op
     for node in &mut status.nodes {
         let (id, heard) = (node.member.id, liveness.latest(now, map, node.member.id));
         node.up = heard.is_some();
-        node.drained = node.draining && liveness.is_idle(now, map, id) && !survey.agenda.is_giving_to(id);
+        node.drained = node.draining
+            && liveness.is_idle(now, map, id)
+            && !survey.agenda.is_giving_to(id)
+            && !liveness.has_successor(id);
         node.surplus = surplus.contains(&id);
         node.leads = leads.get(&id).copied().unwrap_or(0);
         node.commit_waits = heard.map(|it| it.report.commit_waits.clone()).unwrap_or_default();

@@ -284,6 +284,16 @@ fn a_node_is_not_drained_while_a_plan_that_names_it_is_on_its_way() {
 }
 
 #[test]
+fn an_address_is_not_drained_once_a_new_node_is_running_there() {
+    let mut cluster = busy(4, 1);
+    cluster.change(AdminChange::Drain(cluster.nodes[3].member.address.clone())).unwrap();
+    cluster.run_until(20, |cluster| status_of(cluster, 3).drained);
+    cluster.wipe(3);
+    cluster.run(1);
+    assert!(!status_of(&mut cluster, 3).drained);
+}
+
+#[test]
 fn new_nodes_take_load_within_seconds_and_then_all_is_still() {
     let mut cluster = busy(3, 1);
     (0..3).for_each(|_| cluster.add_node());

@@ -85,9 +85,16 @@ impl Stored {
     ) -> Checked<Option<String>> {
         let (named, later) = (self.check_names(map, objects, "the map")?, self.later_attempts.clone());
         let mut pages = self.pages(objects);
+        let is_empty = |it: &tidelog_protocol::Partition| it.ending.is_some_and(|end| end.offset == it.start);
         let is_orphan = |text: &&String| match Name::parse(text) {
             Some(Name::Catalogue(_) | Name::CatalogueCopy(_)) | None => false,
             Some(Name::Data(id, _)) if matches!(map.recall(id, &mut pages), Ok(Some((_, None)))) => false,
+            Some(Name::Data(id, _))
+                if map.is_condemned(id)
+                    && matches!(map.recall(id, &mut pages), Ok(Some((it, _))) if is_empty(&it)) =>
+            {
+                false
+            }
             Some(Name::Data(id, attempt)) if later.iter().any(|it| it.contains(&attempt.0)) => {
                 has_deleted(id)
             }

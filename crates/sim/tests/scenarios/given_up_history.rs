@@ -72,6 +72,29 @@ fn archiving_gets_past_a_partition_that_is_given_up_and_its_holder_sets_it_aside
 }
 
 #[test]
+fn an_object_that_was_never_reported_outlasts_the_giving_up_of_its_partition() {
+    archiving(5, 1).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
+        (0..5).for_each(|_| _ = s.save(Van(1)));
+        let ([holder], leader) = (s.members(P1), s.leader(METADATA));
+        let child = s.rolled(P1);
+        let [heir] = s.members(child);
+        s.assume(holder != heir && holder != leader);
+        s.until("it is in the store", |world| !world.objects_in("data/").is_empty());
+        s.cut_power(holder);
+        let object = s.objects_in("data/").remove(0);
+        s.wait(secs(15));
+        force(s, P1);
+        write_anew(s, holder);
+        s.save(Van(1));
+        s.rolled(child);
+        let is_paged = s.comes_true(secs(40), |world| world.map().page_of(P1).is_some());
+        s.expect(Promise::Recovery, is_paged, "it is never moved to a page");
+        s.wait(secs(3));
+        s.expect(Promise::Saved, s.objects_in("data/").contains(&object), "the last copy has been swept");
+    });
+}
+
+#[test]
 fn a_checkpoint_within_a_partition_that_is_given_up_goes_on_in_its_child() {
     Scenario::of(5, 1).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
         let (reader, first) = (s.read(ReaderOptions::default()), s.send(Van(1)));

@@ -135,4 +135,9 @@ async fn what_is_set_aside_is_replayed_though_its_keys_have_gone_on() {
         |slot| cluster.tidelog(&format!("consume s --until-end --range {}", slots.range(slot))).succeeds();
     assert!(read(slots.of_key(b"van-7")).contains("reading 2"));
     assert!(read(slot).contains("stray"));
+
+    let address = &cluster.nodes()[lost[0]].listen;
+    let warning = format!("{address} has 2 record(s)");
+    eventually("it is warned of", || cluster.tidelog("status").succeeds().contains(&warning).then_some(()));
+    cluster.tidelog(&format!("node drain {address}")).fails(1, "its folder must be kept");
 }

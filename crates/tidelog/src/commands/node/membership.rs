@@ -121,7 +121,14 @@ async fn wait_until_drained(admin: &Admin, address: &Address) -> Result<()> {
             anyhow::bail!("{address} is no longer part of the cluster");
         };
         if node.drained {
-            return Ok(());
+            let is_of_its_folder =
+                |it: &&String| it.starts_with(&format!("{address} has ")) && it.contains("in its folder");
+            return match status.warnings.iter().find(is_of_its_folder) {
+                Some(warning) => {
+                    Err(anyhow::anyhow!("it is drained, but its folder must be kept: {warning}"))
+                }
+                None => Ok(()),
+            };
         }
         anyhow::ensure!(
             node.draining || status.leader.is_none(),
