@@ -49,6 +49,10 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [A cut in mid-seal: clients forward the signals](a-cut-in-mid-seal.md)
 - [Forcing a seal: in the map, not in the group](force-seal.md)
 - Bugs:
+  - [One expired key stopped every stream of its nodes, and doubled their memory](bugs/an-expired-key-stopped-every-stream.md)
+  - [With long keys, a split held writes for over 10 s](bugs/long-keys-stalled-writes-at-a-split.md)
+  - [Children that the map had not heard of were not held to `--memory`, nor asked for a key's number](bugs/children-that-the-map-lacked-were-left-out.md)
+  - [Tiny records on their way to the object store took nodes past `--memory`](bugs/tiny-records-in-the-store-passed-the-memory-limit.md)
   - [A lost zone was found one node at a time](bugs/a-lost-zone-was-found-node-by-node.md)
   - [Across a cut that follows no zone, relays were tried in turn](bugs/relays-were-tried-in-turn.md)
   - [Questions went to the wrong side of a cut for as long as it lasted](bugs/questions-never-left-the-wrong-side.md)

@@ -20,6 +20,8 @@ use tidelog_protocol::wire::Skip;
 use tidelog_protocol::{Block, KeyedHasher, Timestamp};
 
 const HEADER_BYTES: usize = 22;
+/// An index is made smaller once it has room for so many times its keys.
+const SPARSE_INDEX: usize = 5;
 const UNDATED: u16 = 1 << 15;
 /// These two are set only since [`Version::SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS).
 const MAY_JUMP: u16 = 1 << 14;
@@ -134,7 +136,7 @@ pub(crate) struct KeyTable {
     clock: u32,
     /// While a leader is copying the table to children, the place of each row that has changed since.
     changes: Option<Vec<u32>>,
-    /// How many records it has taken in since it was loaded or last rebuilt.
+    /// How many records it has taken in since it was loaded.
     saved_count: u64,
 }
 
@@ -203,10 +205,36 @@ impl KeyTable {
     pub fn sweep(&mut self, now: Timestamp, silent_since: Timestamp) {
         self.clock = self.clock.max(second_of(now));
         self.date_rows();
-        if self.needs_sweep(silent_since) {
-            let old = std::mem::replace(self, Self { clock: self.clock, ..Self::default() });
-            rows(&old.rows).filter(|row| !row.is_older_than(silent_since)).for_each(|row| self.put(row));
+        self.forget(silent_since);
+    }
+
+    /// Moves the rows that stay down over the others, and their places with them. Every replica does this at once, on
+    /// its node's one loop, so it neither copies the table nor hashes a key.
+    fn forget(&mut self, silent_since: Timestamp) {
+        let (mut holes, mut place, mut kept_bytes) = (Holes::default(), 0, 0);
+        while let Some(row) = Row::parse(&self.rows[place..]) {
+            let places = place..place + row.bytes();
+            place = places.end;
+            if row.is_older_than(silent_since) {
+                holes.add(places);
+                continue;
+            }
+            if kept_bytes < places.start {
+                self.rows.copy_within(places.clone(), kept_bytes);
+            }
+            kept_bytes += places.len();
         }
+        if kept_bytes == place {
+            return;
+        }
+        self.rows.truncate(kept_bytes);
+        self.rows.shrink_to_fit();
+        self.index.retain(|place| holes.new_place(*place).inspect(|new| *place = *new).is_some());
+        // Only this hashes keys, and it has shed far more than it keeps.
+        if self.index.len() * size_of::<u32>() * SPARSE_INDEX < self.index.allocation_size() {
+            self.index.shrink_to_fit(|place| self.hasher.hash_one(row_at(&self.rows, *place).key));
+        }
+        self.changes = None;
     }
 
     /// In place, since a copy of the table would double its memory.
@@ -256,6 +284,10 @@ impl KeyTable {
         self.changes.as_deref().unwrap_or_default()
     }
 
+    pub fn mean_row_bytes(&self) -> usize {
+        self.rows.len() / self.index.len().max(1)
+    }
+
     pub fn row_at(&self, place: u32) -> Row<'_> {
         row_at(&self.rows, place)
     }
@@ -275,6 +307,36 @@ impl KeyTable {
 
     pub fn memory_bytes(&self) -> usize {
         self.rows.capacity() + self.index.allocation_size() + size_of_val(self.changes())
+    }
+}
+
+/// The runs of rows that a sweep has taken out, in order.
+#[derive(Default)]
+struct Holes {
+    /// Where each began and ended, and how many bytes had gone by its end.
+    runs: Vec<(u32, u32, u32)>,
+    /// For each stretch of the table, the first run that ends beyond its start.
+    first_runs: Vec<u32>,
+}
+
+impl Holes {
+    const STRETCH_BYTES: usize = 1024;
+
+    fn add(&mut self, places: Range<usize>) {
+        let (start, end) = (places.start as u32, places.end as u32);
+        let gone = self.runs.last().map_or(0, |run| run.2) + end - start;
+        let start = self.runs.pop_if(|run| run.1 == start).map_or(start, |run| run.0);
+        self.first_runs.resize(places.end.div_ceil(Self::STRETCH_BYTES), self.runs.len() as u32);
+        self.runs.push((start, end, gone));
+    }
+
+    /// Unless that row has gone.
+    fn new_place(&self, place: u32) -> Option<u32> {
+        let first = self.first_runs.get(place as usize / Self::STRETCH_BYTES);
+        let first = first.map_or(self.runs.len(), |run| *run as usize);
+        let passed = first + self.runs[first..].iter().take_while(|run| run.1 <= place).count();
+        let is_kept = self.runs.get(passed).is_none_or(|run| place < run.0);
+        is_kept.then(|| place - self.runs[..passed].last().map_or(0, |run| run.2))
     }
 }
 
@@ -372,6 +434,25 @@ mod tests {
         save(&mut table, 21, "van-7", 3);
         assert_eq!(table.get(b"van-7"), Some(Span::from(3..=3)));
         assert_eq!(table.get(b"van-8"), Some(Span::from(1..=1)));
+    }
+
+    #[test]
+    fn keys_expire_in_place_and_the_others_keep_their_numbers() {
+        for stays in [|n| n > 0, |n| n % 2 == 0, |n| n / 100 % 3 == 1, |n| n < 4990, |n: u64| n == 2500] {
+            let (mut table, key) =
+                (KeyTable::default(), |n| format!("{n:0>width$}", width = n as usize % 1000));
+            (0..5000).for_each(|n| save(&mut table, 0, &key(n), n));
+            table.sweep(Timestamp(10_000), Timestamp(0));
+            (0..5000).filter(|n| stays(*n)).for_each(|n| save(&mut table, 0, &key(n), n + 1));
+            let hash = table.hasher.hash_one(7);
+            table.sweep(Timestamp(20_000), Timestamp(15_000));
+            assert_eq!(table.hasher.hash_one(7), hash, "the table was built again");
+            for n in 0..5000 {
+                assert_eq!(table.get(key(n).as_bytes()), stays(n).then(|| Span::from(n..=n + 1)));
+            }
+            assert_eq!(rows(table.encoded()).count(), table.index.len());
+            assert!(table.memory_bytes() <= table.encoded().len() + 24 * table.index.len() + 64);
+        }
     }
 
     #[test]

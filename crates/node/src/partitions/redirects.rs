@@ -5,7 +5,7 @@ use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{
     AckStatus, Batch, Caller, End, NodeFrame, Refusal, Response, Routes, WriteAcks, Writes,
 };
-use tidelog_protocol::{FastMap, PartitionId, marks};
+use tidelog_protocol::{FastMap, Partition, PartitionId, marks};
 use tidelog_replica::{PartitionRequest, Question, Task};
 use tidelog_tiering::{Ask, Error};
 
@@ -29,9 +29,16 @@ impl Partitions {
         let id = request.partition();
         let writes = match &request.task {
             Task::Write(writes) => writes,
-            // Asked again, it will find the child.
-            Task::Ask(_, _, Question::LastKeySeq(_)) => {
-                return cx.answer(request.caller, request.unavailable());
+            Task::Ask(call, _, question @ Question::LastKeySeq(key)) => {
+                // The map may not hear of the children for as long as the metadata group is down.
+                let has_key = |it: &Partition| {
+                    map.stream(it.stream).is_some_and(|stream| it.range.contains(stream.hash.hash(key)))
+                };
+                let child = self.replicas.get(id).and_then(|it| it.children()?.into_iter().find(has_key));
+                // Or else it is asked again, and finds the child then.
+                let Some(child) = child else { return cx.answer(request.caller, request.unavailable()) };
+                let task = Task::Ask(*call, child.id, question.clone());
+                return cx.effects.push_back(Effect::Route(PartitionRequest { task, hops: 0, ..request }));
             }
             Task::Ask(call, _, Question::End)
                 if released::is_released(id, map)

@@ -7,7 +7,7 @@
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::{FastMap, Instant, NodeId, StreamId};
-use tidelog_replica::Replica;
+use tidelog_replica::{Phase, Replica};
 
 use super::replicas::Replicas;
 use crate::admission::Budget;
@@ -62,9 +62,14 @@ impl Tables {
 
     /// Adds the tables up, and tells the nodes that share a partition with this one if they are too large.
     pub(super) fn weigh(&mut self, replicas: &Replicas, budget: Budget, map: &Map, cx: &mut Context) {
-        // A parent and its children hold the same keys for a while, and that is no reason to refuse any.
-
-        let open = || replicas.active().filter(|it| matches!(map.standing(it.spec().id), Standing::Open(_)));
+        // A parent and its children hold the same keys for a while, and that is no reason to refuse any. But the map may
+        // not hear for long that the children have opened.
+        let is_open = |it: &&Replica| match map.standing(it.spec().id) {
+            Standing::Open(_) => !it.is_final(),
+            Standing::Reserved(..) => *it.phase() != Phase::Reserved,
+            _ => false,
+        };
+        let open = || replicas.active().filter(is_open);
         self.key_bytes = open().map(Replica::key_table_bytes).sum();
         self.producer_bytes = open().map(Replica::producer_table_bytes).sum();
         let receipts = || replicas.active().map(Replica::receipt_bytes).filter(|bytes| *bytes > 0);

@@ -35,7 +35,7 @@ const LEAST_BRAKED_BYTES: usize = 2 << 10;
 const LARGEST_PIECE: usize = 4;
 /// A child that has had nearly all so often is not what its reshard waits for, and to work off more is no progress.
 const MOST_LOWS: u8 = 4;
-/// What a changed row is reckoned to weigh.
+/// What a changed row is reckoned to weigh, unless its table has long keys.
 const ROW_BYTES: usize = 32;
 
 pub(super) struct StateTransfer {
@@ -301,15 +301,21 @@ impl StateTransfer {
         recipient.has_caught_up
             && base.is_empty()
             && self.left_bytes(recipient, turn) <= most_bytes
-            && changes.iter().map(|place| keys.row_at(*place).bytes()).sum::<usize>() <= most_bytes
+            && BTreeSet::from_iter(changes).iter().map(|place| keys.row_at(**place).bytes()).sum::<usize>()
+                <= most_bytes
     }
 
     fn left_bytes(&self, recipient: &Recipient, turn: &Turn<'_>) -> usize {
         let (base, changes) = self.keys.left(recipient.reached.keys, turn.state.keys.changes());
         let (slots_base, slots_changes) =
             self.slots.left(recipient.reached.slots, turn.state.slots.changes());
-        let changed_rows = changes.len() + slots_changes.len().min(turn.state.slots.row_count());
+        // Repeats are counted, or to work them off would be no progress. But one piece takes all that a small table has.
+        let (keys, table_bytes) = (&turn.state.keys, turn.state.keys.encoded().len());
+        let most_bytes = if table_bytes <= turn.tuning.piece_bytes { table_bytes } else { usize::MAX };
+        let changed_key_bytes = most_bytes.min(changes.len() * keys.mean_row_bytes().max(ROW_BYTES));
+        let changed_rows = slots_changes.len().min(turn.state.slots.row_count());
         base.len()
+            + changed_key_bytes
             + slots_base.len() * SlotTable::ROW_BYTES
             + changed_rows * ROW_BYTES
             + receipt_bytes(self.receipts_left(recipient, turn))
@@ -323,16 +329,22 @@ impl StateTransfer {
     fn piece(&self, recipient: &Recipient, max_bytes: usize, turn: &Turn<'_>) -> Piece {
         let (keys, slots) = (&turn.state.keys, &turn.state.slots);
         let (base, changes) = self.keys.left(recipient.reached.keys, keys.changes());
-        let base = keys.rows_in(base).map(|row| (row, row.bytes()));
+        let base = keys.rows_in(base).map(|row| (Some(row), row.bytes()));
+        // A busy key's row changes with every record, and is sent once.
+        let mut sent = BTreeSet::new();
+        let changes = changes.iter().map(|place| (sent.insert(*place).then(|| keys.row_at(*place)), 1));
         let (mut rows, mut to, mut scanned_bytes) = (Vec::new(), recipient.reached, 0);
-        for (row, length) in base.chain(changes.iter().map(|place| (keys.row_at(*place), 1))) {
-            if scanned_bytes >= max_bytes {
-                break;
+        for (row, length) in base.chain(changes) {
+            if let Some(row) = row {
+                if scanned_bytes >= max_bytes {
+                    break;
+                }
+                if recipient.range.contains(turn.spec.hash.hash(row.key)) {
+                    row.write(&mut rows);
+                }
+                scanned_bytes += row.bytes();
             }
-            if recipient.range.contains(turn.spec.hash.hash(row.key)) {
-                row.write(&mut rows);
-            }
-            (to.keys, scanned_bytes) = (to.keys + length as u64, scanned_bytes + row.bytes());
+            to.keys += length as u64;
         }
 
         // A busy producer's row changes with every batch, and is sent once.

@@ -1,6 +1,7 @@
 //! Key tables that are large, or change fast, beside the pieces that they are handed on in.
 
 use tidelog_protocol::Versions;
+use tidelog_protocol::wire::{Request, Response};
 use tidelog_sim::WriteId;
 
 use crate::script::*;
@@ -260,4 +261,41 @@ fn crash_at(s: &mut Stage, step: Step, is_merge: bool, kills_all: bool) {
     // A row that the children lack would have its reading stored again.
     save_keys(s, writes.len() as u32, 1);
     save_keys(s, KEYS, 0);
+}
+
+/// They change far faster than pieces could carry a row for each record, but the whole table fits in one.
+#[test]
+fn a_few_busy_keys_do_not_slow_writes_at_a_split() {
+    Scenario::of(3, 1).with_nodes(|node| node.tuning.piece_bytes = 4096).play(|s| {
+        save_keys(s, 100, 0);
+        s.slow_all_disks(ms(50));
+        let (split, mut writes) = (s.split(P1), Vec::new());
+        while writes.len() < 40_000 && !split.has_reached(Step::Published, s) {
+            for n in (writes.len() as u32..).take(40) {
+                writes.push(s.send(numbered(n % 100, u64::from(1 + n / 100))));
+            }
+            s.wait(ms(5));
+        }
+        s.succeeds(&split);
+        writes.iter().for_each(|write| _ = s.saved(*write));
+        let wait = writes.iter().filter_map(|write| s.wait_of(*write)).max().unwrap_or_default();
+        s.expect(Promise::Overload, wait <= secs(1), format_args!("a write waits for {wait:?}"));
+    });
+}
+
+#[test]
+fn a_child_that_the_map_has_not_heard_of_says_what_a_keys_last_number_is() {
+    Scenario::of(5, 1).play(|s| {
+        s.assume_apart(P1, METADATA);
+        s.save(numbered(1, 7));
+        let held = s.hold(outcomes());
+        let split = s.split(P1);
+        s.reach(&split, Step::Opened);
+        s.save(numbered(1, 8));
+        let answer = s.ask(Request::LastKeySeq { stream: STREAM.into(), key: Van(1).key().into() });
+        let is_right = matches!(answer, Ok(Ok(Response::LastKeySeq(Some(8)))));
+        s.expect(Promise::Majority, is_right, format_args!("it answers {answer:?}"));
+        s.assume(!split.has_reached(Step::Published, s));
+        s.lift(held);
+    });
 }

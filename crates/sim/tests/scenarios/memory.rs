@@ -286,3 +286,17 @@ fn a_start_replays_more_than_the_queues_may_hold() {
             }
         });
 }
+
+#[test]
+fn children_that_the_map_has_not_heard_of_refuse_keys_that_there_is_no_memory_for() {
+    Scenario::of(3, 1).reaches("new key refused for want of memory").play(|s| {
+        limit_a_followers_memory(s);
+        s.assume_apart(P1, METADATA);
+        let held = s.hold(outcomes());
+        let roll = s.roll(P1);
+        s.reach(&roll, Step::Opened);
+        fill_with_keys(s);
+        s.assume(!roll.has_reached(Step::Published, s));
+        s.lift(held);
+    });
+}

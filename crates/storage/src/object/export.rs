@@ -7,6 +7,9 @@ use super::ties::Ties;
 use crate::segment::{Chunk, Footer, KEY_BYTES_A_PIECE, LastResort, Pieces, Region, SegmentFile};
 use crate::{Entry, Unavailable, piece};
 
+/// A chunk ends beyond so many too, since to encode or decode one takes 80 bytes for each, however small they are.
+const CHUNK_RECORDS: u64 = 1 << 17;
+
 type Source<T> = Box<dyn Iterator<Item = Result<T, Unavailable>> + Send>;
 
 /// The bytes of an object, in order. Each step blocks. After an error it must not be used again.
@@ -106,13 +109,15 @@ impl Export {
 
     fn next_chunk(&mut self) -> Result<Option<Bytes>, Unavailable> {
         let previous = self.footer.chunks.last();
-        let (mut blocks, mut bytes) = (Vec::new(), 0);
+        let (mut blocks, mut bytes, mut records) = (Vec::new(), 0, 0);
         while bytes < self.chunk_bytes
+            && records < CHUNK_RECORDS
             && let Some(entries) = self.entries.next()
         {
             for Entry { block, .. } in entries?.into_iter().filter(|it| Block::parse(&it.block).is_ok()) {
                 let index = previous.map_or(0, |chunk| chunk.last_index) + blocks.len() as u64 + 1;
                 bytes += block.len();
+                records += Block::parse(&block).map_or(0, |it| it.end_offset() - it.first_offset);
                 blocks.push(Entry { index, block, ..Entry::default() });
             }
         }
@@ -158,5 +163,37 @@ impl Iterator for Export {
 
     fn next(&mut self) -> Option<Self::Item> {
         (self.footer_bytes == 0).then(|| self.next_chunk()?.map_or_else(|| self.tables_and_footer(), Ok))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::{BlockWriter, HashRange, KeyHash, PartitionId, Record, StreamId, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn a_chunk_of_tiny_records_ends_long_before_its_bytes_would_end_it() {
+        let mut record = Vec::new();
+        Record::new(KeyHash(0), b"", b"1").encode_into(&mut record);
+        let entry = move |n: u64| {
+            let mut block = BlockWriter::new(n * 1000, 0);
+            (0..1000).for_each(|_| block.push(&record));
+            Ok(vec![Entry { block: block.finish(Timestamp(0)), ..Entry::default() }])
+        };
+        let (parents, chunks, producers, keys) = Default::default();
+        let (id, stream, range, ending) =
+            (PartitionId(1), StreamId(1), HashRange::ALL, Ending::empty_at(400_000));
+        let mut export = Export {
+            footer: Footer { id, stream, range, parents, start: 0, ending, chunks, producers, keys },
+            entries: Box::new((0..400).map(entry)),
+            producers: Box::new(std::iter::empty()),
+            keys: Box::new(std::iter::empty()),
+            chunk_bytes: 16 << 20,
+            has_ties: true,
+            footer_bytes: 0,
+        };
+        while export.next_chunk().unwrap().is_some() {}
+        assert_eq!(export.footer.chunks.len(), 4);
     }
 }
