@@ -19,6 +19,8 @@ use crate::session::lock;
 
 /// What a request takes beside its headers and its body.
 const REQUEST_BYTES: usize = 4 << 10;
+/// What a header takes beside its name and its value.
+const HEADER_BYTES: usize = 256;
 
 /// However short of memory the node is, the largest request can arrive.
 const LEAST_BYTES: usize = MAX_BODY_BYTES + (1 << 20);
@@ -80,7 +82,7 @@ impl Queue {
 impl Arrival<'_> {
     pub async fn receive(&mut self, head: &Parts, body: Body) -> Result<Bytes> {
         let header_bytes: usize = head.headers.iter().map(|(name, it)| name.as_str().len() + it.len()).sum();
-        self.charge(REQUEST_BYTES + header_bytes);
+        self.charge(REQUEST_BYTES + head.headers.len() * HEADER_BYTES + header_bytes);
         let (mut chunks, mut body) = (body.into_data_stream(), Vec::new());
         let receiving = async {
             while let Some(chunk) = chunks.next().await {
@@ -142,5 +144,14 @@ mod tests {
         assert_eq!(silent.each_mut().map(|it| it.now_or_never().is_some()), [true, false]);
         drop(silent);
         assert_eq!(lock(&arrivals.queue).bytes, 0);
+    }
+
+    #[tokio::test]
+    async fn an_empty_header_is_charged_for_what_it_takes() {
+        let request = (0..100).fold(Request::builder(), |it, n| it.header(n.to_string(), ""));
+        let (head, body) = request.body(Body::empty()).unwrap().into_parts();
+        let arrivals = Arrivals::within(0);
+        let charged = arrivals.run(|mut it| async move { it.receive(&head, body).await.map(|_| it.bytes) });
+        assert!(charged.await.is_ok_and(|bytes| bytes > 20_000));
     }
 }

@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, anyhow, ensure};
 use axum::Router;
-use axum::http::{HeaderValue, Request, header};
+use axum::http::{HeaderValue, Request, StatusCode, header};
+use axum::response::IntoResponse;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -25,6 +26,8 @@ use crate::NodeHandle;
 use crate::places::Place;
 
 const MAX_HEADER_BYTES: u32 = 32 << 10;
+/// Even an empty one takes over 100 bytes. It is what HTTP/1.1 allows.
+const MAX_HEADERS: usize = 100;
 /// Each holds about 2 KiB until its answer has been read. Clients open more connections if they need more.
 const MAX_REQUESTS_AT_ONCE: u32 = 24;
 
@@ -52,12 +55,15 @@ impl Connection {
         // Its credential has too many others. Anything that it is still being sent may be cut off for a newcomer.
         let (unwelcome, place) = (Arc::new(Notify::new()), self.place.clone());
         let (refusal, node) = (unwelcome.clone(), self.node.clone());
-        let service = service_fn(move |request| {
+        let service = service_fn(move |request: Request<Incoming>| {
             let in_hand = requests.upgrade().inspect(|asked| asked.notify_one());
-            let answering = routes.call(with_host(request));
+            let answering = (request.headers().len() <= MAX_HEADERS).then(|| routes.call(with_host(request)));
             let (place, refusal, node) =
                 (place.clone().filter(|it| it.caller().is_none()), refusal.clone(), node.clone());
             async move {
+                let Some(answering) = answering else {
+                    return Ok(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE.into_response());
+                };
                 let (answer, _in_hand) = (answering.await, in_hand);
                 let caller =
                     answer.as_ref().ok().and_then(|it| it.extensions().get::<CredentialId>().copied());

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use hyper::client::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use kafka_protocol::messages::ApiVersionsRequest;
 use tidelog_protocol::CredentialId;
 use tidelog_protocol::wire::{CallId, ClientFrame, NodeFrame, Request};
@@ -132,4 +134,22 @@ fn an_http2_connection_has_only_so_many_requests_at_once() -> io::Result<()> {
             return Ok(());
         }
     }
+}
+
+#[test]
+fn an_http2_request_has_only_so_many_headers() -> io::Result<()> {
+    let cluster = TestCluster::running(1);
+    let status = |headers: usize| -> io::Result<u16> {
+        tokio::runtime::Runtime::new()?.block_on(async {
+            let socket = tokio::net::TcpStream::connect(&cluster.nodes()[0].http).await?;
+            let (mut sender, connection) =
+                http2::handshake(TokioExecutor::new(), TokioIo::new(socket)).await.unwrap();
+            tokio::spawn(connection);
+            let request = hyper::Request::get("http://localhost/metrics");
+            let request = (0..headers).fold(request, |it, n| it.header(n.to_string(), ""));
+            Ok(sender.send_request(request.body(String::new()).unwrap()).await.unwrap().status().as_u16())
+        })
+    };
+    assert_eq!([status(90)?, status(101)?], [200, 431]);
+    Ok(())
 }
