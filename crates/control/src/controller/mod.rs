@@ -288,9 +288,12 @@ impl Controller {
         let placer = self.placer.insert(Placer::new(&survey, random));
         self.balancer.observe(now.instant, placer);
         // With an object store, old partitions leave the map by themselves.
-        let is_frugal = !map.is_archiving() && weigh(&mut self.weight, &survey).is_overfull(&survey);
+        let weight = *weigh(&mut self.weight, &survey);
+        let is_frugal = !map.is_archiving() && weight.is_overfull(&survey);
         let mut wishes = rolls::wishes(&survey, placer, is_frugal);
-        wishes.extend(self.autoscaler.wishes(&survey));
+        wishes.extend(
+            self.autoscaler.wishes(&survey).into_iter().filter(|it| weight.allows(&survey, it.reshard)),
+        );
         wishes.retain(|wish| !is_frugal || !matches!(wish.reshard, Reshard::Merge(..)));
 
         let mut plans = placer.grant(&survey, wishes);

@@ -3,9 +3,10 @@
 //! Only the leader can stop either from growing, and it takes the others to have as much memory as it has. It refuses what
 //! is asked for first, and then gives up the reshards that nothing depends on. Writes, repairs and retention always go on.
 
-use tidelog_protocol::wire::Refusal;
-use tidelog_protocol::{Credential, KinesisChange, NodeId, Stream, StreamSettings};
+use tidelog_protocol::wire::{Refusal, Reshard};
+use tidelog_protocol::{Credential, HashFunction, KinesisChange, NodeId, Stream, StreamSettings};
 
+use super::autoscale::CROWDED_KEYS;
 use super::survey::Survey;
 use crate::{Change, Edit, Map};
 
@@ -18,12 +19,22 @@ const COPIES_OF_A_TEXT: usize = 6;
 const ITEM_BYTES: usize = 200;
 /// Of an open partition that is idle.
 const REPLICA_BYTES: usize = 12_500;
+/// On each replica of its partition, from the moment that its topic is made.
+const SLOT_BYTES: usize = 140;
+
+const NO_ROOM_TO_SPLIT: &str = "idle replicas take half of each node's --memory, so partitions split only for their keys: merge \
+                                some, add nodes, or give them more";
 
 /// What the map takes, with the changes that are on their way to it.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Weight {
     map_bytes: usize,
     replicas: usize,
+    /// Of the partitions that streams lack for their autoscaling minimum.
+    promised_partitions: usize,
+    promised_replicas: usize,
+    /// Each counts once for each of its replicas.
+    slots: usize,
 }
 
 impl Weight {
@@ -31,12 +42,27 @@ impl Weight {
         let streams = map.lineages().map(|it| stream_bytes(&it.stream)).sum::<usize>();
         let credentials = map.credentials().map(credential_bytes).sum::<usize>();
         let map_bytes = streams + credentials + map.count_entries() * PARTITION_BYTES;
-        let replicas =
-            map.lineages().map(|it| it.open().len() * usize::from(it.stream.settings.replicas)).sum();
-        survey.agenda.proposals().fold(Self { map_bytes, replicas }, |weight, change| match change {
+        let each =
+            map.lineages().map(|it| Self::of_stream(it.open().len(), it.stream.hash, &it.stream.settings));
+        let known = each.fold(Self { map_bytes, ..Self::default() }, Self::and);
+        survey.agenda.proposals().fold(known, |weight, change| match change {
             Change::Asked(_, Ok(edit), _) => weight.and(Self::added_by(edit, map)),
             _ => weight,
         })
+    }
+
+    /// What the partitions of a stream take, beside the map.
+    fn of_stream(open: usize, hash: HashFunction, settings: &StreamSettings) -> Self {
+        let copies = usize::from(settings.replicas);
+        let least = settings.autoscale.map_or(0, |it| it.min.min(hash.max_partitions()) as usize);
+        let promised_partitions = least.saturating_sub(open);
+        Self {
+            map_bytes: 0,
+            replicas: open * copies,
+            promised_partitions,
+            promised_replicas: promised_partitions * copies,
+            slots: hash.slots().map_or(0, |it| it.count() as usize) * copies,
+        }
     }
 
     /// Counts `edit` in, unless it needs more room than there is.
@@ -53,17 +79,40 @@ impl Weight {
         if !fits {
             return Err(Refusal::Invalid(after.complaint(survey)));
         }
-        let each_bytes =
-            after.map_bytes + after.replicas * REPLICA_BYTES / survey.map.staying().count().max(1);
-        if added.replicas > 0 && each_bytes > memory_bytes / 2 {
+        if matches!(edit, Edit::Reshard(plan) if !self.allows(survey, plan.reshard)) {
+            return Err(Refusal::Invalid(NO_ROOM_TO_SPLIT.into()));
+        }
+        let each_bytes = after.map_bytes
+            + after.promised_partitions * PARTITION_BYTES
+            + on_each_node(survey, (after.replicas + after.promised_replicas) * REPLICA_BYTES);
+        if added.replicas + added.promised_replicas > 0 && each_bytes > memory_bytes / 2 {
             return Err(Refusal::Invalid(format!(
                 "with so many partitions a node would need {} MiB, which is over half of its --memory: ask for fewer, add \
                  nodes, or give them more",
                 each_bytes >> 20
             )));
         }
+        // Slots count as keys, and must leave those most of their share.
+        let slot_bytes = on_each_node(survey, after.slots * SLOT_BYTES);
+        if added.slots > 0 && slot_bytes > memory_bytes / 16 {
+            return Err(Refusal::Invalid(format!(
+                "all topics' slots would take {} MiB of a node, which is over a sixteenth of its --memory: ask for fewer \
+                 slots, delete topics, add nodes, or give them more",
+                slot_bytes.div_ceil(1 << 20)
+            )));
+        }
         *self = after;
         Ok(())
+    }
+
+    /// Once replicas have their half, a partition splits only if it is running out of room for keys.
+    pub fn allows(self, survey: &Survey, reshard: Reshard) -> bool {
+        let Reshard::Split(id, _) = reshard else { return true };
+        !self.has_most_replicas(survey) || survey.loads.key_table_fullness(&[id]) >= CROWDED_KEYS
+    }
+
+    fn has_most_replicas(self, survey: &Survey) -> bool {
+        on_each_node(survey, self.replicas * REPLICA_BYTES) >= survey.policy.memory_bytes / 2
     }
 
     pub fn warning(self, survey: &Survey) -> Option<String> {
@@ -71,7 +120,8 @@ impl Weight {
             true => ". Meanwhile partitions do not merge, and roll no more than they must",
             false => "",
         };
-        self.is_full(survey).then(|| self.complaint(survey) + measures)
+        let of_the_map = self.is_full(survey).then(|| self.complaint(survey) + measures);
+        of_the_map.or_else(|| self.has_most_replicas(survey).then(|| NO_ROOM_TO_SPLIT.into()))
     }
 
     fn is_full(self, survey: &Survey) -> bool {
@@ -93,27 +143,45 @@ impl Weight {
     }
 
     fn and(self, other: Self) -> Self {
-        Self { map_bytes: self.map_bytes + other.map_bytes, replicas: self.replicas + other.replicas }
+        self.combine(other, usize::saturating_add)
+    }
+
+    fn combine(self, other: Self, how: fn(usize, usize) -> usize) -> Self {
+        Self {
+            map_bytes: how(self.map_bytes, other.map_bytes),
+            replicas: how(self.replicas, other.replicas),
+            promised_partitions: how(self.promised_partitions, other.promised_partitions),
+            promised_replicas: how(self.promised_replicas, other.promised_replicas),
+            slots: how(self.slots, other.slots),
+        }
     }
 
     fn added_by(edit: &Edit, map: &Map) -> Self {
+        let in_the_map = |map_bytes| Self { map_bytes, ..Self::default() };
         let growth = |id, to: &StreamSettings| {
-            tag_bytes(to).saturating_sub(map.stream(id).map_or(0, |it| tag_bytes(&it.settings)))
+            let Some(stream) = map.stream(id) else { return Self::default() };
+            let open = map.open_partitions(id).count();
+            let with = |it| Self::of_stream(open, stream.hash, it).and(in_the_map(tag_bytes(it)));
+            with(to).combine(with(&stream.settings), usize::saturating_sub)
         };
-        let (map_bytes, replicas) = match edit {
-            Edit::CreateStream(new) => (
-                STREAM_BYTES + tag_bytes(&new.settings) + new.replicas.len() * PARTITION_BYTES,
-                new.replicas.iter().map(Vec::len).sum(),
-            ),
-            Edit::ConfigureStream(id, to) => (growth(*id, to), 0),
-            Edit::AmendStream(it) => (growth(it.stream, &it.to), 0),
-            Edit::Kinesis(_, KinesisChange::RegisterConsumer(name), _) => (text_bytes(name.len()), 0),
-            Edit::Issue(credential) => (credential_bytes(credential), 0),
-            Edit::Reshard(plan) => (plan.replicas.len() * PARTITION_BYTES, 0),
-            _ => (0, 0),
-        };
-        Self { map_bytes, replicas }
+        match edit {
+            Edit::CreateStream(new) => {
+                let map_bytes =
+                    STREAM_BYTES + tag_bytes(&new.settings) + new.replicas.len() * PARTITION_BYTES;
+                Self::of_stream(new.replicas.len(), new.hash, &new.settings).and(in_the_map(map_bytes))
+            }
+            Edit::ConfigureStream(id, to) | Edit::ReplaceSettings(id, to, _) => growth(*id, to),
+            Edit::AmendStream(it) => growth(it.stream, &it.to),
+            Edit::Kinesis(_, KinesisChange::RegisterConsumer(name), _) => in_the_map(text_bytes(name.len())),
+            Edit::Issue(credential) => in_the_map(credential_bytes(credential)),
+            Edit::Reshard(plan) => in_the_map(plan.replicas.len() * PARTITION_BYTES),
+            _ => Self::default(),
+        }
     }
+}
+
+fn on_each_node(survey: &Survey, bytes: usize) -> usize {
+    bytes / survey.map.staying().count().max(1)
 }
 
 impl Map {

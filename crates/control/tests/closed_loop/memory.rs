@@ -2,7 +2,7 @@
 
 use tidelog_control::Policy;
 use tidelog_protocol::wire::{AdminChange, AdminRequest, Nonce};
-use tidelog_protocol::{Autoscale, HashFunction, StreamSettings};
+use tidelog_protocol::{Autoscale, HashFunction, Partitioner, Slots, StreamSettings};
 
 use crate::cluster::{Cluster, STREAM};
 
@@ -61,4 +61,46 @@ fn history_without_a_store_stops_filling_the_map_but_splits_and_repairs_go_on() 
 
     cluster.wipe(3);
     cluster.run_until(120, Cluster::is_healthy);
+}
+
+#[test]
+fn a_topic_is_refused_if_its_slots_would_not_fit() {
+    let mut cluster = with_memory(64, 1, StreamSettings::default());
+    let mut create = |name: &str, slots| {
+        let (hash, settings) = (
+            HashFunction::Slots(Slots::new(slots, Partitioner::Murmur2).unwrap()),
+            StreamSettings::default(),
+        );
+        cluster.change(AdminChange::CreateStream { name: name.into(), partitions: 1, hash, settings })
+    };
+    assert!(create("a", 16_384).is_ok() && create("b", 16_384).is_ok());
+    let refusal = create("c", 16_384).unwrap_err().to_string();
+    assert!(refusal.contains("fewer slots"), "{refusal}");
+    create("c", 64).unwrap();
+}
+
+fn scaling(min: u32, max: u32) -> StreamSettings {
+    let (records_per_s, merge_delay) = (Some(100.0), Autoscale::MIN_MERGE_DELAY);
+    let autoscale = Some(Autoscale { min, max, records_per_s, bytes_per_s: None, merge_delay });
+    StreamSettings { autoscale, ..StreamSettings::default() }
+}
+
+#[test]
+fn an_autoscaling_minimum_weighs_as_much_as_its_partitions() {
+    let mut cluster = with_memory(16, 1, StreamSettings::default());
+    let configure = |min| AdminChange::ConfigureStream(STREAM.into(), scaling(min, 16_384));
+    let refusal = cluster.change(configure(800)).unwrap_err().to_string();
+    assert!(refusal.contains("ask for fewer"), "{refusal}");
+    cluster.change(configure(600)).unwrap();
+    assert!(cluster.change(create("other", 300, &StreamSettings::default())).is_err());
+    cluster.change(configure(1)).unwrap();
+}
+
+#[test]
+fn splits_stop_once_replicas_have_half_of_the_memory() {
+    let mut cluster = with_memory(1, 8, scaling(8, 1000));
+    cluster.traffic.records_per_s = 50_000.0;
+    cluster.run(120);
+    // Half is 56 partitions, and one round of splits may pass that.
+    assert!((56..112).contains(&cluster.open().len()), "{}", cluster.open().len());
 }

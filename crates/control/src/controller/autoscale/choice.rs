@@ -19,7 +19,7 @@ const HOT: f64 = 1.8;
 const FULLEST_MERGE: f64 = 1.45;
 pub(super) const COLD: f64 = 0.5;
 /// A partition whose key table is this full splits, whatever its load. No merge fills one more than half as far.
-const CROWDED_KEYS: f32 = 0.25;
+pub(in crate::controller) const CROWDED_KEYS: f32 = 0.25;
 
 pub(super) struct Choice<'a> {
     survey: &'a Survey<'a>,

@@ -21,6 +21,7 @@ use tidelog_protocol::{Autoscale, Instant, StreamId};
 use super::loads::{Load, Loads};
 use super::survey::{Survey, Wish};
 use crate::Map;
+pub(super) use choice::CROWDED_KEYS;
 use choice::{COLD, Choice};
 use trend::Trend;
 
