@@ -29,6 +29,8 @@ pub(super) struct Requests {
     recheck_at: Instant,
     /// The calls whose change has been proposed.
     waiting: BTreeMap<Nonce, Vec<Call>>,
+    /// Since the last look at the held calls.
+    stops: stopping::Verdicts,
 }
 
 #[derive(Debug)]
@@ -69,9 +71,17 @@ impl Controller {
         if self.requests.waiting.len() >= MAX_WAITING {
             return orders.push(busy(call));
         }
-        if !self.is_holding(call) {
-            self.serve(now, map, Held { asked_at: now.instant, call, request }, orders);
+        if self.is_holding(call) {
+            return;
         }
+        // Those that ask about one node between two looks are taken to ask together, at the second.
+        let asked_at = match &request {
+            AdminRequest::SafeToStop(address) if self.requests.stops.is_pending(address) => {
+                now.instant.max(self.requests.recheck_at)
+            }
+            _ => now.instant,
+        };
+        self.serve(now, map, Held { asked_at, call, request }, orders);
     }
 
     /// Whether this call has come before, and will be answered once the controller knows enough.
@@ -83,6 +93,7 @@ impl Controller {
     pub(super) fn serve_held(&mut self, now: Now, map: &Map, orders: &mut Vec<Order>) -> Instant {
         if now.instant >= self.requests.recheck_at {
             self.requests.recheck_at = now.instant + POLL.max(map.report_interval() / 25);
+            self.requests.stops = Default::default();
             for held in std::mem::take(&mut self.requests.held) {
                 self.serve(now, map, held, orders);
             }
@@ -120,7 +131,10 @@ impl Controller {
             AdminRequest::AssessForceSeal(stream, id) => {
                 Some(force_seal::assess(&survey, stream, *id).map(AdminResponse::Risks))
             }
-            AdminRequest::SafeToStop(address) => stopping::obstacles(&survey, address, held.asked_at)
+            AdminRequest::SafeToStop(address) => self
+                .requests
+                .stops
+                .obstacles(&survey, address, held.asked_at)
                 .map(|it| it.map(AdminResponse::Obstacles)),
             AdminRequest::ListStreams => Some(Ok(questions::streams(map))),
             AdminRequest::ListUnreadTopics => {

@@ -2,22 +2,47 @@
 //!
 //! Only reports that arrived after the question count. Otherwise a node that was stopped a moment before would seem to be up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::wire::{Refusal, SLOW_DISKS};
-use tidelog_protocol::{Address, Instant, LogId, NodeId};
+use tidelog_protocol::{Address, Instant, LogId, NodeId, marks};
 
 use super::soundness::{Evidence, IS_AMONG_SLOW_DISKS, Stop};
 use super::survey::Survey;
 use super::{edits, status};
 use crate::{Report, Standing};
 
-/// What would be lost without the node at `address`, or `None` if it is worth waiting for more reports.
-pub(super) fn obstacles(
-    survey: &Survey,
-    address: &Address,
-    asked_at: Instant,
-) -> Option<Result<Vec<String>, Refusal>> {
+/// What would be lost without a node, or `None` if it is worth waiting for more reports.
+type Verdict = Option<Result<Vec<String>, Refusal>>;
+
+/// The last verdict on each node, and when that was asked for. Each takes a walk over the node's partitions, so a crowd
+/// shares one. They hold only for a moment.
+#[derive(Debug, Default)]
+pub(super) struct Verdicts(BTreeMap<Address, (Instant, Verdict)>);
+
+impl Verdicts {
+    pub fn is_pending(&self, address: &Address) -> bool {
+        self.0.get(address).is_some_and(|(_, verdict)| verdict.is_none())
+    }
+
+    pub fn obstacles(&mut self, survey: &Survey, address: &Address, asked_at: Instant) -> Verdict {
+        match self.0.get(address) {
+            // A later question has no more reports to go by.
+            Some((earlier, None)) if *earlier <= asked_at => None,
+            Some((same, verdict)) if *same == asked_at && asked_at < survey.now => verdict.clone(),
+            _ => {
+                let verdict = obstacles(survey, address, asked_at);
+                if !matches!(verdict, Some(Err(_))) {
+                    self.0.insert(address.clone(), (asked_at, verdict.clone()));
+                }
+                verdict
+            }
+        }
+    }
+}
+
+fn obstacles(survey: &Survey, address: &Address, asked_at: Instant) -> Verdict {
+    marks::reached("controller worked out whether a node can stop");
     let node = match edits::node_at(survey.map, address) {
         Ok(node) => node.member.id,
         Err(refusal) => return Some(Err(refusal)),

@@ -128,3 +128,16 @@ fn a_revoked_credential_changes_nothing_even_through_a_node_that_has_not_heard()
     assert_eq!(cluster.ask(by_first(3, issue(2))), Err(Refusal::revoked()));
     assert_eq!(cluster.map.credential(CredentialId(2)), None);
 }
+
+#[test]
+fn a_crowd_that_asks_whether_a_node_can_stop_shares_its_answers() {
+    let mut cluster = Cluster::with_stream(4, 4, StreamSettings::default(), 1);
+    cluster.run_until(60, Cluster::is_healthy);
+    let question = AdminRequest::SafeToStop(cluster.map.nodes().next().unwrap().member.address.clone());
+    let (answers, marks) = tidelog_protocol::marks::watch(|| {
+        let calls: Vec<_> = (0..1000).map(|_| cluster.send(question.clone())).collect();
+        calls.into_iter().map(|call| cluster.receive(call)).collect::<Vec<_>>()
+    });
+    assert!(answers.iter().all(|it| *it == Ok(AdminResponse::Obstacles(Vec::new()))));
+    assert!(marks["controller worked out whether a node can stop"] < 100, "{marks:?}");
+}

@@ -20,6 +20,8 @@ const SLOT_BYTES: usize = 8;
 const DESCRIPTION_BYTES: usize = 200;
 /// A change is synced by the metadata group, and sent to every node.
 const CHANGE_BYTES: usize = 16 << 10;
+/// Whether a node can stop is known only after some seconds, and the controller holds only so many calls.
+const HELD_BYTES: usize = 256 << 10;
 
 /// A token bucket, kept as the time at which it will be full again.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,6 +58,7 @@ pub(super) fn answer_bytes(map: &Map, request: &Request) -> usize {
         Request::Admin(AdminRequest::Status) => {
             DESCRIPTION_BYTES * map.nodes().len() + ROUTE_BYTES * map.count_open()
         }
+        Request::Admin(AdminRequest::SafeToStop(_)) => HELD_BYTES + ROUTE_BYTES * map.count_open(),
         Request::Admin(AdminRequest::ListStreams | AdminRequest::ListUnreadTopics) => {
             map.streams().map(codec::encoded_bytes).sum()
         }
