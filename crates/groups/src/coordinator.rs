@@ -10,10 +10,10 @@ use std::time::Duration;
 use tidelog_protocol::timing::ACK_TIMEOUT;
 use tidelog_protocol::wire::kafka_group::Action;
 use tidelog_protocol::wire::{
-    Call, Caller, Commits, GroupChange, GroupRequest, GroupResponse, Heartbeat, MAX_NAME_BYTES, Probe,
-    Refusal, Shards, Tenure,
+    Call, Caller, Commits, GroupChange, GroupKey, GroupRequest, GroupResponse, Heartbeat, MAX_NAME_BYTES,
+    Probe, Refusal, Shards, Tenure,
 };
-use tidelog_protocol::{Instant, StreamId};
+use tidelog_protocol::{Instant, MemberId, StreamId};
 
 use crate::crowds;
 use crate::growth::{Growth, Partitions};
@@ -117,15 +117,18 @@ impl Coordinator {
         if let Err(refusal) = self.vet(&request) {
             return orders.push(Order::Reply(call, Err(refusal)));
         }
-        if let GroupRequest::Change(key, GroupChange::Heartbeat(heartbeat)) = &request {
+        let step = Step::Request(request);
+        let has_room = self.waiting.has_room_for(&step);
+        // A member that is turned away has still been heard, and must not be expelled for it.
+        if let Some((key, member)) = sender_of(&step)
+            && (has_room || self.liveness.knows(key, member))
+        {
             if self.liveness.is_empty() {
                 self.check_at = self.check_at.min(now + ACK_TIMEOUT);
             }
-            self.liveness.on_heard(now, key, heartbeat.member, Some(call.caller));
+            self.liveness.on_heard(now, key, member, Some(call.caller));
         }
-        // A member that is turned away has still been heard, and must not be expelled for it.
-        let step = Step::Request(request);
-        if !self.waiting.has_room_for(&step) {
+        if !has_room {
             let busy = Refusal::Unavailable("the groups' coordinator is busy".into());
             return orders.push(Order::Reply(call, Err(busy)));
         }
@@ -151,15 +154,17 @@ impl Coordinator {
             let (Some(call), Step::Request(request)) = (call, step) else { continue };
             match request {
                 GroupRequest::Change(key, GroupChange::Heartbeat(heartbeat)) if heartbeat.leaving => {
-                    self.liveness.on_left(key, heartbeat.member)
+                    self.liveness.forget(key, heartbeat.member)
                 }
                 GroupRequest::Change(key, GroupChange::Heartbeat(heartbeat)) => {
-                    self.liveness.on_answered(now, key, heartbeat.member)
+                    self.liveness.on_answered(now, key, heartbeat.member, shard)
                 }
                 GroupRequest::Change(key, GroupChange::ConnectionClosed(member)) => {
                     self.liveness.on_connection_closed(key, *member, call.caller)
                 }
-                GroupRequest::Change(key, GroupChange::LifelineClosed { probe, since_probe }) => {
+                GroupRequest::Change(key, GroupChange::LifelineClosed { probe, since_probe })
+                    if self.liveness.knows(key, probe.lifeline.member) =>
+                {
                     self.liveness.on_lifeline_closed(now, key, probe.lifeline, *since_probe)
                 }
                 _ => {}
@@ -201,9 +206,9 @@ impl Coordinator {
             let excess = self.growth.take_excess(&mut entry, shard, (kib as usize) << 10, partitions_of);
             let why = "this stream's groups need more hash ranges than the nodes have memory for: \
                        delete some groups, or raise --memory";
-            orders.extend(refuse(excess, why));
+            self.refuse(excess, why, shard, orders);
             let why = "this stream's groups have more members than the nodes have memory for: stop some, or raise --memory";
-            orders.extend(refuse(crowds::take_excess(&mut entry, shard, (kib as usize) << 10), why));
+            self.refuse(crowds::take_excess(&mut entry, shard, (kib as usize) << 10), why, shard, orders);
         }
         self.commit_from = now + BETWEEN_ENTRIES.mul_f64(cost as f64 / MAX_ENTRY_WEIGHT as f64);
         let first = [Some(Step::Safeguards), self.room_kib.map(Step::Room)].into_iter().flatten();
@@ -214,6 +219,15 @@ impl Coordinator {
         self.proposed = Some(calls);
         orders.push(Order::Propose(Command(steps)));
         self.check_at
+    }
+
+    fn refuse(&mut self, steps: Vec<Waiting>, why: &str, shard: &CoordinatorShard, orders: &mut Vec<Order>) {
+        for (call, step) in steps {
+            if let Some((key, member)) = sender_of(&step).filter(|(key, it)| !shard.has_member(key, *it)) {
+                self.liveness.forget(key, member);
+            }
+            orders.extend(call.map(|call| Order::Reply(call, Err(Refusal::Invalid(why.into())))));
+        }
     }
 
     /// Looks for members that have gone quiet, and for streams that have been deleted.
@@ -270,6 +284,44 @@ impl Coordinator {
     }
 }
 
-fn refuse(steps: Vec<Waiting>, why: &str) -> impl Iterator<Item = Order> {
-    steps.into_iter().filter_map(|(call, _)| Some(Order::Reply(call?, Err(Refusal::Invalid(why.into())))))
+fn sender_of(step: &Step) -> Option<(&GroupKey, MemberId)> {
+    match step {
+        Step::Request(GroupRequest::Change(key, GroupChange::Heartbeat(it))) => Some((key, it.member)),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::net::ConnId;
+    use tidelog_protocol::wire::CallId;
+    use tidelog_protocol::{BootId, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn nothing_is_kept_of_heartbeats_for_groups_that_do_not_exist() {
+        let (mut shard, mut now) = (CoordinatorShard::default(), Instant(0));
+        let mut coordinator = Coordinator::new(now, &shard, Shards(1));
+        let caller = Caller { node: NodeId(1), boot: BootId(1), conn: ConnId(1), relay: None };
+        let (member, tenure, (progress, holding, leaving)) =
+            (MemberId(1), Tenure::Since(1), Default::default());
+        let heartbeat = Heartbeat { member, tenure, seq: 1, progress, holding, lifeline: None, leaving };
+        // More than the queue takes.
+        for n in 0..60_000 {
+            let key = GroupKey { stream: StreamId(1), name: n.to_string() };
+            let request = GroupRequest::Change(key, GroupChange::Heartbeat(heartbeat.clone()));
+            coordinator.on_request(now, Call { caller, id: CallId(n) }, request, &mut Vec::new());
+        }
+        for index in 1..20 {
+            let mut orders = Vec::new();
+            now = now + BETWEEN_ENTRIES;
+            coordinator.turn(now, &shard, |_| Some(Partitions::default()), &mut orders);
+            if let Some(Order::Propose(command)) = orders.pop() {
+                let effect = shard.apply(index, &command);
+                coordinator.on_applied(now, &shard, &command, effect, &mut orders);
+            }
+        }
+        assert!(coordinator.waiting.is_empty() && coordinator.liveness.is_empty());
+    }
 }

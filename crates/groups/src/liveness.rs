@@ -53,14 +53,26 @@ impl Liveness {
 
     /// A member's lease runs from when it sent its heartbeat. The time at which that arrived may have been read
     /// before a pause, but this one cannot have been.
-    pub fn on_answered(&mut self, now: Instant, key: &GroupKey, member: MemberId) {
-        if let Some(presence) = self.presence(key, member) {
-            presence.heard_at = now;
+    ///
+    /// Whoever is no member is forgotten, though it may have another heartbeat on its way that makes it one.
+    pub fn on_answered(&mut self, now: Instant, key: &GroupKey, member: MemberId, shard: &CoordinatorShard) {
+        match self.presence(key, member) {
+            _ if !shard.has_member(key, member) => self.forget(key, member),
+            Some(presence) => presence.heard_at = now,
+            None => self.on_heard(now, key, member, None),
         }
     }
 
-    pub fn on_left(&mut self, key: &GroupKey, member: MemberId) {
-        self.members.get_mut(key).map(|members| members.remove(&member));
+    pub fn knows(&self, key: &GroupKey, member: MemberId) -> bool {
+        self.members.get(key).is_some_and(|members| members.contains_key(&member))
+    }
+
+    pub fn forget(&mut self, key: &GroupKey, member: MemberId) {
+        let Some(members) = self.members.get_mut(key) else { return };
+        members.remove(&member);
+        if members.is_empty() {
+            self.members.remove(key);
+        }
     }
 
     pub fn on_connection_closed(&mut self, key: &GroupKey, member: MemberId, closed: Caller) {

@@ -16,6 +16,8 @@ use crate::shard::{BYTES_PER_RUN, CoordinatorShard, Step};
 pub(crate) const MAX_ENTRY_WEIGHT: usize = 1 << 15;
 const MAX_LINE_WEIGHT: usize = 1 << 18;
 const MAX_WEIGHT: usize = 2 * MAX_LINE_WEIGHT;
+/// A line may have this much however many there are, and however full.
+const LEAST_SHARE: usize = 512;
 /// What a step weighs however little it names.
 const STEP_WEIGHT: usize = 4;
 
@@ -49,9 +51,12 @@ impl Queue {
         self.lines.is_empty()
     }
 
+    /// A queue that others have filled still gives each line a share. Those fall faster than lines come, so they add up to
+    /// about as much again.
     pub fn has_room_for(&self, step: &Step) -> bool {
-        let line = self.lines.get(&line_of(step));
-        line.is_none_or(|line| line.weight < MAX_LINE_WEIGHT) && self.weight < MAX_WEIGHT
+        let (line, lines) = (self.lines.get(&line_of(step)).map_or(0, |it| it.weight), self.lines.len() + 1);
+        let share = LEAST_SHARE.max(MAX_LINE_WEIGHT / (lines * lines.isqrt()));
+        line < MAX_LINE_WEIGHT && self.weight < MAX_WEIGHT || line + weight(step) <= share
     }
 
     pub fn push(&mut self, call: Option<Call>, step: Step) {
@@ -139,5 +144,30 @@ pub(crate) fn ranges_in(request: &GroupRequest) -> usize {
         GroupChange::Create(start) | GroupChange::Reset(_, start) => start.run_count(),
         GroupChange::LifelineClosed { probe, .. } => probe.progress.len(),
         GroupChange::Delete(_) | GroupChange::ConnectionClosed(_) => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::wire::GroupKey;
+
+    use super::*;
+
+    #[test]
+    fn lines_that_have_filled_the_queue_shut_no_other_out() {
+        let step = |stream| {
+            Step::Request(GroupRequest::Describe(GroupKey {
+                stream: StreamId(stream),
+                name: "billing".into(),
+            }))
+        };
+        let mut queue = Queue::default();
+        for stream in 0..100 {
+            assert!(queue.has_room_for(&step(stream)), "stream {stream} is shut out");
+            while queue.has_room_for(&step(stream)) {
+                queue.push(None, step(stream));
+            }
+        }
+        assert!(queue.weight < 2 * MAX_WEIGHT);
     }
 }
