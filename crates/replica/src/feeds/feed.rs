@@ -19,6 +19,8 @@ const PATIENCE: Duration = Duration::from_millis(500);
 pub(super) const UNCLOG_TIME: Duration = Duration::from_millis(10);
 /// What one push may queue for all its readers together. Those that it does not reach catch up in turn.
 const MAX_PUSH_BYTES: usize = 32 << 20;
+/// The same, of the records that it sorts for them. A reader with little credit is sent few of its own.
+const MAX_PICKED_RECORDS: usize = 1 << 20;
 
 pub(super) struct Feed {
     subscribers: BTreeMap<Key, Subscriber>,
@@ -192,7 +194,7 @@ impl Feed {
                     scratch = subscriber.send(now, page, net);
                 }
             }
-            if pushed_bytes >= MAX_PUSH_BYTES {
+            if pushed_bytes >= MAX_PUSH_BYTES || fresh.picked.get() >= MAX_PICKED_RECORDS {
                 return;
             }
         }
@@ -283,5 +285,24 @@ mod tests {
     fn one_record_takes_little_memory_however_many_subscribe() {
         assert!((1 << 20..6 << 20).contains(&bytes_queued_on(1)));
         assert!((1 << 20..34 << 20).contains(&bytes_queued_on(20_000)));
+    }
+
+    #[test]
+    fn one_push_sorts_only_so_many_records_for_readers_with_little_credit() {
+        let (mut feed, mut reads, now) = (Feed::new(None), Reads::default(), Instant(0));
+        for n in 0..1000 {
+            let (id, range) = (SubscriptionId(n), HashRange::new(KeyHash(1), KeyHash(u64::MAX)).unwrap());
+            let wanted = Subscription { id, partition: PartitionId(1), range, from: 0, credit: 1 };
+            feed.add(Subscriber::new(now, ConnId(1), &wanted));
+        }
+        let mut block = BlockWriter::new(0, 0);
+        for hash in 0..10_000 {
+            let mut record = Vec::new();
+            Record::new(KeyHash(hash), b"", b"").encode_into(&mut record);
+            block.push(&record);
+        }
+        feed.on_committed(block.finish(Timestamp(0)));
+        feed.serve(now, &Supply::Open(0..10_000, None), &mut reads, &mut Deaf::default());
+        assert!((800..1000).contains(&reads.live.len()));
     }
 }

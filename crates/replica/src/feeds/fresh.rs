@@ -1,9 +1,9 @@
 //! The records that a partition has just committed, and each reader's part of them.
 //!
 //! It is the records that are indexed, and not the readers, who may ask for any number of overlapping ranges. So a
-//! reader costs what it is sent, and one that can take nothing costs nothing.
+//! reader costs the records in its range, and one that can take nothing costs nothing.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -24,6 +24,8 @@ pub(super) struct Fresh<'a> {
     hashes: HashRange,
     /// Their hashes and offsets, in hash order. Only a reader that wants some and not others needs it.
     by_hash: OnceCell<Vec<(KeyHash, Offset)>>,
+    /// How many records have been picked out for such readers, whether or not they could take them.
+    pub picked: Cell<usize>,
 }
 
 impl<'a> Fresh<'a> {
@@ -40,7 +42,7 @@ impl<'a> Fresh<'a> {
         }
         let hashes = || records.iter().map(|(hash, ..)| *hash);
         let hashes = HashRange::new(hashes().min()?, hashes().max()?)?;
-        Some(Self { offsets, records, hashes, by_hash: OnceCell::new() })
+        Some(Self { offsets, records, hashes, by_hash: OnceCell::new(), picked: Cell::new(0) })
     }
 
     /// The next page of a subscriber that has reached these records, if any of them are for it. It is made in `scratch`.
@@ -61,8 +63,9 @@ impl<'a> Fresh<'a> {
         });
         let first = by_hash.partition_point(|(hash, _)| *hash < subscriber.range.first());
         let inside = by_hash[first..].iter().take_while(|(hash, _)| *hash <= subscriber.range.last());
-        let mut wanted: SmallVec<[_; USUAL_RECORDS]> =
-            inside.map(|(_, offset)| *offset).filter(|it| *it >= subscriber.next).collect();
+        let mut wanted: SmallVec<[_; USUAL_RECORDS]> = inside.map(|(_, offset)| *offset).collect();
+        self.picked.set(self.picked.get() + wanted.len());
+        wanted.retain(|it| *it >= subscriber.next);
         wanted.sort_unstable();
         self.page_of(wanted.iter().copied(), subscriber, pressure, scratch)
     }
