@@ -1,22 +1,32 @@
 //! The four codecs. Batches are stored without them, so only decompression is needed.
+//!
+//! Its time is bounded too. A block of gzip or zstd may take a few bytes and give none, and yet cost microseconds for its tables.
 
 use std::borrow::Cow;
 use std::io::Read;
 
 use bytes::Buf;
 use kafka_protocol::ResponseError::{self, CorruptMessage, MessageTooLarge, UnsupportedCompressionType};
+use miniz_oxide::inflate::TINFLStatus;
+use miniz_oxide::inflate::core::{self as inflate, DecompressorOxide, inflate_flags};
 
 /// No batch that can be stored is larger.
 pub(super) const MAX_BYTES: usize = 4 << 20;
+/// No codec adds a quarter to what it cannot compress.
+const MAX_COMPRESSED_BYTES: usize = MAX_BYTES + MAX_BYTES / 4;
+/// Clients make one for each 16 KiB or more.
+pub(super) const MAX_BLOCKS: usize = 4096;
 /// Java's client wraps Snappy's blocks in this, two version numbers, and a length for each.
 const XERIAL_MAGIC: &[u8] = b"\x82SNAPPY\0";
 
 pub(super) fn decompress(codec: i16, bytes: &[u8]) -> Result<Cow<'_, [u8]>, ResponseError> {
     let records = match codec {
         0 => return Ok(bytes.into()),
-        1 => read(flate2::bufread::MultiGzDecoder::new(bytes)),
+        _ if bytes.len() > MAX_COMPRESSED_BYTES => Err(MessageTooLarge),
+        1 => gzip(bytes),
         2 => snappy(bytes),
         3 => read(lz4_flex::frame::FrameDecoder::new(bytes)),
+        4 if count_zstd_blocks(bytes).ok_or(CorruptMessage)? > MAX_BLOCKS => Err(MessageTooLarge),
         4 => read(zstd::Decoder::with_buffer(bytes).map_err(|_| CorruptMessage)?),
         _ => Err(UnsupportedCompressionType),
     };
@@ -27,6 +37,66 @@ fn read(decoder: impl Read) -> Result<Vec<u8>, ResponseError> {
     let mut records = Vec::new();
     decoder.take(MAX_BYTES as u64 + 1).read_to_end(&mut records).map_err(|_| CorruptMessage)?;
     if records.len() > MAX_BYTES { Err(MessageTooLarge) } else { Ok(records) }
+}
+
+/// `flate2` would not say where a block ends.
+fn gzip(mut bytes: &[u8]) -> Result<Vec<u8>, ResponseError> {
+    const FLAGS: u32 = inflate_flags::TINFL_FLAG_STOP_ON_BLOCK_BOUNDARY
+        | inflate_flags::TINFL_FLAG_USING_NON_WRAPPING_OUTPUT_BUF;
+    let (mut records, mut end, mut blocks) = (vec![0; (4 * bytes.len()).min(MAX_BYTES) + 1], 0, 0);
+    // Each member has a header, blocks and a trailer.
+    while blocks == 0 || !bytes.is_empty() {
+        let header = flate2::bufread::GzDecoder::new(bytes);
+        header.header().ok_or(CorruptMessage)?;
+        bytes = header.into_inner();
+        let (mut inflater, start, mut status) = (DecompressorOxide::new(), end, TINFLStatus::BlockBoundary);
+        while status != TINFLStatus::Done {
+            let (read, written);
+            (status, read, written) =
+                inflate::decompress(&mut inflater, bytes, &mut records[start..], end - start, FLAGS);
+            (bytes, end) = (&bytes[read..], end + written);
+            match status {
+                _ if end > MAX_BYTES || blocks == MAX_BLOCKS => return Err(MessageTooLarge),
+                TINFLStatus::HasMoreOutput => records.resize((2 * records.len()).min(MAX_BYTES + 1), 0),
+                TINFLStatus::BlockBoundary | TINFLStatus::Done => blocks += 1,
+                _ => return Err(CorruptMessage),
+            }
+        }
+        let mut crc = flate2::Crc::new();
+        crc.update(&records[start..end]);
+        if (bytes.try_get_u32_le(), bytes.try_get_u32_le()) != (Ok(crc.sum()), Ok(crc.amount())) {
+            return Err(CorruptMessage);
+        }
+    }
+    records.truncate(end);
+    Ok(records)
+}
+
+/// By their headers, as in RFC 8878. It stops once there are too many.
+fn count_zstd_blocks(mut bytes: &[u8]) -> Option<usize> {
+    const SKIPPABLE_MAGIC: u32 = 0x184d_2a50;
+    const REPEATED_BYTE: u64 = 1;
+    let mut blocks = 0;
+    while !bytes.is_empty() && blocks <= MAX_BLOCKS {
+        if bytes.try_get_u32_le().ok()? & !15 == SKIPPABLE_MAGIC {
+            let length = bytes.try_get_u32_le().ok()?;
+            (bytes, blocks) = (bytes.get(length as usize..)?, blocks + 1);
+            continue;
+        }
+        let flags = usize::from(bytes.try_get_u8().ok()?);
+        let (single_segment, checksum_bytes) = (flags >> 5 & 1, flags & 4);
+        let (window, dictionary, size) =
+            (1 - single_segment, [0, 1, 2, 4][flags & 3], [single_segment, 2, 4, 8][flags >> 6]);
+        bytes = bytes.get(window + dictionary + size..)?;
+        let mut is_last = false;
+        while !is_last {
+            let header = bytes.try_get_uint_le(3).ok()?;
+            let length = if header >> 1 & 3 == REPEATED_BYTE { 1 } else { header >> 3 };
+            (bytes, blocks, is_last) = (bytes.get(length as usize..)?, blocks + 1, header & 1 == 1);
+        }
+        bytes = bytes.get(checksum_bytes..)?;
+    }
+    Some(blocks)
 }
 
 fn snappy(bytes: &[u8]) -> Result<Vec<u8>, ResponseError> {

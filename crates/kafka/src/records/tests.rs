@@ -11,7 +11,7 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use tidelog_protocol::{HeaderBuf, KeyHash, Record, SavedRecord, Timestamp};
 
-use super::compression::MAX_BYTES;
+use super::compression::{MAX_BLOCKS, MAX_BYTES, decompress};
 use super::{Batch, CHECKSUM_END, HEADER_BYTES, LENGTH_END, encode};
 
 type Field = Option<Vec<u8>>;
@@ -140,5 +140,34 @@ fn no_codec_expands_beyond_the_limit() {
         batch_of(&[Sample { time: 0, key: None, value: Some(vec![0; MAX_BYTES]), headers: Vec::new() }]);
     for codec in CODECS.skip(1) {
         assert_eq!(samples_in(&compressed(&batch, codec)), Err(MessageTooLarge));
+    }
+}
+
+#[test]
+fn a_batch_has_only_so_many_blocks() {
+    let in_blocks = |mut encoder: Box<dyn Write + '_>, count| {
+        (0..count).for_each(|_| encoder.write_all(b"x").and_then(|()| encoder.flush()).unwrap())
+    };
+    for (count, expected) in [(1000, Ok(vec![b'x'; 1000])), (MAX_BLOCKS + 1, Err(MessageTooLarge))] {
+        let (mut gzip, mut zstd) = (Vec::new(), Vec::new());
+        in_blocks(Box::new(flate2::write::GzEncoder::new(&mut gzip, Default::default())), count);
+        in_blocks(Box::new(zstd::Encoder::new(&mut zstd, 0).unwrap().auto_finish()), count);
+        assert_eq!(decompress(1, &gzip).map(Vec::from), expected);
+        assert_eq!(decompress(4, &zstd).map(Vec::from), expected);
+    }
+}
+
+#[test]
+fn the_largest_batch_may_come_in_several_members_or_frames() {
+    let noise =
+        (0..MAX_BYTES as u32 / 16).flat_map(|n| crc_fast::crc32_iscsi(&n.to_le_bytes()).to_le_bytes());
+    let half: Vec<_> = noise.chain(vec![7; MAX_BYTES / 4]).collect();
+    let (mut gzip, mut zstd) = (Vec::new(), zstd::Encoder::new(Vec::new(), 0).unwrap());
+    flate2::GzBuilder::new().filename("x").write(&mut gzip, Default::default()).write_all(&half).unwrap();
+    zstd.include_checksum(true).and_then(|()| zstd.write_all(&half)).unwrap();
+    let zstd = [zstd.finish().unwrap(), zstd::bulk::compress(&half, 0).unwrap()].concat();
+    for (codec, bytes) in [(1, gzip.repeat(2)), (4, zstd)] {
+        assert!(decompress(codec, &bytes).is_ok_and(|it| *it == half.repeat(2)));
+        assert_eq!(decompress(codec, &bytes[..bytes.len() - 1]), Err(CorruptMessage));
     }
 }
