@@ -28,6 +28,8 @@ const TRANSACTION_KEY: i8 = 1;
 const SMALL_ANSWER_BYTES: usize = 512;
 /// A coordinator's answer takes so many times its encoded size, once it is decoded and encoded for Kafka.
 const ANSWER_GROWTH: usize = 4;
+/// What a group, a topic, an offset or a member takes then, however short it was.
+const ITEM_BYTES: usize = 160;
 /// Every client sends the request again, on the same connection.
 const TRY_AGAIN: ResponseError = ResponseError::CoordinatorLoadInProgress;
 
@@ -84,8 +86,21 @@ pub(crate) async fn refuse_new_protocol(
 async fn ask(cx: &Context, group: &str, action: Action) -> Result<Answer> {
     let answer = Box::pin(cx.session.admin.ask_kafka_group(group, action)).await.map_err(trouble)?;
     let answer = answer.map_err(kafka_error)?;
-    hold(cx, codec::encoded_bytes(&answer))?;
+    let bytes = codec::encoded_bytes(&answer);
+    match &answer {
+        Answer::Offsets(topics) => hold_items(cx, bytes, topics.values().map(|it| 1 + it.slots.len()).sum())?,
+        Answer::Description(_, members) => hold_items(cx, bytes, members.len())?,
+        _ => hold(cx, bytes)?,
+    }
     Ok(answer)
+}
+
+/// For an answer of which one request may collect thousands, so that none is too small to count.
+fn hold_items(cx: &Context, encoded_bytes: usize, items: usize) -> Result<()> {
+    let bytes = encoded_bytes * ANSWER_GROWTH + (1 + items) * ITEM_BYTES;
+    let space = cx.session.rooms.group_answers.try_reserve_or(bytes, &cx.connection.room).ok_or(TRY_AGAIN)?;
+    lock(&cx.spaces).push(space);
+    Ok(())
 }
 
 fn hold(cx: &Context, encoded_bytes: usize) -> Result<()> {

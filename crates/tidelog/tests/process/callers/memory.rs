@@ -7,6 +7,7 @@ use futures_util::future::join_all;
 use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
+use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestGroup;
 use kafka_protocol::messages::{GroupId, OffsetCommitRequest, OffsetFetchRequest, TopicName};
 use serde_json::json;
 use tidelog_client::{Client, ReaderOptions, Write};
@@ -95,6 +96,32 @@ fn the_most_offsets_that_groups_may_have_fit_the_memory_even_in_a_restore() {
     // By then its groups have been catalogued again.
     std::thread::sleep(std::time::Duration::from_secs(12));
     expect_within(&mut restored, 3, 512);
+}
+
+#[test]
+fn the_small_answers_that_one_offset_fetch_collects_are_charged() {
+    let cluster = start(1, "64MiB");
+    cluster.tidelog("stream create t --replicas 1 --slots 100").succeeds();
+    let slots = (0..100).map(|n| OffsetCommitRequestPartition::default().with_partition_index(n));
+    let topic =
+        OffsetCommitRequestTopic::default().with_name(TopicName("t".into())).with_partitions(slots.collect());
+    let commit = OffsetCommitRequest::default().with_generation_id_or_member_epoch(-1);
+    let commit = frame(&commit.with_group_id(GroupId("g".into())).with_topics(vec![topic]), 2);
+    let mut kafka = Kafka::plain(&cluster);
+    eventually("the offsets are saved", || {
+        let answer = decode::<OffsetCommitRequest>(kafka.call(&commit).unwrap(), 2);
+        (answer.topics[0].partitions[0].error_code == 0).then_some(())
+    });
+    let mut errors_of = |names: usize| -> Vec<_> {
+        let group = OffsetFetchRequestGroup::default().with_group_id(GroupId("g".into())).with_topics(None);
+        let fetch = frame(&OffsetFetchRequest::default().with_groups(vec![group; names]), 8);
+        let answer = decode::<OffsetFetchRequest>(kafka.call(&fetch).unwrap(), 8);
+        answer.groups.iter().map(|it| it.error_code).collect()
+    };
+    let (errors, try_again) =
+        (errors_of(250), kafka_protocol::ResponseError::CoordinatorLoadInProgress.code());
+    assert_eq!((errors[0], errors[249]), (0, try_again));
+    assert_eq!(errors_of(1), [0]);
 }
 
 /// As after a restart with less memory, or when it has been given a dead node's partitions. Closing connections frees none of it.
