@@ -281,6 +281,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Narrow subscriptions froze the nodes](bugs/narrow-subscriptions-froze-the-nodes.md)
   - [A gzip batch froze the Kafka port](bugs/a-gzip-batch-froze-the-kafka-port.md)
   - [Small OffsetFetch requests filled the memory](bugs/small-offset-fetches-filled-the-memory.md)
+  - [Reused numbers filled every replica's memory](bugs/reused-numbers-filled-the-memory.md)
   - [A backup of the cluster destroyed the archive](bugs/a-backup-of-the-cluster-destroyed-the-archive.md)
   - [A backup that started first took the store](bugs/a-backup-that-started-first-took-the-store.md)
   - [Nothing read what was kept](bugs/nothing-read-what-was-kept.md)

@@ -64,6 +64,11 @@ impl Rows {
         }
     }
 
+    /// Whether that has made them a quarter larger. A few rows may always set some batches aside.
+    pub fn have_set_much_aside(&self) -> bool {
+        size_of_val(&self.rows[..]) + self.extra_bytes > self.rows.len() * Row::BYTES / 4 * 5 + (8 << 10)
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.rows.capacity() * size_of::<Row>() + self.index.allocation_size() + self.extra_bytes
     }

@@ -180,8 +180,17 @@ impl Stamper {
             marks::reached("a batch may have been read before a loss");
             return Err(AckStatus::MayBeStored);
         }
+        // To forget what a row has set aside could double a batch, so one that may not grow refuses.
+        let outgrows = |row: &Row| {
+            drafting.refuses_new_rows
+                && table.has_set_much_aside()
+                && known.as_ref().is_some_and(|known| row.extra_bytes() > known.extra_bytes())
+        };
         let (slot_offset, taken, left_out) = match decision {
             Decision::Repeat(slot_offset) => {
+                if request.and_then(|it| known.as_ref()?.noting(it)).is_some_and(|row| outgrows(&row)) {
+                    return Err(AckStatus::Busy);
+                }
                 if let Some(row) = known.and_then(|it| self.note(&it, row_key, request)) {
                     self.ahead.insert(row.key(), (row, draft));
                 }
@@ -197,10 +206,6 @@ impl Stamper {
             marks::reached("new producer of a slot refused for want of memory");
             return Err(AckStatus::NoRoomForProducer);
         }
-        if is_new {
-            self.claims.admit_strays((slot, batch), (slots, table), drafting)?;
-            self.doubts.on_stored(row_key);
-        }
         // An earlier leader may have heard of the version before this node has.
         let may_check = drafting.has_safeguards || known.as_ref().is_some_and(Row::has_checks);
         let check = Check {
@@ -215,6 +220,14 @@ impl Stamper {
         let key = (slot as u16, sequence.producer);
         let placed = Placed { key, epoch: sequence.epoch, first: sequence.first, next, slot_offset };
         let row = Row::with(known.as_ref(), placed, check);
+        if outgrows(request.and_then(|it| row.noting(it)).as_ref().unwrap_or(&row)) {
+            // Nothing may suggest that a batch which is stored is not.
+            return Err(if taken == Taken::Whole { AckStatus::NoRoomForProducer } else { AckStatus::Busy });
+        }
+        if is_new {
+            self.claims.admit_strays((slot, batch), (slots, table), drafting)?;
+            self.doubts.on_stored(row_key);
+        }
         let row = self.note(&row, row_key, request).unwrap_or(row);
         self.ahead.insert(row.key(), (row, draft));
         self.draft.batches.push(placed);
@@ -258,4 +271,41 @@ fn measure(batch: &Batch<'_>, slots: Slots) -> Result<(u32, u32), &'static str> 
         count += 1;
     }
     Ok((slot.ok_or("the batch has no records")?, count))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::ProducerId;
+    use tidelog_protocol::wire::{Caution, Library};
+
+    use super::*;
+    use crate::slots::placer::tests::{Partition, batch, partition, record_in, spec, vans};
+
+    /// How many of a hundred producers have this van's record stored under this number.
+    fn count_stored(partition: &mut Partition, (first_seq, van): (u64, &str), is_full: bool) -> usize {
+        let record = record_in(0, van);
+        partition.entry(|stamper, table, drafting| {
+            let is_stored = |id: &u128| {
+                let batch = Batch { producer: ProducerId(*id), first_seq, ..batch(&record) }
+                    .with_caution(Caution { library: Library::KafkaJs, ..Caution::default() });
+                let placed = stamper.place(
+                    &batch,
+                    (&spec(), table),
+                    Drafting { refuses_new_rows: is_full, ..drafting },
+                );
+                placed.is_ok_and(|it| it.is_new).then(|| stamper.stamp(0, table)).is_some()
+            };
+            (1..=100).filter(is_stored).count()
+        })
+    }
+
+    #[test]
+    fn rows_stop_growing_on_a_full_node_but_go_on_in_order() {
+        let (mut partition, vans) = (partition(true), vans(10));
+        let mut reuse = |n: usize, is_full| count_stored(&mut partition, (0, &vans[n]), is_full);
+        assert_eq!([reuse(0, false), reuse(1, true)], [100, 100]);
+        assert_eq!((2..8).map(|n| reuse(n, true)).min(), Some(0));
+        assert_eq!(reuse(8, false), 100);
+        assert_eq!(count_stored(&mut partition, (1, &vans[9]), true), 100);
+    }
 }

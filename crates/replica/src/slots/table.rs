@@ -298,6 +298,10 @@ impl SlotTable {
         self.changes.as_deref().unwrap_or_default()
     }
 
+    pub(super) fn has_set_much_aside(&self) -> bool {
+        self.rows.have_set_much_aside()
+    }
+
     pub fn row_count(&self) -> usize {
         self.rows.all().len()
     }

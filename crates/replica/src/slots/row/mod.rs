@@ -230,7 +230,7 @@ impl Row {
         self.aside.as_ref().map_or(&[], |aside| &aside.requests)
     }
 
-    /// What it holds beyond its own size, or soon will: a known producer is never refused for want of memory.
+    /// What it holds beyond its own size, or soon will: a known producer that numbers in order needs no more.
     pub fn extra_bytes(&self) -> usize {
         let bytes =
             |it: &Aside| size_of::<Aside>() + size_of_val(&it.batches[..]) + size_of_val(&it.requests[..]);
