@@ -490,3 +490,5 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [`node surplus` left a majority on one machine](bugs/surplus-ignored-machines.md)
   - [librdkafka was told that a record was delivered, and it was in no log](bugs/a-batch-took-the-place-of-one-that-timed-out.md)
   - [A partition took another stream's records](bugs/a-partition-took-another-streams-records.md)
+  - [Going on after a loss used ids, fences and offsets again](bugs/going-on-after-a-loss-used-ids-again.md)
+  - [A survivor kept nothing of a log with one damaged chunk](bugs/a-survivor-kept-nothing-of-a-damaged-log.md)

@@ -169,3 +169,13 @@ that the map shows sealed and not archived, so no scenario has changed. Its `giv
 ## The simulator's check for objects that nothing names
 
 It now excuses the objects of a partition that was sealed by force with no records, since [those are kept on purpose](bugs/a-given-up-partitions-object-was-swept.md).
+
+## The map's history
+
+With [that fix](bugs/going-on-after-a-loss-used-ids-again.md), the controller forces seals unasked where most folders are copies, or after a takeover. The simulator's checks now allow a forced seal once two nodes' folders have been put back
+file by file, or a takeover has been asked for. They also follow ids across a jump.
+
+`a_cluster_whose_folders_have_all_been_moved_archives_once_it_is_told_to` wrote at once, and rolled the first partition. It now demands the jump within 4 s, and then writes and rolls the partition that follows.
+`known_issue_giving_up_a_witness_forces_a_needless_seal_on_slow_replicas` no longer failed with disks of 200 ms, since a controller takes office anew after a branch. That case is now a plain test, and the known issue has slower disks.
+
+`new_nodes_take_their_share_of_clients_…` is unchanged. It failed by chance, as bfbccf96 does on seed 101, since each client drew its own lot. They are now dealt out in turn.

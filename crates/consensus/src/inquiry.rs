@@ -42,6 +42,9 @@ pub(crate) const NOTHING_WILL_DO: LogPosition = LogPosition { term: u64::MAX, in
 /// How far a log is said to have gone, if its end is missing and nothing says how much that was.
 pub(crate) const UNKNOWN_END: LogPosition = NOTHING_WILL_DO;
 
+/// The same, if its files are copies, whose originals may have gone on. Only from version 3 on.
+pub(crate) const COPIED_END: LogPosition = LogPosition { term: u64::MAX, index: u64::MAX - 1 };
+
 /// How far a replica's disk can be believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trust {
@@ -344,6 +347,13 @@ impl Inquiry {
         self.members().filter(|node| is_cut(*node) && self.members.1.has_majority(is_cut)).collect()
     }
 
+    /// Whether copies are what makes a majority that may have lost the end of its log, and every member has been heard.
+    pub fn rests_on_copies(&self) -> bool {
+        self.concluded
+            && self.cut_short().is_empty()
+            && self.members.1.has_majority(|node| self.lost_by(node).last >= COPIED_END)
+    }
+
     fn lost_by(&self, node: NodeId) -> Lost {
         if node == self.me {
             self.lost
@@ -407,6 +417,7 @@ impl Inquiry {
         self.doubted
             && self.concluded
             && self.cut_short().is_empty()
+            && !self.rests_on_copies()
             && self.shows_loss_after(own.max(self.floor(|_| true)))
     }
 

@@ -21,6 +21,9 @@ pub struct Misgivings {
     /// no other voter here may have grown in that run. This has a note of its own too.
     #[serde(skip)]
     pub is_exposed: bool,
+    /// From the map: the nodes that have been given up, each with the last partition that it can have taken part in.
+    #[serde(skip)]
+    pub last_partitions: Vec<(NodeId, tidelog_protocol::PartitionId)>,
 }
 
 /// The end of what a node wrote is missing from its folder.
@@ -33,6 +36,9 @@ pub struct Loss {
     pub ends: LogEnds,
     /// An operator has let the metadata group and the coordinator shards go on.
     pub is_accepted: bool,
+    /// Its files are known to be copies. That is kept in a note of its own.
+    #[serde(skip)]
+    pub is_copy: bool,
 }
 
 /// Why a group commits nothing, if that is because of a disk that may have gone back in time.

@@ -19,8 +19,15 @@ pub fn replay_uncommitted(log: &Log, last_index: u64, mut apply: impl FnMut(Comm
         reached = snapshot.position;
     }
     let end = last_index.min(log.last_index()) + 1;
+    // A long read fails whole if any of it is damaged, and what comes before the damage still counts.
+    let mut is_near_damage = false;
+    let mut read = |low| {
+        let long = (!is_near_damage).then(|| log.entries(low, end, READ_BYTES).ok()).flatten();
+        is_near_damage = long.is_none();
+        long.map_or_else(|| log.entries(low, low + 1, 0), Ok)
+    };
     while reached.index + 1 < end
-        && let Ok(entries) = log.entries(reached.index + 1, end, READ_BYTES)
+        && let Ok(entries) = read(reached.index + 1)
     {
         for entry in &entries {
             reached = LogPosition { term: entry.term, index: entry.index };

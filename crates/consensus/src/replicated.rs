@@ -71,6 +71,11 @@ impl<M: StateMachine> Replicated<M> {
         }
     }
 
+    /// Whether all that has been proposed has been applied.
+    pub fn is_idle(&self) -> bool {
+        self.proposals.is_empty() && self.group.entries_in_flight() == 0
+    }
+
     /// Advances the group, and shows `observe` the state after each change.
     pub fn advance(&mut self, around: &mut Surroundings<'_>, mut observe: impl FnMut(&M, Transition<'_, M>)) {
         let term = self.group.leading_term();

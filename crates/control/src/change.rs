@@ -88,6 +88,10 @@ pub enum Change {
     ForcedSealWithTerms(ForcedSeal, Vec<(PartitionId, Vec<LogPosition>)>),
     /// The same, where these parents are cut short of what a child of theirs has inherited.
     ForcedSealWithGaps(ForcedSeal, Vec<(PartitionId, Vec<LogPosition>)>, Vec<PartitionId>),
+    /// A leader has taken office, and this is its [stamp](crate::Point). From [`Version::SAFEGUARDS`] on.
+    Elected(u32),
+    /// Begins a new history. From [`Version::SAFEGUARDS`] on.
+    Branch(crate::Branch),
 }
 
 /// A step of archiving.

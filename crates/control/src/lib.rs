@@ -21,6 +21,7 @@ pub use map::{Ancestors, COORDINATOR_SHARDS, Map, NodeInfo, Safeguards, Standing
 pub use map::{
     Attempt, Folder, Inheritance, JUMP, MapPage, Object, Paged, Pages, Salvaged, Unloaded, Upload,
 };
+pub use map::{Branch, Cause, History, Kinship, Point};
 pub use policy::Policy;
 pub use report::{
     AT_ODDS_ON_THE_STORE, Capacity, Lack, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY, OUTVOTED_ON_THE_STORE,

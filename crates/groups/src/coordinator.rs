@@ -100,6 +100,12 @@ impl Coordinator {
         Order::Propose(Command(steps))
     }
 
+    /// Makes the fences of a shard that has inherited before jump again. This too must come before any request.
+    pub fn raise_fences(&mut self, first_fence: u64) -> Order {
+        self.proposed = Some(vec![None]);
+        Order::Propose(Command(vec![Step::RaiseFences(first_fence)]))
+    }
+
     /// Takes a request. It is answered once it has been through the log.
     pub fn on_request(&mut self, now: Instant, call: Call, request: GroupRequest, orders: &mut Vec<Order>) {
         if let GroupRequest::Kafka(group, rights, action) = &request {

@@ -53,6 +53,8 @@ pub(crate) enum Step {
     RefuseForGood,
     /// As [`Self::Forget`], but a Kafka group that loses its last offsets stays open to those who could use it.
     ForgetKeepingRights(StreamId),
+    /// The cluster has begun a new history, and its fences begin here. It needs the safeguards.
+    RaiseFences(u64),
 }
 
 /// How an entry is applied. Every build must apply an old entry as the first one did.
@@ -91,6 +93,7 @@ impl Step {
             | Self::Safeguards
             | Self::Room(_)
             | Self::RefuseForGood
+            | Self::RaiseFences(_)
             | Self::TimeOut(..) => (None, None),
         }
     }
@@ -341,6 +344,10 @@ impl CoordinatorShard {
             Step::Disconnect(key, lifeline) => {
                 let group = self.groups.get_mut(key).filter(|group| group.relies_on(*lifeline));
                 group.map(|group| group.dismiss(lifeline.member));
+            }
+            Step::RaiseFences(first_fence) => {
+                let rise = first_fence.saturating_sub(self.first_fence);
+                (self.first_fence, self.index) = (self.first_fence + rise, self.index + rise);
             }
             Step::Inherit(..) if self.first_fence > 0 => {}
             Step::Inherit(first_fence, commits) => {

@@ -35,7 +35,7 @@ pub(crate) fn surviving_commits(store: &mut Store, map: &Map) -> Vec<(u32, (u64,
             }
         });
         // A restored cluster's shard may have yet to take in its groups.
-        if state.0.first_fence() == map.inheritance().first_fence {
+        if state.0.first_fence() > 0 || map.bootstrap().is_none_or(|it| it.restore_from.is_none()) {
             found.push((number, state.0.commits()));
         }
     }
@@ -54,13 +54,15 @@ pub(crate) struct CoordinatorShards {
 struct Shard {
     membership: GroupMembership<ShardState, Coordinator>,
     orders: Vec<Order>,
+    /// The map's, when its coordinator took office.
+    first_fence: u64,
 }
 
 impl CoordinatorShards {
     pub fn new(snapshot_after_bytes: u64, catalogue_every: Duration, memory_bytes: usize) -> Self {
         let memberships = (0..COORDINATOR_SHARDS)
             .map(|shard| GroupMembership::new(LogId::CoordinatorShard(shard), snapshot_after_bytes));
-        let shards = memberships.map(|membership| Shard { membership, orders: Vec::new() });
+        let shards = memberships.map(|membership| Shard { membership, orders: Vec::new(), first_fence: 0 });
         Self { shards: shards.collect(), catalogue_every, catalogue_at: Instant(0), memory_bytes }
     }
 
@@ -86,6 +88,15 @@ impl CoordinatorShards {
         }
     }
 
+    /// Deletes the logs of the shards in which `map` gives this node no vote.
+    pub fn leave_other_history(&mut self, map: &Map, cx: &mut Context) {
+        for (shard, voters) in self.shards.iter_mut().zip(map.coordinator_shards()) {
+            if !voters.contains(&cx.me) {
+                shard.membership.discard(cx);
+            }
+        }
+    }
+
     pub fn groups(&self) -> impl Iterator<Item = &Group> {
         self.shards.iter().filter_map(|shard| shard.membership.group())
     }
@@ -105,20 +116,25 @@ impl Shard {
         })
     }
 
-    /// Until a restored cluster has its map, nobody knows which groups there are.
+    /// Until a restored cluster has its map, nobody knows which groups there are. Nor does anybody know where the fences
+    /// begin while a branch is due.
     fn take_office(&mut self, (number, room_bytes): (u32, usize), map: &Map, cx: &Context) -> bool {
         let is_new_cluster =
             cx.peers.transport().bootstrap.as_ref().is_some_and(|it| it.restore_from.is_none());
         (is_new_cluster || map.bootstrap().is_some())
+            && cx.peers.causes().is_empty()
             && self.membership.take_office(|term, replica| {
                 tracing::info!(log = ?replica.group.id(), term, "coordinating consumer groups");
                 let (shard, Inheritance { first_fence, commits }) = (&replica.state().0, map.inheritance());
                 let mut coordinator = Coordinator::new(cx.now.instant, shard, Shards(COORDINATOR_SHARDS));
                 coordinator.set_room(room_bytes);
                 coordinator.set_safeguards(map.has_safeguards());
+                self.first_fence = *first_fence;
                 if shard.first_fence() < *first_fence {
-                    let ours = commits.of_shard(number, COORDINATOR_SHARDS);
-                    self.orders.push(coordinator.inherit(*first_fence, ours));
+                    self.orders.push(match shard.first_fence() {
+                        0 => coordinator.inherit(*first_fence, commits.of_shard(number, COORDINATOR_SHARDS)),
+                        _ => coordinator.raise_fences(*first_fence),
+                    });
                 }
                 coordinator
             })
@@ -213,6 +229,9 @@ impl CoordinatorShards {
             (0..).zip(&self.shards).for_each(|(number, shard)| shard.send_commits(number, map, cx));
         }
         for (number, shard) in (0..).zip(&mut self.shards) {
+            if !cx.peers.causes().is_empty() || shard.first_fence < map.inheritance().first_fence {
+                shard.membership.vacate_office();
+            }
             shard.membership.steer(map, cx);
             wake_at = wake_at.min(shard.advance(cx));
             if shard.take_office((number, self.memory_bytes / PARTS_OF_THE_MEMORY), map, cx) {

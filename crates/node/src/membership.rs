@@ -13,6 +13,8 @@ pub(crate) struct GroupMembership<M: StateMachine, Office> {
     id: LogId,
     replica: Option<Replicated<M>>,
     office: Option<(u64, Office)>,
+    /// The term of the last office that was vacated.
+    vacated_in: Option<u64>,
     /// The voters that the map wants. The leader moves the group towards them.
     wanted: Vec<NodeId>,
     /// The group has let it go during this boot. Its log stays on disk: a lagging member may still count this
@@ -28,6 +30,7 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
             id,
             replica: None,
             office: None,
+            vacated_in: None,
             wanted: Vec::new(),
             is_given_up: false,
             snapshot_after_bytes,
@@ -106,8 +109,30 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
     pub fn take_office(&mut self, appoint: impl FnOnce(u64, &mut Replicated<M>) -> Office) -> bool {
         self.leave_office_if_deposed();
         let (None, Some(replica)) = (&self.office, &mut self.replica) else { return false };
+        // What the last office proposed must not be taken for the result of this one's orders.
+        if self.vacated_in.is_some() && self.vacated_in == replica.group.leading_term() && !replica.is_idle()
+        {
+            return false;
+        }
         self.office = replica.group.leading_term().map(|term| (term, appoint(term, replica)));
         self.office.is_some()
+    }
+
+    /// Ends the office, though the replica may go on leading.
+    pub fn vacate_office(&mut self) {
+        self.vacated_in = self.office.take().map(|(term, _)| term).or(self.vacated_in);
+    }
+
+    pub fn replica(&self) -> Option<&Replicated<M>> {
+        self.replica.as_ref()
+    }
+
+    /// Deletes a log that is of a history which the cluster has left.
+    pub fn discard(&mut self, cx: &mut Context) {
+        (self.replica, self.office) = (None, None);
+        if cx.store.has_log(self.id) {
+            cx.store.remove(self.id);
+        }
     }
 
     fn leave_office_if_deposed(&mut self) {

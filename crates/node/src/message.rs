@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_control::Report;
+use tidelog_control::{Cause, Point, Report};
 use tidelog_protocol::wire::{Bootstrap, Call, Caller, Commits, GroupRequest, Request, WriteAcks, Writes};
 use tidelog_protocol::{
-    Address, BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId, TimeOfDay, Version,
+    Address, BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId, TimeOfDay, Version, codec,
 };
 use tidelog_replica::{Answer, PartitionRequest, Signal, Task};
 use tidelog_storage::Watermark;
@@ -69,6 +69,22 @@ pub(crate) struct Envelope {
     /// How far the sender's map has got, so that news spreads along every link.
     pub map_index: u64,
     pub heartbeat: Heartbeat,
+    /// Which history that map is of. It follows the rest, from [`Version::SAFEGUARDS`] on.
+    #[serde(skip)]
+    pub stamp: u32,
+}
+
+impl Envelope {
+    /// Decodes the one at the front of a frame, and steps past it.
+    pub fn take(body: &mut &[u8]) -> Result<Self, codec::Malformed> {
+        let envelope: Self = codec::take(body)?;
+        let stamp = if envelope.version >= Version::SAFEGUARDS { codec::take(body)? } else { [0; 4] };
+        Ok(Self { stamp: u32::from_le_bytes(stamp), ..envelope })
+    }
+
+    pub fn point(&self) -> Point {
+        Point { index: self.map_index, stamp: self.stamp }
+    }
 }
 
 /// What one failure detector tells another.
@@ -160,6 +176,8 @@ pub(crate) enum PeerMessage {
     WantHistory(PartitionId),
     /// The answer, from a holder that has one.
     History(PartitionId, tidelog_storage::History),
+    /// Goes ahead of all that the metadata group and the shards say while a branch is due. Since [`Version::SAFEGUARDS`].
+    Causes(Vec<Cause>),
 }
 
 impl PeerMessage {
@@ -181,6 +199,8 @@ pub(crate) enum MapUpdate {
     Changes { after: u64, changes: Vec<(u64, Bytes)> },
     /// An encoded map.
     Whole(Bytes),
+    /// As `Changes`, from a map that has a stamp. Since [`Version::SAFEGUARDS`].
+    Following { after: Point, changes: Vec<(u64, Bytes)> },
 }
 
 /// What a node that is short of memory asks of its partitions' leaders.
@@ -208,6 +228,8 @@ pub(crate) enum ControllerRequest {
     GivenUp(Vec<NodeId>),
     /// A report that has [waits](Report::waits). Only heirs wait, so it is not sent before [`Version::SAFEGUARDS`].
     ReportWithWaits(Report, Vec<tidelog_control::Wait>),
+    /// Open partitions that wait for a jump, since most of their logs are copies. Since [`Version::SAFEGUARDS`].
+    Copied(Vec<PartitionId>),
 }
 
 impl ControllerRequest {

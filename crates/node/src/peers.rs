@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tidelog_control::Map;
+use tidelog_control::{Cause, Map};
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::Bootstrap;
 use tidelog_protocol::{Address, Instant, LogId, Member, NodeId, Version, codec};
@@ -47,6 +47,8 @@ pub(crate) struct Peers {
     has_records_to_release: bool,
     /// The node is stopping, and has said its last word in Raft.
     has_left_groups: bool,
+    /// Those that this node knows of, and that its map has had no branch for.
+    causes: BTreeSet<Cause>,
 }
 
 /// Sending.
@@ -167,6 +169,7 @@ impl Peers {
             had_backlog,
             has_records_to_release: false,
             has_left_groups: false,
+            causes: BTreeSet::new(),
         }
     }
 
@@ -206,6 +209,15 @@ impl Peers {
     /// From now on no group's message is sent.
     pub fn leave_all_groups(&mut self) {
         self.has_left_groups = true;
+    }
+
+    /// Why a branch is due, if one is.
+    pub fn causes(&self) -> &BTreeSet<Cause> {
+        &self.causes
+    }
+
+    pub fn set_causes(&mut self, causes: BTreeSet<Cause>) {
+        self.causes = causes;
     }
 
     pub fn set_version(&mut self, version: Version) {
@@ -337,7 +349,7 @@ impl Peers {
     }
 
     pub fn follow(&mut self, map: &Map) {
-        self.transport.map_index = map.index();
+        (self.transport.map_index, self.transport.stamp) = (map.index(), map.point().stamp);
         self.detector.follow(map.slow(), map.silent(), map.voters());
         self.detector
             .follow_zones(map.nodes().filter(|it| !it.superseded).map(|it| (it.member.id, &*it.zone)));
@@ -476,6 +488,10 @@ impl tidelog_consensus::Peers for Peers {
             return;
         }
         self.spoke_raft = true;
+        // So whoever leads with this node's help has heard of them.
+        if !self.causes.is_empty() && !matches!(log, LogId::Partition(_)) {
+            self.post(to, PeerMessage::Causes(self.causes.iter().copied().collect()));
+        }
         self.post(to, PeerMessage::Raft(log, message));
     }
 }

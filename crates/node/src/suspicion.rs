@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidelog_consensus::{Loss, Message, Misgivings, Trust};
 use tidelog_control::Map;
 use tidelog_protocol::{BootId, LogId, NodeId, Version, codec, marks};
-use tidelog_storage::{LogEnds, Proof, Store, Watermark};
+use tidelog_storage::{COPIED_NOTE, LogEnds, Proof, Store, Watermark};
 
 use crate::doubt::Doubt;
 use crate::peers::Peers;
@@ -25,6 +25,8 @@ const LOST_BOOTS_NOTE: &str = "lost boots";
 const MAX_LOST_BOOTS: usize = 16;
 const MISGIVINGS_NOTE: &str = "misgivings";
 const EXPOSED_NOTE: &str = "exposed";
+/// Whether the loss among those is that of a copy.
+const COPY_NOTE: &str = "loss of a copy";
 
 #[derive(Default)]
 pub(crate) struct Suspicion {
@@ -80,9 +82,16 @@ impl Suspicion {
         if is_old || (proof == Proof::None && (has_moved || store.was_damaged())) {
             let is_certain = is_old || suspicion.misgivings.loss.as_ref().is_some_and(|it| it.is_certain);
             let ends = store.lost_ends().clone();
-            suspicion.misgivings.loss = Some(Loss { is_certain, ends, is_accepted: false });
+            let was_copy = suspicion.misgivings.loss.is_some() && is_noted(COPY_NOTE, store);
+            let is_copy = was_copy || store.was_damaged() && is_noted(COPIED_NOTE, store);
+            store.set_note(
+                COPY_NOTE,
+                codec::encode(&(is_copy && store.version() >= Version::SAFEGUARDS)).into(),
+            );
+            suspicion.misgivings.loss = Some(Loss { is_certain, ends, ..Loss::default() });
             suspicion.save_misgivings(store);
         }
+        suspicion.misgivings.loss.iter_mut().for_each(|loss| loss.is_copy = is_noted(COPY_NOTE, store));
         store.set_unmended_loss(suspicion.lost_ends());
         if config.suspect_disk || has_moved {
             suspicion.demote_all(store);
@@ -258,6 +267,10 @@ impl Suspicion {
     pub fn has_every_log(&self, map: &Map, store: &Store) -> bool {
         registered_at(map, store).is_some() && map.index() >= self.contested_through
     }
+}
+
+fn is_noted(name: &str, store: &Store) -> bool {
+    store.note(name).is_some_and(|note| codec::decode(&note) == Ok(true))
 }
 
 pub(crate) fn is_suspect(store: &Store) -> bool {

@@ -34,6 +34,9 @@ struct Args {
     /// Show what happens: `info` for faults and decisions, `debug` for records too, `trace` for every frame.
     #[arg(long, value_name = "FILTER", num_args = 0..=1, default_missing_value = "debug", conflicts_with = "count")]
     trace: Option<String>,
+    /// Have one disaster follow another, with the operator's commands after each.
+    #[arg(long)]
+    going_back: bool,
     /// Report how often each rare branch ran.
     #[arg(long)]
     marks: bool,
@@ -75,9 +78,10 @@ fn search(args: &Args) -> Tally {
     let work = || {
         while let Some(nth) = Some(taken.fetch_add(1, Ordering::Relaxed)).filter(|nth| *nth < args.count) {
             let seed = args.seed.wrapping_add(nth);
-            let run = watched(|| random::simulate(seed));
+            let run =
+                watched(|| if args.going_back { random::go_back(seed) } else { random::simulate(seed) });
             let mut tally = tally.lock().expect("no thread panics while it counts");
-            report_failure(seed, &run);
+            report_failure(seed, args.going_back, &run);
             tally.add(run);
             if tally.failures >= args.max_failures {
                 taken.store(args.count, Ordering::Relaxed);
@@ -89,10 +93,14 @@ fn search(args: &Args) -> Tally {
     tally.into_inner().expect("no thread panics while it counts")
 }
 
-fn report_failure(seed: u64, run: &Run<Summary>) {
+fn report_failure(seed: u64, is_going_back: bool, run: &Run<Summary>) {
     let Err(violation) = &run.verdict else { return };
     println!("seed {seed} fails at {:.6} s: {violation}", run.ended_at.0 as f64 / 1e6);
-    println!("  replay: {}", random::replay_command(seed));
+    println!(
+        "  replay: {}{}",
+        random::replay_command(seed),
+        if is_going_back { " --going-back" } else { "" }
+    );
 }
 
 impl Tally {

@@ -1,6 +1,6 @@
 //! A short random search, and proof that its seeds replay.
 
-use tidelog_sim::random::{replay_command, simulate};
+use tidelog_sim::random::{go_back, replay_command, simulate};
 use tidelog_sim::watched;
 
 #[test]
@@ -8,6 +8,15 @@ fn the_first_seeds_keep_every_promise() {
     for seed in 0..40 {
         if let Err(violation) = watched(|| simulate(seed)).verdict {
             panic!("seed {seed}: {violation}\nreplay: {}", replay_command(seed));
+        }
+    }
+}
+
+#[test]
+fn nothing_is_used_twice_when_one_disaster_follows_another() {
+    for seed in 0..24 {
+        if let Err(violation) = watched(|| go_back(seed)).verdict {
+            panic!("seed {seed}: {violation}\nreplay: {} --going-back", replay_command(seed));
         }
     }
 }

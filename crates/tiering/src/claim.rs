@@ -115,9 +115,10 @@ async fn restore(
     }
     // This one clock dates the seals, and a slow one would make them look old.
     let now = now.max(old.written_at);
-    let folders: Vec<_> = lists.iter().map(|list| list.folder.clone()).collect();
-    let newer = lists.into_iter().map(|list| list.map).filter(|map| map.index() > catalogued.index());
-    let mut map = newer.max_by_key(Map::index).unwrap_or(catalogued);
+    let newer = lists.iter().map(|list| &list.map).filter(|map| map.index() > catalogued.index());
+    let mut map = newer.max_by_key(|map| map.index()).cloned().unwrap_or(catalogued);
+    let folders = salvage::folders_for(&map, &lists);
+    drop(lists);
     let unconfirmed = Vec::from_iter(map.unarchived().map(|(_, id)| id));
     map.forget_uploads(&unlisted(bucket, &map, unconfirmed.into_iter()).await?);
     let counts = |it: &&Folder| (it.is_intact || !it.logs.is_empty()) && !it.is_outdated(&map, &folders);

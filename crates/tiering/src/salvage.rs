@@ -4,7 +4,7 @@
 //! and [the best log](Map::restored) of each partition.
 
 use serde::{Deserialize, Serialize};
-use tidelog_control::{Attempt, Folder, JUMP, Map, Object};
+use tidelog_control::{Attempt, Folder, JUMP, Kinship, Map, Object};
 use tidelog_protocol::wire::Commits;
 use tidelog_protocol::{ClusterId, Ending, PartitionId, Timestamp};
 use tidelog_storage::Export;
@@ -108,9 +108,28 @@ pub async fn add_commits(
 
 /// Whether a folder with this map is of a copy of the cluster that has `catalogued`, and has gone its own way.
 pub fn is_of_a_copy(map: &Map, catalogued: &Map) -> bool {
-    let has_parted =
-        map.replaced_by().is_some() || map.index() >= catalogued.index() && !map.follows(catalogued);
+    let has_parted = map.replaced_by().is_some()
+        || map.index() >= catalogued.index() && !map.follows(catalogued)
+        || is_of_another_history(map, catalogued);
     has_parted && catalogued.bootstrap().is_some()
+}
+
+fn is_of_another_history(map: &Map, ours: &Map) -> bool {
+    matches!(ours.kinship(map.point()), Kinship::Superseded | Kinship::Forked)
+}
+
+/// The folders of `lists`, without what is of another history than `map`. Earlier builds' maps do not say which theirs is,
+/// but they do say what each id was.
+pub(crate) fn folders_for(map: &Map, lists: &[List]) -> Vec<Folder> {
+    let ours = lists.iter().filter(|list| !is_of_another_history(&list.map, map));
+    let folder = |list: &List| {
+        let origin = |map: &Map, id| Some((map.stream_of(id)?, map.planned_at(id))).filter(|it| it.1 > 0);
+        let mut folder = list.folder.clone();
+        folder.logs.retain(|id, _| origin(map, *id).zip(origin(&list.map, *id)).is_none_or(|(a, b)| a == b));
+        folder.is_intact &= folder.logs.len() == list.folder.logs.len();
+        folder
+    };
+    ours.map(folder).collect()
 }
 
 /// All that has been salvaged of a cluster.

@@ -6,7 +6,7 @@ use tidelog_storage::{Lost, Store};
 
 use super::Group;
 use super::recovery::is_able;
-use crate::inquiry::{Inquiry, InquiryId, LogReport, UNKNOWN_END};
+use crate::inquiry::{COPIED_END, Inquiry, InquiryId, LogReport, UNKNOWN_END};
 use crate::message::Body;
 use crate::{Misgivings, Peers, Wait};
 
@@ -42,7 +42,11 @@ impl Group {
 
     pub(super) fn heed_misgivings(&self, inquiry: &mut Inquiry, misgivings: &Misgivings) {
         // A partition does not go on, since it would use the offsets of what it has lost again. Its seal is forced.
-        if !matches!(self.id, LogId::Partition(_)) {
+        // But one that was planned later has had nothing from that member.
+        if let LogId::Partition(id) = self.id {
+            let earlier = misgivings.last_partitions.iter().filter(|(_, last)| *last < id);
+            earlier.for_each(|(member, _)| inquiry.give_up(*member));
+        } else {
             misgivings.given_up.iter().for_each(|member| inquiry.give_up(*member));
         }
         let named = misgivings.unmet_witnesses.range((self.id, NodeId(0))..=(self.id, NodeId(u64::MAX)));
@@ -65,7 +69,20 @@ impl Group {
                     && !loss.ends.get(&self.id).is_some_and(is_reached)
             });
         let known = self.log.lost();
-        if is_cut_short && self.log.is_demoted() { Lost { last: UNKNOWN_END, ..known } } else { known }
+        let is_copy = misgivings.loss.as_ref().is_some_and(|loss| {
+            loss.is_copy && (!loss.is_accepted || matches!(self.id, LogId::Partition(_)))
+        });
+        match self.log.is_demoted() {
+            true if is_cut_short => Lost { last: UNKNOWN_END, ..known },
+            true if is_copy => Lost { last: known.last.max(COPIED_END), ..known },
+            _ => known,
+        }
+    }
+
+    /// Whether it elects nobody because most members' files are copies. They may be an old backup, so the group goes on only
+    /// after a jump.
+    pub fn rests_on_copies(&self) -> bool {
+        self.inquiry.as_ref().is_some_and(Inquiry::rests_on_copies)
     }
 
     /// Whether it leads, and enough members are listening for it to commit.

@@ -9,7 +9,7 @@ use super::liveness::Fitness;
 use super::placement::{IDLE_WEIGHT, Placer};
 use super::survey::Survey;
 use super::survivors::{self, Survivors};
-use crate::{Change, Edit, ForcedSeal, Map, Standing};
+use crate::{Change, Edit, ForcedSeal, Map, Standing, Survivor};
 
 /// The stream and the partition that an operator has named, and what they have agreed to, if the request says.
 pub(super) type Asked<'a> = (&'a str, PartitionId, Option<&'a Consent>);
@@ -197,6 +197,9 @@ fn best_remains(
         let replicas = group_of(survey.map, id)?.1;
         let nodes = replicas.iter().filter(|node| !is_left_out(**node));
         let logs: Vec<_> = nodes.map(|node| survivors.get(survey, *node, id)).collect::<Option<_>>()?;
+        let is_whole = super::jumps::is_unasked(survey.map, partition) && logs.len() == replicas.len();
+        let logs =
+            Vec::from_iter(logs.into_iter().map(|it| Survivor { is_sound: it.is_sound || is_whole, ..it }));
         groups.push((id, replicas.len(), logs));
     }
     let ending_by_a_child = |id| {
@@ -235,11 +238,11 @@ fn is_lost(survey: &Survey, node: NodeId) -> bool {
 }
 
 /// Such a node can never come back, so it takes no consent to do without it.
-fn is_replaced(map: &Map, node: NodeId) -> bool {
+pub(super) fn is_replaced(map: &Map, node: NodeId) -> bool {
     map.node(node).is_none_or(|it| it.superseded)
 }
 
-fn group_of(map: &Map, id: PartitionId) -> Option<(HashRange, &[NodeId])> {
+pub(super) fn group_of(map: &Map, id: PartitionId) -> Option<(HashRange, &[NodeId])> {
     match map.standing(id) {
         Standing::Open(open) => Some((open.range, &open.replicas)),
         Standing::Reserved(_, child) => Some((child.range, &child.replicas)),

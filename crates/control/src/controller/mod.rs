@@ -19,6 +19,7 @@
 //! | [`retention`] | old history deleted |
 //! | [`deletions`] | deleted streams' names freed |
 //! | [`sizing`] | as many nodes as the load asks for |
+//! | [`jumps`] | offsets never used twice, where disks have gone back in time |
 //! | [`force_seal`] | forced seals finished |
 
 mod ageing;
@@ -35,6 +36,7 @@ mod edits;
 mod exposure;
 mod force_seal;
 mod heirs;
+mod jumps;
 mod liveness;
 mod loads;
 mod placement;
@@ -113,6 +115,8 @@ pub struct Controller {
     sizer: Sizer,
     steady_clock: SteadyClock,
     survivors: Survivors,
+    /// The partitions that nodes have lately found to rest on copied folders.
+    copied: std::collections::BTreeSet<tidelog_protocol::PartitionId>,
     /// Kept for a tick, so that a burst of requests pays for one.
     placer: Option<Placer>,
     /// Kept for a tick too, and the index of the map that it was found from.
@@ -138,6 +142,7 @@ impl Controller {
             sizer: Sizer::default(),
             steady_clock: SteadyClock::default(),
             survivors: Survivors::default(),
+            copied: Default::default(),
             placer: None,
             weight: None,
             last_tick: now.instant,
@@ -328,6 +333,7 @@ impl Controller {
         self.census.update(&survey);
         changes.extend(self.copier.changes(&survey, &mut self.census));
         changes.extend(deletions::changes(&survey));
+        changes.extend(jumps::changes(&survey, &mut self.copied));
         if self.liveness.clock.is_set() {
             let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
             self.consents.forget_the_answered(map);

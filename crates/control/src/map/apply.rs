@@ -12,9 +12,9 @@ use crate::{Applied, Change, Edit, NewStream, Registration};
 pub const COORDINATOR_SHARDS: u32 = 4;
 
 impl Map {
-    /// Applies the change that committed at `index`.
+    /// Applies a change, whose `index` is [that of its entry](Self::index_of_entry).
     pub fn apply(&mut self, index: u64, change: &Change) -> Applied {
-        self.index = index;
+        let parent = std::mem::replace(&mut self.index, index);
         let mut applied = Applied::default();
         match change {
             Change::Bootstrap(bootstrap) => self.apply_bootstrap(bootstrap),
@@ -58,6 +58,9 @@ impl Map {
             Change::Restore(restored) => self.restore(restored, &mut applied),
             Change::Inherited => self.inheritance.commits = Default::default(),
             Change::WantedNodes(count) => self.wanted_nodes = Some(*count),
+            Change::Elected(_) | Change::Branch(_) if !self.has_safeguards() => {}
+            Change::Elected(stamp) => self.note_leader(parent, *stamp),
+            Change::Branch(branch) => self.branch(parent, branch),
             Change::DeletionHeard(stream) => _ = self.safeguards.deletions.remove(stream),
         }
         self.forget_kept_terms();

@@ -25,6 +25,8 @@ use crate::{Applied, ForcedSeal, Remains};
 
 /// Far more records than a partition takes before it rolls.
 const OFFSET_GAP: Offset = 1 << 32;
+/// No offset is above the floor, unless a clock has been fast. One that is this close shows that.
+const MARGIN: Offset = 1 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Forcing {
@@ -185,7 +187,7 @@ impl Map {
             None => vec![*partition],
         };
         let endings: Vec<_> = last.iter().map(|id| self.best_ending(*id, remains)).collect();
-        let start = Ending::start_after(&endings).saturating_add(OFFSET_GAP);
+        let start = self.start_after_a_loss(*partition, Ending::start_after(&endings), *at);
         let succeed = |((id, ending), replicas): ((_, _), &Vec<_>)| {
             self.succeed(id, ending, (start, replicas), *at, applied)
         };
@@ -193,6 +195,17 @@ impl Map {
         successors.iter().for_each(|heir| self.note_any_loss(*heir));
         self.answers.give(nonce, Ok(AdminResponse::Resharded(ReshardOutcome::Done(successors))));
         applied.answered.push(nonce);
+    }
+
+    /// Where the hashes of `id` go on, if what is left of them ends at `end`. After a branch that must be above all that
+    /// another history has used, so it goes by the floor.
+    fn start_after_a_loss(&self, id: PartitionId, end: Offset, now: Timestamp) -> Offset {
+        let Some(floor) = self.floor(now) else { return end.saturating_add(OFFSET_GAP) };
+        // A topic's clients know a jump by its length.
+        let is_topic =
+            self.stream_of(id).and_then(|it| self.stream(it)).is_some_and(|it| it.hash.slots().is_some());
+        let least = end.saturating_add(if is_topic { OFFSET_GAP } else { MARGIN });
+        floor.saturating_add(least.saturating_sub(floor).next_multiple_of(OFFSET_GAP))
     }
 
     /// Ends an intent the way that the surviving logs say it went. Returns the partitions left open.

@@ -17,6 +17,7 @@ mod files;
 mod for_clients;
 mod force_seal;
 mod heirs;
+mod history;
 mod keyring;
 mod kinesis;
 mod lineage;
@@ -52,6 +53,7 @@ use archive::Archive;
 pub use archive::{Attempt, Object, Upload};
 pub(crate) use deletions::Deletion;
 use force_seal::Forcing;
+pub use history::{Branch, Cause, History, Kinship, Point};
 use keyring::Keyring;
 pub(crate) use lineage::Lineage;
 pub use pages::{MapPage, Paged, Pages, Unloaded};
@@ -153,7 +155,7 @@ pub enum Standing<'a> {
 }
 
 impl Map {
-    /// The index of the last change applied.
+    /// The index of the last change applied. It is that of the metadata group's log until the first [`Branch`].
     pub fn index(&self) -> u64 {
         self.index
     }
@@ -291,11 +293,6 @@ impl Map {
     /// Every intent that has no published outcome.
     pub fn intents(&self) -> impl ExactSizeIterator<Item = &Intent> {
         self.intents.values().map(|pending| &pending.intent)
-    }
-
-    /// How many intents there have ever been, whatever became of them.
-    pub fn intents_begun(&self) -> u64 {
-        self.last_intent.0
     }
 
     /// The pending intent that would seal `parent`.

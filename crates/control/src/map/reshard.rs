@@ -56,7 +56,7 @@ impl Map {
 
     fn free_parent(&self, stream: StreamId, id: PartitionId) -> Result<&Partition, Refusal> {
         let parent = self.open_partition(stream, id)?;
-        if self.intent_of(id).is_some() || self.is_condemned(id) {
+        if self.intent_of(id).is_some() || self.is_condemned(id) || self.is_stale(id) {
             return Err(already_resharding(id));
         }
         Ok(parent)

@@ -8,7 +8,7 @@
 //! gaps: each sealed partition that the store lacks is then given up alone.
 //!
 //! The old cluster went on after its last catalogue, and may be running still. So offsets, ids, attempts and
-//! groups' fences all jump by [`JUMP`]: none is used twice, and old checkpoints stay valid.
+//! groups' fences all jump by at least [`JUMP`]: none is used twice, and old checkpoints stay valid.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -63,6 +63,10 @@ impl Map {
         gaps.into_iter().for_each(|id| self.note_gap(id));
         self.inheritance =
             Inheritance { first_fence: self.inheritance.first_fence + JUMP, commits: commits.into() };
+        if self.has_safeguards() {
+            self.jump_for_a_restore(at);
+        }
+        let start = start.max(self.floor(at).unwrap_or(0));
         let mut nodes = bootstrap.voters.iter().map(|voter| voter.id).cycle();
         for (id, ending) in endings {
             let stream = self.entry(id).and_then(|entry| self.stream(entry.partition.stream));
@@ -183,8 +187,7 @@ impl Map {
         self.last_intent = old.last_intent;
         // Its objects may be in the formats of that version.
         (self.version, self.safeguards) = (old.version, old.safeguards);
-        // They go by the map's index, which begins again.
-        self.safeguards.stamps = Default::default();
+        self.safeguards.stamps = std::mem::take(&mut self.safeguards.stamps).for_a_restore();
         (self.safeguards.takeover.asked_at, self.safeguards.takeover.superseded) = (None, None);
         self.last_producer = old.last_producer + JUMP;
         self.last_producer_at_deletion = self.last_producer;

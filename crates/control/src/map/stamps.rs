@@ -3,16 +3,66 @@
 //! A copy has the cluster's id, and in time its map's index too. So before each catalogue the leader commits a random
 //! stamp, which the catalogue's map then ends with. A copy that was made before that never has it.
 
-use serde::{Deserialize, Serialize};
+use std::fmt;
 
-use super::Map;
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+use super::{History, Kinship, Map};
+
+/// Set in the first number if the history follows. Earlier builds kept none.
+const HAS_HISTORY: u64 = 1 << 63;
+
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Stamps {
     /// The index of the latest stamp that is known to have reached the store.
     stored: u64,
     /// That one and all since, each after its index. Only an election leaves one that never gets there.
     recent: Vec<(u64, u64)>,
+    pub history: History,
+}
+
+impl Stamps {
+    /// What a restored cluster keeps of them. They go by the map's index, which begins again.
+    pub fn for_a_restore(self) -> Self {
+        Self { history: self.history.for_a_restore(), ..Self::default() }
+    }
+}
+
+impl Serialize for Stamps {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.history == History::default() {
+            true => (self.stored, &self.recent).serialize(serializer),
+            false => (self.stored | HAS_HISTORY, &self.recent, &self.history).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Stamps {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_struct("Stamps", &["stored", "recent", "history"], Fields)
+    }
+}
+
+struct Fields;
+
+impl<'de> Visitor<'de> for Fields {
+    type Value = Stamps;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a map's stamps")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Stamps, A::Error> {
+        let missing = |place| Error::invalid_length(place, &self);
+        let stored: u64 = fields.next_element()?.ok_or_else(|| missing(0))?;
+        let recent = fields.next_element()?.ok_or_else(|| missing(1))?;
+        let history = match stored & HAS_HISTORY {
+            0 => History::default(),
+            _ => fields.next_element()?.ok_or_else(|| missing(2))?,
+        };
+        Ok(Stamps { stored: stored & !HAS_HISTORY, recent, history })
+    }
 }
 
 impl Map {
@@ -29,13 +79,13 @@ impl Map {
     /// Whether this map has come from `catalogued`, which is of the same cluster id. If it has not, and its owner still
     /// leads, the two have parted for good.
     pub fn follows(&self, catalogued: &Self) -> bool {
-        let Stamps { stored, recent } = &self.safeguards.stamps;
+        let Stamps { stored, recent, .. } = &self.safeguards.stamps;
         // One from before a catalogue of its own is in a store that has been put back.
         let is_ours = |stamp: (u64, u64)| stamp.0 < *stored || recent.contains(&stamp);
         // Whoever founds a cluster chooses its id.
         let founders = self.bootstrap().zip(catalogued.bootstrap());
         founders.is_none_or(|(ours, theirs)| ours.is_of_same_cluster(theirs))
-            && catalogued.index <= self.index
+            && self.kinship(catalogued.point()) == Kinship::Past
             && catalogued.last_attempt() <= self.last_attempt()
             && catalogued.last_stamp().is_none_or(is_ours)
     }

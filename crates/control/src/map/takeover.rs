@@ -27,6 +27,13 @@ pub struct Superseded {
     last_attempt: Attempt,
 }
 
+impl Superseded {
+    /// How far that map had got.
+    pub fn index(self) -> u64 {
+        self.index
+    }
+}
+
 impl From<&Map> for Superseded {
     fn from(map: &Map) -> Self {
         Self { index: map.index, last_stamp: map.last_stamp(), last_attempt: map.last_attempt() }
@@ -44,7 +51,7 @@ impl Map {
         self.safeguards.takeover.superseded == Some(catalogued.into())
     }
 
-    /// Whether a takeover has jumped over this attempt, so that any object of it is of the history that was superseded.
+    /// Whether a takeover or a branch has jumped over this attempt, so that any object of it is of the history that was superseded.
     pub fn has_skipped(&self, attempt: Attempt) -> bool {
         self.safeguards.takeover.skipped.iter().any(|(first, last)| (*first..=*last).contains(&attempt))
     }
@@ -64,15 +71,17 @@ impl Map {
     }
 
     pub(super) fn take_over(&mut self, theirs: Superseded) {
-        let (takeover, archive) = (&mut self.safeguards.takeover, &mut self.archive);
-        if takeover.asked_at.take().is_some() {
-            let first = Attempt(archive.last_attempt.0 + 1);
-            archive.last_attempt.0 = archive.last_attempt.max(theirs.last_attempt).0 + JUMP;
-            takeover.skipped.push((first, archive.last_attempt));
-            takeover.superseded = Some(theirs);
+        if self.safeguards.takeover.asked_at.take().is_some() {
+            self.skip_attempts_through(self.last_attempt().max(theirs.last_attempt).0 + JUMP);
+            self.safeguards.takeover.superseded = Some(theirs);
             // The other may have made these already.
-            archive.uploads.clear();
-            archive.paging = None;
+            self.archive.uploads.clear();
+            self.archive.paging = None;
         }
+    }
+
+    pub(super) fn skip_attempts_through(&mut self, last: u64) {
+        let before = std::mem::replace(&mut self.archive.last_attempt, Attempt(last));
+        self.safeguards.takeover.skipped.push((Attempt(before.0 + 1), Attempt(last)));
     }
 }

@@ -5,8 +5,8 @@
 //! the node finds itself cut off, or no longer so.
 //!
 //! That is also how clients are spread. A client moves from its seed to the first node named, so each node is first in
-//! turn: by chance, some of a hundred would get twice their share. Later, each client is sent to a new node with the
-//! chance that gives that node its share, and all are sent away from one that is draining.
+//! turn: by chance, some of a hundred would get twice their share. Later, a new node is sent its share of each
+//! node's clients, and all are sent away from one that is draining.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -68,13 +68,14 @@ impl Bulletin {
         }
     }
 
-    /// This is reservoir sampling, so the spread is even however many nodes join at a time.
+    /// The clients are dealt out over all nodes, and go only to new ones. So the spread is even however many join at a time.
     fn plan_moves_to_new_nodes(&mut self, map: &Map, cx: &mut Context) {
-        let nodes: Vec<_> = staying(map).map(|it| it.member.id).collect();
+        let mut nodes: Vec<_> = staying(map).map(|it| it.member.id).collect();
+        nodes.shuffle(&mut cx.random);
         // Both lists are in the order of ids.
         let is_new = |id: &NodeId| self.members.binary_search_by_key(id, |it| it.id).is_err();
-        for conn in self.askers.keys().filter(|_| !self.members.is_empty()) {
-            if let Some(node) = nodes.choose(&mut cx.random).filter(|node| is_new(node)) {
+        for (conn, node) in self.askers.keys().zip(nodes.iter().cycle()) {
+            if !self.members.is_empty() && is_new(node) {
                 self.moves.insert(*conn, (soon(cx), *node));
             }
         }

@@ -1,11 +1,13 @@
 //! This node's own copy of the cluster map. It is durable, and only moves forward.
+//!
+//! It takes changes only on top of the map that they follow, and a whole map only if that follows from it or has left it behind.
 
 mod spreading;
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tidelog_control::{Change, Map};
+use tidelog_control::{Change, Kinship, Map, Point};
 use tidelog_protocol::{LogId, LogPosition, PartitionId, codec, marks};
 use tidelog_storage::{Entry, Log, Snapshot, Store};
 
@@ -24,7 +26,12 @@ const TERM: u64 = 1;
 pub(crate) struct Touched {
     pub everything: bool,
     pub partitions: Vec<PartitionId>,
+    /// Present if the map has left its history for another: the partitions of the first that the second never had.
+    pub left_behind: Option<Vec<PartitionId>>,
 }
+
+/// A peer's map is further on than this node's, and of another history.
+pub(crate) struct Parted;
 
 pub(crate) struct MapCopy {
     map: Map,
@@ -83,13 +90,15 @@ impl MapCopy {
         self.touched.take()
     }
 
-    /// Applies the change that follows the one at index `after`, if that is where this copy is.
-    pub fn apply(&mut self, after: u64, index: u64, change: &Change) {
-        if after != self.map.index() {
+    /// Applies the change that follows the map at `after`, if that is where this copy is.
+    pub fn apply(&mut self, after: Point, index: u64, change: &Change) {
+        if after != self.map.point() {
             return;
         }
         // It is the whole map. As a change it would be copied, logged and sent to every node, and then snapshotted.
-        if matches!(change, Change::Restore(_)) && codec::encoded_bytes(change) > RECENT_BYTES {
+        let is_large = matches!(change, Change::Restore(_)) && codec::encoded_bytes(change) > RECENT_BYTES;
+        // No changes lead across a branch, since the map that asks for them may be of the history that is left.
+        if is_large || matches!(change, Change::Branch(_)) {
             let mut map = self.map.clone();
             map.apply(index, change);
             return self.take(map);
@@ -119,21 +128,29 @@ impl MapCopy {
         self.recent.push_back((index, encoded));
     }
 
-    /// Takes `map` whole, if it is newer.
+    /// Takes `map` whole, if it is newer and has not forked from this one.
     pub fn replace(&mut self, map: &Map) {
-        if map.index() > self.map.index() {
+        if map.index() > self.map.index() && map.kinship(self.map.point()) != Kinship::Forked {
             self.take(map.clone());
         }
     }
 
     fn take(&mut self, map: Map) {
-        if map.index() > self.map.index() {
-            marks::reached("map replaced whole");
-            (self.recent_after, self.spreading.relayed) = (map.index(), map.index());
-            (self.map, self.recent, self.recent_bytes) = (map, VecDeque::new(), 0);
-            self.touched.get_or_insert_default().everything = true;
-            self.replace_log();
+        marks::reached("map replaced whole");
+        let touched = self.touched.get_or_insert_default();
+        touched.everything = true;
+        if map.kinship(self.map.point()) == Kinship::Superseded {
+            marks::reached("map left a superseded history");
+            let parted_at = self.map.parts_from(&map);
+            tracing::warn!(
+                parted_at,
+                "the cluster has gone on without this node's latest changes of the map"
+            );
+            touched.left_behind.get_or_insert_default().extend(self.map.planned_after(parted_at));
         }
+        (self.recent_after, self.spreading.relayed) = (map.index(), map.index());
+        (self.map, self.recent, self.recent_bytes) = (map, VecDeque::new(), 0);
+        self.replace_log();
     }
 
     fn replace_log(&mut self) {
@@ -148,27 +165,40 @@ impl MapCopy {
         state.into()
     }
 
-    pub fn on_update(&mut self, update: MapUpdate) {
-        match update {
-            MapUpdate::Changes { mut after, changes } => {
-                for (index, encoded) in changes {
-                    let Ok(change) = codec::decode(&encoded) else { return };
-                    self.apply(after, index, &change);
-                    after = index;
+    /// Fails if the sender's map has parted from this one, and is not taken. It is only if this one `may_be_left`.
+    pub fn on_update(&mut self, update: MapUpdate, may_be_left: bool) -> Result<(), Parted> {
+        let (mut after, changes) = match update {
+            MapUpdate::Changes { after, changes } => (Point { index: after, stamp: 0 }, changes),
+            MapUpdate::Following { after, changes } => (after, changes),
+            MapUpdate::Whole(encoded) => {
+                let newer = codec::decode::<Map>(&encoded).ok().filter(|map| map.index() > self.map.index());
+                let Some(map) = newer else { return Ok(()) };
+                match map.kinship(self.map.point()) {
+                    Kinship::Past => self.take(map),
+                    Kinship::Superseded if may_be_left => self.take(map),
+                    _ => return Err(Parted),
                 }
+                return Ok(());
             }
-            MapUpdate::Whole(encoded) => codec::decode(&encoded).into_iter().for_each(|map| self.take(map)),
+        };
+        let began_here = after.index <= self.map.index();
+        for (index, encoded) in changes {
+            let Ok(change) = codec::decode(&encoded) else { return Ok(()) };
+            self.apply(after, index, &change);
+            after =
+                Point { index, stamp: if let Change::Elected(stamp) = change { stamp } else { after.stamp } };
         }
+        if began_here && after.index > self.map.index() { Err(Parted) } else { Ok(()) }
     }
 
     /// Whether a map at index `after` is too far behind to be sent only the changes.
     pub fn needs_whole(&self, after: u64) -> bool {
-        after < self.recent_after
+        after < self.recent_after || self.map.point_at(after).is_none()
     }
 
     /// The changes that a map at index `after` lacks, if there are some and they are all still at hand.
     pub fn changes_after(&self, after: u64) -> Option<MapUpdate> {
-        (self.recent_after..self.map.index()).contains(&after).then(|| self.update_after(after))
+        (after < self.map.index() && !self.needs_whole(after)).then(|| self.update_after(after))
     }
 
     /// What brings a map at index `after` up to date.
@@ -177,7 +207,11 @@ impl MapCopy {
             return MapUpdate::Whole(codec::encode(&self.map).into());
         }
         let first = self.recent.partition_point(|(index, _)| *index <= after);
-        MapUpdate::Changes { after, changes: self.recent.range(first..).cloned().collect() }
+        let changes = self.recent.range(first..).cloned().collect();
+        match self.map.point_at(after) {
+            Some(after) if after.stamp != 0 => MapUpdate::Following { after, changes },
+            _ => MapUpdate::Changes { after, changes },
+        }
     }
 }
 

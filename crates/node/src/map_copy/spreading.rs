@@ -52,6 +52,11 @@ impl MapCopy {
         }
     }
 
+    /// The peers that were ahead may have been of another history.
+    pub fn stop_asking(&mut self) {
+        self.spreading.behind = None;
+    }
+
     /// A client is waiting for something that this copy lacks.
     pub fn hurry(&mut self, now: Instant) {
         if let Some(behind) = self.spreading.behind.as_mut().filter(|behind| !behind.has_asked) {

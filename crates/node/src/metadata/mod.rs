@@ -1,5 +1,6 @@
 //! The metadata group, and the controller that runs wherever it is led.
 
+mod history;
 mod requests;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -7,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use rand::SeedableRng;
 use serde::{Deserialize, Serialize};
 use tidelog_consensus::{Group, Round, StateMachine, Transition};
-use tidelog_control::{Applied, Change, Controller, Map, Order, Policy};
+use tidelog_control::{Applied, Change, Controller, Map, Order, Point, Policy};
 use tidelog_protocol::wire::{Call, Request};
 use tidelog_protocol::{Instant, LogId, Now, Random};
 use tidelog_replica::Signal;
@@ -24,11 +25,12 @@ pub(crate) struct Metadata(Map);
 
 impl StateMachine for Metadata {
     type Command = Change;
-    /// The map's index before the change, and what the change did.
-    type Effect = (u64, Applied);
+    /// The map before the change, the change's index, and what it did.
+    type Effect = (Point, u64, Applied);
 
     fn apply(&mut self, index: u64, change: &Change) -> Self::Effect {
-        (self.0.index(), self.0.apply(index, change))
+        let index = self.0.index_of_entry(index);
+        (self.0.point(), index, self.0.apply(index, change))
     }
 }
 
@@ -38,6 +40,11 @@ pub(crate) struct MetadataHost {
     /// Requests that wait for there to be a leader, each with its deadline and its hops so far.
     parked: VecDeque<(Instant, u8, ControllerRequest)>,
     orders: Vec<Order>,
+    /// The last term in which it proposed its stamp, and the last in which it proposed a branch, with the causes.
+    stamped_in: Option<u64>,
+    branched_in: Option<(u64, BTreeSet<tidelog_control::Cause>)>,
+    /// Since when it has led though it knows of a map that its log has not led to. It changes nothing meanwhile.
+    halted_since: Option<Instant>,
 }
 
 /// What the leader keeps for one term.
@@ -52,7 +59,8 @@ pub(crate) struct Office {
 impl MetadataHost {
     pub fn new(policy: Policy, snapshot_after_bytes: u64) -> Self {
         let membership = GroupMembership::new(LogId::Metadata, snapshot_after_bytes);
-        Self { policy, membership, parked: VecDeque::new(), orders: Vec::new() }
+        let (parked, orders, stamped_in, branched_in, halted_since) = Default::default();
+        Self { policy, membership, parked, orders, stamped_in, branched_in, halted_since }
     }
 
     pub fn group(&self) -> Option<&Group> {
@@ -76,11 +84,14 @@ impl MetadataHost {
     }
 
     pub fn term_in_office(&self) -> Option<u64> {
-        self.membership.office().and_then(|(_, replica)| replica.group.leading_term())
+        let office = self.membership.office().filter(|_| self.halted_since.is_none());
+        office.and_then(|(_, replica)| replica.group.leading_term())
     }
 
     pub fn propose(&mut self, change: Change) {
-        self.membership.propose(change);
+        if self.term_in_office().is_some() {
+            self.membership.propose(change);
+        }
     }
 
     /// How many things keep the cluster from being healthy. Only the leader can tell.
@@ -90,9 +101,12 @@ impl MetadataHost {
     }
 
     /// Gives the metadata group and the controller their turn, and says when they next have work.
-    pub fn turn(&mut self, copy: &mut MapCopy, cx: &mut Context) -> Instant {
+    pub fn turn(&mut self, copy: &mut MapCopy, sees_a_fork: bool, cx: &mut Context) -> Instant {
         self.advance(copy, cx);
-        self.take_office(cx);
+        if self.mind_history(cx) {
+            self.take_office(cx);
+        }
+        self.halt_if_disowned(copy.map(), sees_a_fork, cx.now.instant);
         if let Some((office, _)) = self.membership.office_mut() {
             let given_up = cx.suspicion.misgivings.given_up.iter().chain(&cx.suspicion.written_off);
             given_up.for_each(|node| office.controller.give_up(*node));
@@ -113,10 +127,12 @@ impl MetadataHost {
 
     fn advance(&mut self, copy: &mut MapCopy, cx: &mut Context) -> Instant {
         let now = cx.now;
-        self.membership.steer(copy.map(), cx);
+        if self.halted_since.is_none() {
+            self.membership.steer(copy.map(), cx);
+        }
         self.membership.advance(cx, |Metadata(map), transition, office| match transition {
             Transition::Restored => copy.replace(map),
-            Transition::Applied(index, change, (after, applied)) => {
+            Transition::Applied(_, change, (after, index, applied)) => {
                 copy.apply(after, index, change);
                 copy.replace(map);
                 if let Some(office) = office {
@@ -145,6 +161,7 @@ impl MetadataHost {
     fn carry_out_orders(&mut self, map: &Map, cx: &mut Context) {
         for order in self.orders.drain(..) {
             match order {
+                Order::Propose(_) | Order::DemandDecision(_) if self.halted_since.is_some() => {}
                 Order::Propose(Change::Archive(archival)) => cx.tiering.vet(archival),
                 Order::Propose(change) => self.membership.propose(change),
                 Order::Reply(call, mut reply) => {

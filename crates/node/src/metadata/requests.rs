@@ -96,6 +96,7 @@ impl MetadataHost {
             ControllerRequest::Survivors(node, boot, logs) => {
                 office.controller.on_survivors(node, boot, logs)
             }
+            ControllerRequest::Copied(partitions) => office.controller.on_copied(partitions),
             ControllerRequest::Notices(node, notices) => _ = cx.notices.post(now.instant, node, notices),
             ControllerRequest::GivenUp(nodes) => cx.suspicion.said_to_be_given_up.extend(nodes),
             ControllerRequest::Commits(shard, index, commits) => {
@@ -128,6 +129,11 @@ impl MetadataHost {
             && let Some((_, call, request)) = office.confirming.pop_front()
         {
             let map = &replica.state().0;
+            if self.halted_since.is_some() && matches!(request, Request::Admin(AdminRequest::Change(..))) {
+                let why = "nodes have maps of two histories, so nothing is changed: see `tidelog status`";
+                cx.reply(call, Err(Refusal::Unavailable(why.into())));
+                continue;
+            }
             if let Request::Admin(request) = request {
                 // Otherwise the client would take its entry node for useless, and begin its wait again at another.
                 if office.controller.is_holding(call) {

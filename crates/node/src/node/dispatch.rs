@@ -170,12 +170,13 @@ impl Node {
             return Err(codec::Malformed);
         }
         self.cx.peers.on_frame_ended(from, body.len());
-        let envelope: Envelope = codec::take(&mut body)?;
+        let envelope = Envelope::take(&mut body)?;
         if self.cx.peers.on_envelope(from, &envelope) {
             self.greet_if_witness(from);
+            let kinship = self.judge_history(from, envelope.point());
             while !body.is_empty() {
                 let message = self.cx.peers.transport().expand(from, &envelope, codec::take(&mut body)?)?;
-                self.on_message(from, message);
+                self.on_message_of(from, kinship, message);
             }
             self.map.on_peer_index(self.cx.now.instant, from, envelope.map_index);
             if envelope.map_index <= self.map.map().index() {
@@ -244,10 +245,8 @@ impl Node {
             PeerMessage::WantMap(after) => {
                 self.cx.peers.post(from, PeerMessage::Map(self.map.update_after(after)))
             }
-            PeerMessage::Map(update) => {
-                self.map.on_update(update);
-                self.follow_map();
-            }
+            PeerMessage::Map(update) => self.on_map_update(from, update),
+            PeerMessage::Causes(causes) => self.review_causes(causes),
             PeerMessage::Archive(message) => {
                 self.partitions.on_archive_message(&message, &mut self.cx.store);
                 self.partitions.files_mut().on_message(from, message, &mut self.cx.store)
@@ -268,8 +267,8 @@ impl Node {
     }
 
     pub(super) fn follow_tiering(&mut self, net: &mut dyn Network) {
-        let (cx, map) = (&mut self.cx, self.map.map());
-        while let Some(event) = cx.tiering.next_event() {
+        while let Some(event) = self.cx.tiering.next_event() {
+            let (cx, map) = (&mut self.cx, self.map.map());
             match event {
                 Event::Read(ticket, page) => {
                     self.partitions.on_object_read(cx.now.instant, ticket, page, net)
@@ -284,7 +283,7 @@ impl Node {
                     self.partitions.tell_heirs_of_page(cx.now.instant, attempt, page.as_ref().err());
                     self.clients.on_page_arrived(attempt, &page, cx);
                 }
-                Event::Propose(change) => self.metadata.propose(change),
+                Event::Propose(change) => self.propose_for_the_store(change),
                 Event::Look(to, look) => cx.peers.post_if_understood(to, PeerMessage::Look(look), map),
                 Event::Reply(call, reply) => cx.reply(call, reply),
                 Event::Unreadable(partition) => cx.store.suspect(partition),

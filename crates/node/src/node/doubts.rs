@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidelog_consensus::{Group, Peers};
-use tidelog_control::{Map, Standing};
+use tidelog_control::{Cause, Map, Standing};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::{AdminResponse, GiveUp, Refusal, Response, WaitingGroup, Waits};
 use tidelog_protocol::{LogId, Member, NodeId, PartitionId, Version};
@@ -118,7 +118,7 @@ impl Node {
         self.cx.suspicion.review_loss(has_demoted_groups, &mut self.cx.store);
         let untold = self.cx.peers.untold_of_copies(self.map.map());
         let mut notices = Notices::of(&self.config.advertise, &self.waits().groups, &untold, &self.cx.store);
-        notices.faults.extend(self.cx.peers.transport().refusals_of_builds());
+        notices.faults.extend(self.cx.peers.transport().refusals_of_builds().chain(self.faults_of_history()));
         let earlier = self.cx.notices.post(self.cx.now.instant, self.cx.me, notices.clone());
         notices.problems.difference(&earlier.problems).for_each(|problem| tracing::warn!("{problem}"));
         if notices != Notices::default() && self.version() >= Version::SAFEGUARDS {
@@ -139,13 +139,21 @@ impl Node {
             let (silent, cut_short) = (members(wait.silent), members(wait.cut_short));
             Some(WaitingGroup { log: group.id(), to_seal, silent, cut_short, last_index: wait.last_index })
         };
-        let groups: Vec<_> = self.groups().filter_map(waiting).collect();
+        // Other nodes' maps are known to be further on, and that is what would be given up.
+        let halted = self.metadata.is_long_halted(cx.now.instant).then(|| WaitingGroup {
+            log: LogId::Metadata,
+            to_seal: None,
+            silent: Vec::new(),
+            cut_short: members(vec![cx.me]),
+            last_index: u64::MAX,
+        });
+        let groups: Vec<_> = self.groups().filter_map(waiting).chain(halted).collect();
         let silent: BTreeSet<_> = groups.iter().flat_map(|group| &group.silent).map(|it| it.id).collect();
         let is_only_copy = |id: &PartitionId| matches!(map.standing(*id), Standing::Open(it) | Standing::Sealed(it) if it.replicas.len() == 1);
         let count = |node| (node, map.placed_on(node).filter(is_only_copy).count() as u64);
         let given_up = cx.suspicion.misgivings.given_up.iter().copied().collect();
         Waits {
-            map_index: map.index(),
+            map_index: map.log_index(),
             groups,
             given_up,
             only_copies: silent.into_iter().map(count).collect(),
@@ -153,7 +161,7 @@ impl Node {
     }
 
     /// A node that is not in the map yet, or any more, is known by what it has said.
-    fn member(&self, id: NodeId) -> Member {
+    pub(super) fn member(&self, id: NodeId) -> Member {
         let transport = self.cx.peers.transport();
         let founder = || transport.bootstrap.as_ref()?.voters.iter().find(|voter| voter.id == id);
         let address = match self.map().member(id) {
@@ -179,6 +187,12 @@ impl Node {
                     cx.suspicion.set_exposed(false, &mut cx.store);
                 }
                 cx.suspicion.written_off.insert(node);
+                let boot = cx.store.boot();
+                let cause = match self.metadata.is_long_halted(cx.now.instant) {
+                    true => Some(Cause::WentBack(boot.0 ^ cx.now.instant.0)),
+                    false => (node == cx.me).then_some(Cause::LostWrites(boot)),
+                };
+                self.review_causes(cause);
             }
         }
         self.act_on_misgivings();
@@ -202,7 +216,8 @@ impl Node {
         self.on_met(node);
     }
 
-    fn act_on_misgivings(&mut self) {
+    pub(super) fn act_on_misgivings(&mut self) {
+        self.review_causes([]);
         self.cx.suspicion.save_misgivings(&mut self.cx.store);
         self.cx.suspicion.on_demoted(&self.cx.store);
         self.for_each_group(Group::is_recovering, |_| {});
@@ -210,7 +225,7 @@ impl Node {
 }
 
 /// A child that is only reserved shares the fate of its parents.
-fn to_seal(id: PartitionId, map: &Map) -> Option<(String, PartitionId)> {
+pub(super) fn to_seal(id: PartitionId, map: &Map) -> Option<(String, PartitionId)> {
     let (stream, open) = match map.standing(id) {
         Standing::Open(partition) => (partition.stream, id),
         Standing::Reserved(intent, _) => (intent.stream, intent.coordinator),

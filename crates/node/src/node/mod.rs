@@ -3,6 +3,7 @@
 mod access;
 mod dispatch;
 mod doubts;
+mod histories;
 mod inspect;
 mod scouting;
 
@@ -60,6 +61,7 @@ pub struct Node {
     batcher: Batcher,
     parking: Parking,
     map: MapCopy,
+    histories: histories::Histories,
     partitions: Partitions,
     metadata: MetadataHost,
     shards: CoordinatorShards,
@@ -109,7 +111,8 @@ impl Node {
             batcher: Batcher::new(schedule),
             parking: Parking::default(),
             map,
-            partitions: Partitions::new(config.tuning, archive),
+            histories: Default::default(),
+            partitions: Partitions::new(config.tuning, archive, &store),
             metadata: MetadataHost::new(policy, snapshot_after_bytes),
             shards: CoordinatorShards::new(
                 snapshot_after_bytes,
@@ -147,6 +150,7 @@ impl Node {
             maintenance_at: now.instant,
             config,
         };
+        node.cx.peers.set_causes(histories::load_causes(&node.cx.store));
         node.follow_map();
         Ok(node)
     }
@@ -263,6 +267,7 @@ impl Node {
         if now >= self.maintenance_at {
             self.maintenance_at = now + MAINTENANCE_EVERY;
             self.maintain(net);
+            self.watch_forks();
             self.post_notices();
         }
         self.tick_at = self.maintenance_at;
@@ -300,6 +305,7 @@ impl Node {
         if !self.cx.learn_version(self.map.map().version()) {
             return;
         }
+        self.follow_history(touched.left_behind.is_some());
         if self.cx.suspicion.on_map(self.map.map(), &mut self.cx.store) {
             self.demote_groups(|_| true);
         }
@@ -339,6 +345,7 @@ impl Node {
             .into_iter()
             .for_each(|message| self.on_message(self.cx.me, message));
         if let Some(interval) = self.reporter.turn(self.map.map(), &mut self.cx, net) {
+            self.mind_copies();
             // What it lacks must be as of the index that it gives.
             self.follow_map();
             self.partitions.report_survivors(&mut self.cx);
@@ -350,8 +357,10 @@ impl Node {
 
     /// Gives everything that it hosts its turn, and says when one next has work.
     fn advance_hosts(&mut self, net: &mut dyn Network) -> Instant {
-        let metadata_at = self.metadata.turn(&mut self.map, &mut self.cx);
+        let sees_a_fork = self.histories.forked_peers().next().is_some();
+        let metadata_at = self.metadata.turn(&mut self.map, sees_a_fork, &mut self.cx);
         self.follow_map();
+        self.heed_word_of_given_up(net);
         self.batcher.take_writes().into_iter().for_each(|writes| self.on_writes(writes));
         for (call, request) in self.batcher.take_group_calls() {
             self.shards.ask(0, call, *request, self.map.map(), &mut self.cx);

@@ -74,7 +74,9 @@ impl Partitions {
             let stream = map.stream(self.replicas.get(id)?.spec().stream)?;
             (stream.settings.retention == Retention::default()).then_some(Ending::empty_at(0))
         };
+        let is_skipped = || map.skipped_partitions().iter().any(|ids| ids.contains(&id.0));
         let kept = match map.standing(id) {
+            _ if self.left_behind.contains(id) || is_skipped() => Some(Ending::empty_at(0)),
             Standing::Sealed(partition) if map.is_condemned(id) => partition.ending,
             Standing::Paged => map.kept_ending(id),
             Standing::Gone => map.kept_ending(id).or_else(keeps_everything),

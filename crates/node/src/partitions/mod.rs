@@ -8,6 +8,7 @@ mod forced;
 mod forks;
 mod gathering;
 mod heirs;
+mod left_behind;
 mod reconcile;
 mod redirects;
 mod released;
@@ -34,6 +35,7 @@ pub(crate) use self::forced::remains_of;
 use self::forks::Forks;
 use self::heirs::Heirs;
 pub(crate) use self::heirs::TableMessage;
+use self::left_behind::LeftBehind;
 use self::redirects::Redirects;
 use self::replicas::Replicas;
 use self::tables::Tables;
@@ -49,6 +51,7 @@ pub(crate) struct Partitions {
     redirects: Redirects,
     forks: Forks,
     heirs: Heirs,
+    left_behind: LeftBehind,
     tables: Tables,
     commit_waits: CommitWaits,
     /// What the replicas have asked for. It is kept only for its memory.
@@ -67,7 +70,7 @@ pub(crate) struct Partitions {
 }
 
 impl Partitions {
-    pub fn new(tuning: Tuning, archive: Archive) -> Self {
+    pub fn new(tuning: Tuning, archive: Archive, store: &tidelog_storage::Store) -> Self {
         let (replicas, feeds, redirects, tables, effects, remains, spared, synced, last_ticket) =
             Default::default();
         let (files, commit_waits) = (Files::new(archive), CommitWaits::new());
@@ -79,6 +82,7 @@ impl Partitions {
             redirects,
             forks: Forks::default(),
             heirs: Heirs::default(),
+            left_behind: LeftBehind::load(store),
             tables,
             commit_waits,
             effects,

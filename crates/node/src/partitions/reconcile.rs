@@ -19,7 +19,9 @@ use crate::suspicion::registered_at;
 impl Partitions {
     /// Acts on whatever has changed in the map.
     pub fn follow_map(&mut self, mut touched: Touched, map: &Map, cx: &mut Context) {
+        self.left_behind.add(touched.left_behind.take().unwrap_or_default(), &mut cx.store);
         if touched.everything {
+            touched.partitions.extend(self.left_behind.iter());
             let logs = cx.store.logs().into_iter();
             touched
                 .partitions
@@ -45,6 +47,11 @@ impl Partitions {
         match map.standing(id) {
             Standing::Unborn => {}
             _ if self.sets_aside_first(id, map, cx) => {}
+            _ if self.left_behind.remove(id, &mut cx.store) => {
+                self.discard(id, cx);
+                self.have_been_set_aside.remove(&id);
+                return self.reconcile(id, map, cx);
+            }
             _ if is_placed_here && !has_file && map.is_condemned(id) => self.reconcile_condemned(id, map, cx),
             Standing::Open(_) | Standing::Reserved(..) if is_placed_here && !has_file => {
                 self.host(id, map, cx)

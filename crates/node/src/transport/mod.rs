@@ -60,6 +60,7 @@ pub(crate) struct Transport {
     pub has_unsaved_boots: bool,
     /// How far this node's map has got.
     pub map_index: u64,
+    pub stamp: u32,
     /// The cluster version that it writes at.
     pub version: Version,
     /// When each node was last refused for its build.
@@ -89,6 +90,7 @@ impl Transport {
             shut_out: BTreeSet::new(),
             has_unsaved_boots: false,
             map_index: 0,
+            stamp: 0,
             version: Version::NONE,
             earlier_builds: BTreeMap::new(),
             links,
@@ -201,8 +203,8 @@ impl Transport {
         let Some(link) = self.links.get_mut(&node) else { return };
         let (Some(&conn), Some(to)) = (link.conns.last(), link.boot) else { return };
         self.waiting_bytes -= link.waiting_bytes();
-        let Self { version, watermark, map_index, .. } = *self;
-        link.outbox.send(Envelope { version, watermark, to, map_index, heartbeat }, conn, net);
+        let Self { version, watermark, map_index, stamp, .. } = *self;
+        link.outbox.send(Envelope { version, watermark, to, map_index, heartbeat, stamp }, conn, net);
         (link.backlog, link.told) = (net.backlog(conn), Some((self.watermark, self.now)));
         link.owes_envelope = false;
         self.waiting_bytes += link.waiting_bytes();

@@ -76,8 +76,14 @@ fn nothing_passes_between_boots_and_the_next_is_shown_the_watermark_of_the_last(
     let (mut transport, mut net) = transport();
     let first = accept(&mut transport, 1, 7, &mut net);
     let watermark = Watermark { boot: BootId(7), write: 40 };
-    let envelope =
-        Envelope { version: Version::FIRST, watermark, to: BootId(1), map_index: 0, heartbeat: QUIET };
+    let envelope = Envelope {
+        version: Version::FIRST,
+        watermark,
+        to: BootId(1),
+        map_index: 0,
+        heartbeat: QUIET,
+        stamp: 0,
+    };
     assert!(transport.on_envelope(PEER, &envelope));
     transport.enqueue(PEER, PeerMessage::WantMap(0), usize::MAX);
 

@@ -99,7 +99,7 @@ impl Sink {
     }
 
     fn due(&self, checker: &Checker) -> impl Iterator<Item = (WriteId, KeyHash, Offset)> {
-        let stored = checker.history.stored();
+        let stored = checker.history.stored().filter(|(id, ..)| !checker.written_off.contains(id));
         let in_stream = stored
             .filter(|(.., place)| checker.lineage.stream_of(place.partition) == Some(self.start.stream));
         in_stream

@@ -69,8 +69,8 @@ impl Lineage {
                 == (map.voters(), map.coordinator_shards());
             self.have_voters_changed |= !are_same && self.map.bootstrap().is_some();
             self.map = map.clone();
-            let newer = (self.last_id.0 + 1..)
-                .map(PartitionId)
+            let newer = std::iter::successors(Some(self.last_id), |id| Some(next_id(*id, map)))
+                .skip(1)
                 .take_while(|id| map.standing(*id) != Standing::Unborn);
             let ids: Vec<_> = self.partitions.keys().copied().chain(newer).collect();
             self.last_id = ids.iter().copied().fold(self.last_id, PartitionId::max);
@@ -131,9 +131,11 @@ impl Lineage {
 
     fn bury(&mut self, now: Instant, id: PartitionId, map: &Map) -> Checked {
         let Some(known) = self.partitions.get_mut(&id) else { return Ok(()) };
+        let is_skipped = map.skipped_partitions().iter().any(|ids| ids.contains(&id.0));
         known.fate = match (known.fate, map.stream(known.partition.stream)) {
             (Fate::Reserved | Fate::Opened, None) => Fate::Deleted,
             (Fate::Reserved, Some(_)) => Fate::Aborted,
+            (Fate::Opened, Some(_)) if self.is_force_allowed && is_skipped => Fate::Expired,
             (Fate::Opened, Some(stream)) => {
                 let retention = stream.settings.retention;
                 let has_retention = retention != Default::default();
@@ -149,12 +151,16 @@ impl Lineage {
     /// The lineage of a cluster that is about to begin with the `restored` map.
     pub fn restored(restored: &Map, pages: &mut dyn Pages) -> Checked<Self> {
         let mut lineage = Self { is_force_allowed: true, ..Self::default() };
-        // Each restore jumps, so the ids of the nth cluster are a little over n jumps, and those of the last go furthest.
-        let (jumps, most) = (restored.last_partition().0 / JUMP, restored.last_partition().0 % JUMP);
-        for id in (0..jumps).flat_map(|n| (1..=most).map(move |id| n * JUMP + id)) {
+        // Below the safeguards the map keeps no note of jumps, but the ids of the nth cluster are a little over n of them.
+        let skipped = restored.skipped_partitions();
+        let last = skipped.first().map_or(restored.last_partition().0, |ids| ids.start() - 1);
+        let (jumps, most) = (last / JUMP, last % JUMP);
+        let clusters = jumps + u64::from(!skipped.is_empty());
+        let early = (0..clusters).flat_map(|n| (1..=most).map(move |id| n * JUMP + id));
+        for id in early.chain(skipped.windows(2).flat_map(|it| it[0].end() + 1..*it[1].start())) {
             lineage.update(Instant(0), PartitionId(id), restored, pages)?;
         }
-        lineage.last_id = PartitionId(jumps * JUMP);
+        lineage.last_id = PartitionId(skipped.last().map_or(jumps * JUMP, |ids| *ids.end()));
         Ok(lineage)
     }
 
@@ -220,7 +226,9 @@ impl Lineage {
     /// Whether a partition may open only once a log has sealed its parents.
     pub fn awaits_seal(&self, partition: &Partition) -> bool {
         let follows_force = partition.parents.iter().all(|it| self.was_forced(*it) || self.has_expired(*it));
-        !(follows_force && self.map.was_born_open(partition))
+        // The map no longer says how one of another history began.
+        let is_skipped = self.map.skipped_partitions().iter().any(|ids| ids.contains(&partition.id.0));
+        !(follows_force && self.map.was_born_open(partition) || is_skipped)
     }
 
     /// Whether some partition over `hash` can no longer say which records it has.
@@ -251,4 +259,12 @@ impl Lineage {
     pub fn is_fully_read(&self, stream: StreamId) -> bool {
         self.fully_read.contains(&stream) && !self.has_lost_history(stream)
     }
+}
+
+/// The id that `map` gave out next after `id`, or will.
+fn next_id(id: PartitionId, map: &Map) -> PartitionId {
+    let past = |id, skipped: &std::ops::RangeInclusive<u64>| {
+        if skipped.contains(&id) { skipped.end() + 1 } else { id }
+    };
+    PartitionId(map.skipped_partitions().iter().fold(id.0 + 1, past))
 }

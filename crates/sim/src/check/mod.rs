@@ -53,6 +53,8 @@ pub(crate) struct Checker {
     pub topic: topic::Topic,
     /// A scenario has gone beyond the promises on purpose, to see what the nodes make of that.
     pub allows_forks: bool,
+    /// Saved writes that are on no disk any more, since all have gone back in time.
+    pub written_off: std::collections::BTreeSet<WriteId>,
     /// Its nodes began with a history that the checks have not seen, and only what they do to the store matters.
     pub is_rival: bool,
     seals: sealed::Seals,

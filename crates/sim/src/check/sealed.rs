@@ -19,6 +19,11 @@ impl Checker {
         self.seals.children.clone_from(&original.seals.children);
     }
 
+    /// Disks have gone back in time, perhaps to before some partitions were sealed.
+    pub fn forget_seals(&mut self) {
+        self.seals.parents.clear();
+    }
+
     pub(super) fn check_seals(&mut self, id: PartitionId, replica: &ReplicaState) -> Checked {
         if let Some(Phase::Sealed(intent, endings)) = &replica.phase {
             self.seals.children.extend(intent.children.iter().map(|child| child.id));

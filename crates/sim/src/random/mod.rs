@@ -12,6 +12,8 @@
 //! Some clusters have an object store. For some of those the storm ends in a [`disaster`] instead. Some have [`rivals`] for it,
 //! or a [`stray`] node that sees another.
 //!
+//! Another search, [`go_back`], has one disaster follow another, and the operator go on after each.
+//!
 //! Each seed leaves out a random part of the features and faults. A run that has a little of everything
 //! seldom gets deep into anything.
 
@@ -20,6 +22,7 @@
 mod assurances;
 mod bad_disks;
 mod disaster;
+mod going_back;
 mod kafka_group;
 mod lasting;
 mod lost_disks;
@@ -38,6 +41,7 @@ use rand::{Rng, SeedableRng};
 use tidelog_protocol::Random;
 
 use self::bad_disks::BadDisks;
+pub use self::going_back::go_back;
 use self::kafka_group::KafkaGroup;
 use self::nemesis::Nemesis;
 use self::storm::Storm;

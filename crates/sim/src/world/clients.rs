@@ -183,6 +183,11 @@ impl World {
     /// Runs the checks that need the whole history.
     pub fn review(&self) -> Checked {
         self.checker.review()?;
+        self.review_consumers()
+    }
+
+    /// Demands that no consumer has skipped a record.
+    pub fn review_consumers(&self) -> Checked {
         self.consumers.iter().try_for_each(|consumer| consumer.check_nothing_is_skipped(&self.checker))
     }
 

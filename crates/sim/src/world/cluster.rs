@@ -104,8 +104,10 @@ impl World {
     /// Has the operator ask for a change, without waiting. One who forces a partition that the map shows sealed, and not
     /// archived, means to give it up, and says so.
     pub fn change(&mut self, mut change: AdminChange) -> CallId {
-        self.checker.lineage.is_force_allowed |=
-            matches!(change, AdminChange::ForceSeal(..) | AdminChange::ForceSealAsAgreed(..));
+        self.checker.lineage.is_force_allowed |= matches!(
+            change,
+            AdminChange::ForceSeal(..) | AdminChange::ForceSealAsAgreed(..) | AdminChange::TakeOverStore
+        );
         if let AdminChange::ForceSeal(stream, id) = &change
             && let Standing::Sealed(sealed) = self.map().standing(*id)
             && self.map().has_safeguards()
@@ -236,7 +238,7 @@ impl World {
     }
 
     /// Runs until `trouble` finds none.
-    pub(super) fn wait_out(
+    pub(crate) fn wait_out(
         &mut self,
         deadline: Instant,
         trouble: impl Fn(&mut Self) -> Checked<Option<String>>,
@@ -341,7 +343,7 @@ impl World {
         Ok(())
     }
 
-    pub(super) fn read_to_end(&mut self, stream: &str, deadline: Instant) -> Checked<Progress> {
+    pub(crate) fn read_to_end(&mut self, stream: &str, deadline: Instant) -> Checked<Progress> {
         let options = ReaderOptions { until_end: true, ..ReaderOptions::default() };
         let auditor = self.add_consumer(stream, options, Duration::ZERO, None);
         let has_stopped = |world: &Self| *world.progress(auditor) != Progress::Reading;

@@ -18,6 +18,7 @@ mod topic;
 mod traps;
 mod workers;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::SeedableRng;
@@ -56,6 +57,8 @@ pub struct World {
     accepts_gaps: bool,
     /// Some machine has been given a disk from a backup.
     has_old_disk: bool,
+    /// The nodes whose folders have been put back file by file.
+    copied_folders: BTreeSet<usize>,
     /// The incarnations that the operator has given up.
     given_up: Vec<NodeId>,
     turns: Agenda<Host>,
@@ -90,6 +93,7 @@ impl World {
             predecessor: None,
             accepts_gaps: false,
             has_old_disk: false,
+            copied_folders: BTreeSet::new(),
             given_up: Vec::new(),
             turns,
             cpus,

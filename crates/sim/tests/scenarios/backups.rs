@@ -1,5 +1,6 @@
 //! The store has two claimants of one id: a cluster and its backup, or a cluster and its own lost future.
 
+use tidelog_control::Standing;
 use tidelog_protocol::wire::AdminChange;
 use tidelog_protocol::{Version, Versions};
 use tidelog_sim::{Restoration, Service};
@@ -135,11 +136,16 @@ fn a_cluster_whose_folders_have_all_been_moved_archives_once_it_is_told_to() {
             s.restore(node, backup, Restoration::Files);
             s.start(node);
         }
+        let has_jumped =
+            s.comes_true(secs(4), |world| matches!(world.map().standing(P1), Standing::Sealed(_)));
+        s.expect(Promise::Majority, has_jumped, "its offsets do not jump");
+        s.wait(ms(200));
         s.save_everywhere();
-        s.rolled(P1);
+        let open = s.map().last_partition();
+        s.rolled(open);
         expect_problem(s, "--take-over-store");
         s.administer(AdminChange::TakeOverStore);
-        until_released(s, P1);
+        until_released(s, open);
         s.until("that is over", |world| !world.map().is_taking_over());
         s.until_healthy();
     });

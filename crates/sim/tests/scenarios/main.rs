@@ -42,6 +42,7 @@ mod giving_up_late;
 mod groups;
 mod health;
 mod heirs;
+mod histories;
 mod kafka_groups;
 mod kafka_producers;
 mod key_tables;

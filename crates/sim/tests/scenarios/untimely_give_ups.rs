@@ -30,8 +30,17 @@ fn what_is_stuck_is_sealed_though_the_survivors_are_slow() {
 
 /// The disks are proved, so the partition goes on by itself once its replicas have heard from each other.
 #[test]
+fn giving_up_a_witness_forces_no_seal_on_slow_replicas() {
+    give_up_a_witness(ms(200));
+}
+
+#[test]
 #[should_panic(expected = "its seal is forced")]
 fn known_issue_giving_up_a_witness_forces_a_needless_seal_on_slow_replicas() {
+    give_up_a_witness(ms(900));
+}
+
+fn give_up_a_witness(disk_time: std::time::Duration) {
     Scenario::of(7, 1).play(|s| {
         let [a, b, witness] = s.members(P1);
         s.save(Van(1));
@@ -40,7 +49,7 @@ fn known_issue_giving_up_a_witness_forces_a_needless_seal_on_slow_replicas() {
         s.cut_power(witness);
         [a, b].into_iter().for_each(|node| s.start(node));
         waits_for(s, witness);
-        [a, b].into_iter().for_each(|node| s.slow_disk(node, ms(200)));
+        [a, b].into_iter().for_each(|node| s.slow_disk(node, disk_time));
         s.give_up(witness).unwrap().unwrap();
         s.expect(Promise::Saved, !s.map().is_condemned(P1), "its seal is forced");
         [a, b].into_iter().for_each(|node| s.slow_disk(node, ms(0)));

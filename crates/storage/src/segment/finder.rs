@@ -184,9 +184,6 @@ impl LastResort {
     ) -> Result<Option<Vec<Entry>>, Fatal> {
         let entries = if_intact(chunk.recover_entries(file))?;
         let Some(first) = self.first_shared.filter(|_| entries.is_none()) else { return Ok(entries) };
-        if !is_unrecognizable(file, chunk)? {
-            return Ok(None);
-        }
         let finder = match &mut self.finder {
             Some(finder) => finder,
             none => none.insert(Finder::beside(file, first)?),

@@ -9,6 +9,7 @@ mod certificates;
 mod copying;
 mod dates;
 mod disks;
+mod earlier_build;
 mod failing_calls;
 mod faults;
 mod force_seal;

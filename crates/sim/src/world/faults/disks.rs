@@ -119,6 +119,13 @@ impl World {
 
     /// Kills a node and puts an old disk in.
     pub fn restore(&mut self, node: usize, backup: &MemoryDisk, how: Restoration) {
+        // Where most folders are copies, the controller forces seals by itself.
+        self.copied_folders.extend((how == Restoration::Files).then_some(node));
+        self.checker.lineage.is_force_allowed |= self.copied_folders.len() > 1;
+        self.put_disk_in(node, backup, how);
+    }
+
+    fn put_disk_in(&mut self, node: usize, backup: &MemoryDisk, how: Restoration) {
         self.kill(node);
         tracing::info!("n{node}'s disk is restored from a backup, by {how:?}");
         let disk = if how == Restoration::Files { backup.copy() } else { backup.clone() };
@@ -139,13 +146,22 @@ impl World {
         self.checker.allows_forks = true;
     }
 
+    /// The operator may put back backups that were made `at` that time, so no reader is owed what has been sent since.
+    pub fn write_off_since(&mut self, at: tidelog_protocol::Instant) {
+        let stored = self.checker.history.stored().filter(|(_, write, _)| write.sent_at >= at);
+        let lost = Vec::from_iter(stored.map(|(id, ..)| id));
+        self.checker.written_off.extend(lost);
+        self.checker.forget_seals();
+        (self.checker.allows_forks, self.checker.lineage.is_force_allowed) = (true, true);
+    }
+
     /// Makes a new machine from a backup of `node`, with the same settings but for its address. It is not started.
     pub fn clone_machine(&mut self, node: usize, backup: &MemoryDisk, how: Restoration) -> usize {
         let clone = self.servers.len();
         tracing::info!("n{clone} is a clone of n{node}");
         let config = Config { advertise: self.address_of(clone), ..self.servers[node].config.clone() };
         self.servers.push(Server::new(config));
-        self.restore(clone, backup, how);
+        self.put_disk_in(clone, backup, how);
         clone
     }
 

@@ -1,0 +1,74 @@
+//! What the metadata leader does for the map's history: its stamp, a branch if one is due, and nothing at a fork.
+
+use std::collections::BTreeSet;
+
+use tidelog_control::{Branch, Change, Kinship, Map};
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tidelog_protocol::{Digest, Instant, codec, marks};
+
+use super::MetadataHost;
+use crate::context::Context;
+
+impl MetadataHost {
+    /// Proposes what must come before any other change. Returns whether a controller may be in office.
+    pub(super) fn mind_history(&mut self, cx: &mut Context) -> bool {
+        let Some(replica) = self.membership.replica() else { return true };
+        let map = &replica.state().0;
+        let Some(term) = replica.group.leading_term().filter(|_| map.has_safeguards()) else { return true };
+        // Each boot is random, so no other disk that leads in this term has the same.
+        let stamp = |index: u64| {
+            (Digest::default().then(&codec::encode(&(cx.store.boot(), term, index))).0 as u32).max(1)
+        };
+        let causes: BTreeSet<_> =
+            cx.peers.causes().iter().copied().filter(|it| !map.has_settled(*it)).collect();
+        if causes.is_empty() {
+            if self.stamped_in.replace(term) != Some(term) {
+                self.membership.propose(Change::Elected(stamp(0)));
+            }
+            return true;
+        }
+        let is_under_way = |(then, causes): &(u64, BTreeSet<_>)| {
+            *then == term && causes.iter().any(|cause| !map.has_settled(*cause))
+        };
+        if !self.branched_in.as_ref().is_some_and(is_under_way) {
+            tracing::warn!(?causes, "beginning a new history, in which no id, fence or offset is used again");
+            let branch = Branch { causes: causes.clone(), stamp: stamp(map.index()), at: cx.now.wall };
+            (self.stamped_in, self.branched_in) = (Some(term), Some((term, causes)));
+            self.membership.propose(Change::Branch(branch));
+        }
+        self.membership.vacate_office();
+        false
+    }
+
+    /// The node's own `copy` may have come from a peer, and so show that the log has gone back in time.
+    pub(super) fn halt_if_disowned(&mut self, copy: &Map, sees_a_fork: bool, now: Instant) {
+        let is_disowned = self.membership.office().is_some_and(|(_, replica)| {
+            let (map, group) = (&replica.state().0, &replica.group);
+            // Followers may apply an entry before their leader does.
+            let last = map.index_of_entry(group.applied().index + group.entries_in_flight());
+            let is_unexplained = match map.kinship(copy.point()) {
+                Kinship::Past | Kinship::Superseded => false,
+                Kinship::Ahead => copy.index() > last,
+                Kinship::Forked => true,
+            };
+            map.has_safeguards() && (sees_a_fork || is_unexplained)
+        });
+        if is_disowned {
+            marks::reached("the controller halted at a fork");
+        }
+        self.halted_since = is_disowned.then(|| self.halted_since.unwrap_or(now));
+    }
+
+    /// Whether it has been halted for longer than a deposed leader takes to find that out.
+    pub fn is_long_halted(&self, now: Instant) -> bool {
+        self.halted_since.is_some_and(|since| now - since >= REQUEST_TIMEOUT)
+    }
+
+    /// Deletes its log, unless that has led to `map` or `map` gives this node a vote.
+    pub fn leave_other_history(&mut self, map: &Map, cx: &mut Context) {
+        let is_its_own = self.membership.replica().is_some_and(|it| it.state().0.point() == map.point());
+        if !is_its_own && !map.voters().contains(&cx.me) {
+            self.membership.discard(cx);
+        }
+    }
+}

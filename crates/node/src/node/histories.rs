@@ -1,0 +1,187 @@
+//! The node's part in the map's history: seeing to it that a branch is made, and keeping other histories' nodes apart.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidelog_consensus::Group;
+use tidelog_control::{Archival, Cause, Change, Kinship, Point};
+use tidelog_protocol::timing::RECENT;
+use tidelog_protocol::{Instant, LogId, NodeId, Version, codec, marks};
+use tidelog_storage::Store;
+
+use super::Node;
+use super::doubts::to_seal;
+use crate::message::{ControllerRequest, MapUpdate, PeerMessage};
+
+const CAUSES_NOTE: &str = "causes";
+
+/// What the node knows of other histories than its map's.
+#[derive(Default)]
+pub(super) struct Histories {
+    /// The peers whose maps have forked from this node's, and when each was last heard.
+    forks: BTreeMap<NodeId, Instant>,
+    /// When a controller of this node's own history last answered a report.
+    led_at: Option<Instant>,
+}
+
+impl Histories {
+    pub fn forked_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.forks.keys().copied()
+    }
+}
+
+pub(super) fn load_causes(store: &Store) -> BTreeSet<Cause> {
+    store.note(CAUSES_NOTE).and_then(|note| codec::decode(&note).ok()).unwrap_or_default()
+}
+
+impl Node {
+    /// Adds to the causes for a branch, and drops those that the map has had one for.
+    pub(super) fn review_causes(&mut self, more: impl IntoIterator<Item = Cause>) {
+        let (cx, map) = (&mut self.cx, self.map.map());
+        if cx.store.version() < Version::SAFEGUARDS {
+            return;
+        }
+        let given_up = cx.suspicion.misgivings.given_up.iter().map(|node| Cause::GivenUp(*node));
+        let all = cx.peers.causes().iter().copied().chain(given_up).chain(more);
+        let causes: BTreeSet<_> = all.filter(|cause| !map.has_settled(*cause)).collect();
+        if causes != *cx.peers.causes() {
+            cx.store.set_note(CAUSES_NOTE, codec::encode(&causes).into());
+            cx.peers.set_causes(causes);
+        }
+    }
+
+    /// Call this when the map has changed, before anything else acts on it.
+    pub(super) fn follow_history(&mut self, has_left_another: bool) {
+        self.review_causes([]);
+        let (cx, map) = (&mut self.cx, self.map.map());
+        cx.suspicion.misgivings.last_partitions = map.given_up().collect();
+        // Later partitions count on its never hearing of them.
+        for (node, _) in map.given_up().filter(|(node, _)| !cx.suspicion.misgivings.given_up.contains(node)) {
+            cx.suspicion.said_to_be_given_up.insert(node);
+        }
+        if has_left_another {
+            self.histories.forks.clear();
+            self.metadata.leave_other_history(map, cx);
+            self.shards.leave_other_history(map, cx);
+        }
+    }
+
+    /// Where most of a group's folders are copies, nothing says whether they were moved or are an old backup. So the
+    /// cluster goes on with all that they have, but only after the jumps that a backup needs.
+    pub(super) fn mind_copies(&mut self) {
+        if self.cx.suspicion.misgivings.loss.as_ref().is_none_or(|loss| !loss.is_copy || loss.is_certain) {
+            return;
+        }
+        let logs = Vec::from_iter(self.groups().filter(|group| group.rests_on_copies()).map(Group::id));
+        let loss = self.cx.suspicion.misgivings.loss.as_mut();
+        if let Some(loss) = loss.filter(|loss| !loss.is_accepted && !logs.is_empty()) {
+            marks::reached("copies went on after a jump");
+            tracing::warn!("most of a group's folders are copies, and may be old: ids and offsets will jump");
+            loss.is_accepted = true;
+            self.review_causes([Cause::LostWrites(self.cx.store.boot())]);
+            self.act_on_misgivings();
+        }
+        let to_seal =
+            |log| if let LogId::Partition(id) = log { Some(to_seal(id, self.map())?.1) } else { None };
+        let partitions = Vec::from_iter(logs.into_iter().filter_map(to_seal));
+        if !partitions.is_empty() && self.cx.peers.causes().is_empty() {
+            self.cx.ask_controller(ControllerRequest::Copied(partitions));
+        }
+    }
+
+    /// A takeover supersedes a catalogue that is not in the map's past, which may be the only sign that the cluster has gone back.
+    pub(super) fn propose_for_the_store(&mut self, change: Change) {
+        let map = self.map.map();
+        let went_back = match &change {
+            Change::Archive(Archival::TakeOver(theirs)) if !map.has_branched_since(theirs.index()) => {
+                Some(Cause::WentBack(self.cx.store.boot().0 ^ theirs.index()))
+            }
+            _ => None,
+        };
+        self.metadata.propose(change);
+        self.review_causes(went_back);
+    }
+
+    /// Says what the map of the peer that has sent an envelope is to this node's.
+    pub(super) fn judge_history(&mut self, peer: NodeId, theirs: Point) -> Kinship {
+        let kinship = match self.map.map().kinship(theirs) {
+            Kinship::Ahead if self.histories.forks.contains_key(&peer) => Kinship::Forked,
+            kinship => kinship,
+        };
+        if kinship == Kinship::Forked {
+            self.note_fork(peer);
+        } else {
+            self.histories.forks.remove(&peer);
+        }
+        kinship
+    }
+
+    fn note_fork(&mut self, peer: NodeId) {
+        if self.histories.forks.insert(peer, self.cx.now.instant).is_none() {
+            marks::reached("a peer's map has forked");
+            tracing::error!(%peer, "a peer's map is of another history than this node's");
+        }
+    }
+
+    /// Takes a message, unless it may mean something else in its sender's history.
+    pub(super) fn on_message_of(&mut self, from: NodeId, kinship: Kinship, message: PeerMessage) {
+        let is_understood = match (kinship, &message) {
+            (Kinship::Past, PeerMessage::Leader(LogId::Metadata, _)) => {
+                self.histories.led_at = Some(self.cx.now.instant);
+                true
+            }
+            (Kinship::Past | Kinship::Ahead, _) => true,
+            (_, PeerMessage::WantMap(_) | PeerMessage::Map(_) | PeerMessage::Witness(_)) => true,
+            (_, PeerMessage::Fragment(fragment)) if fragment.subject == LogId::Map => true,
+            (Kinship::Superseded, _) => false,
+            // The operator must be able to ask what is wrong, and to have a branch committed.
+            (Kinship::Forked, PeerMessage::Raft(log, _)) => !matches!(log, LogId::Partition(_)),
+            (Kinship::Forked, PeerMessage::Fragment(fragment)) => {
+                !matches!(fragment.subject, LogId::Partition(_))
+            }
+            (Kinship::Forked, PeerMessage::ControllerRequest(_, request)) => {
+                matches!(**request, ControllerRequest::Call(..) | ControllerRequest::Notices(..))
+            }
+            (Kinship::Forked, it) => matches!(it, PeerMessage::Answer(..) | PeerMessage::Causes(_)),
+        };
+        if is_understood {
+            self.on_message(from, message);
+        }
+    }
+
+    /// A node leaves no history that still has a controller. The other may be that of a backup which has been started.
+    pub(super) fn on_map_update(&mut self, from: NodeId, update: MapUpdate) {
+        let (now, patience) = (self.cx.now.instant, self.map.map().report_interval() * 3);
+        let may_be_left = self.histories.led_at.is_none_or(|at| now - at >= patience);
+        let before = self.map.map().index();
+        if self.map.on_update(update, may_be_left).is_err() {
+            self.note_fork(from);
+        } else if self.map.map().index() > before {
+            self.histories.forks.remove(&from);
+        }
+        self.follow_map();
+    }
+
+    /// A fork counts for as long as its node answers.
+    pub(super) fn watch_forks(&mut self) {
+        let now = self.cx.now.instant;
+        if self.histories.forks.extract_if(.., |_, at| now - *at >= 2 * RECENT).count() > 0 {
+            self.map.stop_asking();
+        }
+        self.histories.forked_peers().for_each(|peer| self.cx.peers.watch(peer));
+    }
+
+    /// What `status` is to say of forks.
+    pub(super) fn faults_of_history(&self) -> Vec<String> {
+        let me = &self.config.advertise;
+        let fork =
+            |peer| format!("the maps of {me} and {} are of different histories", self.member(peer).address);
+        let halt = self.metadata.is_long_halted(self.cx.now.instant).then(|| {
+            format!(
+                "a node knows of changes to the map that the metadata group lacks, so disks have gone back in time, and the \
+                 controller changes nothing. Start the voters with their latest folders, or salvage and restore. To go on \
+                 without those changes, see `tidelog node give-up {me}`"
+            )
+        });
+        halt.into_iter().chain(self.histories.forked_peers().map(fork)).collect()
+    }
+}

@@ -1,0 +1,247 @@
+//! A cluster goes on after a loss, or finds that its nodes are of two histories.
+
+use tidelog_control::Standing;
+use tidelog_protocol::wire::{AdminChange, GroupChange, GroupKey, GroupRequest, GroupResponse};
+use tidelog_protocol::wire::{Heartbeat, Request, Response, Tenure};
+use tidelog_protocol::{MemberId, Offset, PartitionId, RangeMap, Retention};
+use tidelog_sim::Progress;
+use tidelog_storage::MemoryDisk;
+
+use crate::forced_seals::expect_set_aside;
+use crate::object_store::{archiving, expect_problem};
+use crate::script::*;
+
+fn back_up(s: &mut Stage) -> Vec<MemoryDisk> {
+    s.wait(secs(2));
+    s.nodes().map(|node| s.back_up(node)).collect()
+}
+
+/// Switches every machine off, and starts the first ones from their backups.
+fn put_back(s: &mut Stage, backups: &[MemoryDisk], how: Restoration) {
+    s.write_off_since(tidelog_protocol::Instant(0));
+    s.wait(secs(1));
+    s.nodes().for_each(|node| s.cut_power(node));
+    for (node, backup) in backups.iter().enumerate() {
+        s.restore(node, backup, how);
+        s.start(node);
+        s.reconfigure(node, |config| config.suspect_disk = false);
+    }
+    s.wait(secs(3));
+}
+
+/// Saves a record through a new producer.
+#[track_caller]
+fn next_place(s: &mut Stage) -> (PartitionId, Offset) {
+    s.write_through(0);
+    let write = s.send(Van(1));
+    match s.answer_to(write) {
+        Answer::Saved(partition, Some(offset)) => (partition, offset),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[track_caller]
+fn next_fence(s: &mut Stage) -> u64 {
+    let key = GroupKey { stream: s.map().stream_named(STREAM).unwrap().id, name: "billing".into() };
+    let change = |change| Request::Group(GroupRequest::Change(key.clone(), change));
+    s.demand(change(GroupChange::Create(RangeMap::default())));
+    let (progress, holding, lifeline, leaving) = Default::default();
+    let (member, tenure) = (MemberId(s.now().0), Tenure::Joining(String::new()));
+    let heartbeat = Heartbeat { member, tenure, seq: 1, progress, holding, lifeline, leaving };
+    match s.ask(change(GroupChange::Heartbeat(heartbeat))) {
+        Ok(Ok(Response::Group(GroupResponse::Assigned(it)))) => it.fence,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Uses some of every counter, and gives the last of each.
+fn use_counters(s: &mut Stage) -> [u64; 4] {
+    let (open, _) = next_place(s);
+    s.rolled(open);
+    let name = format!("made-at-{}", s.now().0);
+    s.create(&name);
+    let fence = (0..8).map(|_| next_fence(s)).max().unwrap();
+    let (partition, offset) = next_place(s);
+    s.wait(ms(100));
+    [partition.0, s.map_on(0).unwrap().stream_named(&name).unwrap().id.0, offset, fence]
+}
+
+#[test]
+fn going_on_twice_from_one_backup_uses_no_id_offset_or_fence_again() {
+    for how in [Restoration::DeclaredBlocks, Restoration::Files] {
+        Scenario::of(3, 1).losing_records().play(|s| {
+            let backups = back_up(s);
+            let mut used = use_counters(s);
+            for _ in 0..2 {
+                put_back(s, &backups, how);
+                if how == Restoration::DeclaredBlocks {
+                    s.give_up(0).unwrap().unwrap();
+                }
+                let now = use_counters(s);
+                let have_risen = now.iter().zip(used).all(|(now, before)| *now > before);
+                s.expect(Promise::Checkpoints, have_risen, format_args!("{now:?} follow {used:?}"));
+                used = now;
+            }
+        });
+    }
+}
+
+/// No replica has saved that the last records are committed.
+#[test]
+fn folders_that_are_all_copied_after_a_loss_of_power_need_no_operator_and_lose_nothing() {
+    Scenario::of(3, 2).reaches("copies went on after a jump").play(|s| {
+        s.save_everywhere();
+        s.nodes().for_each(|node| s.cut_power(node));
+        for node in s.nodes() {
+            let folder = s.back_up(node);
+            s.restore(node, &folder, Restoration::Files);
+            s.start(node);
+        }
+        let began = s.now();
+        let has_jumped = s.comes_true(secs(4), |world| {
+            [P1, P2].iter().all(|id| matches!(world.map().standing(*id), Standing::Sealed(_)))
+        });
+        s.expect(Promise::Checkpoints, has_jumped, "offsets go on where they were");
+        s.write_through(0);
+        s.save_everywhere();
+        s.expect(Promise::Majority, s.now() - began < secs(5), "writes do not resume within 5 s");
+    });
+}
+
+#[test]
+fn a_takeover_makes_the_offsets_of_an_undeclared_backup_jump() {
+    archiving(3, 1).losing_records().play(|s| {
+        let backups = back_up(s);
+        let [.., used, _] = use_counters(s);
+        s.wait(secs(2));
+        s.nodes().for_each(|node| s.kill(node));
+        s.replace_object("none", None);
+        s.start_backup_beside(&backups);
+        expect_problem(s, "--take-over-store");
+        s.administer(AdminChange::TakeOverStore);
+        s.until_healthy();
+        let (_, offset) = next_place(s);
+        s.expect(Promise::Checkpoints, offset > used, format_args!("offset {offset} follows {used}"));
+    });
+}
+
+/// Three nodes have the stream and a backup. A fourth then joins, and saves a record in a partition that they will forget.
+fn outlive_a_backup(s: &mut Stage) -> (Vec<MemoryDisk>, PartitionId) {
+    s.save(Van(1));
+    let backups = back_up(s);
+    s.join();
+    s.wait(secs(2));
+    let mut open = s.rolled(P1);
+    for _ in 0..8 {
+        if s.map().should_hold(s.id_of(3).unwrap(), open) {
+            break;
+        }
+        open = s.rolled(open);
+    }
+    s.assume(s.map().should_hold(s.id_of(3).unwrap(), open));
+    s.save(Van(1));
+    (backups, open)
+}
+
+#[track_caller]
+fn expect_readable(s: &mut Stage, write: tidelog_sim::WriteId) {
+    for node in s.nodes() {
+        let reader = s.read_to_end_through(node, HashRange::ALL);
+        let has_it = s.stopped(reader) == Progress::Finished && s.output(reader).contains(&write);
+        s.expect(Promise::Saved, has_it, format_args!("{write} cannot be read through n{node}"));
+    }
+}
+
+#[test]
+fn a_node_that_returns_from_a_history_that_was_given_up_sets_it_aside() {
+    let retention = Retention { age: Some(secs(86_400)), bytes: None };
+    let scenario = Scenario::of(3, 1).with_stream(|stream| stream.retention = retention).losing_records();
+    scenario.reaches("map left a superseded history").play(|s| {
+        let (backups, lost) = outlive_a_backup(s);
+        (0..20).for_each(|n| s.create(&format!("lost-{n}")));
+        put_back(s, &backups, Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        s.write_through(0);
+        let write = s.send(Van(1));
+        s.saved(write);
+        s.start(3);
+        s.wait(secs(3));
+        s.until_healthy();
+        expect_set_aside(s, 3, lost, 1);
+        expect_readable(s, write);
+    });
+}
+
+/// Nothing tells the three from machines that have lost power. They may even use the fourth's ids before it is back.
+#[test]
+fn the_controller_changes_nothing_at_a_fork_until_an_operator_chooses() {
+    for reuses_ids in [false, true] {
+        Scenario::of(3, 1).losing_records().reaches("the controller halted at a fork").play(|s| {
+            let (backups, lost) = outlive_a_backup(s);
+            let (_, used) = next_place(s);
+            put_back(s, &backups, Restoration::Rebooted);
+            let (hash, settings) = Default::default();
+            let creation = |name: &str| {
+                let settings = Clone::clone(&settings);
+                AdminChange::CreateStream { name: name.into(), partitions: 8, hash, settings }
+            };
+            if reuses_ids {
+                s.administer(creation("other"));
+            }
+            s.start(3);
+            expect_problem(s, "the controller changes nothing");
+            let leader = s.leader(METADATA);
+            let before = s.map_on(leader).unwrap().index();
+            s.change(creation("more"));
+            s.wait(secs(3));
+            s.expect(Promise::Agreement, s.map_on(leader).unwrap().index() == before, "the map changes");
+            expect_set_aside(s, 3, lost, 0);
+
+            s.give_up(leader).unwrap().unwrap();
+            s.wait(secs(3));
+            s.until_healthy();
+            expect_set_aside(s, 3, lost, 2);
+            let (_, offset) = next_place(s);
+            s.expect(Promise::Checkpoints, offset > used, format_args!("offset {offset} follows {used}"));
+        });
+    }
+}
+
+#[test]
+fn a_partition_does_not_wait_for_a_node_that_was_given_up_before_it_was_planned() {
+    Scenario::of(3, 1).play(|s| {
+        s.nodes().for_each(|node| s.cut_power(node));
+        [1, 2].into_iter().for_each(|node| s.start(node));
+        s.wait(secs(3));
+        s.give_up_and_save(0);
+        s.cut_power(1);
+        s.start(1);
+        s.save_everywhere();
+        s.wipe(0);
+    });
+}
+
+#[test]
+fn a_restore_leaves_out_the_salvage_of_a_history_that_was_given_up() {
+    archiving(3, 1).losing_records().play(|s| {
+        s.save(Van(1));
+        let backups = back_up(s);
+        (0..20).for_each(|_| _ = s.save(Van(1)));
+        s.create("lost");
+        s.wait(secs(2));
+        s.nodes().for_each(|node| s.kill(node));
+        s.salvage_and_keep(0).unwrap();
+        s.replace_object("none", None);
+        put_back(s, &backups, Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        s.administer(AdminChange::TakeOverStore);
+        s.until_healthy();
+        s.wait(secs(3));
+        let catalogued = s.catalogued_map().unwrap();
+        s.nodes().for_each(|node| s.kill(node));
+        s.restore_beside(3);
+        let counted = s.restored().unwrap().salvaged_nodes;
+        s.expect(Promise::Saved, counted == 0, "the salvage counts");
+        s.expect(Promise::Saved, s.map().last_partition() > catalogued.last_partition(), "ids go back");
+    });
+}
