@@ -176,6 +176,6 @@ With [that fix](bugs/going-on-after-a-loss-used-ids-again.md), the controller fo
 file by file, or a takeover has been asked for. They also follow ids across a jump.
 
 `a_cluster_whose_folders_have_all_been_moved_archives_once_it_is_told_to` wrote at once, and rolled the first partition. It now demands the jump within 4 s, and then writes and rolls the partition that follows.
-`known_issue_giving_up_a_witness_forces_a_needless_seal_on_slow_replicas` no longer failed with disks of 200 ms, since a controller takes office anew after a branch. That case is now a plain test, and the known issue has slower disks.
+`known_issue_giving_up_a_witness_forces_a_needless_seal_on_slow_replicas` no longer failed with disks of 200 ms, since a controller takes office anew after a branch. It is now a plain test, which also plays slower disks and links. Held messages did not show it either, but nothing rules it out, so the README keeps it, without a test.
 
 `new_nodes_take_their_share_of_clients_…` is unchanged. It failed by chance, as bfbccf96 does on seed 101, since each client drew its own lot. They are now dealt out in turn.

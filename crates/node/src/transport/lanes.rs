@@ -15,6 +15,8 @@ use crate::message::PeerMessage;
 
 /// A connection may always hold this much, which keeps it busy from one turn to the next.
 const LEAST_ALLOWANCE_BYTES: usize = 128 << 10;
+/// Once records wait for it, what it has carried says more. On a thin link, all that it holds is in every round trip.
+const LEAST_WHEN_FULL_BYTES: usize = 16 << 10;
 const PERIOD: Duration = RETRY.saturating_mul(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -123,8 +125,9 @@ impl Pace {
     }
 
     /// How much it may be given, now that it has taken so much in all. On a quick link this doubles with each turn.
-    pub fn allowance_bytes(&self, taken_bytes: usize) -> usize {
-        LEAST_ALLOWANCE_BYTES.max(taken_bytes.saturating_sub(self.taken_bytes[0]))
+    pub fn allowance_bytes(&self, taken_bytes: usize, is_full: bool) -> usize {
+        let least = if is_full { LEAST_WHEN_FULL_BYTES } else { LEAST_ALLOWANCE_BYTES };
+        least.max(taken_bytes.saturating_sub(self.taken_bytes[0]))
     }
 }
 

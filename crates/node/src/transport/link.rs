@@ -64,7 +64,8 @@ impl Link {
 
     fn has_room_for_records(&self) -> bool {
         let taken_bytes = self.taken_bytes();
-        self.records_end_at.saturating_sub(taken_bytes) < self.pace.allowance_bytes(taken_bytes)
+        self.records_end_at.saturating_sub(taken_bytes)
+            < self.pace.allowance_bytes(taken_bytes, self.holds_records())
     }
 
     /// Whether it has records that the network is yet to take.

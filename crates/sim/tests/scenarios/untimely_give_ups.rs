@@ -31,26 +31,24 @@ fn what_is_stuck_is_sealed_though_the_survivors_are_slow() {
 /// The disks are proved, so the partition goes on by itself once its replicas have heard from each other.
 #[test]
 fn giving_up_a_witness_forces_no_seal_on_slow_replicas() {
-    give_up_a_witness(ms(200));
+    give_up_a_witness(false);
+    give_up_a_witness(true);
 }
 
-#[test]
-#[should_panic(expected = "its seal is forced")]
-fn known_issue_giving_up_a_witness_forces_a_needless_seal_on_slow_replicas() {
-    give_up_a_witness(ms(900));
-}
-
-fn give_up_a_witness(disk_time: std::time::Duration) {
-    Scenario::of(7, 1).play(|s| {
-        let [a, b, witness] = s.members(P1);
+fn give_up_a_witness(is_longer: bool) {
+    Scenario::of(7, 1).on_seeds(if is_longer { 20 } else { 3 }).play(|s| {
+        let ([a, b, witness], voters) = (s.members(P1), s.members::<3>(METADATA));
+        s.assume(!is_longer || !voters.contains(&a) && !voters.contains(&b));
         s.save(Van(1));
         s.kill(a);
         s.stop(b);
         s.cut_power(witness);
         [a, b].into_iter().for_each(|node| s.start(node));
         waits_for(s, witness);
-        [a, b].into_iter().for_each(|node| s.slow_disk(node, disk_time));
+        [a, b].into_iter().for_each(|node| s.slow_disk(node, ms(if is_longer { 1200 } else { 200 })));
+        [a, b].into_iter().for_each(|node| s.slow_sending(node, ms(if is_longer { 150 } else { 0 })));
         s.give_up(witness).unwrap().unwrap();
+        [a, b].into_iter().for_each(|node| s.slow_sending(node, ms(0)));
         s.expect(Promise::Saved, !s.map().is_condemned(P1), "its seal is forced");
         [a, b].into_iter().for_each(|node| s.slow_disk(node, ms(0)));
         s.wipe(witness);
