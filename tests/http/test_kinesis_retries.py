@@ -125,6 +125,14 @@ def test_known_issue_a_call_that_the_application_makes_again_is_stored_again(nod
     assert values(nodes, stream) == ["one"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the caller has asked for just that")
+def test_known_issue_an_explicit_hash_puts_one_key_in_two_shards(kinesis, name):
+    kinesis.create_stream(StreamName=name, ShardCount=2)
+    record = {"StreamName": name, "PartitionKey": "k", "Data": b"one"}
+    shards = {kinesis.put_record(**record, ExplicitHashKey=str(it))["ShardId"] for it in (0, 2**128 - 1)}
+    assert len(shards) == 1
+
+
 def test_a_caller_that_may_only_write_gets_its_own_sequence_number_when_an_ack_is_lost(tmp_path, name):
     with SecuredNodes(tmp_path) as own:
         kinesis = own.kinesis(credential=own.admin)

@@ -64,6 +64,27 @@ fn replicas_that_have_not_heard_of_a_deletion_are_not_forgotten_until_they_are_r
     });
 }
 
+#[test]
+#[should_panic(expected = "a deleted stream saved a record")]
+fn known_issue_replicas_that_are_cut_off_save_records_after_a_deletion_has_succeeded() {
+    Scenario::of(6, 1).play(|s| {
+        let (voters, mut replicas) = (s.nodes_of(s.map().voters()), s.members::<3>(P1));
+        replicas.sort_by_key(|node| voters.contains(node));
+        let island = &replicas[..2];
+        s.assume(2 * voters.iter().filter(|node| !island.contains(node)).count() > voters.len());
+        let mainland: Vec<_> = s.nodes().filter(|node| !island.contains(node)).collect();
+        s.write_through(island[0]);
+        s.save(Van(1));
+        s.cut(&hosts(island), &hosts(&mainland));
+        s.connect_operator(Some(mainland[0]));
+        s.wait(secs(2));
+        s.administer(AdminChange::DeleteStream(STREAM.into()));
+        let write = s.send(Van(1));
+        s.wait(secs(5));
+        s.expect(Promise::Saved, s.place(write).is_none(), "a deleted stream saved a record");
+    });
+}
+
 /// The replicas have said that they have heard, and then start again where nobody can tell them a second time.
 #[test]
 fn replicas_that_restart_just_after_hearing_of_a_deletion_save_nothing_for_it() {

@@ -302,3 +302,19 @@ fn a_restored_topic_goes_on_past_a_partition_that_had_lost_every_copy() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "reads on")]
+fn known_issue_a_reader_passes_a_partition_that_was_given_up_without_a_word() {
+    Scenario::of(5, 1).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
+        s.save(Van(1));
+        let (holder, _) = seal_and_lose(s, P1);
+        let reader = s.read(Default::default());
+        s.wait(secs(15));
+        force(s, P1);
+        write_anew(s, holder);
+        let later = s.send(Van(1));
+        s.saved(later);
+        s.stopped(reader);
+    });
+}
