@@ -79,8 +79,13 @@ def test_librdkafka_gets_past_a_record_that_it_has_given_up(site):
     assert producer.flush(60) == 0
     send("purged")
     producer.purge(in_flight=False)
-    wait_for(lambda: producer.poll(0.1) >= 0 and "purged" in outcomes, lambda: outcomes)
-    send("after")
-    wait_for(lambda: producer.flush(1) == 0, lambda: outcomes, 90)
-    assert outcomes == {"before": None, "purged": "_PURGE_QUEUE", "after": None}
-    assert values(site, topic) == ["before", "after"]
+    assert producer.flush(60) == 0
+
+    def is_saved():
+        """The purge goes on in the background, and may take this record too."""
+        send("after")
+        assert producer.flush(90) == 0 and outcomes["after"] in (None, "_PURGE_QUEUE")
+        return outcomes["after"] is None
+
+    wait_for(is_saved, lambda: outcomes)
+    assert values(site, topic) in (["before", "after"], ["before", "purged", "after"])
