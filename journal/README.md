@@ -365,6 +365,11 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A coordinator that was often late expelled no Kafka member](bugs/a-late-coordinator-expelled-nobody.md)
   - [A consumer was taken across a jump of unknown start without a word](bugs/a-consumer-was-taken-across-a-jump-of-unknown-start.md)
   - [KafkaJS had records acknowledged and dropped](bugs/kafkajs-reused-its-numbers.md)
+  - [A frozen node had Connect start a source again from an old offset](bugs/a-frozen-node-restarted-a-connect-source.md)
+  - [Every planned stop reordered Java without an id](bugs/a-planned-stop-reordered-java.md)
+  - [A well compressed batch reordered Java without an id](bugs/a-well-compressed-batch-reordered-java.md)
+  - [A topic's first native producer stalled and reordered Java without an id](bugs/native-newcomers-stalled-and-reordered-java.md)
+  - [A node that had hung up still stored what it had queued](bugs/a-node-that-had-hung-up-stored-what-it-had-queued.md)
   - [librdkafka doubled hundreds of records after a timeout](bugs/librdkafka-doubled-records-after-a-timeout.md)
   - [Values that end in their own checksum all looked alike](bugs/values-that-end-in-their-checksum-looked-alike.md)
   - [A batch overtook one that was on its way to a deleted topic](bugs/a-batch-overtook-one-for-a-deleted-topic.md)

@@ -4,6 +4,7 @@ import socket
 import ssl
 import struct
 import time
+import zlib
 
 
 def pack(form, *values):
@@ -37,16 +38,19 @@ def crc32c(data):
     return crc ^ 0xFFFFFFFF
 
 
-def batch(value, producer=-1, first=-1, epoch=0, timestamp=None, key=None, has_latest_time=True):
+def batch(value, producer=-1, first=-1, epoch=0, timestamp=None, key=None, has_latest_time=True, gzip=False):
     """One record, or one for each value in a list."""
     key = varint(len(key)) + key.encode() if key else b"\x01"
     values, records = [value] if isinstance(value, str) else value, b""
     for index, each in enumerate(values):
         record = b"\0\0" + varint(index) + key + varint(len(each)) + each.encode() + b"\0"
         records += varint(len(record)) + record
+    records = zlib.compress(records, wbits=31) if gzip else records
     at = timestamp or int(time.time() * 1000)
     latest = at if has_latest_time else -1
-    checked = pack("hiqqqhii", 0, len(values) - 1, at, latest, producer, epoch, first, len(values)) + records
+    checked = (
+        pack("hiqqqhii", gzip, len(values) - 1, at, latest, producer, epoch, first, len(values)) + records
+    )
     return pack("qiibI", 0, len(checked) + 9, -1, 2, crc32c(checked)) + checked
 
 

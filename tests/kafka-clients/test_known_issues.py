@@ -123,19 +123,6 @@ def test_franz_go_with_several_requests_in_flight_doubles_nothing_at_a_timeout(s
     expect(site, topic, ["first", "second"])
 
 
-@known_issue("a refused batch whose retry may have new times cannot be given its turn")
-def test_any_producer_without_an_id_keeps_its_order_when_native_producers_first_come(site):
-    topic, connection = site.create("shared", 1024), Connection(site.nodes)
-    zeroth, first, second = (batch(it, key="van") for it in ("zeroth", "first", "second"))
-    wait_for(lambda: connection.produce(topic, zeroth)[0] == 0, lambda: "no write is taken")
-    site.nodes.produce(topic, [("lorry", "native")])
-    # The second is sent before its producer has heard of the first.
-    for each in [it for it in (first, second) if connection.produce(topic, it)[0] != 0]:
-        wait_for(lambda each=each: connection.produce(topic, each)[0] == 0, lambda: "no write is taken")
-    if (stored := [it for it in values(site, topic) if it != "native"]) != ["zeroth", "first", "second"]:
-        raise WrongLog(stored)
-
-
 @known_issue("an answer has one outcome for a batch, and no error that is retried has the client part it")
 def test_a_refused_key_takes_no_other_record_of_its_batch_along(site):
     topic = site.create("along", 1024)

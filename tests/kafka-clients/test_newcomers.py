@@ -3,14 +3,15 @@
 import threading
 import time
 
+import pytest
 from by_hand import Connection, batch
 from confluent_kafka import Producer
 from programs import wait_for
 from test_answers import values
 
 
-def shared_topic(site, name):
-    topic, connection = site.create(name, 1024), Connection(site.nodes).name_library("librdkafka")
+def shared_topic(site, name, library="librdkafka"):
+    topic, connection = site.create(name, 1024), Connection(site.nodes).name_library(library)
     wait_for(lambda: connection.produce(topic, batch("0", key="van"))[0] == 0, lambda: "no write is taken")
     site.nodes.produce(topic, [("lorry", "native")])
     return topic, connection
@@ -35,6 +36,17 @@ def test_a_batch_with_no_key_to_claim_does_not_overtake(site):
         connection.begin_produce(topic, each)
     retry(connection, topic, [it for it in batches if connection.produced()[0] != 0])
     assert [it for it in values(site, topic) if it != "native"] == list("01234")
+
+
+@pytest.mark.parametrize("library", ["apache-kafka-java", "unknown"])
+def test_any_other_producer_without_an_id_is_refused_nothing_when_native_producers_first_come(site, library):
+    """Java would send its batches again last first, and an unknown client's retries may have new times."""
+    topic, connection = shared_topic(site, library, library)
+    for each in [batch("1", key="van"), batch("2"), batch("3", key="van")]:
+        connection.begin_produce(topic, each)
+    errors = [connection.produced()[0] for _ in range(3)]
+    stored = [it for it in values(site, topic) if it != "native"]
+    assert (errors, stored) == ([0] * 3, list("0123"))
 
 
 def test_librdkafka_on_its_defaults_stays_in_order(site):

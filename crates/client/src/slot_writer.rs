@@ -139,6 +139,11 @@ impl SlotWriter {
         self.driver.with(|Dispatcher(it), now| it.keep_no_more(keeper, now.instant));
     }
 
+    /// Gives up every batch that came without a sequence. Those that have been sent may yet be stored.
+    pub fn give_up_unnumbered(&self) {
+        self.driver.with(|Dispatcher(it), _| it.give_up_unnumbered());
+    }
+
     /// Whether the slot's leader has lately answered, if only that it is busy.
     pub fn hears_from_leader(&self, topic: StreamId, slot: u32) -> bool {
         self.driver.with(|Dispatcher(it), now| it.hears_from_leader(now.instant, (topic, slot)))

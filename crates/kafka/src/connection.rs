@@ -18,7 +18,7 @@ use crate::room::Rooms;
 use crate::session::Session;
 use crate::transfer::{receive, send};
 use crate::wire::{self, Label, MAX_REQUEST_BYTES};
-use crate::{redials, requests};
+use crate::{Standing, redials, requests};
 
 const MAX_REQUESTS_AT_ONCE: usize = 1024;
 /// Answers that are ready together are sent together, up to about this much.
@@ -30,17 +30,33 @@ pub(crate) async fn serve(
     session: Arc<Session>,
     input: impl AsyncBufRead + Unpin,
     output: impl AsyncWrite + Unpin,
+    Standing { until_stopping, is_cut_off }: Standing,
 ) -> Result<()> {
     let (connection, (begun, pending)) = (Arc::new(connection), mpsc::channel(MAX_REQUESTS_AT_ONCE));
+    // Its client sends those batches to another node. Once the cut had healed, they would be stored behind its later ones.
+    let _closing = OnDrop(|| {
+        if connection.stay.needs_order() && is_cut_off() {
+            session.writer.give_up_unnumbered();
+        }
+    });
     let ending = tokio::select! {
         biased;
         ending = answer(pending, output, &session.rooms) => ending,
         ending = read(&connection, session.clone(), input, begun) => ending,
+        () = connection.stay.until_over(until_stopping) => Ok(()),
         never = connection.readers.close_unused() => match never {},
         never = connection.searches.end_unwanted() => match never {},
         never = keep_sweeping(&connection.keeper, IDLE_TIMEOUT) => match never {},
     };
     ending.inspect_err(|_| redials::on_reset(&connection, &session.resets))
+}
+
+struct OnDrop<F: Fn()>(F);
+
+impl<F: Fn()> Drop for OnDrop<F> {
+    fn drop(&mut self) {
+        self.0();
+    }
 }
 
 async fn read(
@@ -51,6 +67,7 @@ async fn read(
 ) -> Result<()> {
     let keeper = &connection.keeper;
     while !input.fill_buf().await?.is_empty() {
+        connection.stay.set_reading(true);
         let place = unheard(keeper, begun.reserve()).await?;
         let length =
             wire::read_length(&mut input, MAX_REQUEST_BYTES.min(session.rooms.largest_request_bytes()))
@@ -64,9 +81,15 @@ async fn read(
                 return std::future::pending().await;
             }
         };
-        let (connection, session) = (connection.clone(), session.clone());
-        let arrival = Arrival { label: Label::of(&frame)?, frame, space, connection, session };
+        let arrival = Arrival {
+            label: Label::of(&frame)?,
+            frame,
+            space,
+            connection: connection.clone(),
+            session: session.clone(),
+        };
         place.send(unheard(keeper, requests::begin(arrival)).await?);
+        connection.stay.set_reading(false);
     }
     Ok(())
 }

@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::protocol::StrBytes;
@@ -16,6 +17,7 @@ use crate::gaps::GapAges;
 use crate::group_state::GroupState;
 use crate::keeping::Keeper;
 use crate::keyless::Keyless;
+use crate::moves::Stay;
 use crate::positions::Positions;
 use crate::readers::Readers;
 use crate::redials::Redial;
@@ -37,6 +39,9 @@ pub(crate) struct Connection {
     pub doubts: Mutex<Doubts>,
     pub keyless: Mutex<Keyless>,
     pub gap_ages: Mutex<GapAges>,
+    pub stay: Stay,
+    /// When a request last waited in vain to know that its keys were taken.
+    pub stalled_at: Mutex<Option<Instant>>,
     pub redial: Redial,
     pub keeper: Mutex<Keeper>,
     /// It was made soon after a restart, and has not written yet.

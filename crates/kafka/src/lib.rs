@@ -93,6 +93,14 @@ pub type FindBrokers = Box<dyn Fn() -> BoxFuture<'static, Option<Brokers>> + Sen
 /// Keeps a stopping node running until what it gives is dropped.
 pub type BeginWrite = Box<dyn Fn() -> Result<Box<dyn Send + Sync>, TooLate> + Send + Sync>;
 
+/// How a connection's node is.
+pub struct Standing {
+    /// It ends when the node has been told to stop.
+    pub until_stopping: BoxFuture<'static, ()>,
+    /// Whether it is cut off from most other nodes, and so hangs up on its clients.
+    pub is_cut_off: Box<dyn Fn() -> bool + Send + Sync>,
+}
+
 /// Why a write must not begin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TooLate {
@@ -141,7 +149,7 @@ impl Service {
         input: impl AsyncRead + Unpin,
         mut output: impl AsyncWrite + Unpin,
         peer: IpAddr,
-        (find_brokers, begin_write): (FindBrokers, BeginWrite),
+        (find_brokers, begin_write, standing): (FindBrokers, BeginWrite, Standing),
         until_refused: impl FnOnce(CredentialId) -> BoxFuture<'static, ()>,
     ) {
         if let Some(restarted_at) = self.restarted_at {
@@ -173,6 +181,8 @@ impl Service {
                 doubts,
                 keyless,
                 gap_ages,
+                stay: Default::default(),
+                stalled_at: Default::default(),
                 contests: greeting.0.into(),
                 software: greeting.1.into(),
                 keeper: Keeper::new(session.writer.clone()).into(),
@@ -183,7 +193,7 @@ impl Service {
             tokio::select! {
                 biased;
                 Some(()) = refused => anyhow::bail!("its credential is no longer valid, or has too many connections"),
-                ending = connection::serve(connection, session, input, output) => ending,
+                ending = connection::serve(connection, session, input, output, standing) => ending,
             }
         };
         if let Err(error) = serving.await {

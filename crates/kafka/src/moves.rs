@@ -4,17 +4,89 @@
 //! a batch says what it follows. So a node that stops gives it no reason to move before it has taken its batches back, and one
 //! that has come back takes none until the client has settled, and its stand-in has had time to store the earlier ones.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use kafka_protocol::messages::ProduceRequest;
 use tidelog_protocol::timing::{BACKOFF, REQUEST_TIMEOUT};
 
 use crate::context::Context;
+use crate::lock;
 use crate::records::Batch;
+use crate::software::Software;
 
 /// A client keeps its stand-in until it next asks who leads. By default that is within five minutes, or ten for Sarama.
 const MOVES_BACK_WITHIN: Duration = Duration::from_secs(11 * 60);
+
+/// By then, whatever Java had sent before its last answer has come.
+const QUIET: Duration = Duration::from_millis(50);
+
+/// A connection of Java's, which puts the batches that it was hung up on back last first.
+///
+/// So it keeps a stopping node running, which stores all that comes, and has it pause as for a quota. Once it has nothing in
+/// flight it is hung up on.
+#[derive(Default)]
+pub(crate) struct Stay {
+    write: OnceLock<Box<dyn Send + Sync>>,
+    is_ending: AtomicBool,
+    /// When its last request had been begun, unless another is being read.
+    quiet_since: Mutex<Option<Instant>>,
+    /// Each write has a share of it until it has been answered.
+    writes: Arc<()>,
+    /// It has had a batch without a producer id that wants an ack, whatever its client.
+    needs_order: AtomicBool,
+}
+
+impl Stay {
+    pub fn is_held(&self) -> bool {
+        self.write.get().is_some()
+    }
+
+    pub fn set_reading(&self, is_reading: bool) {
+        *lock(&self.quiet_since) = (!is_reading).then(Instant::now);
+    }
+
+    /// For how long its client should send nothing.
+    pub fn throttle_ms(&self) -> i32 {
+        if self.is_ending.load(Relaxed) { REQUEST_TIMEOUT.as_millis() as i32 } else { 0 }
+    }
+
+    pub fn needs_order(&self) -> bool {
+        self.needs_order.load(Relaxed)
+    }
+
+    /// Ends when it is time to hang up.
+    pub async fn until_over(&self, stopping: impl Future<Output = ()>) {
+        stopping.await;
+        let mut idle_since = Instant::now();
+        loop {
+            self.is_ending.store(self.is_held(), Relaxed);
+            let quiet_since =
+                lock(&self.quiet_since).filter(|_| self.is_held() && Arc::strong_count(&self.writes) == 1);
+            match quiet_since {
+                Some(since) if since.max(idle_since).elapsed() >= QUIET => return,
+                Some(_) => {}
+                None => idle_since = Instant::now(),
+            }
+            tokio::time::sleep(QUIET / 5).await;
+        }
+    }
+}
+
+/// A write has been begun, or refused.
+pub(crate) fn on_write(cx: &mut Context, request: &ProduceRequest) {
+    let stay = &cx.connection.stay;
+    if cx.write.is_some() && !stay.needs_order() && needs_order(request) {
+        stay.needs_order.store(true, Relaxed);
+        if *lock(&cx.connection.software) == Software::Java {
+            _ = cx.write.replace(Box::new(())).map(|write| stay.write.set(write));
+        }
+    }
+    if cx.write.is_some() && stay.is_held() {
+        cx.write = Some(Box::new(stay.writes.clone()));
+    }
+}
 
 pub(crate) fn may_be_moving_back(restarted_at: Instant) -> bool {
     restarted_at.elapsed() < MOVES_BACK_WITHIN
@@ -43,5 +115,5 @@ pub(crate) fn needs_hang_up(request: &ProduceRequest) -> bool {
 fn needs_order(request: &ProduceRequest) -> bool {
     let first =
         request.topic_data.iter().flat_map(|it| &it.partition_data).find_map(|it| it.records.as_deref());
-    request.acks != 0 && first.is_some_and(|it| Batch::decode(it).is_ok_and(|it| it.sequence.is_none()))
+    request.acks != 0 && first.is_some_and(Batch::lacks_a_producer_id)
 }

@@ -28,6 +28,8 @@ pub(crate) struct Session {
     pub admin: Admin,
     pub writer: SlotWriter,
     pub gaps: Gaps,
+    /// Held while a batch is read in pieces, which takes memory that no room counts.
+    pub in_pieces: tokio::sync::Mutex<()>,
     pub claims: Claims,
     pub departures: Departures,
     pub probes: Arc<Probes>,
@@ -49,6 +51,7 @@ impl Session {
             admin: client.admin(),
             writer: client.slot_writer(),
             gaps: Gaps::default(),
+            in_pieces: Default::default(),
             claims: Claims::default(),
             departures: Departures::default(),
             probes,

@@ -53,6 +53,7 @@ pub struct KafkaNode {
     node: NodeHandle,
     /// The map's count.
     revocations: watch::Receiver<u64>,
+    standing: watch::Receiver<Standing>,
     writes: Writes,
     /// That of the connection that it was given to.
     place: Option<Arc<Place>>,
@@ -96,6 +97,16 @@ impl KafkaNode {
     /// gets no answer must send its records again, and without a producer id they are then stored twice.
     pub fn begin_write(&self) -> Option<impl Send + Sync + use<>> {
         self.writes.begin(std::time::Instant::now())
+    }
+
+    /// Ends when it has been told to stop.
+    pub async fn until_stopping(mut self) {
+        _ = self.standing.wait_for(|it| *it == Standing::Stopping).await;
+    }
+
+    /// Whether it is cut off from most other nodes.
+    pub fn is_cut_off(&self) -> bool {
+        *self.standing.borrow() == Standing::Isolated
     }
 
     /// Whether it lets no more writes begin, and will hang up when they have ended.
@@ -177,6 +188,7 @@ pub(crate) fn start(
     let node = KafkaNode {
         node,
         revocations: port.revocations.subscribe(),
+        standing: port.standing.subscribe(),
         writes: port.writes.clone(),
         place: None,
     };

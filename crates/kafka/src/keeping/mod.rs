@@ -264,6 +264,15 @@ impl Drop for Keeper {
 }
 
 impl Kept {
+    pub fn count(&self) -> u64 {
+        (self.old.len() + self.new.len()) as u64
+    }
+
+    /// What will become of its new records, if they were queued.
+    pub fn fate(&self) -> Option<Shared<Appending>> {
+        self.fate.as_ref().map(|it| it.1.clone())
+    }
+
     /// Its first record's offset, unless they are stored apart.
     /// It waits for [`PATIENCE`] `since` it came, and for `overtime` more while its leader answers.
     pub async fn outcome(

@@ -3,7 +3,7 @@
 //! Its time is bounded too. A block of gzip or zstd may take a few bytes and give none, and yet cost microseconds for its tables.
 
 use std::borrow::Cow;
-use std::io::Read;
+use std::io::{Cursor, Read};
 
 use bytes::Buf;
 use kafka_protocol::ResponseError::{self, CorruptMessage, MessageTooLarge, UnsupportedCompressionType};
@@ -31,6 +31,70 @@ pub(super) fn decompress(codec: i16, bytes: &[u8]) -> Result<Cow<'_, [u8]>, Resp
         _ => Err(UnsupportedCompressionType),
     };
     records.map(Cow::from)
+}
+
+/// The same, a little at a time, and with no limit on what it gives. It takes only one member of gzip, as Java makes.
+pub(super) fn reader(codec: i16, bytes: &[u8]) -> Result<Box<dyn Read + Send + '_>, ResponseError> {
+    Ok(match (codec, bytes.strip_prefix(XERIAL_MAGIC)) {
+        (0, _) => Box::new(bytes),
+        _ if bytes.len() > MAX_COMPRESSED_BYTES => return Err(MessageTooLarge),
+        (1, _) => Box::new(gzip_blocks(bytes)?),
+        (2, Some(versioned)) => {
+            let mut blocks = versioned.get(8..).ok_or(CorruptMessage)?;
+            Box::new(Blocks(
+                Cursor::default(),
+                move |block: &mut Vec<u8>| {
+                    let length = blocks.try_get_u32().map_err(|_| CorruptMessage)?;
+                    snappy_block(blocks.split_off(..length as usize).ok_or(CorruptMessage)?, block)?;
+                    Ok(blocks.is_empty())
+                },
+                false,
+            ))
+        }
+        (3, _) => Box::new(lz4_flex::frame::FrameDecoder::new(bytes)),
+        (4, _) if count_zstd_blocks(bytes).ok_or(CorruptMessage)? <= MAX_BLOCKS => {
+            Box::new(zstd::Decoder::with_buffer(bytes).map_err(|_| CorruptMessage)?)
+        }
+        _ => return Err(MessageTooLarge),
+    })
+}
+
+/// The present block, what makes the next and says whether that is the last, and whether it has.
+struct Blocks<F>(Cursor<Vec<u8>>, F, bool);
+
+impl<F: FnMut(&mut Vec<u8>) -> Result<bool, ResponseError>> Read for Blocks<F> {
+    fn read(&mut self, out: &mut [u8]) -> std::io::Result<usize> {
+        let Self(block, make_next, is_last) = self;
+        while !block.has_remaining() && !*is_last {
+            *block = Cursor::default();
+            *is_last = make_next(block.get_mut()).map_err(std::io::Error::other)?;
+        }
+        block.read(out)
+    }
+}
+
+fn gzip_blocks(bytes: &[u8]) -> Result<impl Read + Send, ResponseError> {
+    const FLAGS: u32 = inflate_flags::TINFL_FLAG_STOP_ON_BLOCK_BOUNDARY;
+    let header = flate2::bufread::GzDecoder::new(bytes);
+    header.header().ok_or(CorruptMessage)?;
+    let (mut bytes, mut inflater, mut crc) =
+        (header.into_inner(), DecompressorOxide::new(), flate2::Crc::new());
+    let (mut window, mut at, mut blocks) = (vec![0; inflate::TINFL_LZ_DICT_SIZE], 0, 0);
+    let make_next = move |block: &mut Vec<u8>| {
+        let (status, read, written) = inflate::decompress(&mut inflater, bytes, &mut window, at, FLAGS);
+        block.extend(&window[at..at + written]);
+        crc.update(block);
+        (bytes, at) = (&bytes[read..], (at + written) % window.len());
+        blocks += usize::from(status == TINFLStatus::BlockBoundary);
+        match status {
+            TINFLStatus::HasMoreOutput | TINFLStatus::BlockBoundary if blocks <= MAX_BLOCKS => Ok(false),
+            TINFLStatus::Done if bytes == [crc.sum(), crc.amount()].map(u32::to_le_bytes).as_flattened() => {
+                Ok(true)
+            }
+            _ => Err(CorruptMessage),
+        }
+    };
+    Ok(Blocks(Cursor::default(), make_next, false))
 }
 
 fn read(decoder: impl Read) -> Result<Vec<u8>, ResponseError> {

@@ -10,20 +10,22 @@ use super::compression::decompress;
 use super::{CHECKSUM_END, HEADER_BYTES, LENGTH_END, MAGIC};
 
 const CODEC: i16 = 7;
+/// The id is followed by an epoch, a number and a count.
+const PRODUCER_AT: usize = HEADER_BYTES - 18;
 /// A transaction's records, or the marker that ends one.
 const TRANSACTIONAL: i16 = 3 << 4;
 
 /// A batch whose checksum is good.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Batch<'a> {
     /// An idempotent producer's batches have one.
     pub sequence: Option<Sequence>,
     /// Its header gives the latest time of its records.
     pub has_latest_time: bool,
-    base_timestamp: i64,
-    count: i32,
-    codec: i16,
-    records: &'a [u8],
+    pub(super) base_timestamp: i64,
+    pub count: i32,
+    pub(super) codec: i16,
+    pub(super) records: &'a [u8],
 }
 
 impl<'a> Batch<'a> {
@@ -60,6 +62,11 @@ impl<'a> Batch<'a> {
             codec: attributes & CODEC,
             records,
         })
+    }
+
+    /// By its header alone.
+    pub fn lacks_a_producer_id(bytes: &[u8]) -> bool {
+        bytes.get(PRODUCER_AT).is_some_and(|it| it.cast_signed() < 0)
     }
 
     /// Its records have no hashes yet.
@@ -102,7 +109,7 @@ impl<'a> Batch<'a> {
 }
 
 /// The inner `None` is Kafka's null.
-fn field<'a>(bytes: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
+pub(super) fn field<'a>(bytes: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
     match usize::try_from(varint(bytes)?) {
         Ok(length) => bytes.split_off(..length).map(Some),
         Err(_) => Some(None),

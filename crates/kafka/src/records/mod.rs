@@ -5,6 +5,7 @@
 mod compression;
 mod decode;
 mod encode;
+mod pieces;
 #[cfg(test)]
 mod tests;
 

@@ -1,20 +1,21 @@
 //! Writing: Produce and InitProducerId.
 
-use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
+use futures_util::FutureExt;
+use futures_util::future::{Shared, join_all};
 use kafka_protocol::ResponseError;
-use kafka_protocol::messages::produce_request::PartitionProduceData;
+use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{
     InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse, ProducerId, TopicName,
 };
-use tidelog_client::{AppendError, Appending, SlotBatch};
+use tidelog_client::{AppendError, Appending, SlotBatch, TooLarge};
 use tidelog_protocol::timing::{REQUEST_TIMEOUT, RETRY};
 use tidelog_protocol::wire::Refusal;
 use tidelog_protocol::{MAX_KEY_BYTES, Record, Stream};
-use tokio::time::timeout_at;
+use tokio::time::{timeout, timeout_at};
 
 use super::numbered::{self, Numbered};
 use crate::arrival::{Answer, Arrival, Pending};
@@ -24,6 +25,7 @@ use crate::error::{Error, Result};
 use crate::keeping::Kept;
 use crate::records::Batch;
 use crate::session::Session;
+use crate::software::Software;
 use crate::topic::Topic;
 use crate::{PATIENCE, TooLate, lock, moves, redials};
 
@@ -35,13 +37,15 @@ const PATIENCE_FOR_ORDER: Duration = Duration::from_secs(4);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// A request that waits keeps this much of its `client.id`, which is more than any real one has.
 const LONGEST_KEPT_ID: usize = 256;
+/// A batch is refused once when native producers come, and once more if its node has yet to hear of a loss.
+const MAX_CLAIMS: usize = 3;
 /// An answer must be there before its client stops waiting.
 const TIME_TO_ANSWER: Duration = Duration::from_secs(2);
 
 /// Queues the request's batches, so that they are stored before those of the connection's next request.
 pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     let (label, arrived_at) = (arrival.label, Instant::now());
-    let (mut cx, request) = arrival.decode::<ProduceRequest>().await?;
+    let (mut cx, mut request) = arrival.decode::<ProduceRequest>().await?;
     if !cx.connection.redial.admits_write(request.acks).await {
         return Ok(Box::pin(async {
             tokio::time::sleep(REQUEST_TIMEOUT).await;
@@ -50,16 +54,19 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     }
     moves::let_earlier_batches_land(&cx, &request).await;
     cx.write = match (cx.connection.begin_write)() {
+        Err(TooLate::Stopping) if cx.connection.stay.is_held() => Some(Box::new(())),
         Err(TooLate::Stopping) if moves::needs_hang_up(&request) => {
             return Ok(Box::pin(std::future::pending()));
         }
         write => write.ok(),
     };
+    moves::on_write(&mut cx, &request);
     let is_listening = lock(&cx.connection.contests).on_request();
     let will_retry_unchanged = request.acks != 0 && lock(&cx.connection.software).retries_unchanged();
     let sender = Sender { is_listening, will_retry_unchanged, overtime: overtime(request.timeout_ms) };
-    let mut topics = Vec::with_capacity(request.topic_data.len());
-    for data in request.topic_data {
+    let written = std::mem::take(&mut request.topic_data);
+    let mut topics = Vec::with_capacity(written.len());
+    for data in &written {
         let topic = match (&request.transactional_id, request.acks) {
             (Some(_), _) => Err(ResponseError::TransactionalIdAuthorizationFailed.into()),
             (None, _) if cx.write.is_none() => Err(ResponseError::NotLeaderOrFollower.into()),
@@ -67,20 +74,15 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
             (None, _) => Err(ResponseError::InvalidRequiredAcks.into()),
         };
         let mut slots = Vec::with_capacity(data.partition_data.len());
-        for slot in data.partition_data {
-            let has_room = match &topic {
-                Ok(topic) => wait_for_room(&cx.session, topic, &slot).await,
-                Err(_) => true,
-            };
-            let began = Instant::now();
-            slots.push((slot.index, queue(&cx, (&data.name, &topic), (&slot, has_room), sender).await));
-            // A request may hold thousands of batches that each take milliseconds to decompress.
-            if began.elapsed() > LONG_BATCH {
-                tokio::task::yield_now().await;
-            }
+        for slot in &data.partition_data {
+            slots.push((slot.index, queue_pieces(&cx, (&data.name, &topic), slot, sender).await));
         }
         topics.push((TopicName(data.name.to_string().into()), slots));
     }
+    if request.acks != 0 && *lock(&cx.connection.software) != Software::Librdkafka {
+        Box::pin(claim_again(&cx, &written, &mut topics, sender)).await;
+    }
+    drop(written);
     // The writer has the records now, and nothing else may point into the frame. So a wait for a partition that is
     // down keeps no other request out.
     if topics.iter().all(|(name, _)| Stream::check_name(name).is_ok()) {
@@ -93,7 +95,7 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         for (name, slots) in topics {
             let mut topic = TopicProduceResponse::default().with_name(name);
             for (index, queued) in slots {
-                topic.partition_responses.push(describe(index, verdicts.wait_for(queued, &cx).await));
+                topic.partition_responses.push(describe(index, verdicts.wait_for_all(queued, &cx).await));
             }
             response.responses.push(topic);
         }
@@ -108,6 +110,7 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         let slots = response.responses.iter().flat_map(|topic| &topic.partition_responses);
         verdicts
             .report(&cx, &Vec::from_iter(slots.filter_map(|it| ResponseError::try_from_code(it.error_code))));
+        response.throttle_time_ms = cx.connection.stay.throttle_ms();
         if request.acks != 0 {
             return Ok(Answer { frame: label.encode(&response)?, context: Some(cx) });
         }
@@ -142,11 +145,10 @@ fn overtime(timeout_ms: i32) -> Duration {
 ///
 /// A batch that is refused comes again behind later ones. Without a producer id it is then stored out of order, so such a
 /// batch waits longer, unless others need the room that its request holds.
-async fn wait_for_room(session: &Session, topic: &Topic, data: &PartitionProduceData) -> bool {
-    let (records, mut patience) = (data.records.as_deref().unwrap_or_default(), REQUEST_TIMEOUT);
-    let is_unnumbered = LazyLock::new(|| Batch::decode(records).is_ok_and(|it| it.sequence.is_none()));
-    while !session.writer.room_for(&topic.stream, data.index as u32, patience).await {
-        if patience >= PATIENCE_FOR_ORDER || session.rooms.are_short_for_requests() || !*is_unnumbered {
+async fn wait_for_room(session: &Session, (topic, slot): (&Topic, u32), is_unnumbered: bool) -> bool {
+    let mut patience = REQUEST_TIMEOUT;
+    while !session.writer.room_for(&topic.stream, slot, patience).await {
+        if patience >= PATIENCE_FOR_ORDER || session.rooms.are_short_for_requests() || !is_unnumbered {
             return false;
         }
         patience += RETRY;
@@ -154,14 +156,113 @@ async fn wait_for_room(session: &Session, topic: &Topic, data: &PartitionProduce
     true
 }
 
+/// One slot's batch, or each of its pieces.
+type Parts = Vec<Result<Queued>>;
+
+/// A batch with keys that it places itself is refused when native producers first come, or its claims are lost. Its client
+/// would send it again behind later ones, so it is queued again here, before the connection's next request is read.
+///
+/// librdkafka has a request for each slot, and could not wait so. It retries in order, and is given [turns](crate::retries).
+async fn claim_again(
+    cx: &Context,
+    written: &[TopicProduceData],
+    queued: &mut [(TopicName, Vec<(i32, Parts)>)],
+    sender: Sender,
+) {
+    let Context { session, connection, .. } = cx;
+    if lock(&connection.stalled_at).is_some_and(|at| at.elapsed() < LONGEST_TIMEOUT) {
+        return;
+    }
+    let mut waited = Duration::ZERO;
+    for (data, (name, slots)) in written.iter().zip(queued) {
+        for (slot, (_, parts)) in data.partition_data.iter().zip(slots) {
+            for _ in 0..MAX_CLAIMS {
+                let (began, fates) = (
+                    Instant::now(),
+                    Vec::from_iter(parts.iter().flatten().filter_map(Queued::doubtful_fate)),
+                );
+                let Ok(outcomes) = timeout(REQUEST_TIMEOUT.saturating_sub(waited), join_all(fates)).await
+                else {
+                    // Its requests must not wait one after the other for a partition that is stuck.
+                    *lock(&connection.stalled_at) = Some(Instant::now());
+                    return;
+                };
+                waited += began.elapsed();
+                if !outcomes.contains(&Err(AppendError::Unclaimed)) {
+                    break;
+                }
+                for Queued { wait, topic, .. } in std::mem::take(parts).into_iter().flatten() {
+                    session.claims.on_native_producers(&topic);
+                    if let Wait::Kept(kept, ..) | Wait::Refused(_, kept) = wait {
+                        lock(&connection.keeper).on_failed(kept, &session.rooms.retries);
+                    }
+                }
+                *parts = queue_pieces(cx, (name, &session.look_up(name).await), slot, sender).await;
+            }
+        }
+    }
+}
+
+/// Only Java's batches without a producer id are ever more than one piece.
+async fn queue_pieces(
+    cx: &Context,
+    place: (&str, &Result<Topic>),
+    data: &PartitionProduceData,
+    sender: Sender,
+) -> Parts {
+    let (slot, whole) = (data.index as u32, Batch::decode(data.records.as_deref().unwrap_or_default()));
+    let is_java = sender.will_retry_unchanged && *lock(&cx.connection.software) == Software::Java;
+    let Some(divisible) = whole.ok().filter(|it| is_java && it.sequence.is_none() && it.count > 1) else {
+        return vec![queue(cx, place, (slot, whole), sender).await];
+    };
+    let mut parts = match divisible.needs_pieces() {
+        true => Box::pin(queue_each(cx, place, (slot, divisible), sender))
+            .await
+            .unwrap_or_else(|it| vec![Err(it)]),
+        false => vec![queue(cx, place, (slot, whole), sender).await],
+    };
+    // It would split it, and later batches would pass it. This error it takes for final.
+    let errors = parts.iter_mut().filter_map(|it| it.as_mut().err());
+    errors
+        .filter(|it| it.kind == ResponseError::MessageTooLarge)
+        .for_each(|it| it.kind = ResponseError::RecordListTooLarge);
+    parts
+}
+
+/// No piece is queued if a later one has a bad record.
+async fn queue_each(
+    cx: &Context,
+    place: (&str, &Result<Topic>),
+    (slot, whole): (u32, Batch<'_>),
+    sender: Sender,
+) -> Result<Parts> {
+    let _turn = cx.session.in_pieces.lock().await;
+    let (mut pieces, mut parts) = (whole.pieces()?, Parts::new());
+    while pieces.has_more() {
+        pieces
+            .next_piece()?
+            .for_each(|it| if it.is_within_limits() { Ok(()) } else { Err(too_large(&it)) })?;
+        tokio::task::yield_now().await;
+    }
+    pieces = whole.pieces()?;
+    while pieces.has_more() && parts.last().is_none_or(Result::is_ok) {
+        parts.push(queue(cx, place, (slot, pieces.next_piece()), sender).await);
+    }
+    Ok(parts)
+}
+
 async fn queue(
     cx: &Context,
     (name, topic): (&str, &Result<Topic>),
-    (data, has_room): (&PartitionProduceData, bool),
+    (slot, theirs): (u32, std::result::Result<Batch<'_>, ResponseError>),
     sender: Sender,
 ) -> Result<Queued> {
-    let (slot, theirs) = (data.index as u32, Batch::decode(data.records.as_deref().unwrap_or_default()));
     let (session, sequence) = (&cx.session, theirs.as_ref().ok().and_then(|it| it.sequence));
+    let has_room = match topic {
+        Ok(topic) => wait_for_room(session, (topic, slot), theirs.is_ok() && sequence.is_none()).await,
+        Err(_) => true,
+    };
+    let began = Instant::now();
     let is_kept = sender.will_retry_unchanged && theirs.is_ok() && sequence.is_none();
     redials::on_write(cx);
     sequence.into_iter().for_each(|it| lock(&cx.connection.gap_ages).on_batch((name, slot), it));
@@ -176,6 +277,10 @@ async fn queue(
     };
     if let (Err(_), Some(sequence)) = (&queued, sequence) {
         session.writer.on_refused(name, slot, sequence);
+    }
+    // A request may hold thousands of batches that each take milliseconds to decompress.
+    if began.elapsed() > LONG_BATCH {
+        tokio::task::yield_now().await;
     }
     queued
 }
@@ -192,7 +297,8 @@ async fn append(
     let copied = theirs.for_each(|record| copy(record, &mut ours));
     let on_refused = || producer.into_iter().for_each(|it| session.gaps.on_refused(it));
     copied.inspect_err(|_| on_refused())?;
-    if !ours.strays().is_empty() {
+    let has_strays = !ours.strays().is_empty();
+    if has_strays {
         session.on_misplaced_keys(topic);
         let claimed = Box::pin(session.claims.make(&session.writer, topic, slot, &mut ours)).await;
         if claimed.as_ref().is_err_and(|error| error.kind == ResponseError::InvalidRecord) {
@@ -208,10 +314,13 @@ async fn append(
         }
         None => {
             ours.overtime = overtime;
-            Wait::Unnumbered(session.writer.append(&topic.stream, ours, None, PATIENCE), Instant::now())
+            Wait::Unnumbered(
+                session.writer.append(&topic.stream, ours, None, PATIENCE).shared(),
+                Instant::now(),
+            )
         }
     };
-    Ok(Queued { wait, topic: topic.clone() })
+    Ok(Queued { wait, topic: topic.clone(), has_strays })
 }
 
 /// For a batch without a producer id, whose retry can be known.
@@ -233,6 +342,7 @@ async fn append_and_keep(
             if has_room { keeper.refusal_of(&kept) } else { Some(ResponseError::NotEnoughReplicas) };
         (kept, refusal)
     };
+    let has_strays = follows_unclaimed || !ours.strays().is_empty();
     let admitted = if let Some(refusal) = refusal.filter(|_| !kept.new.is_empty()) {
         Err(refusal.into())
     } else if !kept.new.is_empty() && redials::should_prompt(cx) {
@@ -264,14 +374,17 @@ async fn append_and_keep(
         }
         Err(error) => return Err(error),
     };
-    Ok(Queued { wait, topic: topic.clone() })
+    Ok(Queued { wait, topic: topic.clone(), has_strays })
 }
 
 fn copy(record: Record<'_>, ours: &mut SlotBatch) -> Result<()> {
+    ours.push(record).map_err(|TooLarge| too_large(&record))
+}
+
+fn too_large(record: &Record<'_>) -> Error {
     // Told that a small batch is too large, Java's producer would split it and send it again for ever.
     let is_key = record.key.len() > MAX_KEY_BYTES;
-    let kind = if is_key { ResponseError::InvalidRecord } else { ResponseError::MessageTooLarge };
-    ours.push(record).map_err(|limits| Error::new(kind, limits))
+    Error::new(if is_key { ResponseError::InvalidRecord } else { ResponseError::MessageTooLarge }, TooLarge)
 }
 
 fn describe(index: i32, outcome: Result<u64>) -> PartitionProduceResponse {
@@ -287,7 +400,7 @@ fn describe(index: i32, outcome: Result<u64>) -> PartitionProduceResponse {
 enum Wait {
     Numbered(Box<Numbered>),
     /// Since when. It may have been joined to a batch that is kept, and its client would not wait for that.
-    Unnumbered(Appending, Instant),
+    Unnumbered(Shared<Appending>, Instant),
     /// Since when, and its overtime.
     Kept(Kept, Instant, Duration),
     Refused(Error, Kept),
@@ -296,6 +409,18 @@ enum Wait {
 struct Queued {
     wait: Wait,
     topic: Topic,
+    has_strays: bool,
+}
+
+impl Queued {
+    /// What will become of it, if it has no producer id, and its slot may refuse its keys.
+    fn doubtful_fate(&self) -> Option<Shared<Appending>> {
+        match &self.wait {
+            Wait::Unnumbered(appending, _) if self.has_strays => Some(appending.clone()),
+            Wait::Kept(kept, ..) if self.has_strays => kept.fate(),
+            _ => None,
+        }
+    }
 }
 
 /// What has become of a request's batches.
@@ -304,12 +429,33 @@ struct Verdicts {
     numbered: numbered::Outcomes,
     /// Those that their producer will send again once it has the answer, which may yet wait for other slots.
     expected: Vec<Kept>,
+    /// The pieces of the present batch that are saved.
+    saved: Vec<Kept>,
 }
 
 impl Verdicts {
+    /// Other producers' records may have come between a batch's pieces, and then it has no offset.
+    async fn wait_for_all(&mut self, parts: Parts, cx: &Context) -> Result<u64> {
+        let (mut outcome, mut count) = (None::<Result<u64>>, 0);
+        for part in parts {
+            let next = self.wait_for(part, cx).await;
+            outcome = Some(match (outcome, next) {
+                (None, next) => next,
+                (Some(Ok(first)), Ok(next)) if first.checked_add(count) == Some(next) => Ok(first),
+                (Some(Ok(_)), Ok(_)) => Ok(lock(&cx.connection.software).no_offset()),
+                (Some(Err(error)), _) | (_, Err(error)) => Err(error),
+            });
+            count += self.saved.last().map_or(0, Kept::count);
+        }
+        let (outcome, saved) = (outcome.expect("a batch has a piece"), std::mem::take(&mut self.saved));
+        self.expected
+            .extend(saved.into_iter().filter(|_| outcome.as_ref().is_err_and(|it| it.kind.is_retriable())));
+        outcome
+    }
+
     async fn wait_for(&mut self, queued: Result<Queued>, cx: &Context) -> Result<u64> {
         let session = &cx.session;
-        let Queued { wait, topic } = queued?;
+        let Queued { wait, topic, .. } = queued?;
         let outcome = match wait {
             Wait::Numbered(batch) => self.numbered.wait_for(*batch, &topic, cx).await?,
             Wait::Unnumbered(appending, since) => {
@@ -318,7 +464,7 @@ impl Verdicts {
             }
             Wait::Kept(kept, since, overtime) => {
                 let outcome = kept.outcome(&session.writer, since, overtime).await;
-                self.expected.extend(outcome.is_err().then_some(kept));
+                if outcome.is_err() { &mut self.expected } else { &mut self.saved }.push(kept);
                 outcome.map(|offset| offset.unwrap_or_else(|| lock(&cx.connection.software).no_offset()))
             }
             Wait::Refused(error, kept) => {

@@ -217,6 +217,13 @@ impl<T> SlotWriter<T> {
         }
     }
 
+    /// Gives up every batch that came without a sequence. Those that have been sent may yet be stored.
+    pub fn give_up_unnumbered(&mut self) {
+        if self.outcomes.held_bytes > 0 {
+            self.queues.values_mut().for_each(|queue| queue.give_up_unnumbered(&mut self.outcomes));
+        }
+    }
+
     /// Whether the slot's leader has lately answered, if only that it is busy.
     pub fn hears_from_leader(&self, now: Instant, (topic, slot): (StreamId, u32)) -> bool {
         let id = self.topics.get(&topic).and_then(|topic| topic.queues.get(&slot));

@@ -116,6 +116,12 @@ impl Claim<'_> {
             && has_long_had(row, first, next)
         {
             Some(Ok(Decision::OldRepeat))
+        } else if self.caution.library == Library::Other
+            && row.has_checks()
+            && Sequence::between(first, row.next()) > row.run
+        {
+            // The row began above it. Called out of order, it would come again under a new epoch, behind later records.
+            Some(Err(AckStatus::MayBeStored))
         } else {
             Some(Err(AckStatus::Behind))
         }

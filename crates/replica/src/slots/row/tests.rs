@@ -229,6 +229,21 @@ fn a_producer_that_begins_its_numbers_again_is_given_no_older_records_offset() {
 }
 
 #[test]
+fn a_batch_that_a_forgotten_producer_has_overtaken_fails_for_good() {
+    let mut slot = Slot::of(Library::Other);
+    assert_eq!([slot.send(3, "d"), slot.send(2, "c"), slot.send(3, "x")], [APPEND, MAY_BE_STORED, BEHIND]);
+}
+
+#[test]
+#[should_panic(expected = "it is stored twice")]
+fn known_issue_a_retry_that_comes_after_its_row_has_expired_is_not_stored_again() {
+    let mut slot = Slot::of(Library::Franz);
+    assert_eq!([slot.send(0, "a"), slot.send(1, "b")], [APPEND; 2]);
+    slot.row = None;
+    assert_ne!(slot.send(1, "b"), APPEND, "it is stored twice");
+}
+
+#[test]
 fn saramas_retry_has_new_times_only_on_a_new_connection_and_only_if_it_is_the_latest() {
     let mut slot = Slot::of(Library::Sarama);
     slot.caution.times = Times::Restamped;

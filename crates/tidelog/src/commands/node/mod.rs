@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::builder::BoolishValueParser;
 use tidelog_client::Client;
-use tidelog_kafka::TooLate;
+use tidelog_kafka::{Standing, TooLate};
 use tidelog_protocol::Address;
 use tidelog_security::NodeIdentity;
 use tidelog_server::{IdentityFile, KafkaConnection, KafkaService, NodeConfig, Options, Routes, Security};
@@ -149,13 +149,13 @@ fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
             None if writing.is_stopping() => Err(TooLate::Stopping),
             None => Err(TooLate::Stale),
         });
-        let gate = node.clone();
+        let (gate, watched) = (node.clone(), node.clone());
+        let until_stopping = Box::pin(node.clone().until_stopping());
+        let standing = Standing { until_stopping, is_cut_off: Box::new(move || watched.is_cut_off()) };
         let brokers = Box::new(move || Box::pin(node.clone().brokers()) as _);
-        Box::pin(
-            service
-                .clone()
-                .serve(input, output, peer, (brokers, begin_write), |id| Box::pin(gate.until_refused(id))),
-        )
+        Box::pin(service.clone().serve(input, output, peer, (brokers, begin_write, standing), |id| {
+            Box::pin(gate.until_refused(id))
+        }))
     })
 }
 

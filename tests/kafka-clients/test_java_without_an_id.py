@@ -1,0 +1,64 @@
+"""Java sends failed batches again last first. So without an id it stays in order only if none fails."""
+
+import os
+import signal
+import struct
+import time
+
+import pytest
+from by_hand import Connection, array, batch, blob, pack, text
+from programs import wait_for
+from test_answers import values
+from test_failover import is_open, site  # noqa: F401
+
+# ruff: noqa: F811
+
+JAVA, RECORD_LIST_TOO_LARGE = "apache-kafka-java", 18
+
+
+def test_a_node_that_stops_stores_what_java_sends_and_has_it_pause_before_it_hangs_up(site):
+    topic, connection = site.create("paused", 1), Connection(site.nodes).name_library(JAVA)
+    assert connection.produce(topic, batch("first"))[0] == 0
+    slots = array([pack("i", 0) + blob(batch("second"))])
+    request = blob(
+        pack("hhi", 0, 7, 1) + text("java") + pack("hhi", -1, 1, 30000) + array([text(topic) + slots])
+    )
+    connection.socket.sendall(request[:-1])
+    os.kill(site.nodes.nodes[0]["pid"], signal.SIGTERM)
+    wait_for(lambda: not is_open(site.nodes.nodes[0]["kafka"]), lambda: "its port is open")
+    time.sleep(0.3)
+    connection.socket.sendall(request[-1:])
+    error, *_, throttle_ms = struct.unpack(">hqqqi", connection.receive()[-30:])
+    assert error == 0 and throttle_ms > 0
+    with pytest.raises(ConnectionError):
+        connection.receive()
+    assert values(site, topic) == ["first", "second"]
+
+
+def test_a_batch_of_javas_that_is_too_large_to_store_at_once_is_not_split(site):
+    topic, connection = site.create("large", 1), Connection(site.nodes).name_library(JAVA)
+    records = [f"{n:03}".ljust(50_000) for n in range(200)]
+    assert (
+        connection.produce(topic, batch([*records, "x" * (2 << 20)], gzip=True))[0] == RECORD_LIST_TOO_LARGE
+    )
+    assert connection.produce(topic, batch(records, gzip=True)) == (0, 0)
+    assert values(site, topic) == records
+
+
+def test_a_node_that_hangs_up_for_being_cut_off_stores_nothing_later(site):
+    topic = site.create("cut", 1, "--replicas", 1)
+    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
+    entry, other = (holder + 1) % 3, (holder + 2) % 3
+    connection = Connection(site.nodes, entry).name_library(JAVA)
+    assert connection.produce(topic, batch("first"))[0] == 0
+    site.nodes.kill(holder)
+    wait_for(lambda: not is_open(site.nodes.nodes[holder]["kafka"]), lambda: "it is still running")
+    connection.begin_produce(topic, batch("sent elsewhere"))
+    site.nodes.kill(other)
+    with pytest.raises(ConnectionError):
+        connection.produced()
+    site.nodes.up()
+    wait_for(lambda: is_open(site.nodes.nodes[entry]["kafka"]), lambda: "its port is closed")
+    wait_for(lambda: Connection(site.nodes, entry).produce(topic, batch("last"))[0] == 0, lambda: "refused")
+    assert list(dict.fromkeys(values(site, topic))) == ["first", "last"]
