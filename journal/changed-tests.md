@@ -142,6 +142,12 @@ Two other mutants survived their tests, with that fix and [the sixth of five rep
 | `test_a_batch_whose_refusals_are_lost_is_never_stored_again_and_one_of_many_alike_is` | Its first and last batches have connections of their own, since nothing that was answered on the same one is doubted now. It demands the same answers. |
 | the unit tests of `row` | Those of the two-minute limit and of acks across epochs went with those rules. A batch that may be either of two rivals now fails, where it was acknowledged. |
 
+## A refusal that was heard too soon
+
+`test_a_refusal_keeps_its_turn_while_its_answer_waits_for_another_slot` failed twice on a very busy machine: the first retry was refused, and the second stored. It passed 48 runs side by side, so the cause is from reading.
+Batches that are queued before their topic has been looked up count against one room, which every slot that has never been written shares. If the heavy producer fills that, the other slot is refused at once, and holds no answer back.
+The test's client then waits six seconds before it writes again, and a turn lasts for four, as the README says. The test now writes to both slots first. Its faults, waits and assertions are unchanged.
+
 ## The billing example's lock
 
 `test_the_totals_come_out_exactly_right` failed once, with every worker waiting for the database. The test stops a worker while it holds SQLite's write lock itself. That worker takes a read lock at each try, and if it is stopped with that, nobody can ever commit.

@@ -63,6 +63,11 @@ def test_a_refusal_keeps_its_turn_while_its_answer_waits_for_another_slot(site):
     full, other, *_ = (slot for slot, it in enumerate(leaders) if it == holder)
     heavy, light = (Connection(site.nodes, (holder + 1) % 3).name_library(JAVA) for _ in range(2))
     filler, first, second = batch("x" * 500_000), batch("first"), batch("second")
+    # Slots that have never been written share one room, so the other could be refused at once too.
+    for slot in (full, other):
+        wait_for(
+            lambda slot=slot: heavy.produce(topic, batch("x"), slot)[0] == 0, lambda: "no write is taken"
+        )
     with paused(site.nodes.nodes[holder]):
         for _ in range(34):
             heavy.begin_produce(topic, filler, full)
