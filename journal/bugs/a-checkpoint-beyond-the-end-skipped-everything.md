@@ -9,3 +9,6 @@
 **Test.** `a_checkpoint_beyond_the_end_is_an_error`.
 
 **Cost.** A reset to a checkpoint needs every open partition's leader.
+
+**A second tester** gave such a place to a member that reads until the end, which ended before the check and succeeded. A new group's checkpoint is now checked first, and such a member has any place beyond its end confirmed
+before it finishes: `a_member_that_reads_until_the_end_refuses_a_place_beyond_it`.

@@ -9,3 +9,6 @@
 **Test.** `a_running_copy_hears_that_its_source_has_been_given_a_key_expiry`.
 
 **Cost.** One more connection and two look-ups a second, for `consume --json` of such records. The answer is from that node's own map, so that reads go on without the metadata group.
+
+**Open.** A second tester cut that node off from the others, and 2 of 8 copies still dropped records: `known_issue_a_running_copy_does_not_hear_of_a_key_expiry_from_a_node_that_is_cut_off`.
+To ask the metadata group would stop such reads whenever it is down. A flag on each page, from the replica that serves it, is left to try.

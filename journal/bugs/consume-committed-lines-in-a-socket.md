@@ -9,3 +9,6 @@
 **Test.** `lines_that_a_dead_reader_left_in_a_socket_are_not_committed`.
 
 **Cost.** When a socket's reader dies, some lines that it had read are printed again. After a signal, a member waits for that reader. Over TCP it can know only what the other machine has received.
+
+**A second tester** found that this fix kept a member from ever leaving a socket that another writer kept busy. It now adds up the falls of the queue, and what it had written has gone once they pass what was waiting:
+`a_member_leaves_though_another_writer_never_lets_its_socket_be_empty`.

@@ -9,3 +9,5 @@
 **Test.** `a_chunk_of_tiny_records_ends_long_before_its_bytes_would_end_it`.
 
 **Cost.** Objects of records under 128 bytes have more chunks. Those that were written before are as they were, and take as much to read.
+
+**A second tester** found that a salvage could then not put back an earlier build's object, which must be the very same bytes. It now tries both ways of cutting, and uploads only one that fits.

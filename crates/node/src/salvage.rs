@@ -206,22 +206,24 @@ impl Salvage {
             else {
                 continue;
             };
-            let is_damaged = match verify(bucket, id, object, ending).await {
+            match verify(bucket, id, object, ending).await {
                 Ok(()) => continue,
                 Err(error) if error.bad_object().is_none() => return Err(error.into()),
-                Err(_) => !salvage::is_missing(bucket, (id, object.attempt)).await?,
-            };
-            // The object had no key table if it was made before the cluster had its safeguards.
-            for has_keys in [true, false] {
+                Err(_) => {}
+            }
+            // The object had no key table if it was made before the cluster had its safeguards, and longer chunks if an
+            // earlier build made it.
+            for (has_keys, is_earlier) in [(true, false), (false, false), (true, true), (false, true)] {
                 let export = || {
                     let export = self.store.export(id, self.chunk_bytes)?().ok()?;
+                    let export = if is_earlier { export.cut_by_bytes_alone() } else { export };
                     Some(if has_keys { export } else { export.with_keys(Default::default()) })
                 };
-                // What is left of it makes way only for a whole one.
+                // Only the very same object may have its name.
                 let fits = |mut it: Export| {
                     it.by_ref().all(|part| part.is_ok()) && it.sizes() == (object.bytes, object.footer_bytes)
                 };
-                if (!is_damaged || export().is_some_and(fits))
+                if export().is_some_and(fits)
                     && let Some(export) = export()
                     && salvage::upload(bucket, (id, object.attempt), ending, export).await? == Some(object)
                 {

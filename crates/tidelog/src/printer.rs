@@ -26,13 +26,33 @@ pub struct Printer {
     taken: u64,
     /// All that it has begun to write since then, if it keeps that.
     recent: Option<Vec<u8>>,
+    backlog: Backlog,
+}
+
+/// What was waiting in the output at one look, whoever wrote it. Other writers may never let it be empty, but once it has
+/// fallen by as much in all, what had been written by then has gone.
+#[derive(Debug, Default)]
+struct Backlog {
+    written: u64,
+    left: u64,
+    last_waiting: u64,
+}
+
+impl Backlog {
+    /// Gives how much of ours is known to have gone, if this look shows it.
+    fn look(&mut self, written: u64, waiting: u64) -> Option<u64> {
+        self.left = self.left.saturating_sub(self.last_waiting.saturating_sub(waiting));
+        self.last_waiting = waiting;
+        (self.left == 0)
+            .then(|| std::mem::replace(self, Self { written, left: waiting, last_waiting: waiting }).written)
+    }
 }
 
 impl Printer {
     pub fn new() -> io::Result<Self> {
         let stdout = Arc::new(Outlet::new(File::from(io::stdout().as_fd().try_clone_to_owned()?))?);
-        let (lines, writing, written, taken, recent) = Default::default();
-        Ok(Self { stdout, lines, writing, written, taken, recent })
+        let (lines, writing, written, taken, recent, backlog) = Default::default();
+        Ok(Self { stdout, lines, writing, written, taken, recent, backlog })
     }
 
     /// Call this before the first line, to use [`taken`](Self::taken).
@@ -69,6 +89,9 @@ impl Printer {
         };
         let gone = recent[..written.saturating_sub(waiting as usize)].iter().rposition(|byte| *byte == b'\n');
         let mut gone = gone.map_or(0, |end| end + 1);
+        if let Some(drained) = self.backlog.look(self.taken + written as u64, waiting) {
+            gone = gone.max(drained.saturating_sub(self.taken) as usize);
+        }
         if looks_inside
             && gone < written
             && let Ok(in_pipe) = self.stdout.peek()
@@ -87,6 +110,7 @@ impl Printer {
             && let Ok(Some(bytes)) = stdout.take_back(recent)
         {
             recent.clear();
+            self.backlog = Backlog::default();
             self.taken = self.written.fetch_sub(bytes as u64, Ordering::AcqRel) - bytes as u64;
         }
     }

@@ -4,11 +4,11 @@ use std::task::Poll;
 use std::time::Duration;
 
 use tidelog_client::machine::Member;
-use tidelog_client::{GroupEvent, GroupOptions};
+use tidelog_client::{Error, GroupEvent, GroupOptions, Start};
 use tidelog_protocol::net::Endpoint;
 use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset};
 
-use crate::lineage::Lineage;
+use crate::lineage::{Lineage, STREAM};
 use crate::world::{App, Output, World};
 
 struct Slow {
@@ -95,4 +95,44 @@ fn a_member_that_is_done_with_more_records_is_not_stuck_though_it_asks_for_none(
     });
     world.run_ms(12_000);
     assert!(world.app(slow).member.confirmed().lowest(HashRange::ALL) >= 8);
+}
+
+/// It reads until the end, and may start its hashes from a place of its own.
+struct Batch {
+    member: Member,
+    stored: Option<Checkpoint>,
+    ended: Option<Result<(), Error>>,
+}
+
+impl App for Batch {
+    fn endpoint(&mut self) -> &mut dyn Endpoint {
+        &mut self.member
+    }
+
+    fn work(&mut self, now: Instant) -> bool {
+        while self.ended.is_none()
+            && let Poll::Ready(event) = self.member.poll(now)
+        {
+            match event {
+                Ok(Some(_)) => self.stored.iter().for_each(|place| self.member.start_from(place).unwrap()),
+                ended => self.ended = Some(ended.map(drop)),
+            }
+        }
+        self.member.wants_turn(now)
+    }
+}
+
+#[test]
+fn a_member_that_reads_until_the_end_refuses_a_place_beyond_it() {
+    let mut place = Checkpoint::origin(STREAM, HashRange::ALL);
+    place.next.raise(HashRange::ALL, 1 << 40);
+    for (start, stored) in [(Start::Checkpoint(place.clone()), None), (Start::Earliest, Some(place))] {
+        let mut world = World::new(1, Lineage::new(1, 1, 64));
+        world.cluster.lineage.write(100);
+        let options = GroupOptions { start, until_end: true, ..Default::default() };
+        let member = |endpoints| Member::new(endpoints, "readings", "billing", options);
+        let batch = world.start(|endpoints| Batch { member: member(endpoints), stored, ended: None });
+        world.run_until(10_000, |world| world.app(batch).ended.is_some());
+        assert!(matches!(world.app(batch).ended, Some(Err(Error::BeyondEnd { .. }))));
+    }
 }

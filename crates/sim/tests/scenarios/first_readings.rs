@@ -128,3 +128,23 @@ fn a_key_is_not_held_back_for_a_reading_that_was_saved_elsewhere_and_has_expired
         s.save(numbered(2, 2));
     });
 }
+
+#[test]
+fn a_first_reading_is_not_passed_by_an_expiry_that_has_been_switched_off() {
+    Scenario::of(5, 1).with_stream(|stream| stream.key_expiry = Some(secs(5))).play(|s| {
+        s.write_through(s.outsider(P1));
+        s.save(Van(1));
+        let settings = s.map().stream_named(STREAM).unwrap().settings.clone();
+        let settings = tidelog_protocol::StreamSettings { key_expiry: None, ..settings };
+        s.administer(tidelog_protocol::wire::AdminChange::ConfigureStream(STREAM.into(), settings));
+        s.wait(secs(2));
+        let lost = s.hold(requests(P1));
+        let first = s.send_with(numbered(2, 0), Some(ms(100)));
+        s.answer_to(first);
+        s.lift(lost);
+        s.wait(secs(10));
+        let second = s.send(numbered(2, 1));
+        s.answer_to(second);
+        s.save(numbered(2, 0));
+    });
+}

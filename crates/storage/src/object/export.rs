@@ -22,6 +22,7 @@ pub struct Export {
     /// The pieces of the key table.
     keys: Source<Vec<u8>>,
     chunk_bytes: usize,
+    chunk_records: u64,
     has_ties: bool,
     /// Zero until the footer has been made.
     footer_bytes: u32,
@@ -57,6 +58,7 @@ impl Export {
             producers,
             keys,
             chunk_bytes,
+            chunk_records: CHUNK_RECORDS,
             has_ties: version >= Version::SAFEGUARDS,
             footer_bytes: 0,
         })
@@ -90,6 +92,7 @@ impl Export {
             producers,
             keys,
             chunk_bytes,
+            chunk_records: CHUNK_RECORDS,
             has_ties: version >= Version::SAFEGUARDS,
             footer_bytes: 0,
         }
@@ -102,6 +105,11 @@ impl Export {
         Self { keys: Box::new(starts.map(piece)), ..self }
     }
 
+    /// Cuts its chunks as earlier builds did, to make one of their objects again.
+    pub fn cut_by_bytes_alone(self) -> Self {
+        Self { chunk_records: u64::MAX, ..self }
+    }
+
     /// The size of the object, and of the footer that it ends with, once all of it has been made.
     pub fn sizes(&self) -> (u64, u32) {
         (self.footer.at() + u64::from(self.footer_bytes), self.footer_bytes)
@@ -111,7 +119,7 @@ impl Export {
         let previous = self.footer.chunks.last();
         let (mut blocks, mut bytes, mut records) = (Vec::new(), 0, 0);
         while bytes < self.chunk_bytes
-            && records < CHUNK_RECORDS
+            && records < self.chunk_records
             && let Some(entries) = self.entries.next()
         {
             for Entry { block, .. } in entries?.into_iter().filter(|it| Block::parse(&it.block).is_ok()) {
@@ -190,6 +198,7 @@ mod tests {
             producers: Box::new(std::iter::empty()),
             keys: Box::new(std::iter::empty()),
             chunk_bytes: 16 << 20,
+            chunk_records: CHUNK_RECORDS,
             has_ties: true,
             footer_bytes: 0,
         };

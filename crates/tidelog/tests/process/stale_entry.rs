@@ -8,7 +8,7 @@ use tidelog_client::Client;
 use tidelog_protocol::wire::{NodeFrame, Response};
 use tidelog_protocol::{HashRange, Timestamp, codec, frame};
 
-use crate::support::{Run, TestCluster, tidelog};
+use crate::support::{Run, TestCluster, eventually, tidelog};
 
 /// The address of a proxy for `node`, which edits its answers.
 fn proxy(node: String, edit: impl Fn(&mut NodeFrame) + Clone + Send + 'static) -> String {
@@ -123,4 +123,29 @@ fn a_producer_that_was_first_told_of_a_deleted_stream_writes_to_the_live_one() {
     stale("produce s").input("van-7 second\nvan-7 third\n").succeeds();
     let all = cluster.tidelog("consume s --until-end").succeeds();
     assert_eq!(all.trim(), "van-7\tfirst\nvan-7\tsecond\nvan-7\tthird");
+}
+
+/// The node that it asks for the setting has not heard of it, as if it were cut off. The records come from the leader.
+#[test]
+#[should_panic(expected = "a number that repeats is not marked")]
+fn known_issue_a_running_copy_does_not_hear_of_a_key_expiry_from_a_node_that_is_cut_off() {
+    let cluster = TestCluster::with_stream(1, 1);
+    let address = proxy(cluster.addresses(), |answer| match answer {
+        NodeFrame::Reply(_, Ok(Response::Members(_))) => *answer = NodeFrame::Pong,
+        NodeFrame::Reply(_, Ok(Response::Resolve(stream, _))) => {
+            (stream.had_key_expiry, stream.settings.key_expiry) = (false, None)
+        }
+        _ => {}
+    });
+    let reader = tidelog(&format!("consume s --json --cluster {address}")).spawn();
+    let save_and_read = || {
+        cluster.tidelog("produce s").input(r#"{"key": "van-7", "value": "", "key_seq": 0}"#).succeeds();
+        std::iter::repeat_with(|| reader.next_json()).find(|line| line["key"].is_string()).unwrap()
+    };
+    save_and_read();
+    cluster.tidelog("stream configure s --key-expiry 2s").succeeds();
+    eventually("the key expires", || {
+        cluster.tidelog("stream last-key-seq s van-7 --json").json()["key_seq"].as_null()
+    });
+    assert!(save_and_read()["key_seq_may_repeat"] == true, "a number that repeats is not marked");
 }

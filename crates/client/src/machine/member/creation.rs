@@ -29,9 +29,11 @@ struct Inquiry {
 
 impl Creation {
     pub fn new(stream: &str, start: Start, former: Option<Former>) -> Self {
+        // An opening that knows the end refuses a checkpoint that is beyond it.
+        let needs_end = former.is_some() || matches!(start, Start::Checkpoint(_));
         Self {
             stream: stream.into(),
-            opening: Opening::new(stream, HashRange::ALL, Some(start), former.is_some()),
+            opening: Opening::new(stream, HashRange::ALL, Some(start), needs_end),
             former,
             inquiry: None,
             call: None,

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use tidelog_protocol::wire::{CallId, GroupKey, GroupRequest, GroupResponse, Request, Response};
-use tidelog_protocol::{Instant, Offset, RangeMap};
+use tidelog_protocol::{Checkpoint, Instant, Offset, RangeMap};
 
 use crate::Error;
-use crate::machine::Endpoints;
+use crate::machine::read::Opening;
+use crate::machine::{Endpoints, Start};
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
 
@@ -18,11 +19,34 @@ pub(super) struct Finish {
     pub is_reached: bool,
     call: Option<CallId>,
     look_at: Instant,
+    /// For each place that it has started from beyond the end. The stream may have grown since, or the place is not its own.
+    checks: Vec<Opening>,
 }
 
 impl Finish {
     pub fn new(end: RangeMap<Offset>) -> Self {
-        Self { end, is_reached: false, call: None, look_at: Instant(0) }
+        Self { end, is_reached: false, call: None, look_at: Instant(0), checks: Vec::new() }
+    }
+
+    /// The member starts some hashes from `place`.
+    pub fn on_started(&mut self, stream: &str, place: Checkpoint) {
+        if place.next.within(place.range).any(|(run, next)| *next > self.end.lowest(run)) {
+            self.checks.push(Opening::new(stream, place.range, Some(Start::Checkpoint(place)), true));
+        }
+    }
+
+    pub fn is_checking(&self) -> bool {
+        !self.checks.is_empty()
+    }
+
+    /// Fails if such a place is beyond where the stream ends now too, and says when it next needs a turn.
+    pub fn check(&mut self, now: Instant, endpoints: &mut Endpoints) -> Result<Instant, Error> {
+        for mut check in std::mem::take(&mut self.checks) {
+            if check.advance(now, endpoints)?.is_none() {
+                self.checks.push(check);
+            }
+        }
+        Ok(self.checks.iter().map(Opening::due).min().unwrap_or(Instant::NEVER))
     }
 
     /// Looks at the group's commits now and then, and says when it next needs to.

@@ -237,6 +237,9 @@ impl Session {
             let (processed, is_leaving) = (self.progress.processed(), self.stay == Stay::Leaving);
             self.membership.send_heartbeat(now, &self.key, in_use, processed, is_leaving, endpoints);
         }
+        if let Some(finish) = &mut self.finish {
+            wake = wake.min(finish.check(now, endpoints)?);
+        }
         if let Some(finish) = &mut self.finish
             && self.membership.assignment().is_some()
             && self.walk.has_reached(&finish.end)
@@ -264,7 +267,11 @@ impl Session {
         self.commit_if_automatic();
         match self.progress.complete_change() {
             Some(OwnerChange::Gained { range, .. }) => {
-                self.walk.adopt(range, self.progress.handed_out(), endpoints)
+                self.walk.adopt(range, self.progress.handed_out(), endpoints);
+                if let Some(finish) = &mut self.finish {
+                    let place = Checkpoint::in_stream(&self.stream, range, self.progress.handed_out());
+                    finish.on_started(&self.stream.name, place);
+                }
             }
             Some(OwnerChange::Lost(_)) => _ = self.membership.heartbeat_soon(),
             None => {}
@@ -295,7 +302,9 @@ impl Session {
     fn is_at_end(&self) -> bool {
         self.finish.as_ref().is_some_and(|finish| {
             let is_waited_for = self.progress.has_uncommitted() && self.is_settled();
-            (finish.is_reached || is_waited_for) && self.walk.has_reached(&finish.end)
+            (finish.is_reached || is_waited_for)
+                && !finish.is_checking()
+                && self.walk.has_reached(&finish.end)
         })
     }
 

@@ -7,7 +7,7 @@
 //! The record that failed may be saved through another producer, and its key may then expire. So a gap is forgotten once its
 //! key has rested here for as long as that takes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
@@ -26,6 +26,8 @@ pub(super) struct Gaps {
     most: usize,
     /// The lowest number among each producer's failures that there was no room for. It stands for every key of theirs.
     unlisted: BTreeMap<ProducerHandle, u64>,
+    /// The producers that have had a gap open since the pool last looked.
+    pub with_new_gaps: BTreeSet<ProducerHandle>,
     /// The time of the pool's last turn, or its last acks.
     pub now: Instant,
 }
@@ -44,7 +46,13 @@ struct Gap {
 
 impl Gaps {
     pub fn new() -> Self {
-        Self { lowest: BTreeMap::new(), most: MOST_GAPS, unlisted: BTreeMap::new(), now: Instant(0) }
+        Self {
+            lowest: BTreeMap::new(),
+            most: MOST_GAPS,
+            unlisted: BTreeMap::new(),
+            with_new_gaps: BTreeSet::new(),
+            now: Instant(0),
+        }
     }
 
     /// The record is not known to be stored.
@@ -71,7 +79,10 @@ impl Gaps {
             return;
         }
         let fresh = Gap { key_seq, is_being_asked, used_at: self.now, longest_rest: Duration::ZERO };
-        let gap = self.lowest.entry(key).or_insert(fresh);
+        let gap = self.lowest.entry(key).or_insert_with(|| {
+            self.with_new_gaps.insert(key.0);
+            fresh
+        });
         gap.key_seq = gap.key_seq.min(key_seq);
         gap.is_being_asked &= is_being_asked;
     }

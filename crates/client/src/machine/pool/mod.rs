@@ -27,7 +27,7 @@ use std::time::Duration;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::POLL;
 use tidelog_protocol::wire::{NodeFrame, Refusal, Response};
-use tidelog_protocol::{Instant, Now, StreamId, prefetch_room};
+use tidelog_protocol::{FastMap, Instant, Now, StreamId, prefetch_room};
 
 use super::{Answer, Endpoints};
 use crate::{Outcome, Reason, Write};
@@ -94,6 +94,8 @@ pub struct Pool<T = u64> {
     flow: Flow,
     latest_routes: RouteMap,
     refreshes: Vec<Refresh>,
+    /// Of the streams that have one, as last heard of. There is none while it is being asked for again.
+    key_expiries: FastMap<StreamId, Duration>,
     /// No record's deadline is before this.
     next_deadline: Instant,
     /// Finding what is overdue takes a look at everything, so it is not done before this.
@@ -119,6 +121,7 @@ impl<T> Pool<T> {
             flow: Flow::new(options.buffer_bytes),
             latest_routes: RouteMap::default(),
             refreshes: Vec::new(),
+            key_expiries: FastMap::default(),
             next_deadline: Instant::NEVER,
             may_sweep_at: Instant(0),
             stats: PoolStats::default(),
@@ -178,7 +181,8 @@ impl<T> Pool<T> {
         }
         prefetch_room(self.incoming.as_ptr_range().end.wrapping_add(1), 2);
         let record = self.buffer.admit(now, producer, token, write);
-        if self.buffer.gaps.on_submitted(now, &record, || self.producers[producer].stream.key_expiry) {
+        let key_expiry = || self.key_expiries.get(&self.producers[producer].target()?.stream).copied();
+        if self.buffer.gaps.on_submitted(now, &record, key_expiry) {
             self.refresh_key_expiry(now, producer);
         }
         self.wants_turn |= self.incoming.is_empty() || record.deadline < self.next_deadline;
@@ -263,20 +267,18 @@ impl<T> Pool<T> {
         self.place_incoming();
         let target = answer.and_then(|response| match response {
             Response::Resolve(stream, routes) => {
-                Ok((Target::new(&stream, &routes, &mut self.latest_routes), stream.settings.key_expiry))
+                self.note_key_expiry(&stream);
+                Ok(Target::new(&stream, &routes, &mut self.latest_routes))
             }
             _ => Err(Refusal::Invalid(crate::Error::Protocol.to_string())),
         });
         for producer in waiting {
             match target.clone() {
                 // Records sent there could be called saved, and could pass those that it has given up on.
-                Ok((target, _)) if Some(target.stream) <= self.producers[producer].stream.deleted => {
+                Ok(target) if Some(target.stream) <= self.producers[producer].stream.deleted => {
                     self.producers.look_up_afresh(producer, &mut self.endpoints)
                 }
-                Ok((target, key_expiry)) => {
-                    self.producers[producer].stream.key_expiry = key_expiry;
-                    self.producers[producer].resolve(target);
-                }
+                Ok(target) => self.producers[producer].resolve(target),
                 Err(gone @ Refusal::UnknownStream(_))
                     if self.producers[producer].was_in_a_deleted_stream() =>
                 {
@@ -354,6 +356,7 @@ impl<T> Endpoint for Pool<T> {
         if self.sweep_due() <= now {
             self.sweep(now, net);
         }
+        self.doubt_key_expiries(now);
         while let Some(producer) = self.producers.next_to_reroute() {
             self.producers[producer].reroute(&mut self.queues);
             self.producers.remove_if_finished(producer);

@@ -3,8 +3,6 @@
 //! The invariant that keeps a key in order: its oldest unsettled records are all in one queue, and any
 //! others are held here until that queue has settled them.
 
-use std::time::Duration;
-
 use tidelog_protocol::wire::{Refusal, Routes};
 use tidelog_protocol::{FastMap, FastSet, Instant, KeyHash, Random, StreamId, marks};
 
@@ -45,8 +43,6 @@ pub(super) struct StreamName {
     pub name: String,
     /// The last stream that had the name and is known to be deleted. Its replicas may not all know yet.
     pub deleted: Option<StreamId>,
-    /// As last heard of.
-    pub key_expiry: Option<Duration>,
 }
 
 /// Whether a producer knows its stream.
@@ -62,7 +58,7 @@ impl<T> Producer<T> {
     pub fn new(handle: ProducerHandle, name: String, random: &mut Random) -> Self {
         Self {
             handle,
-            stream: Box::new(StreamName { name, deleted: None, key_expiry: None }),
+            stream: Box::new(StreamName { name, deleted: None }),
             lookup: StreamLookup::Resolving,
             sessions: Sessions::new(random),
             waiting: None,

@@ -71,8 +71,8 @@ impl<T> Producers<T> {
     }
 
     /// Unless it has been closed.
-    pub fn get_mut(&mut self, handle: ProducerHandle) -> Option<&mut Producer<T>> {
-        self.slots[handle.0 as usize].as_mut()
+    pub fn get(&self, handle: ProducerHandle) -> Option<&Producer<T>> {
+        self.slots[handle.0 as usize].as_ref()
     }
 
     pub fn prefetch(&self, handle: ProducerHandle) {

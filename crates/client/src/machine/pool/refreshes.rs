@@ -8,9 +8,8 @@
 
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::{CallId, Request, Response};
-use tidelog_protocol::{Instant, PartitionId, marks};
+use tidelog_protocol::{Instant, PartitionId, Stream, StreamId, marks};
 
-use super::producer::Producer;
 use super::{Pool, ProducerHandle};
 use crate::machine::Answer;
 
@@ -25,7 +24,7 @@ pub(super) struct Refresh {
 #[derive(Debug, PartialEq, Eq)]
 enum Cause {
     Breaker(PartitionId),
-    Gap(ProducerHandle),
+    Gap(StreamId),
 }
 
 impl<T> Pool<T> {
@@ -37,15 +36,38 @@ impl<T> Pool<T> {
     }
 
     pub(super) fn refresh_key_expiry(&mut self, now: Instant, owner: ProducerHandle) {
-        self.refresh(now, owner, Cause::Gap(owner));
+        let Some(stream) = self.producers[owner].target().map(|it| it.stream) else { return };
+        if self.refresh(now, owner, Cause::Gap(stream)) {
+            self.key_expiries.remove(&stream);
+        }
     }
 
-    fn refresh(&mut self, now: Instant, owner: ProducerHandle, cause: Cause) {
+    /// A gap must not end by an expiry that had been raised or switched off before it opened.
+    pub(super) fn doubt_key_expiries(&mut self, now: Instant) {
+        while let Some(owner) = self.buffer.gaps.with_new_gaps.pop_first() {
+            let target = self.producers.get(owner).and_then(|it| it.target());
+            if target.is_some_and(|it| self.key_expiries.contains_key(&it.stream)) {
+                self.refresh_key_expiry(now, owner);
+            }
+        }
+    }
+
+    pub(super) fn note_key_expiry(&mut self, stream: &Stream) {
+        match stream.settings.key_expiry {
+            Some(expiry) => self.key_expiries.insert(stream.id, expiry),
+            None => self.key_expiries.remove(&stream.id),
+        };
+    }
+
+    /// Says whether it has asked.
+    fn refresh(&mut self, now: Instant, owner: ProducerHandle, cause: Cause) -> bool {
         self.refreshes.extract_if(.., |it| it.until <= now).for_each(|it| self.endpoints.cancel(it.call));
-        if self.refreshes.iter().all(|it| it.cause != cause) {
+        let is_due = self.refreshes.iter().all(|it| it.cause != cause);
+        if is_due {
             let call = self.endpoints.call(Request::Resolve(self.producers[owner].stream.name.clone()));
             self.refreshes.push(Refresh { cause, call, until: now + REQUEST_TIMEOUT });
         }
+        is_due
     }
 
     pub(super) fn on_refreshed(&mut self, call: CallId, answer: Answer) {
@@ -53,13 +75,7 @@ impl<T> Pool<T> {
         let (Some(refresh), Ok(Response::Resolve(stream, routes))) = (refresh, answer) else { return };
         let partition = match refresh.cause {
             Cause::Breaker(partition) => partition,
-            Cause::Gap(owner) => {
-                let is_its_own = |it: &&mut Producer<T>| it.target().is_some_and(|it| it.stream == stream.id);
-                if let Some(producer) = self.producers.get_mut(owner).filter(is_its_own) {
-                    producer.stream.key_expiry = stream.settings.key_expiry;
-                }
-                return;
-            }
+            Cause::Gap(_) => return self.note_key_expiry(&stream),
         };
         for owner in self.queues.held_up_by(partition).collect::<Vec<_>>() {
             if self.producers[owner]

@@ -378,3 +378,21 @@ fn nothing_is_taken_back_from_a_pipe_that_another_program_could_write_to() {
     assert!(member.wait().unwrap().success());
     assert_eq!(BufReader::new(reader).lines().count() + left_for_the_next_member(&cluster), 10);
 }
+
+#[test]
+fn a_member_leaves_though_another_writer_never_lets_its_socket_be_empty() {
+    let cluster = TestCluster::with_stream(1, 1);
+    cluster.save_numbers(0..10);
+    let (mut reader, mut other) = UnixStream::pair().unwrap();
+    let mut member = member_on(&cluster, other.try_clone().unwrap());
+    eventually("it prints", || (ioctl_fionread(&reader).unwrap() > 0).then_some(()));
+    std::thread::spawn(move || while other.write_all(&[b'\n'; 1000]).is_ok() {});
+    std::thread::sleep(Duration::from_millis(500));
+    terminate(&member);
+    let status = eventually("it leaves", || {
+        reader.read_exact(&mut [0; 20_000]).unwrap();
+        member.try_wait().unwrap()
+    });
+    assert!(status.success());
+    assert_eq!(left_for_the_next_member(&cluster), 0);
+}
