@@ -15,3 +15,6 @@ So `auto.offset.reset` acts, as it would have a moment sooner.
 
 **Left.** A consumer that has come to another connection meanwhile cannot be told from one that means the new topic, and nor can a commit of its old offset. Nor is one remembered once that room is full.
 Later versions of Fetch name a topic by its id, and were not tried. `test_a_consumer_that_dials_again_is_out_of_range_in_a_topic_that_was_made_again` is expected to fail.
+
+**A tester** showed that KafkaJS heeds only the first error of an answer, and so still skipped in every slot but one. A slot now counts as told only when its error is the first:
+`test_a_consumer_that_heeds_one_error_in_an_answer_hears_of_every_slot_that_was_made_again`.

@@ -10,4 +10,4 @@
 
 **Cost.** Objects of records under 128 bytes have more chunks. Those that were written before are as they were, and take as much to read.
 
-**A second tester** found that a salvage could then not put back an earlier build's object, which must be the very same bytes. It now tries both ways of cutting, and uploads only one that fits.
+**A second tester** found that a salvage could then not put back an earlier build's object, which must be the very same bytes. It now tries both ways of cutting, and uploads only one that fits. `an_earlier_builds_object_of_tiny_records_can_be_made_again` tests the cut. The whole case needs both builds, and was run by hand.

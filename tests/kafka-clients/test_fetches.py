@@ -131,6 +131,24 @@ def test_a_consumer_is_out_of_range_in_a_topic_that_was_made_again_and_has_passe
     assert [first_news(0, 2), first_news(0, 2), first_news(1, 0)] == [OFFSET_OUT_OF_RANGE, 0, 0]
 
 
+def test_a_consumer_that_heeds_one_error_in_an_answer_hears_of_every_slot_that_was_made_again(site):
+    topic, connection = site.create("remade-wide", 3), Connection(site.nodes)
+    for slot in range(3):
+        write(site, topic, slot, batch(["old"] * 2))
+        fetch_until(connection, [(topic, slot, 0)], lambda it, n=slot: it[topic, n].has_records)
+    site.nodes.tidelog("stream", "delete", topic)
+    site.create(topic, 3)
+    for slot in range(3):
+        write(site, topic, slot, batch(["new"] * 3))
+    for told in range(3):
+        entries = [(topic, slot, 0 if slot < told else 2) for slot in range(3)]
+
+        def is_news(answer, slot=told):
+            return answer[topic, slot].has_records or answer[topic, slot].error == OFFSET_OUT_OF_RANGE
+
+        assert fetch_until(connection, entries, is_news)[-1][topic, told].error == OFFSET_OUT_OF_RANGE
+
+
 @known_issue("the node sees the same when a consumer means that offset of the new topic")
 def test_a_consumer_that_dials_again_is_out_of_range_in_a_topic_that_was_made_again(site):
     topic = site.create("redialled", 1)

@@ -28,12 +28,15 @@ struct TopicPositions {
 }
 
 impl Positions {
-    /// Whether the fetch goes on from one of a deleted namesake. That is said once, since a reset may lead to the same offset.
-    pub fn take_stale(&mut self, name: &str, stream: StreamId, Fetch { slot, offset, .. }: &Fetch) -> bool {
-        let Some(topic) = self.0.get_mut(name) else { return false };
-        let is_older = topic.slots.get(slot).is_some_and(|(of, _)| *of < stream);
-        is_older
-            && topic.slots.remove(slot).is_some_and(|(_, offsets)| *offset > 0 && offsets.contains(offset))
+    /// Whether the fetch goes on from one of a deleted namesake.
+    pub fn is_stale(&self, name: &str, stream: StreamId, Fetch { slot, offset, .. }: &Fetch) -> bool {
+        let position = self.0.get(name).and_then(|topic| topic.slots.get(slot));
+        position.is_some_and(|(of, offsets)| *of < stream && *offset > 0 && offsets.contains(offset))
+    }
+
+    /// The consumer is sure to hear that it is out of range. That is said no more, since a reset may lead to the same offset.
+    pub fn on_told(&mut self, name: &str, slot: u32) {
+        self.0.get_mut(name).map(|topic| topic.slots.remove(&slot));
     }
 
     pub fn note(

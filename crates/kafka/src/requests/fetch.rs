@@ -102,7 +102,15 @@ pub(super) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
     let ends = confirm_ends(&topics, is_idle).await;
     let answers =
         topics.into_iter().zip(found).zip(ends).map(|((topic, found), ends)| topic.answer(cx, found, ends));
-    FetchResponse::default().with_responses(answers.collect())
+    let answers: Vec<_> = answers.collect();
+    // KafkaJS heeds only an answer's first error.
+    let mut slots = answers.iter().flat_map(|topic| topic.partitions.iter().map(move |slot| (topic, slot)));
+    if let Some((topic, slot)) = slots.find(|(_, slot)| slot.error_code != 0)
+        && slot.error_code == ResponseError::OffsetOutOfRange.code()
+    {
+        lock(&cx.connection.positions).on_told(&topic.topic, slot.partition_index as u32);
+    }
+    FetchResponse::default().with_responses(answers)
 }
 
 /// Java and KafkaJS name a topic many times in one request, and its reader must be given all its slots at once.
@@ -182,7 +190,7 @@ impl Wanted {
                 if !seen.insert(fetch.slot) {
                     return Err(ResponseError::InvalidRequest);
                 }
-                let is_stale = lock(&cx.connection.positions).take_stale(&name, topic.stream.id, &fetch);
+                let is_stale = lock(&cx.connection.positions).is_stale(&name, topic.stream.id, &fetch);
                 if is_stale { Err(ResponseError::OffsetOutOfRange) } else { Ok(fetch) }
             });
             match fetch {

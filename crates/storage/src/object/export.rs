@@ -180,8 +180,7 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_chunk_of_tiny_records_ends_long_before_its_bytes_would_end_it() {
+    fn of_tiny_records() -> Export {
         let mut record = Vec::new();
         Record::new(KeyHash(0), b"", b"1").encode_into(&mut record);
         let entry = move |n: u64| {
@@ -192,7 +191,7 @@ mod tests {
         let (parents, chunks, producers, keys) = Default::default();
         let (id, stream, range, ending) =
             (PartitionId(1), StreamId(1), HashRange::ALL, Ending::empty_at(400_000));
-        let mut export = Export {
+        Export {
             footer: Footer { id, stream, range, parents, start: 0, ending, chunks, producers, keys },
             entries: Box::new((0..400).map(entry)),
             producers: Box::new(std::iter::empty()),
@@ -201,8 +200,20 @@ mod tests {
             chunk_records: CHUNK_RECORDS,
             has_ties: true,
             footer_bytes: 0,
-        };
-        while export.next_chunk().unwrap().is_some() {}
-        assert_eq!(export.footer.chunks.len(), 4);
+        }
+    }
+
+    fn count_chunks(mut export: Export) -> usize {
+        std::iter::from_fn(|| export.next_chunk().unwrap()).count()
+    }
+
+    #[test]
+    fn a_chunk_of_tiny_records_ends_long_before_its_bytes_would_end_it() {
+        assert_eq!(count_chunks(of_tiny_records()), 4);
+    }
+
+    #[test]
+    fn an_earlier_builds_object_of_tiny_records_can_be_made_again() {
+        assert_eq!(count_chunks(of_tiny_records().cut_by_bytes_alone()), 1);
     }
 }
