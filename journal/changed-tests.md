@@ -185,3 +185,5 @@ file by file, or a takeover has been asked for. They also follow ids across a ju
 `known_issue_giving_up_a_witness_forces_a_needless_seal_on_slow_replicas` no longer failed with disks of 200 ms, since a controller takes office anew after a branch. It is now a plain test, which also plays slower disks and links. Held messages did not show it either, but nothing rules it out, so the README keeps it, without a test.
 
 `new_nodes_take_their_share_of_clients_…` is unchanged. It failed by chance, as bfbccf96 does on seed 101, since each client drew its own lot. They are now dealt out in turn.
+
+A second reader read the changes to the billing example's lock, the chance mark and the tests of a shared pipe, and found the old tests wrong or obsolete, and the new ones as strict.
