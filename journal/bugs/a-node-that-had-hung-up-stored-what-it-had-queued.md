@@ -4,7 +4,7 @@
 
 **Cause.** A node that is cut off hangs up on Kafka's clients, which send their batches elsewhere. But it kept its own copies for 8 s, and stored them when the cut healed.
 
-**Fix.** When such a connection ends while its node is cut off, [the writer gives up](../../crates/kafka/src/connection.rs) every batch that has no producer id.
+**Fix.** As it hangs up, [the writer gives up](../../crates/kafka/src/connection.rs) every batch. An idempotent one is no safer, if its retry [goes to another slot](kafkajs-doubled-a-record-without-a-key.md).
 
 **Test.** `test_a_node_that_hangs_up_for_being_cut_off_stores_nothing_later`.
 

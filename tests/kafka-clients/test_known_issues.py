@@ -45,7 +45,9 @@ def test_a_kafkajs_heartbeat_without_a_key_is_stored_once_though_its_answer_is_l
     producer = old.producer_id()
     for connection, slot in [(old, 0), (old, 1), (new, 2)]:
         wait_for(
-            lambda c=connection, s=slot: c.produce(topic, batch("alive", producer, 0), s)[0] <= 0,
+            lambda c=connection, s=slot: (
+                c.produce(topic, batch("alive", producer, 0, timestamp=1000 + 1000 * s), s)[0] <= 0
+            ),
             lambda: "refused",
         )
     expect(site, topic, ["alive"] * 2)

@@ -66,6 +66,36 @@ def test_a_kafkajs_record_without_a_key_is_not_stored_again_in_another_slot(site
     assert sorted(map(int, values(site, topic))) == list(range(12))
 
 
+def test_a_kafkajs_send_with_one_record_that_lacks_a_key_doubles_none_of_the_others(site):
+    topic = site.create("mixed", 4)
+    script = """
+        const record = (round, key) => ({ partition: undefined, key, value: `${round}-${key}` });
+        for (let round = 0; round < 8; round++)
+          await send(...[..."abcdefgh", null].map((key) => record(round, key)))
+            .catch(() => console.log(round));"""
+    with Proxy(site.nodes, None, "unanswered", None, None, None, "unanswered") as proxy:
+        failed = kafkajs(site, proxy.address, topic, script).finish().lines()
+    stored = values(site, topic)
+    assert len(failed) <= 2 and len(stored) == len(set(stored)) == 8 * 9
+
+
+def test_a_later_retry_without_a_key_is_known_though_its_slot_has_a_displaced_batch(site):
+    topic, old = site.create("later", 2), Connection(site.nodes, 0)
+    producer = old.producer_id()
+    for value in "ab":
+        wait_for(lambda it=value: old.produce(topic, batch(it, producer, 0))[0] == 0, lambda: "refused")
+    assert Connection(site.nodes, 1).produce(topic, batch("b", producer, 0), 1)[0] == UNKNOWN_SERVER_ERROR
+
+
+def test_a_sarama_that_does_not_name_itself_is_not_taken_for_kafkajs(site):
+    """After a lost answer it sends the same records again, with more behind them."""
+    topic, old, new = site.create("unnamed", 1), Connection(site.nodes, 0), Connection(site.nodes, 1)
+    *_, producer, epoch = struct.unpack(">ihqh", old.ask(22, 1, struct.pack(">hi", -1, 0)))
+    assert old.produce(topic, batch("a", producer, 0, epoch, key="van")) == (0, 0)
+    retry = batch(["a", "b"], producer, 0, epoch, key="van")
+    assert [new.produce(topic, retry)[0] for _ in range(2)] == [OUT_OF_ORDER_SEQUENCE_NUMBER] * 2
+
+
 def test_librdkafka_gets_past_a_record_that_it_has_given_up(site):
     topic, outcomes = site.create("purged", 1), {}
     settings = {"enable.idempotence": True, "linger.ms": 20_000, "message.timeout.ms": 60_000}

@@ -139,9 +139,9 @@ impl SlotWriter {
         self.driver.with(|Dispatcher(it), now| it.keep_no_more(keeper, now.instant));
     }
 
-    /// Gives up every batch that came without a sequence. Those that have been sent may yet be stored.
-    pub fn give_up_unnumbered(&self) {
-        self.driver.with(|Dispatcher(it), _| it.give_up_unnumbered());
+    /// Gives up every batch. Those that have been sent may yet be stored.
+    pub fn give_up_all(&self) {
+        self.driver.with(|Dispatcher(it), _| it.give_up_all());
     }
 
     /// Whether the slot's leader has lately answered, if only that it is busy.
@@ -159,12 +159,11 @@ impl SlotWriter {
         self.driver.with(|Dispatcher(it), _| it.on_given_up((topic, slot), producer));
     }
 
-    /// For each of the topic's slots that has one, the batch that KafkaJS is likeliest to have had no answer for, if it is now
-    /// writing through this [connection](tidelog_protocol::wire::Caution::connection).
+    /// This producer's latest batch in each of the topic's slots, and the latest there that has lost its numbers.
     pub async fn unheard(
         &self,
         topic: &Stream,
-        (producer, connection): (u64, u32),
+        producer: u64,
         timeout: Duration,
     ) -> Result<Vec<(u32, Unheard)>, AppendError> {
         let mut found = Vec::new();
@@ -172,9 +171,10 @@ impl SlotWriter {
         if self.claim(topic, (0, &[]), ClaimStep::Ask, timeout).await? == SlotClaim::NotKept {
             return Ok(found);
         }
-        let (slots, numbers) = (topic.hash.slots().map_or(0, |it| it.count()), [producer, connection.into()]);
-        for first in (0..slots).step_by(LOOKS_AT_ONCE) {
-            let look = |slot| (slot, self.tell(topic, (slot, &numbers, ClaimStep::Look), timeout));
+        let slots = topic.hash.slots().map_or(0, |it| it.count());
+        for (first, is_displaced) in (0..slots).step_by(LOOKS_AT_ONCE).flat_map(|it| [(it, 0), (it, 1)]) {
+            let look =
+                |slot| (slot, self.tell(topic, (slot, &[producer, is_displaced], ClaimStep::Look), timeout));
             for (slot, answer) in Vec::from_iter((first..slots).take(LOOKS_AT_ONCE).map(look)) {
                 match answer.await {
                     Ok(0) | Err(AppendError::AlreadyStored) => {}

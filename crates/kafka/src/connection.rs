@@ -33,10 +33,10 @@ pub(crate) async fn serve(
     Standing { until_stopping, is_cut_off }: Standing,
 ) -> Result<()> {
     let (connection, (begun, pending)) = (Arc::new(connection), mpsc::channel(MAX_REQUESTS_AT_ONCE));
-    // Its client sends those batches to another node. Once the cut had healed, they would be stored behind its later ones.
+    // Clients send their batches to another node, and perhaps another slot. Once the cut had healed, they would be stored again.
     let _closing = OnDrop(|| {
-        if connection.stay.needs_order() && is_cut_off() {
-            session.writer.give_up_unnumbered();
+        if is_cut_off() {
+            session.writer.give_up_all();
         }
     });
     let ending = tokio::select! {

@@ -47,8 +47,8 @@ pub(crate) struct Contests {
 pub(crate) struct Print {
     pub slot: Slot,
     pub sequence: Sequence,
-    pub unheard: Unheard,
-    pub lacks_a_key: bool,
+    /// If its request has records without a key.
+    pub unheard: Option<Unheard>,
     records: Fingerprint,
     times: Fingerprint,
     latest_time: Timestamp,
@@ -56,18 +56,22 @@ pub(crate) struct Print {
 }
 
 impl Print {
-    pub fn new<'a>(slot: Slot, sequence: Sequence, records: impl Iterator<Item = Record<'a>>) -> Self {
-        let (mut prints, mut lacks_a_key) = (Fingerprints::default(), false);
+    pub fn new<'a>(
+        slot: Slot,
+        sequence: Sequence,
+        request: Option<u32>,
+        records: impl Iterator<Item = Record<'a>>,
+    ) -> Self {
+        let mut prints = Fingerprints::default();
         let (mut earliest, mut latest_time) = (Timestamp(u64::MAX), Timestamp(0));
         for record in records {
             prints.add(&record);
             let time = record.created_at.unwrap_or_default();
             (earliest, latest_time) = (earliest.min(time), latest_time.max(time));
-            lacks_a_key |= record.null_key;
         }
         let (records, times) = prints.finish();
-        let unheard = Unheard::new(records, earliest.0, false);
-        Self { slot, sequence, unheard, lacks_a_key, records, times, latest_time, arrived_at: Instant::now() }
+        let unheard = request.map(|it| Unheard::new(it, records, earliest.0, false));
+        Self { slot, sequence, unheard, records, times, latest_time, arrived_at: Instant::now() }
     }
 
     /// Whether it has the same records, for the same slot, from the same producer.
@@ -91,8 +95,8 @@ impl Contests {
         self.is_of_another_client |= version > LATEST_API_VERSIONS_OF_KAFKAJS;
     }
 
-    /// Sarama must not be taken for it: that sets new times when a connection fails, but not after a refusal. It either
-    /// asks for ApiVersions as other clients do, or leaves out a batch's latest time.
+    /// Sarama must not be taken for it: that sets new times when a connection fails, but not after a refusal. It asks for
+    /// ApiVersions as other clients do, or leaves out a batch's latest time, or [has been given an epoch](crate::software::first_epoch).
     pub fn may_be_kafkajs(&self, produce_version: i16, has_latest_time: bool) -> bool {
         produce_version <= LATEST_PRODUCE_OF_KAFKAJS && has_latest_time && !self.is_of_another_client
     }
@@ -104,10 +108,6 @@ impl Contests {
 
     pub fn caution(&mut self, batch: &Print, is_listening: bool) -> Caution {
         while self.refused.pop_front_if(|(it, _)| batch.arrived_at - it.arrived_at >= MEMORY).is_some() {}
-        // Without a key, the batch that follows a contest goes to another slot. The next for this one must not be refused again.
-        let was_contested = |it: &Print| (it.slot, it.sequence) == (batch.slot, batch.sequence);
-        let is_listening =
-            is_listening || batch.lacks_a_key && self.refused.iter().any(|(it, _)| was_contested(it));
         let mut alike: Vec<_> = self.refused.iter_mut().filter(|(it, _)| it.is_like(batch)).collect();
         let is_same =
             |it: &Print| it.times == batch.times && batch.arrived_at - it.arrived_at >= LEAST_BACKOFF;
@@ -170,7 +170,7 @@ mod tests {
         let record =
             Record { created_at: Some(Timestamp(time)), ..Record::new(KeyHash(0), b"van", b"parked") };
         let sequence = Sequence { producer: 7, epoch: 0, first: 0 };
-        Print { arrived_at, ..Print::new((StreamId(1), 0), sequence, [record].into_iter()) }
+        Print { arrived_at, ..Print::new((StreamId(1), 0), sequence, None, [record].into_iter()) }
     }
 
     #[test]

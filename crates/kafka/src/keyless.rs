@@ -1,8 +1,9 @@
-//! KafkaJS's records without a key. It picks their slot afresh at each try, so a retry goes to one that has never seen it.
+//! KafkaJS's records without a key. It picks their slots afresh at each try, so a retry has other batches, for other slots.
 //!
-//! Such a retry and a repeat on purpose are the same bytes. So a batch fails, as one that may be stored, if another slot has
-//! the same records and their producer may have had no answer for them. A connection knows that of its own requests, and asks
-//! the slots about those of earlier connections.
+//! So a request that has any is judged as a whole, by a fingerprint of its records that ignores their slots and their order.
+//! It fails, as one that may be stored, if a slot has a batch of a request like it which may have had no answer, and it does
+//! not have that very batch again. It cannot be acknowledged, since a repeat on purpose is the same bytes. A connection knows
+//! its own failed requests, and asks the slots about those of earlier connections.
 //!
 //! Records that a producer is seen to repeat are not doubted, or every reconnection would fail a heartbeat.
 
@@ -14,10 +15,12 @@ use tidelog_protocol::wire::Unheard;
 
 /// KafkaJS waits at most half a minute between tries.
 const MEMORY: Duration = Duration::from_secs(120);
+/// It gives each batch of a request the time at which it encodes that.
+const ENCODING_MS: i32 = 50;
 /// One that is forgotten is asked about again.
 const MAX_TOPICS: usize = 1024;
-/// One request has a batch for each slot at most.
-const MAX_SUSPECTS: usize = 1 << 14;
+/// A slot tells of two at most.
+const MAX_SUSPECTS: usize = 1 << 15;
 
 /// A topic and a producer id.
 pub(crate) type Writer = (StreamId, u64);
@@ -28,18 +31,19 @@ pub(crate) struct Keyless {
     /// It was issued here, so it has had no earlier connection.
     pub new_producer: Option<u64>,
     asked: BTreeSet<Writer>,
-    /// By their records.
-    suspects: BTreeMap<(Writer, u32), Suspect>,
+    /// By their requests and their slots.
+    suspects: BTreeMap<(Writer, u32, u32), Suspect>,
+    /// The slots whose numbers their producer is known to have taken back.
+    taken_back: BTreeSet<(Writer, u32)>,
     /// When a request last failed, or the slots were asked.
     noted_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
-enum Suspect {
-    /// The slot that has it, and whether it is so likely to be unheard that its times need not match.
-    In(u32, Unheard, bool),
-    /// Several slots have had the same.
-    Repeated,
+struct Suspect {
+    batch: Unheard,
+    /// It is so likely to be unheard that its times need not match.
+    is_likely: bool,
 }
 
 impl Keyless {
@@ -53,40 +57,30 @@ impl Keyless {
             self.asked.pop_first();
         }
         self.asked.insert(writer);
+        let (mut times, mut repeated) = (BTreeMap::new(), BTreeSet::new());
+        for &(_, batch) in batches {
+            let other = times.insert((batch.request(), batch.records()), batch);
+            repeated.extend(other.filter(|it| it.ms_before(batch) != 0).map(Unheard::request));
+        }
         let newest = batches.iter().map(|it| it.1).reduce(|a, b| if a.ms_before(b) > 0 { b } else { a });
-        for &(slot, batch) in batches {
-            let is_last = newest.is_some_and(|newest| batch.ms_before(newest) == 0);
-            self.note(now, writer, (slot, batch), batch.is_sure() || is_last);
+        for &(slot, batch) in batches.iter().filter(|(_, it)| !repeated.contains(&it.request())) {
+            let is_last = newest.is_some_and(|newest| batch.ms_before(newest) <= ENCODING_MS);
+            self.note(now, (writer, slot), Suspect { batch, is_likely: batch.is_sure() || is_last });
         }
     }
 
-    /// This batch is stored, or may be, and its request has failed.
-    pub fn on_unheard(&mut self, now: Instant, writer: Writer, slot: u32, batch: Unheard) {
-        self.note(now, writer, (slot, batch), true);
+    /// This batch is stored, or may be, and its request will come again.
+    pub fn on_unheard(&mut self, now: Instant, place: (Writer, u32), batch: Unheard) {
+        self.note(now, place, Suspect { batch, is_likely: true });
     }
 
-    /// One request has had these records for several slots.
-    pub fn on_repeated(&mut self, now: Instant, writer: Writer, batch: Unheard) {
-        self.make_room(now);
-        self.suspects.insert((writer, batch.records()), Suspect::Repeated);
-    }
-
-    fn note(&mut self, now: Instant, writer: Writer, (slot, batch): (u32, Unheard), is_likely: bool) {
-        self.make_room(now);
-        let suspect =
-            self.suspects.entry((writer, batch.records())).or_insert(Suspect::In(slot, batch, is_likely));
-        *suspect = match *suspect {
-            Suspect::In(other, ..) if other == slot => Suspect::In(slot, batch, is_likely),
-            _ => Suspect::Repeated,
-        };
-    }
-
-    fn make_room(&mut self, now: Instant) {
+    fn note(&mut self, now: Instant, (writer, slot): (Writer, u32), suspect: Suspect) {
         self.expire(now);
         self.noted_at = Some(now);
         if self.suspects.len() >= MAX_SUSPECTS {
             self.suspects.pop_first();
         }
+        self.suspects.insert((writer, suspect.batch.request(), slot), suspect);
     }
 
     fn expire(&mut self, now: Instant) {
@@ -95,21 +89,43 @@ impl Keyless {
         }
     }
 
-    /// Whether this batch may be the retry of one in another slot. Each of those is suspected only once.
-    pub fn may_be_stored(&mut self, now: Instant, writer: Writer, slot: u32, batch: Unheard) -> bool {
+    /// Whether a request with these batches may be a retry that their slots would not know. It then fails, and only it.
+    pub fn may_be_stored(&mut self, now: Instant, writer: Writer, batches: &BTreeMap<u32, Unheard>) -> bool {
         self.expire(now);
-        let key = (writer, batch.records());
-        let is_suspect = matches!(self.suspects.get(&key),
-            Some(&Suspect::In(other, stored, is_likely)) if other != slot && (is_likely || stored.ms_before(batch) == 0));
-        is_suspect && self.suspects.remove(&key).is_some()
+        let Some(request) = batches.values().next().map(|it| it.request()) else { return false };
+        let suspects = self.suspects.range((writer, request, 0)..=(writer, request, u32::MAX));
+        let suspects = Vec::from_iter(suspects.map(|(key, it)| (key.2, *it)));
+        let earliest = |a: Unheard, b| if a.ms_before(b) < 0 { b } else { a };
+        let ours = batches.values().copied().reduce(earliest);
+        let is_likely =
+            |(_, it): &(u32, Suspect)| it.is_likely || ours.is_some_and(|ours| ours.ms_before(it.batch) == 0);
+        let has_moved = |(slot, it): &(u32, Suspect)| {
+            batches.get(slot).is_none_or(|ours| ours.records() != it.batch.records())
+        };
+        let may_be_stored = suspects.iter().any(is_likely) && suspects.iter().any(has_moved);
+        for (slot, _) in suspects.into_iter().filter(|_| may_be_stored) {
+            self.suspects.remove(&(writer, request, slot));
+            self.on_taken_back((writer, slot));
+        }
+        may_be_stored
     }
 
     /// A batch has been acknowledged. If it was a suspect's retry, its own slot has known it.
-    pub fn on_heard(&mut self, writer: Writer, slot: u32, batch: Unheard) {
-        let key = (writer, batch.records());
-        if matches!(self.suspects.get(&key), Some(Suspect::In(other, ..)) if *other == slot) {
-            self.suspects.remove(&key);
+    pub fn on_heard(&mut self, (writer, slot): (Writer, u32), batch: Unheard) {
+        self.suspects.remove(&(writer, batch.request(), slot));
+    }
+
+    /// The producer is told that a request has failed, which had this slot's latest numbers.
+    pub fn on_taken_back(&mut self, place: (Writer, u32)) {
+        if self.taken_back.len() >= MAX_SUSPECTS {
+            self.taken_back.pop_first();
         }
+        self.taken_back.insert(place);
+    }
+
+    /// Whether the slot's next batch needs no contest. One would have its request come again for other slots, and fail.
+    pub fn has_taken_back(&mut self, place: (Writer, u32)) -> bool {
+        self.taken_back.remove(&place)
     }
 }
 
@@ -120,15 +136,27 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_last_request_is_doubted_once_and_only_if_its_records_are_not_repeated() {
+    fn only_the_last_request_is_doubted_once_and_only_if_it_has_moved_and_is_not_repeated() {
         let (now, writer) = (Instant::now(), (StreamId(1), 7));
-        let batch = |value: &str, ms| Unheard::new(Fingerprint::of(value.as_bytes()), ms, false);
+        let batch =
+            |request, value: &str, ms| Unheard::new(request, Fingerprint::of(value.as_bytes()), ms, false);
+        let told = [(1, "parked", 900), (2, "open", 800), (3, "a", 900), (3, "b", 892), (1, "parked", 700)];
         let mut keyless = Keyless::default();
-        let told = [("parked", 900), ("open", 800), ("shut", 900), ("parked", 700)];
-        keyless.on_told(now, writer, &Vec::from_iter((0..).zip(told.map(|(value, ms)| batch(value, ms)))));
-        let tries = [(5, "parked"), (5, "open"), (2, "shut"), (5, "shut"), (6, "shut")];
-        let doubts = tries.map(|(slot, value)| keyless.may_be_stored(now, writer, slot, batch(value, 1200)));
-        assert_eq!(doubts, [false, false, false, true, false]);
-        assert!(keyless.may_be_stored(now, writer, 5, batch("open", 800)), "its caller has given its time");
+        keyless.on_told(
+            now,
+            writer,
+            &Vec::from_iter((0..).zip(told.map(|(request, it, ms)| batch(request, it, ms)))),
+        );
+        let mut is_doubted = |request, ms, batches: &[(u32, &str)]| {
+            keyless.may_be_stored(
+                now,
+                writer,
+                &batches.iter().map(|(slot, it)| (*slot, batch(request, it, ms))).collect(),
+            )
+        };
+        assert!(!is_doubted(1, 1200, &[(5, "parked")]) && !is_doubted(2, 1200, &[(5, "open")]));
+        assert!(!is_doubted(3, 1200, &[(2, "a"), (3, "b")]));
+        assert_eq!([(); 2].map(|()| is_doubted(3, 1200, &[(2, "ab")])), [true, false]);
+        assert!(is_doubted(2, 800, &[(5, "open")]), "its caller has given its time");
     }
 }

@@ -34,8 +34,6 @@ pub(crate) struct Stay {
     quiet_since: Mutex<Option<Instant>>,
     /// Each write has a share of it until it has been answered.
     writes: Arc<()>,
-    /// It has had a batch without a producer id that wants an ack, whatever its client.
-    needs_order: AtomicBool,
 }
 
 impl Stay {
@@ -50,10 +48,6 @@ impl Stay {
     /// For how long its client should send nothing.
     pub fn throttle_ms(&self) -> i32 {
         if self.is_ending.load(Relaxed) { REQUEST_TIMEOUT.as_millis() as i32 } else { 0 }
-    }
-
-    pub fn needs_order(&self) -> bool {
-        self.needs_order.load(Relaxed)
     }
 
     /// Ends when it is time to hang up.
@@ -77,11 +71,8 @@ impl Stay {
 /// A write has been begun, or refused.
 pub(crate) fn on_write(cx: &mut Context, request: &ProduceRequest) {
     let stay = &cx.connection.stay;
-    if cx.write.is_some() && !stay.needs_order() && needs_order(request) {
-        stay.needs_order.store(true, Relaxed);
-        if *lock(&cx.connection.software) == Software::Java {
-            _ = cx.write.replace(Box::new(())).map(|write| stay.write.set(write));
-        }
+    if !stay.is_held() && *lock(&cx.connection.software) == Software::Java && needs_order(request) {
+        _ = cx.write.as_mut().map(|write| stay.write.set(std::mem::replace(write, Box::new(()))));
     }
     if cx.write.is_some() && stay.is_held() {
         cx.write = Some(Box::new(stay.writes.clone()));

@@ -40,12 +40,13 @@ impl Software {
 
     /// A Sarama that does not name itself leaves out a batch's latest time.
     /// To ask for no ApiVersions is no sign of it: franz-go before 1.21 asks only on its first connection to a broker.
-    pub fn library(self, may_be_kafkajs: bool, has_latest_time: bool) -> Library {
+    pub fn library(self, may_be_kafkajs: bool, has_latest_time: bool, epoch: u16) -> Library {
         match self {
             Self::Librdkafka => Library::Librdkafka,
             Self::Java => Library::Java,
             Self::Franz => Library::Franz,
-            Self::Other if may_be_kafkajs => Library::KafkaJs,
+            Self::Other if may_be_kafkajs && epoch == 0 => Library::KafkaJs,
+            Self::Other if may_be_kafkajs => Library::Sarama,
             Self::Other if has_latest_time => Library::Other,
             Self::Sarama | Self::Other => Library::Sarama,
         }
@@ -55,6 +56,12 @@ impl Software {
     pub fn no_offset(self) -> u64 {
         (if self == Self::Librdkafka { i64::MIN / 2 } else { -1 }) as u64
     }
+}
+
+/// By default Sarama asks for no ApiVersions, and its batches look just like KafkaJS's. But it asks for its id with no timeout
+/// for transactions, and KafkaJS never raises its epoch. So an epoch above zero tells every node which it is.
+pub(crate) fn first_epoch(software: Software, init_version: i16, transaction_timeout_ms: i32) -> i16 {
+    (software == Software::Other && init_version <= 1 && transaction_timeout_ms == 0).into()
 }
 
 /// A key, a version, a correlation id and a length.

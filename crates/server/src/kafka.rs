@@ -7,6 +7,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::Result;
 use tidelog_node::Node;
@@ -54,6 +55,7 @@ pub struct KafkaNode {
     /// The map's count.
     revocations: watch::Receiver<u64>,
     standing: watch::Receiver<Standing>,
+    is_cut_off: Arc<AtomicBool>,
     writes: Writes,
     /// That of the connection that it was given to.
     place: Option<Arc<Place>>,
@@ -104,9 +106,9 @@ impl KafkaNode {
         _ = self.standing.wait_for(|it| *it == Standing::Stopping).await;
     }
 
-    /// Whether it is cut off from most other nodes.
+    /// Whether it is hanging up on its clients, since it is cut off from most other nodes.
     pub fn is_cut_off(&self) -> bool {
-        *self.standing.borrow() == Standing::Isolated
+        self.is_cut_off.load(Relaxed)
     }
 
     /// Whether it lets no more writes begin, and will hang up when they have ended.
@@ -189,6 +191,7 @@ pub(crate) fn start(
         node,
         revocations: port.revocations.subscribe(),
         standing: port.standing.subscribe(),
+        is_cut_off: Arc::default(),
         writes: port.writes.clone(),
         place: None,
     };
@@ -220,7 +223,9 @@ async fn serve(
             return tasks.detach_all();
         }
         // The port has gone first, so that no client comes straight back.
-        drop(tasks);
+        greeter.node.is_cut_off.store(true, Relaxed);
+        tasks.shutdown().await;
+        greeter.node.is_cut_off.store(false, Relaxed);
         tracing::info!("closed the Kafka port");
         socket = loop {
             if standing.wait_for(|it| *it == Standing::Sound).await.is_err() {

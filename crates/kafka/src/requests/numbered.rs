@@ -1,11 +1,14 @@
 //! An idempotent producer's batches: what the gateway tells their slots, and what it learns from the answers.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::produce_request::TopicProduceData;
 use tidelog_client::{AppendError, Appending, Sequence, SlotBatch};
 use tidelog_protocol::timing::ACK_TIMEOUT;
-use tidelog_protocol::wire::{Caution, Library, Times};
+use tidelog_protocol::wire::{Caution, Library, Times, Unheard};
+use tidelog_protocol::{Fingerprints, Record};
 
 use crate::contests::Print;
 use crate::context::Context;
@@ -30,45 +33,80 @@ pub(super) struct Numbered {
     print: Option<Print>,
 }
 
-/// `ours` has the records of `theirs`. Its request `is_listening` if it follows a contest.
-pub(super) async fn append(
+/// `ours` has the records of `theirs`. Its request `is_listening` if it follows a contest, and may have been [judged as a whole](judge_keyless).
+pub(super) fn append(
     cx: &Context,
     (topic, slot): (&Topic, u32),
     (theirs, sequence): (&Batch<'_>, Sequence),
     mut ours: SlotBatch,
-    is_listening: bool,
-) -> Result<Numbered> {
+    (is_listening, request): (bool, Option<u32>),
+) -> Numbered {
     let (Context { session, connection, .. }, slot_id) = (cx, (topic.stream.id, slot));
     let may_be_kafkajs = lock(&connection.contests).may_be_kafkajs(cx.version, theirs.has_latest_time);
-    let library = lock(&connection.software).library(may_be_kafkajs, theirs.has_latest_time);
-    let print = (library == Library::KafkaJs).then(|| Print::new(slot_id, sequence, ours.records()));
+    let library = lock(&connection.software).library(may_be_kafkajs, theirs.has_latest_time, sequence.epoch);
+    let print = (library == Library::KafkaJs).then(|| Print::new(slot_id, sequence, request, ours.records()));
+    let place = ((topic.stream.id, sequence.producer), slot);
+    let is_listening = is_listening | (lock(&connection.keyless).has_taken_back(place) && request.is_some());
     let mut caution = match &print {
         Some(print) => lock(&connection.contests).caution(print, is_listening),
         None if library == Library::Sarama => Caution { times: Times::Restamped, ..Caution::default() },
         None => Caution::default(),
     };
-    caution.library = library;
+    (caution.library, caution.request) = (library, request);
     (caution.connection, caution.doubts_new_epochs) = {
         let doubts = lock(&connection.doubts);
         (doubts.connection(), doubts.may_be_retry(slot_id, sequence))
     };
     caution.may_ignore_answers = library == Library::Librdkafka && sequence.first == 0 && !is_young(&ours);
-    if let Some(print) = print.filter(|it| it.lacks_a_key && topic.slots.count() > 1) {
-        let writer = (topic.stream.id, sequence.producer);
-        if lock(&connection.keyless).should_ask(writer) {
-            let asking =
-                session.writer.unheard(&topic.stream, (sequence.producer, caution.connection), PATIENCE);
-            let told = Box::pin(asking).await?;
-            lock(&connection.keyless).on_told(Instant::now(), writer, &told);
-        }
-        if lock(&connection.keyless).may_be_stored(Instant::now(), writer, slot, print.unheard) {
-            let why = "these records are probably stored in another partition, by a try that had no answer";
-            return Err(Error::new(ResponseError::UnknownServerError, why));
-        }
-    }
     ours.caution = caution;
     let appending = session.writer.append(&topic.stream, ours, Some(sequence), PATIENCE);
-    Ok(Numbered { appending, slot, sequence, library, since: Instant::now(), print })
+    Numbered { appending, slot, sequence, library, since: Instant::now(), print }
+}
+
+/// What stands for all of a request's records for a topic, if they are KafkaJS's and any [lacks a key](crate::keyless).
+/// If this fails, none of the request may be queued.
+pub(super) async fn judge_keyless(cx: &Context, data: &TopicProduceData) -> Result<Option<u32>> {
+    let Context { session, connection, .. } = cx;
+    if !lock(&connection.contests).may_be_kafkajs(cx.version, true) {
+        return Ok(None);
+    }
+    let (mut request, mut lacks_a_key, mut prints) = (0u32, false, Vec::new());
+    for slot in &data.partition_data {
+        let Ok(batch) = Batch::decode(slot.records.as_deref().unwrap_or_default()) else { continue };
+        let Some(sequence) = batch.sequence.filter(|it| it.epoch == 0 && batch.has_latest_time) else {
+            return Ok(None);
+        };
+        let (mut all, mut earliest_ms) = (Fingerprints::default(), u64::MAX);
+        // A bad batch is refused when it is queued.
+        _ = batch.for_each::<ResponseError>(|record| {
+            all.add(&record);
+            request = request
+                .wrapping_add(Fingerprints::of_one(&Record { created_at: None, ..record }).short() as u32);
+            (lacks_a_key, earliest_ms) =
+                (lacks_a_key || record.null_key, earliest_ms.min(record.created_at.unwrap_or_default().0));
+            Ok(())
+        });
+        prints.push((slot.index as u32, sequence.producer, all.finish().0, earliest_ms));
+        tokio::task::yield_now().await;
+    }
+    let Some(&(_, producer, ..)) = prints.first().filter(|_| lacks_a_key) else { return Ok(None) };
+    let topic = session.topic(&data.name).await?;
+    if topic.slots.count() == 1 {
+        return Ok(None);
+    }
+    let writer = (topic.stream.id, producer);
+    if lock(&connection.keyless).should_ask(writer) {
+        let told = session.writer.unheard(&topic.stream, producer, PATIENCE).await?;
+        lock(&connection.keyless).on_told(Instant::now(), writer, &told);
+    }
+    let is_repeated = BTreeSet::from_iter(prints.iter().map(|it| it.2)).len() < prints.len();
+    let batches =
+        prints.into_iter().map(|(slot, _, records, ms)| (slot, Unheard::new(request, records, ms, false)));
+    if !is_repeated && lock(&connection.keyless).may_be_stored(Instant::now(), writer, &batches.collect()) {
+        let why = "these records are probably stored in other partitions, by a try that had no answer";
+        return Err(Error::new(ResponseError::UnknownServerError, why));
+    }
+    Ok(Some(request))
 }
 
 fn is_young(batch: &SlotBatch) -> bool {
@@ -140,28 +178,25 @@ impl Outcomes {
         }
         let (mut contests, mut keyless, now) =
             (lock(&connection.contests), lock(&connection.keyless), Instant::now());
-        let (is_for_good, mut seen) =
-            (errors.first().map(|it| !it.is_retriable()), std::collections::BTreeSet::new());
-        for (print @ Print { slot: (topic, slot), sequence, unheard, lacks_a_key, .. }, outcome) in
-            &self.prints
-        {
-            let (writer, may_be_taken) =
-                ((*topic, sequence.producer), matches!(outcome, Ok(_) | Err(AppendError::TimedOut)));
+        let is_for_good = errors.first().map(|it| !it.is_retriable());
+        for (print @ Print { slot: (topic, slot), sequence, unheard, .. }, outcome) in &self.prints {
+            let (place, may_be_taken) =
+                (((*topic, sequence.producer), *slot), matches!(outcome, Ok(_) | Err(AppendError::TimedOut)));
             if may_be_taken {
                 contests.on_taken(print);
             }
-            match is_for_good {
-                Some(true) if may_be_taken || *outcome == Err(AppendError::MayBeStored) => {
-                    contests.on_failed(print)
+            if is_for_good == Some(true) && (may_be_taken || *outcome == Err(AppendError::MayBeStored)) {
+                contests.on_failed(print);
+            }
+            match (is_for_good, *unheard) {
+                (_, None) => {}
+                (None, Some(batch)) => keyless.on_heard(place, batch),
+                (Some(is_for_good), Some(batch)) => {
+                    keyless.on_taken_back(place);
+                    if may_be_taken && !is_for_good {
+                        keyless.on_unheard(now, place, batch);
+                    }
                 }
-                Some(false) if *lacks_a_key && !seen.insert((writer, unheard.records())) => {
-                    keyless.on_repeated(now, writer, *unheard);
-                }
-                Some(false) if *lacks_a_key && may_be_taken => {
-                    keyless.on_unheard(now, writer, *slot, *unheard)
-                }
-                None => keyless.on_heard(writer, *slot, *unheard),
-                _ => {}
             }
         }
         let contested = self.prints.iter().filter(|(_, it)| *it == Err(AppendError::Contested)).count();

@@ -25,7 +25,7 @@ use crate::error::{Error, Result};
 use crate::keeping::Kept;
 use crate::records::Batch;
 use crate::session::Session;
-use crate::software::Software;
+use crate::software::{Software, first_epoch};
 use crate::topic::Topic;
 use crate::{PATIENCE, TooLate, lock, moves, redials};
 
@@ -63,11 +63,21 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     moves::on_write(&mut cx, &request);
     let is_listening = lock(&cx.connection.contests).on_request();
     let will_retry_unchanged = request.acks != 0 && lock(&cx.connection.software).retries_unchanged();
-    let sender = Sender { is_listening, will_retry_unchanged, overtime: overtime(request.timeout_ms) };
+    let sender =
+        Sender { is_listening, will_retry_unchanged, overtime: overtime(request.timeout_ms), keyless: None };
     let written = std::mem::take(&mut request.topic_data);
     let mut topics = Vec::with_capacity(written.len());
-    for data in &written {
+    let mut keyless = Vec::new();
+    for data in written.iter().filter(|_| cx.write.is_some()) {
+        keyless.push(Box::pin(numbered::judge_keyless(&cx, data)).await);
+    }
+    // KafkaJS must hear the refusal for good, whichever error it looks at.
+    let refusal =
+        keyless.iter().filter_map(|it| it.as_ref().err()).min_by_key(|it| it.kind.is_retriable()).cloned();
+    for (place, data) in written.iter().enumerate() {
+        let sender = Sender { keyless: keyless.get(place).and_then(|it| *it.as_ref().ok()?), ..sender };
         let topic = match (&request.transactional_id, request.acks) {
+            _ if let Some(refusal) = &refusal => Err(refusal.clone()),
             (Some(_), _) => Err(ResponseError::TransactionalIdAuthorizationFailed.into()),
             (None, _) if cx.write.is_none() => Err(ResponseError::NotLeaderOrFollower.into()),
             (None, -1..=1) => cx.session.topic(&data.name).await,
@@ -132,6 +142,8 @@ struct Sender {
     is_listening: bool,
     will_retry_unchanged: bool,
     overtime: Duration,
+    /// What stands for its records for the present topic, if it has been judged as a whole.
+    keyless: Option<u32>,
 }
 
 /// A batch without a producer id that times out is sent again, behind later ones, and may be stored already. So it waits
@@ -289,7 +301,7 @@ async fn append(
     cx @ Context { session, .. }: &Context,
     (topic, slot): (&Topic, u32),
     theirs: &std::result::Result<Batch<'_>, ResponseError>,
-    Sender { is_listening, overtime, .. }: Sender,
+    Sender { is_listening, overtime, keyless, .. }: Sender,
 ) -> Result<Queued> {
     let mut ours = SlotBatch::new(topic.slots, slot).ok_or(ResponseError::UnknownTopicOrPartition)?;
     let theirs = theirs.as_ref().map_err(|error| *error)?;
@@ -309,7 +321,7 @@ async fn append(
     let wait = match theirs.sequence {
         Some(sequence) => {
             let numbered =
-                numbered::append(cx, (topic, slot), (theirs, sequence), ours, is_listening).await?;
+                numbered::append(cx, (topic, slot), (theirs, sequence), ours, (is_listening, keyless));
             Wait::Numbered(Box::new(numbered))
         }
         None => {
@@ -522,7 +534,11 @@ pub(super) async fn init_producer_id(cx: &Context, request: InitProducerIdReques
     lock(&cx.connection.keyless).new_producer = issued.ok();
     let response = InitProducerIdResponse::default();
     match issued {
-        Ok(id) => response.with_producer_id(ProducerId(id as i64)),
+        Ok(id) => {
+            let epoch =
+                first_epoch(*lock(&cx.connection.software), cx.version, request.transaction_timeout_ms);
+            response.with_producer_id(ProducerId(id as i64)).with_producer_epoch(epoch)
+        }
         Err(error) => response.with_producer_epoch(-1).with_error_code(error.code()),
     }
 }

@@ -84,6 +84,7 @@ impl Batch<'_> {
     /// What its slot is not to guess.
     pub fn caution(&self) -> Caution {
         let [bits, habits] = [Self::CAUTION_AT, Self::HABITS_AT].map(|at| (self.producer.0 >> at) as usize);
+        let (names_a_request, number) = (habits & 32 != 0, (self.first_seq >> 32) as u32);
         Caution {
             doubts_new_epochs: bits & 1 != 0,
             may_be_given_up: bits & 2 != 0,
@@ -92,7 +93,8 @@ impl Batch<'_> {
             library: Library::ALL.get(habits & 7).copied().unwrap_or_default(),
             repeats_a_failure: habits & 8 != 0,
             may_ignore_answers: habits & 16 != 0,
-            connection: (self.first_seq >> 32) as u32,
+            connection: if names_a_request { 0 } else { number },
+            request: names_a_request.then_some(number),
         }
     }
 
@@ -105,9 +107,14 @@ impl Batch<'_> {
             | u128::from(caution.follows_a_contest) << 4;
         let habits = caution.library as u128
             | u128::from(caution.repeats_a_failure) << 3
-            | u128::from(caution.may_ignore_answers) << 4;
+            | u128::from(caution.may_ignore_answers) << 4
+            | u128::from(caution.request.is_some()) << 5;
         let producer = ProducerId(self.producer.0 | bits << Self::CAUTION_AT | habits << Self::HABITS_AT);
-        Self { producer, first_seq: self.first_seq | u64::from(caution.connection) << 32, ..self }
+        Self {
+            producer,
+            first_seq: self.first_seq | u64::from(caution.request.unwrap_or(caution.connection)) << 32,
+            ..self
+        }
     }
 
     /// Whether it has keys that belong in other slots, which have not been told since Kafka's producers have the whole topic.
@@ -158,6 +165,9 @@ pub struct Caution {
     pub may_ignore_answers: bool,
     /// Stands for its producer's connection, for as long as every batch there has had a definite answer. Zero is unknown.
     pub connection: u32,
+    /// Stands for all that its request has for the topic, if KafkaJS may spread that over other slots at its next try. It takes
+    /// the place of the connection.
+    pub request: Option<u32>,
 }
 
 /// The clients for which a slot's rules make an exception, each with the facts that allow it.
@@ -206,19 +216,26 @@ pub enum Times {
 pub struct Unheard(pub u64);
 
 impl Unheard {
-    /// One with these records, the earliest of which has this time. It `is_sure` if its producer is known to have had no answer.
-    pub fn new(records: Fingerprint, earliest_ms: u64, is_sure: bool) -> Self {
-        Self(records.short() << 32 | u64::from((earliest_ms as u32) << 2) | u64::from(is_sure) << 1 | 1)
+    /// One of this [request](Caution::request), with these records, the earliest of which has this time. It `is_sure` if its
+    /// producer is known to have had no answer.
+    pub fn new(request: u32, records: Fingerprint, earliest_ms: u64, is_sure: bool) -> Self {
+        let (records, time) = (records.short() % (1 << 18), earliest_ms / 4 % (1 << 26));
+        Self(u64::from(request) << 46 | records << 28 | time << 2 | u64::from(is_sure) << 1 | 1)
+    }
+
+    /// Stands for its request.
+    pub fn request(self) -> u32 {
+        (self.0 >> 46) as u32
     }
 
     /// Stands for its records.
     pub fn records(self) -> u32 {
-        (self.0 >> 32) as u32
+        (self.0 >> 28) as u32 % (1 << 18)
     }
 
-    /// How many milliseconds older it is than the other, if that is under six days either way.
+    /// How much older it is than the other, in steps of four, if that is under a day and a half either way.
     pub fn ms_before(self, other: Self) -> i32 {
-        ((other.0 as u32 & !3).wrapping_sub(self.0 as u32 & !3) as i32) >> 2
+        (((other.0 as u32 & !3).wrapping_sub(self.0 as u32 & !3) << 4) as i32) >> 4
     }
 
     /// Whether its producer is known to have had no answer.
@@ -247,7 +264,7 @@ pub enum ClaimStep {
     Reclaim,
     /// That its partition honour no claim from before an epoch, which is its record's value.
     Revoke,
-    /// To know which batch is [`Unheard`], if any. Its records' values are a [connection](Caution::connection) and a producer id.
+    /// To know which batch is [`Unheard`], if any. Its records' values say whether a displaced one is wanted, and which producer's.
     Look,
 }
 
@@ -343,7 +360,8 @@ mod tests {
                 times: [Times::Own, Times::Unknown, Times::Restamped][number % 3],
                 repeats_a_failure: number % 2 == 0,
                 may_ignore_answers: number > 2,
-                connection: u32::MAX,
+                connection: if number == 5 { 0 } else { u32::MAX },
+                request: (number == 5).then_some(9),
                 ..Caution::default()
             };
             let batch = batch.with_caution(caution);

@@ -13,7 +13,8 @@ use super::sums::{SummedCheck, Sums};
 pub(super) struct Contents {
     pub records: Fingerprint,
     pub times: Fingerprint,
-    /// The [mark](mark_of) of its last record.
+    /// The [mark](mark_of) of its last record. If it names its [request](tidelog_protocol::wire::Caution::request), that instead:
+    /// KafkaJS begins no epoch.
     pub last_record: u64,
     /// The lowest of its records' times, and how far above that the highest is.
     pub earliest_ms: u64,

@@ -53,9 +53,7 @@ impl Claims {
         let records = || Records(batch.records).flatten().map(|(record, _)| record);
         let mut numbers = records().filter_map(|it| codec::decode::<u64>(it.value).ok());
         if step == ClaimStep::Look {
-            let (connection, producer) = numbers.next().zip(numbers.next()).unwrap_or_default();
-            let row = table.row((slot as u16, producer, batch.owner()));
-            return Ok(Some(row.and_then(|it| it.unheard(connection as u32)).map_or(0, |it| it.0)));
+            return Ok(Some(0));
         }
         if step == ClaimStep::Revoke {
             let epoch = numbers.next().filter(|it| *it <= drafting.epoch).ok_or(AckStatus::Busy)?;

@@ -1,7 +1,7 @@
 //! A leader's view of its slots: the committed table, and its own entries that are in flight.
 
-use tidelog_protocol::wire::{AckStatus, Batch, Jump, Sequence, Times, Writers};
-use tidelog_protocol::{FastMap, Record, Records, Slots, Timestamp, marks};
+use tidelog_protocol::wire::{AckStatus, Batch, ClaimStep, Jump, Sequence, Times, Writers};
+use tidelog_protocol::{FastMap, Record, Records, Slots, Timestamp, codec, marks};
 
 use super::checks::{Check, Contents, Logged, Proof, Taken};
 use super::claims::Claims;
@@ -102,6 +102,9 @@ impl Stamper {
         if let Some(slot) = batch.claimed_slot() {
             // A refusal waits for the entry too, since its cause may be in flight.
             return said(match self.claims.claim((slot, batch), (slots, table), drafting) {
+                Ok(Some(_)) if ClaimStep::of(batch) == ClaimStep::Look => {
+                    committed(self.look((slot, batch), table), sequence.first + 1)
+                }
                 Ok(answer) => committed(answer.unwrap_or(0), sequence.first + u32::from(answer.is_some())),
                 Err(refusal) => refusal,
             });
@@ -117,7 +120,9 @@ impl Stamper {
         let (row_key, draft, caution) =
             ((slot as u16, sequence.producer, batch.owner()), drafting.number, batch.caution());
         // A gateway never uses its own numbers twice.
-        let contents = if sequence.is_issued() { Contents::of(batch.records) } else { Contents::default() };
+        let mut contents =
+            if sequence.is_issued() { Contents::of(batch.records) } else { Contents::default() };
+        contents.last_record = caution.request.map_or(contents.last_record, u64::from);
         let mut claim = Claim {
             sequence,
             count,
@@ -234,6 +239,16 @@ impl Stamper {
         self.checks.batches.push(check.map_or(Logged::Unchecked, Logged::Checked));
         let status = if left_out > 0 { AckStatus::MayBeStored } else { committed(slot_offset, next) };
         Ok(Placement { status, is_new, left_out })
+    }
+
+    /// Answers a [`ClaimStep::Look`]. A batch that is still in flight counts.
+    fn look(&self, (slot, batch): (u32, &Batch<'_>), table: &SlotTable) -> u64 {
+        let mut numbers =
+            Records(batch.records).flatten().filter_map(|(it, _)| codec::decode::<u64>(it.value).ok());
+        let (is_displaced, producer) = numbers.next().zip(numbers.next()).unwrap_or_default();
+        let key = (slot as u16, producer, batch.owner());
+        let row = self.ahead.get(&key).map(|(row, _)| row).or_else(|| table.row(key));
+        row.and_then(|it| it.unheard(is_displaced != 0)).map_or(0, |it| it.0)
     }
 
     /// Has the draft note an accepted request, if its row needs to. Gives the row as it will then be.

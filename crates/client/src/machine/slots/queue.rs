@@ -453,14 +453,10 @@ impl<T> Queue<T> {
         self.pending.iter().flatten().map(due_at).fold(next, Instant::min)
     }
 
-    /// Gives up every batch that came without a sequence. Those that have been sent may yet be stored.
-    pub fn give_up_unnumbered(&mut self, outcomes: &mut Outcomes<T>) {
+    /// Gives up every batch. Those that have been sent may yet be stored.
+    pub fn give_up_all(&mut self, outcomes: &mut Outcomes<T>) {
         let serials = Vec::from_iter((0..self.pending.len()).map(|place| self.serial_of(place)));
-        for serial in serials {
-            if self.get(serial).is_some_and(|it| !it.sequence.is_issued()) {
-                self.settle(serial, Err(AppendError::TimedOut), outcomes);
-            }
-        }
+        serials.into_iter().for_each(|serial| _ = self.settle(serial, Err(AppendError::TimedOut), outcomes));
         self.unnumbered.drain(..).for_each(|it| outcomes.give(self.place, it, Err(AppendError::TimedOut)));
     }
 

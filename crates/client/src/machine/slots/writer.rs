@@ -217,10 +217,10 @@ impl<T> SlotWriter<T> {
         }
     }
 
-    /// Gives up every batch that came without a sequence. Those that have been sent may yet be stored.
-    pub fn give_up_unnumbered(&mut self) {
+    /// Gives up every batch. Those that have been sent may yet be stored.
+    pub fn give_up_all(&mut self) {
         if self.outcomes.held_bytes > 0 {
-            self.queues.values_mut().for_each(|queue| queue.give_up_unnumbered(&mut self.outcomes));
+            self.queues.values_mut().for_each(|queue| queue.give_up_all(&mut self.outcomes));
         }
     }
 

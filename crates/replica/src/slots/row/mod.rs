@@ -198,14 +198,12 @@ impl Row {
         Some(row)
     }
 
-    /// The batch that KafkaJS is likeliest to have had no answer for, if it is now writing through `connection`.
-    pub fn unheard(&self, connection: u32) -> Option<Unheard> {
-        let latest = Some(self.latest()).filter(|it| it.connection != connection);
-        let is_fresh =
-            |it: &&Stored| it.is_displaced() && it.second.abs_diff(self.latest().second) <= OVERTAKEN_SECONDS;
-        let batch = self.set_aside().iter().rfind(is_fresh).or(latest)?;
+    /// Its latest batch, or the latest that is displaced.
+    pub fn unheard(&self, is_displaced: bool) -> Option<Unheard> {
+        let batch =
+            if is_displaced { self.set_aside().iter().rfind(|it| it.is_displaced())? } else { self.latest() };
         let Proof::Contents(contents) = batch.proof else { return None };
-        Some(Unheard::new(contents.records, contents.earliest_ms, batch.is_displaced()))
+        Some(Unheard::new(contents.last_record as u32, contents.records, contents.earliest_ms, is_displaced))
     }
 
     pub fn key(&self) -> RowKey {
