@@ -365,6 +365,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A coordinator that was often late expelled no Kafka member](bugs/a-late-coordinator-expelled-nobody.md)
   - [A consumer was taken across a jump of unknown start without a word](bugs/a-consumer-was-taken-across-a-jump-of-unknown-start.md)
   - [KafkaJS had records acknowledged and dropped](bugs/kafkajs-reused-its-numbers.md)
+  - [Contests bred, until KafkaJS was refused for ever and doubled thousands of records](bugs/contests-bred.md)
   - [A Sarama that did not name itself was taken for KafkaJS](bugs/sarama-was-taken-for-kafkajs.md)
   - [A frozen node had Connect start a source again from an old offset](bugs/a-frozen-node-restarted-a-connect-source.md)
   - [Every planned stop reordered Java without an id](bugs/a-planned-stop-reordered-java.md)

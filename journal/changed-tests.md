@@ -136,9 +136,9 @@ Two other mutants survived their tests, with that fix and [the sixth of five rep
 
 | test | change |
 |---|---|
-| `a_batch_that_is_in_doubt_when_its_producer_raises_its_epoch_is_stored_once` | It demanded an ack, by [a rule that is gone](bugs/librdkafka-doubled-records-after-a-timeout.md). It has the same faults, and now demands that the batch is refused as probably stored, is in the log, and is there once. |
+| `a_batch_that_is_in_doubt_when_its_producer_raises_its_epoch_is_stored_once` | It demanded an ack, by [a rule that is gone](bugs/librdkafka-doubled-records-after-a-timeout.md). It has the same faults, and now demands that the batch is refused as probably stored, is in the log, and is there once. "A stored batch does not fail" cannot be kept, since that is the cost of the new rule. Its gateways are cautious, as every real one is: without the deleted rule, only their doubt prevents the double. |
 | `test_kafkajs_is_not_told_that_a_record_is_saved_because_another_had_its_number` | Its third send repeats one that failed for good. It was acknowledged and dropped, which was [a known issue](bugs/kafkajs-lost-an-equal-record-at-a-kill.md). Now it must be stored. |
-| `test_a_repeat_from_before_the_last_five_batches_is_called_saved`, and the simulator's producers | They name a library, since each exception now holds for one alone. |
+| `test_a_repeat_from_before_the_last_five_batches_is_called_saved`, and the simulator's producers | They name a library, since each exception now holds for one alone. All of the simulator's but KafkaJS name franz-go, whose facts they keep: five batches unanswered, sent again only whole. As Java they would be told to raise their epoch when forgotten, which its scenarios forbid. As librdkafka their records would need times, which its scenarios of a loss would have fail. So the rules for those two are shown only in `slot_epochs.rs` and `row/tests.rs`, and not under the simulator's faults. |
 | `test_a_batch_whose_refusals_are_lost_is_never_stored_again_and_one_of_many_alike_is` | Its first and last batches have connections of their own, since nothing that was answered on the same one is doubted now. It demands the same answers. |
 | the unit tests of `row` | Those of the two-minute limit and of acks across epochs went with those rules. A batch that may be either of two rivals now fails, where it was acknowledged. |
 

@@ -8,3 +8,4 @@
 Nor can another node make Java leave a frozen one before its requests time out. That is from reading, and nothing was built.
 
 **What changed.** docs/kafka.md said that idempotence stores each of a source's records once. It now says what is true, and the README has the issue.
+`test_a_connect_source_that_starts_again_from_an_old_offset_is_stored_once` sends by hand what the two tasks do, and is expected to fail.

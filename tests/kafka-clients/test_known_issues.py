@@ -53,6 +53,14 @@ def test_a_kafkajs_heartbeat_without_a_key_is_stored_once_though_its_answer_is_l
     expect(site, topic, ["alive"] * 2)
 
 
+@known_issue("a task that starts again has a new producer, and makes its records afresh")
+def test_a_connect_source_that_starts_again_from_an_old_offset_is_stored_once(site):
+    topic = site.create("source", 1)
+    for task in (Connection(site.nodes, it).name_library("apache-kafka-java") for it in (0, 1)):
+        assert task.produce(topic, batch("reading", task.producer_id(), 0))[0] == 0
+    expect(site, topic, ["reading"])
+
+
 @known_issue("nothing in the two batches says that one producer sent them, or in which order")
 def test_a_producer_without_an_id_keeps_its_order_when_its_slot_moves_to_another_node(site):
     """librdkafka goes on at the new broker without waiting for what it has in flight at the old one."""

@@ -79,6 +79,17 @@ def test_a_kafkajs_send_with_one_record_that_lacks_a_key_doubles_none_of_the_oth
     assert len(failed) <= 2 and len(stored) == len(set(stored)) == 8 * 9
 
 
+def test_one_failed_send_to_several_slots_has_no_later_one_refused(site):
+    """KafkaJS takes back the numbers of all its slots. A refusal of the next would take back more."""
+    topic, connection = site.create("breeding", 4), Connection(site.nodes)
+    producer = connection.producer_id()
+    failed = {slot: batch("first", producer, 0, key="k" * (1025 if slot == 3 else 1)) for slot in range(4)}
+    connection.begin_produce_many(topic, failed)
+    assert connection.produced()[0] != 0
+    following = batch("next", producer, 0, key="van")
+    assert [connection.produce(topic, following, slot) for slot in range(3)] == [(0, 1)] * 3
+
+
 def test_a_later_retry_without_a_key_is_known_though_its_slot_has_a_displaced_batch(site):
     topic, old = site.create("later", 2), Connection(site.nodes, 0)
     producer = old.producer_id()

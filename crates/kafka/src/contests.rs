@@ -4,12 +4,15 @@
 //! one, or else the failed one, arriving late. And it gives a record the time of each try unless its caller gave one. So
 //! a batch that differs from a stored one only in its times may be a retry, or new readings. The slot refuses both kinds.
 //! Only a producer that is still listening then goes on, and only its caller's times come back unchanged.
+//!
+//! A contest fails a whole request, whose other batches are stored and then lose their numbers too. So that contests do not
+//! breed, nothing is asked that the connection knows already: which numbers are taken back, and who sets a topic's times.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use tidelog_protocol::wire::{Caution, Sequence, Times, Unheard};
-use tidelog_protocol::{Fingerprint, Fingerprints, Record, Timestamp};
+use tidelog_protocol::{Fingerprint, Fingerprints, Record, StreamId, Timestamp};
 
 use crate::keeping::Slot;
 
@@ -40,6 +43,10 @@ pub(crate) struct Contests {
     refused: VecDeque<(Print, bool)>,
     /// Those that are stored, or may be, and whose sends have failed for good.
     failed: VecDeque<Print>,
+    /// The slots and producers whose last request has been answered with an error.
+    taken_back: BTreeSet<(Slot, u64)>,
+    /// What contests have shown of each topic and producer. It is unknown for good once they have shown both.
+    shown: BTreeMap<(StreamId, u64), Times>,
 }
 
 /// One try of a batch.
@@ -108,6 +115,7 @@ impl Contests {
 
     pub fn caution(&mut self, batch: &Print, is_listening: bool) -> Caution {
         while self.refused.pop_front_if(|(it, _)| batch.arrived_at - it.arrived_at >= MEMORY).is_some() {}
+        let is_listening = self.taken_back.remove(&(batch.slot, batch.sequence.producer)) || is_listening;
         let mut alike: Vec<_> = self.refused.iter_mut().filter(|(it, _)| it.is_like(batch)).collect();
         let is_same =
             |it: &Print| it.times == batch.times && batch.arrived_at - it.arrived_at >= LEAST_BACKOFF;
@@ -121,6 +129,12 @@ impl Contests {
         } else {
             Times::Unknown
         };
+        let writer = (batch.slot.0, batch.sequence.producer);
+        if times != Times::Unknown && (self.shown.len() < MAX_FAILED || self.shown.contains_key(&writer)) {
+            let shown = self.shown.entry(writer).or_insert(times);
+            *shown = if *shown == times { times } else { Times::Unknown };
+        }
+        let times = self.shown.get(&writer).copied().filter(|_| times == Times::Unknown).unwrap_or(times);
         Caution {
             may_be_given_up: !is_listening,
             times,
@@ -128,6 +142,14 @@ impl Contests {
             repeats_a_failure: self.failed.iter().any(|it| it.is_like(batch)),
             ..Caution::default()
         }
+    }
+
+    /// The producer is told that a request has failed, which had this slot's latest numbers.
+    pub fn on_taken_back(&mut self, slot: Slot, producer: u64) {
+        if self.taken_back.len() >= MAX_REMEMBERED {
+            self.taken_back.pop_first();
+        }
+        self.taken_back.insert((slot, producer));
     }
 
     /// This batch is stored, or may be, but its producer is told that its send has failed for good.
@@ -161,7 +183,7 @@ impl Contests {
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::{KeyHash, StreamId};
+    use tidelog_protocol::KeyHash;
 
     use super::*;
 

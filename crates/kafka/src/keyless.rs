@@ -33,8 +33,6 @@ pub(crate) struct Keyless {
     asked: BTreeSet<Writer>,
     /// By their requests and their slots.
     suspects: BTreeMap<(Writer, u32, u32), Suspect>,
-    /// The slots whose numbers their producer is known to have taken back.
-    taken_back: BTreeSet<(Writer, u32)>,
     /// When a request last failed, or the slots were asked.
     noted_at: Option<Instant>,
 }
@@ -89,10 +87,10 @@ impl Keyless {
         }
     }
 
-    /// Whether a request with these batches may be a retry that their slots would not know. It then fails, and only it.
-    pub fn may_be_stored(&mut self, now: Instant, writer: Writer, batches: &BTreeMap<u32, Unheard>) -> bool {
+    /// The slots that may have a request with these batches, if its own would not know it. It then fails, and only it.
+    pub fn holders(&mut self, now: Instant, writer: Writer, batches: &BTreeMap<u32, Unheard>) -> Vec<u32> {
         self.expire(now);
-        let Some(request) = batches.values().next().map(|it| it.request()) else { return false };
+        let Some(request) = batches.values().next().map(|it| it.request()) else { return Vec::new() };
         let suspects = self.suspects.range((writer, request, 0)..=(writer, request, u32::MAX));
         let suspects = Vec::from_iter(suspects.map(|(key, it)| (key.2, *it)));
         let earliest = |a: Unheard, b| if a.ms_before(b) < 0 { b } else { a };
@@ -103,29 +101,14 @@ impl Keyless {
             batches.get(slot).is_none_or(|ours| ours.records() != it.batch.records())
         };
         let may_be_stored = suspects.iter().any(is_likely) && suspects.iter().any(has_moved);
-        for (slot, _) in suspects.into_iter().filter(|_| may_be_stored) {
-            self.suspects.remove(&(writer, request, slot));
-            self.on_taken_back((writer, slot));
-        }
-        may_be_stored
+        let holders = Vec::from_iter(suspects.into_iter().filter(|_| may_be_stored).map(|(slot, _)| slot));
+        holders.iter().for_each(|slot| _ = self.suspects.remove(&(writer, request, *slot)));
+        holders
     }
 
     /// A batch has been acknowledged. If it was a suspect's retry, its own slot has known it.
     pub fn on_heard(&mut self, (writer, slot): (Writer, u32), batch: Unheard) {
         self.suspects.remove(&(writer, batch.request(), slot));
-    }
-
-    /// The producer is told that a request has failed, which had this slot's latest numbers.
-    pub fn on_taken_back(&mut self, place: (Writer, u32)) {
-        if self.taken_back.len() >= MAX_SUSPECTS {
-            self.taken_back.pop_first();
-        }
-        self.taken_back.insert(place);
-    }
-
-    /// Whether the slot's next batch needs no contest. One would have its request come again for other slots, and fail.
-    pub fn has_taken_back(&mut self, place: (Writer, u32)) -> bool {
-        self.taken_back.remove(&place)
     }
 }
 
@@ -148,11 +131,8 @@ mod tests {
             &Vec::from_iter((0..).zip(told.map(|(request, it, ms)| batch(request, it, ms)))),
         );
         let mut is_doubted = |request, ms, batches: &[(u32, &str)]| {
-            keyless.may_be_stored(
-                now,
-                writer,
-                &batches.iter().map(|(slot, it)| (*slot, batch(request, it, ms))).collect(),
-            )
+            let batches = batches.iter().map(|(slot, it)| (*slot, batch(request, it, ms))).collect();
+            !keyless.holders(now, writer, &batches).is_empty()
         };
         assert!(!is_doubted(1, 1200, &[(5, "parked")]) && !is_doubted(2, 1200, &[(5, "open")]));
         assert!(!is_doubted(3, 1200, &[(2, "a"), (3, "b")]));

@@ -40,13 +40,18 @@ impl Software {
 
     /// A Sarama that does not name itself leaves out a batch's latest time.
     /// To ask for no ApiVersions is no sign of it: franz-go before 1.21 asks only on its first connection to a broker.
-    pub fn library(self, may_be_kafkajs: bool, has_latest_time: bool, epoch: u16) -> Library {
+    pub fn library(
+        self,
+        may_be_kafkajs: bool,
+        has_latest_time: bool,
+        (version, epoch): (i16, u16),
+    ) -> Library {
         match self {
             Self::Librdkafka => Library::Librdkafka,
             Self::Java => Library::Java,
             Self::Franz => Library::Franz,
             Self::Other if may_be_kafkajs && epoch == 0 => Library::KafkaJs,
-            Self::Other if may_be_kafkajs => Library::Sarama,
+            Self::Other if may_be_kafkajs && version >= PRODUCE_OF_KAFKA_1 => Library::Sarama,
             Self::Other if has_latest_time => Library::Other,
             Self::Sarama | Self::Other => Library::Sarama,
         }
@@ -64,6 +69,8 @@ pub(crate) fn first_epoch(software: Software, init_version: i16, transaction_tim
     (software == Software::Other && init_version <= 1 && transaction_timeout_ms == 0).into()
 }
 
+/// Sarama's default is no lower.
+const PRODUCE_OF_KAFKA_1: i16 = 5;
 /// A key, a version, a correlation id and a length.
 const BEFORE_CLIENT_ID: usize = 10;
 /// A name and a version end the request.

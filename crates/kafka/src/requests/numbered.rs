@@ -43,10 +43,12 @@ pub(super) fn append(
 ) -> Numbered {
     let (Context { session, connection, .. }, slot_id) = (cx, (topic.stream.id, slot));
     let may_be_kafkajs = lock(&connection.contests).may_be_kafkajs(cx.version, theirs.has_latest_time);
-    let library = lock(&connection.software).library(may_be_kafkajs, theirs.has_latest_time, sequence.epoch);
+    let library = lock(&connection.software).library(
+        may_be_kafkajs,
+        theirs.has_latest_time,
+        (cx.version, sequence.epoch),
+    );
     let print = (library == Library::KafkaJs).then(|| Print::new(slot_id, sequence, request, ours.records()));
-    let place = ((topic.stream.id, sequence.producer), slot);
-    let is_listening = is_listening | (lock(&connection.keyless).has_taken_back(place) && request.is_some());
     let mut caution = match &print {
         Some(print) => lock(&connection.contests).caution(print, is_listening),
         None if library == Library::Sarama => Caution { times: Times::Restamped, ..Caution::default() },
@@ -102,7 +104,12 @@ pub(super) async fn judge_keyless(cx: &Context, data: &TopicProduceData) -> Resu
     let is_repeated = BTreeSet::from_iter(prints.iter().map(|it| it.2)).len() < prints.len();
     let batches =
         prints.into_iter().map(|(slot, _, records, ms)| (slot, Unheard::new(request, records, ms, false)));
-    if !is_repeated && lock(&connection.keyless).may_be_stored(Instant::now(), writer, &batches.collect()) {
+    let batches = if is_repeated { Default::default() } else { batches.collect() };
+    let holders = lock(&connection.keyless).holders(Instant::now(), writer, &batches);
+    if !holders.is_empty() {
+        holders
+            .into_iter()
+            .for_each(|slot| lock(&connection.contests).on_taken_back((writer.0, slot), producer));
         let why = "these records are probably stored in other partitions, by a try that had no answer";
         return Err(Error::new(ResponseError::UnknownServerError, why));
     }
@@ -188,15 +195,13 @@ impl Outcomes {
             if is_for_good == Some(true) && (may_be_taken || *outcome == Err(AppendError::MayBeStored)) {
                 contests.on_failed(print);
             }
+            if is_for_good.is_some() {
+                contests.on_taken_back(print.slot, sequence.producer);
+            }
             match (is_for_good, *unheard) {
-                (_, None) => {}
                 (None, Some(batch)) => keyless.on_heard(place, batch),
-                (Some(is_for_good), Some(batch)) => {
-                    keyless.on_taken_back(place);
-                    if may_be_taken && !is_for_good {
-                        keyless.on_unheard(now, place, batch);
-                    }
-                }
+                (Some(false), Some(batch)) if may_be_taken => keyless.on_unheard(now, place, batch),
+                _ => {}
             }
         }
         let contested = self.prints.iter().filter(|(_, it)| *it == Err(AppendError::Contested)).count();

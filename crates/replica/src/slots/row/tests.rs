@@ -243,6 +243,16 @@ fn known_issue_a_retry_that_comes_after_its_row_has_expired_is_not_stored_again(
     assert_ne!(slot.send(1, "b"), APPEND, "it is stored twice");
 }
 
+/// "a" waits to be retried. The third batch is the same bytes as that retry.
+#[test]
+#[should_panic(expected = "it has an older offset")]
+fn known_issue_a_new_batch_like_one_that_waits_to_be_retried_is_stored_behind_earlier_ones() {
+    let mut slot = Slot::of(Library::KafkaJs);
+    assert_eq!([slot.send(0, "a"), slot.send(0, "b")], [APPEND; 2]);
+    (slot.time, slot.caution.times) = (300, Times::Restamped);
+    assert_eq!(slot.send(1, "a"), APPEND, "it has an older offset");
+}
+
 #[test]
 fn saramas_retry_has_new_times_only_on_a_new_connection_and_only_if_it_is_the_latest() {
     let mut slot = Slot::of(Library::Sarama);
