@@ -4,7 +4,7 @@ import struct
 import time
 
 import pytest
-from by_hand import Connection, array, batch, text
+from by_hand import Connection, array, batch, blob, pack, text
 from confluent_kafka import Producer
 from programs import wait_for
 from proxy import Proxy
@@ -88,6 +88,26 @@ def test_one_failed_send_to_several_slots_has_no_later_one_refused(site):
     assert connection.produced()[0] != 0
     following = batch("next", producer, 0, key="van")
     assert [connection.produce(topic, following, slot) for slot in range(3)] == [(0, 1)] * 3
+
+
+def test_a_request_for_two_topics_that_kafkajs_sends_to_both_its_nodes_is_stored_once(site):
+    topics, old, new = (
+        [site.create(f"both-{n}", 1) for n in (0, 1)],
+        Connection(site.nodes, 0),
+        Connection(site.nodes, 1),
+    )
+    producer = old.producer_id()
+
+    def error(connection, first):
+        slots = array(
+            [pack("i", 0) + blob(batch("once", producer, first, timestamp=1000 + first, key="van"))]
+        )
+        connection.send(0, 3, pack("hhi", -1, -1, 30000) + array([text(it) + slots for it in topics]))
+        return connection.produced()[0]
+
+    assert [error(old, 0), error(new, 1)] == [0, UNKNOWN_SERVER_ERROR]
+    assert [values(site, it) for it in topics] == [["once"]] * 2
+    assert [error(new, 1), error(new, 2)] == [0, 0], "a heartbeat goes on"
 
 
 def test_a_later_retry_without_a_key_is_known_though_its_slot_has_a_displaced_batch(site):

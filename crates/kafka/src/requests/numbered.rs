@@ -39,7 +39,7 @@ pub(super) fn append(
     (topic, slot): (&Topic, u32),
     (theirs, sequence): (&Batch<'_>, Sequence),
     mut ours: SlotBatch,
-    (is_listening, request): (bool, Option<u32>),
+    (is_listening, has_several_topics, request): (bool, bool, Option<u32>),
 ) -> Numbered {
     let (Context { session, connection, .. }, slot_id) = (cx, (topic.stream.id, slot));
     let may_be_kafkajs = lock(&connection.contests).may_be_kafkajs(cx.version, theirs.has_latest_time);
@@ -54,6 +54,7 @@ pub(super) fn append(
         None if library == Library::Sarama => Caution { times: Times::Restamped, ..Caution::default() },
         None => Caution::default(),
     };
+    caution.may_be_sent_twice = has_several_topics && library == Library::KafkaJs;
     (caution.library, caution.request) = (library, request);
     (caution.connection, caution.doubts_new_epochs) = {
         let doubts = lock(&connection.doubts);

@@ -63,8 +63,13 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     moves::on_write(&mut cx, &request);
     let is_listening = lock(&cx.connection.contests).on_request();
     let will_retry_unchanged = request.acks != 0 && lock(&cx.connection.software).retries_unchanged();
-    let sender =
-        Sender { is_listening, will_retry_unchanged, overtime: overtime(request.timeout_ms), keyless: None };
+    let sender = Sender {
+        is_listening,
+        will_retry_unchanged,
+        overtime: overtime(request.timeout_ms),
+        keyless: None,
+        has_several_topics: request.topic_data.len() > 1,
+    };
     let written = std::mem::take(&mut request.topic_data);
     let mut topics = Vec::with_capacity(written.len());
     let mut keyless = Vec::new();
@@ -144,6 +149,7 @@ struct Sender {
     overtime: Duration,
     /// What stands for its records for the present topic, if it has been judged as a whole.
     keyless: Option<u32>,
+    has_several_topics: bool,
 }
 
 /// A batch without a producer id that times out is sent again, behind later ones, and may be stored already. So it waits
@@ -301,7 +307,7 @@ async fn append(
     cx @ Context { session, .. }: &Context,
     (topic, slot): (&Topic, u32),
     theirs: &std::result::Result<Batch<'_>, ResponseError>,
-    Sender { is_listening, overtime, keyless, .. }: Sender,
+    Sender { is_listening, overtime, keyless, has_several_topics, .. }: Sender,
 ) -> Result<Queued> {
     let mut ours = SlotBatch::new(topic.slots, slot).ok_or(ResponseError::UnknownTopicOrPartition)?;
     let theirs = theirs.as_ref().map_err(|error| *error)?;
@@ -320,8 +326,13 @@ async fn append(
     }
     let wait = match theirs.sequence {
         Some(sequence) => {
-            let numbered =
-                numbered::append(cx, (topic, slot), (theirs, sequence), ours, (is_listening, keyless));
+            let numbered = numbered::append(
+                cx,
+                (topic, slot),
+                (theirs, sequence),
+                ours,
+                (is_listening, has_several_topics, keyless),
+            );
             Wait::Numbered(Box::new(numbered))
         }
         None => {

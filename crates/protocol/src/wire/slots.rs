@@ -93,6 +93,7 @@ impl Batch<'_> {
             library: Library::ALL.get(habits & 7).copied().unwrap_or_default(),
             repeats_a_failure: habits & 8 != 0,
             may_ignore_answers: habits & 16 != 0,
+            may_be_sent_twice: habits & 64 != 0,
             connection: if names_a_request { 0 } else { number },
             request: names_a_request.then_some(number),
         }
@@ -108,7 +109,8 @@ impl Batch<'_> {
         let habits = caution.library as u128
             | u128::from(caution.repeats_a_failure) << 3
             | u128::from(caution.may_ignore_answers) << 4
-            | u128::from(caution.request.is_some()) << 5;
+            | u128::from(caution.request.is_some()) << 5
+            | u128::from(caution.may_be_sent_twice) << 6;
         let producer = ProducerId(self.producer.0 | bits << Self::CAUTION_AT | habits << Self::HABITS_AT);
         Self {
             producer,
@@ -163,6 +165,8 @@ pub struct Caution {
     pub repeats_a_failure: bool,
     /// Its producer may have given a request up without hanging up.
     pub may_ignore_answers: bool,
+    /// Its request is KafkaJS's, for several topics. If its leader moves just then, it sends that to both nodes, one after the other.
+    pub may_be_sent_twice: bool,
     /// Stands for its producer's connection, for as long as every batch there has had a definite answer. Zero is unknown.
     pub connection: u32,
     /// Stands for all that its request has for the topic, if KafkaJS may spread that over other slots at its next try. It takes

@@ -12,6 +12,8 @@ use crate::slots::sums::Sums;
 
 /// On its defaults, KafkaJS tries a send for longer than this. After that it may have given up, and made another like it.
 const LEAST_PERSISTENCE_MS: u64 = 7000;
+/// It makes its second copy of a request as soon as the first has its answer, which may have waited for a failover.
+const SECOND_COPY_MS: u64 = 10_000;
 
 /// What to do with a batch that is not refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,6 +107,9 @@ impl Claim<'_> {
                 marks::reached("a batch that had another's numbers was asked for again");
                 return Some(Err(AckStatus::Contested));
             }
+            if first == row.next() && self.may_be_second_copy(row.latest()) {
+                return Some(Err(AckStatus::MayBeStored));
+            }
             return Some(self.among_displaced(row));
         }
         if first == row.next() {
@@ -172,6 +177,15 @@ impl Claim<'_> {
             None if unheard.iter().any(may_hold_it) => Err(AckStatus::MayBeStored),
             None => Ok(Decision::Append),
         }
+    }
+
+    /// Whether it is just like the latest, which came through another connection a moment ago.
+    fn may_be_second_copy(&self, latest: &Stored) -> bool {
+        let Caution { may_be_sent_twice, repeats_a_failure, connection, .. } = self.caution;
+        let is_soon = |it: Contents| self.contents.earliest_ms.abs_diff(it.earliest_ms) <= SECOND_COPY_MS;
+        (may_be_sent_twice && !repeats_a_failure)
+            && (connection != 0 && latest.connection != 0 && connection != latest.connection)
+            && matches!(latest.proof, Proof::Contents(it) if it.records == self.contents.records && is_soon(it))
     }
 
     /// Whether KafkaJS has taken the numbers of the row's latest batch back.
