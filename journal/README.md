@@ -500,3 +500,4 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Going on after a loss used ids, fences and offsets again](bugs/going-on-after-a-loss-used-ids-again.md)
   - [A survivor kept nothing of a log with one damaged chunk](bugs/a-survivor-kept-nothing-of-a-damaged-log.md)
   - [A thin link held more than it carried](bugs/a-thin-link-held-more-than-it-carried.md)
+  - [Old copies overruled a live cluster, or stopped it](bugs/old-copies-overruled-a-live-cluster.md)

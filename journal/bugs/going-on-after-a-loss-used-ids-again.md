@@ -19,7 +19,7 @@ A node that knows of a cause for one says so ahead of its Raft messages, so no l
 A node of a superseded history is told nothing but the map, and sets aside what that lacks. At a fork that no branch explains, the controller halts.
 
 Where most of a group's folders are copies, nothing says whether they were moved or are old. To wait for an operator would have cost a move its last records, which `give-up` sets aside.
-So the branch and the seals come unasked, wait for every replica, and keep the longest log whole.
+So the branch and the seals come unasked, wait for every replica, and keep the longest log whole. If a node comes forward with a later map, that is a fork instead (`copies_wait_for_an_operator_…`).
 
 **The search.** `tidelog-sim --going-back` has such disasters follow each other. It found that a fixed gap outran the floor, so that going on twice from a backup of a cluster that had gone on before used offsets again.
 Only a topic keeps that gap now. It also found that a loss of power within a second of an old node's return can make `give-up` set saved records aside, since peers then show the backup up as old again. That is still so.

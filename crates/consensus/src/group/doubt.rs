@@ -70,7 +70,7 @@ impl Group {
             });
         let known = self.log.lost();
         let is_copy = misgivings.loss.as_ref().is_some_and(|loss| {
-            loss.is_copy && (!loss.is_accepted || matches!(self.id, LogId::Partition(_)))
+            loss.is_copy && !loss.is_certain && (!loss.is_accepted || matches!(self.id, LogId::Partition(_)))
         });
         match self.log.is_demoted() {
             true if is_cut_short => Lost { last: UNKNOWN_END, ..known },

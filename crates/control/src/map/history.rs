@@ -44,9 +44,9 @@ pub enum Kinship {
     Past,
     /// It may follow from this one.
     Ahead,
-    /// It is of a history that this one has left behind at a branch.
+    /// It is of a history that this one has left behind at a branch, on an operator's word.
     Superseded,
-    /// The two have parted, and no branch explains that.
+    /// The two have parted, and no operator has chosen between them.
     Forked,
 }
 
@@ -60,6 +60,8 @@ pub enum Cause {
     /// The cluster is known to have gone back in time, though no folder shows it. So any open partition may have too.
     /// The number only tells one such cause from another.
     WentBack(u64),
+    /// A run of a node has found most of a group's folders to be copies. No operator has agreed to any loss.
+    Copied(BootId),
 }
 
 /// The step that begins a new history.
@@ -80,8 +82,8 @@ pub struct History {
     lead: u64,
     /// The latest stamps, each after the first index that is not of the one before. No change need have had that index.
     stamps: VecDeque<(u64, u32)>,
-    /// For each branch, the index of its parent and its own.
-    branches: Vec<(u64, u64)>,
+    /// For each branch, the index of its parent, its own, and whether an operator agreed to it.
+    branches: Vec<(u64, u64, bool)>,
     /// The causes that branches have had, each with the last partition from before.
     settled: BTreeMap<Cause, PartitionId>,
     /// The open partitions up to this one are to be sealed by force.
@@ -145,13 +147,13 @@ impl Map {
                 Kinship::Ahead
             };
         }
-        let later_branch = history.branches.iter().find(|(_, first)| *first > other.index);
-        let is_ours = later_branch.is_none_or(|(parent, _)| other.index <= *parent)
+        let later = || history.branches.iter().filter(|(_, first, _)| *first > other.index);
+        let is_ours = later().next().is_none_or(|(parent, ..)| other.index <= *parent)
             && history.stamp_at(other.index).is_none_or(|ours| ours == other.stamp);
-        match (is_ours, later_branch) {
-            (true, _) => Kinship::Past,
-            (false, Some(_)) => Kinship::Superseded,
-            (false, None) => Kinship::Forked,
+        match is_ours {
+            true => Kinship::Past,
+            false if later().any(|(.., is_agreed)| *is_agreed) => Kinship::Superseded,
+            false => Kinship::Forked,
         }
     }
 
@@ -183,7 +185,7 @@ impl Map {
 
     /// Whether it has had a branch since a map had `index`.
     pub fn has_branched_since(&self, index: u64) -> bool {
-        self.past().branches.last().is_some_and(|(_, first)| *first > index)
+        self.past().branches.last().is_some_and(|(_, first, _)| *first > index)
     }
 
     /// Whether it has had the branch that `cause` calls for.
@@ -195,7 +197,7 @@ impl Map {
     pub fn given_up(&self) -> impl Iterator<Item = (NodeId, PartitionId)> {
         self.past().settled.iter().filter_map(|(cause, last)| match cause {
             Cause::GivenUp(node) => Some((*node, *last)),
-            Cause::LostWrites(_) | Cause::WentBack(_) => None,
+            Cause::LostWrites(_) | Cause::WentBack(_) | Cause::Copied(_) => None,
         })
     }
 
@@ -244,7 +246,7 @@ impl Map {
         let floor = history.raise_floor(*at, 0);
         let index = past(self.index, floor);
         history.lead += index - self.index;
-        history.branches.push((parent, index));
+        history.branches.push((parent, index, causes.iter().any(|it| !matches!(it, Cause::Copied(_)))));
         self.index = index;
         self.note_leader(parent, *stamp);
         self.skip_attempts_through(past(self.last_attempt().0, floor));
@@ -294,7 +296,7 @@ mod tests {
 
     fn branch(stamp: u32, second: u64) -> Change {
         Change::Branch(Branch {
-            causes: BTreeSet::new(),
+            causes: [Cause::WentBack(0)].into(),
             stamp,
             at: Timestamp(FIRST_FLOOR.0.0 + second * 1000),
         })

@@ -31,7 +31,10 @@ pub(crate) struct Touched {
 }
 
 /// A peer's map is further on than this node's, and of another history.
-pub(crate) struct Parted;
+pub(crate) struct Parted {
+    /// It began with a branch that no operator agreed to, so it is of copies that are behind this node.
+    pub is_of_copies: bool,
+}
 
 pub(crate) struct MapCopy {
     map: Map,
@@ -176,7 +179,11 @@ impl MapCopy {
                 match map.kinship(self.map.point()) {
                     Kinship::Past => self.take(map),
                     Kinship::Superseded if may_be_left => self.take(map),
-                    _ => return Err(Parted),
+                    kinship => {
+                        let is_of_copies =
+                            kinship == Kinship::Forked && map.has_branched_since(self.map.index());
+                        return Err(Parted { is_of_copies });
+                    }
                 }
                 return Ok(());
             }
@@ -188,7 +195,11 @@ impl MapCopy {
             after =
                 Point { index, stamp: if let Change::Elected(stamp) = change { stamp } else { after.stamp } };
         }
-        if began_here && after.index > self.map.index() { Err(Parted) } else { Ok(()) }
+        if began_here && after.index > self.map.index() {
+            Err(Parted { is_of_copies: false })
+        } else {
+            Ok(())
+        }
     }
 
     /// Whether a map at index `after` is too far behind to be sent only the changes.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidelog_control::{Branch, Change, Kinship, Map};
+use tidelog_control::{Branch, Cause, Change, Kinship, Map};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::{Digest, Instant, codec, marks};
 
@@ -11,7 +11,7 @@ use crate::context::Context;
 
 impl MetadataHost {
     /// Proposes what must come before any other change. Returns whether a controller may be in office.
-    pub(super) fn mind_history(&mut self, cx: &mut Context) -> bool {
+    pub(super) fn mind_history(&mut self, is_disowned: bool, cx: &mut Context) -> bool {
         let Some(replica) = self.membership.replica() else { return true };
         let map = &replica.state().0;
         let Some(term) = replica.group.leading_term().filter(|_| map.has_safeguards()) else { return true };
@@ -21,7 +21,8 @@ impl MetadataHost {
         };
         let causes: BTreeSet<_> =
             cx.peers.causes().iter().copied().filter(|it| !map.has_settled(*it)).collect();
-        if causes.is_empty() {
+        // Only an operator may give up changes that are known of. The controller halts instead.
+        if causes.is_empty() || is_disowned && causes.iter().all(|it| matches!(it, Cause::Copied(_))) {
             if self.stamped_in.replace(term) != Some(term) {
                 self.membership.propose(Change::Elected(stamp(0)));
             }
@@ -40,9 +41,9 @@ impl MetadataHost {
         false
     }
 
-    /// The node's own `copy` may have come from a peer, and so show that the log has gone back in time.
-    pub(super) fn halt_if_disowned(&mut self, copy: &Map, sees_a_fork: bool, now: Instant) {
-        let is_disowned = self.membership.office().is_some_and(|(_, replica)| {
+    /// Whether it leads with a log that has gone back in time. The node's own `copy` may have come from a peer, and show that.
+    pub(super) fn is_disowned(&self, copy: &Map, sees_a_fork: bool) -> bool {
+        self.membership.replica().filter(|it| it.group.leading_term().is_some()).is_some_and(|replica| {
             let (map, group) = (&replica.state().0, &replica.group);
             // Followers may apply an entry before their leader does.
             let last = map.index_of_entry(group.applied().index + group.entries_in_flight());
@@ -52,7 +53,10 @@ impl MetadataHost {
                 Kinship::Forked => true,
             };
             map.has_safeguards() && (sees_a_fork || is_unexplained)
-        });
+        })
+    }
+
+    pub(super) fn halt_if(&mut self, is_disowned: bool, now: Instant) {
         if is_disowned {
             marks::reached("the controller halted at a fork");
         }

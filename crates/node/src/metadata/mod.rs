@@ -103,10 +103,11 @@ impl MetadataHost {
     /// Gives the metadata group and the controller their turn, and says when they next have work.
     pub fn turn(&mut self, copy: &mut MapCopy, sees_a_fork: bool, cx: &mut Context) -> Instant {
         self.advance(copy, cx);
-        if self.mind_history(cx) {
+        let is_disowned = self.is_disowned(copy.map(), sees_a_fork);
+        if self.mind_history(is_disowned, cx) {
             self.take_office(cx);
         }
-        self.halt_if_disowned(copy.map(), sees_a_fork, cx.now.instant);
+        self.halt_if(is_disowned && self.is_in_office(), cx.now.instant);
         if let Some((office, _)) = self.membership.office_mut() {
             let given_up = cx.suspicion.misgivings.given_up.iter().chain(&cx.suspicion.written_off);
             given_up.for_each(|node| office.controller.give_up(*node));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_consensus::Group;
 use tidelog_control::{Archival, Cause, Change, Kinship, Point};
-use tidelog_protocol::timing::RECENT;
+use tidelog_protocol::timing::{RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::{Instant, LogId, NodeId, Version, codec, marks};
 use tidelog_storage::Store;
 
@@ -19,6 +19,8 @@ const CAUSES_NOTE: &str = "causes";
 pub(super) struct Histories {
     /// The peers whose maps have forked from this node's, and when each was last heard.
     forks: BTreeMap<NodeId, Instant>,
+    /// Those of them that are known to run on old copies. They are only ignored.
+    copies: BTreeSet<NodeId>,
     /// When a controller of this node's own history last answered a report.
     led_at: Option<Instant>,
 }
@@ -26,6 +28,11 @@ pub(super) struct Histories {
 impl Histories {
     pub fn forked_peers(&self) -> impl Iterator<Item = NodeId> {
         self.forks.keys().copied()
+    }
+
+    /// Whether some peer may know better than this node's history does.
+    pub fn is_disputed(&self) -> bool {
+        self.forked_peers().any(|peer| !self.copies.contains(&peer))
     }
 }
 
@@ -59,7 +66,7 @@ impl Node {
             cx.suspicion.said_to_be_given_up.insert(node);
         }
         if has_left_another {
-            self.histories.forks.clear();
+            (self.histories.forks, self.histories.copies) = Default::default();
             self.metadata.leave_other_history(map, cx);
             self.shards.leave_other_history(map, cx);
         }
@@ -71,13 +78,17 @@ impl Node {
         if self.cx.suspicion.misgivings.loss.as_ref().is_none_or(|loss| !loss.is_copy || loss.is_certain) {
             return;
         }
+        // Nodes that know of later changes get a moment to say so.
+        if self.cx.now.instant - self.cx.started_at < REQUEST_TIMEOUT {
+            return;
+        }
         let logs = Vec::from_iter(self.groups().filter(|group| group.rests_on_copies()).map(Group::id));
         let loss = self.cx.suspicion.misgivings.loss.as_mut();
         if let Some(loss) = loss.filter(|loss| !loss.is_accepted && !logs.is_empty()) {
             marks::reached("copies went on after a jump");
             tracing::warn!("most of a group's folders are copies, and may be old: ids and offsets will jump");
             loss.is_accepted = true;
-            self.review_causes([Cause::LostWrites(self.cx.store.boot())]);
+            self.review_causes([Cause::Copied(self.cx.store.boot())]);
             self.act_on_misgivings();
         }
         let to_seal =
@@ -111,8 +122,9 @@ impl Node {
             self.note_fork(peer);
         } else {
             self.histories.forks.remove(&peer);
+            self.histories.copies.remove(&peer);
         }
-        kinship
+        if self.histories.copies.contains(&peer) { Kinship::Superseded } else { kinship }
     }
 
     fn note_fork(&mut self, peer: NodeId) {
@@ -151,10 +163,15 @@ impl Node {
     /// A node leaves no history that still has a controller. The other may be that of a backup which has been started.
     pub(super) fn on_map_update(&mut self, from: NodeId, update: MapUpdate) {
         let (now, patience) = (self.cx.now.instant, self.map.map().report_interval() * 3);
-        let may_be_left = self.histories.led_at.is_none_or(|at| now - at >= patience);
+        // Voters that have just started may yet elect one.
+        let is_voter = self.map.map().voters().contains(&self.cx.me);
+        let may_be_left = !self.metadata.is_in_office()
+            && self.histories.led_at.is_none_or(|at| now - at >= patience)
+            && now - self.cx.started_at >= if is_voter { 2 * RECENT } else { patience };
         let before = self.map.map().index();
-        if self.map.on_update(update, may_be_left).is_err() {
+        if let Err(parted) = self.map.on_update(update, may_be_left) {
             self.note_fork(from);
+            self.histories.copies.extend(parted.is_of_copies.then_some(from));
         } else if self.map.map().index() > before {
             self.histories.forks.remove(&from);
         }

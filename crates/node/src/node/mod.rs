@@ -357,7 +357,7 @@ impl Node {
 
     /// Gives everything that it hosts its turn, and says when one next has work.
     fn advance_hosts(&mut self, net: &mut dyn Network) -> Instant {
-        let sees_a_fork = self.histories.forked_peers().next().is_some();
+        let sees_a_fork = self.histories.is_disputed();
         let metadata_at = self.metadata.turn(&mut self.map, sees_a_fork, &mut self.cx);
         self.follow_map();
         self.heed_word_of_given_up(net);

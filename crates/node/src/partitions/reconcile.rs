@@ -19,7 +19,13 @@ use crate::suspicion::registered_at;
 impl Partitions {
     /// Acts on whatever has changed in the map.
     pub fn follow_map(&mut self, mut touched: Touched, map: &Map, cx: &mut Context) {
-        self.left_behind.add(touched.left_behind.take().unwrap_or_default(), &mut cx.store);
+        if let Some(mut ids) = touched.left_behind.take() {
+            // Only the history that is left had sealed these.
+            let is_open =
+                |id: &PartitionId| matches!(map.standing(*id), Standing::Open(_) | Standing::Reserved(..));
+            ids.extend(cx.store.sealed().filter(is_open));
+            self.left_behind.add(ids, &mut cx.store);
+        }
         if touched.everything {
             touched.partitions.extend(self.left_behind.iter());
             let logs = cx.store.logs().into_iter();
@@ -50,7 +56,7 @@ impl Partitions {
             _ if self.left_behind.remove(id, &mut cx.store) => {
                 self.discard(id, cx);
                 self.have_been_set_aside.remove(&id);
-                return self.reconcile(id, map, cx);
+                return if has_file { self.on_disowned(id, map, cx) } else { self.reconcile(id, map, cx) };
             }
             _ if is_placed_here && !has_file && map.is_condemned(id) => self.reconcile_condemned(id, map, cx),
             Standing::Open(_) | Standing::Reserved(..) if is_placed_here && !has_file => {

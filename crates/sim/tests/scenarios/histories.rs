@@ -208,6 +208,90 @@ fn the_controller_changes_nothing_at_a_fork_until_an_operator_chooses() {
 }
 
 #[test]
+fn copies_wait_for_an_operator_if_a_node_knows_of_later_changes() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        let (backups, lost) = outlive_a_backup(s);
+        let (_, used) = next_place(s);
+        s.write_off_since(tidelog_protocol::Instant(0));
+        s.wait(secs(1));
+        (0..3).for_each(|node| s.restore(node, &backups[node], Restoration::Files));
+        (0..3).for_each(|node| s.start(node));
+        s.wait(secs(5));
+        expect_set_aside(s, 3, lost, 0);
+        let says_why = s.problems().unwrap().iter().any(|it| it.contains("the controller changes nothing"));
+        s.expect(Promise::Recovery, says_why, "the status does not say why it waits");
+
+        let leader = s.leader(METADATA);
+        s.give_up(leader).unwrap().unwrap();
+        s.wait(secs(3));
+        s.until_healthy();
+        expect_set_aside(s, 3, lost, 2);
+        let (_, offset) = next_place(s);
+        s.expect(Promise::Checkpoints, offset > used, format_args!("offset {offset} follows {used}"));
+    });
+}
+
+/// Their machines remember how far each log went, and the third node has all of it.
+#[test]
+fn two_old_copies_catch_up_from_a_sound_node() {
+    Scenario::of(3, 2).play(|s| {
+        s.save_everywhere();
+        let backups = back_up(s);
+        s.save_everywhere();
+        s.wait(secs(1));
+        (0..2).for_each(|node| s.restore(node, &backups[node].copy(), Restoration::InPlace));
+        (0..2).for_each(|node| s.start(node));
+        s.save_everywhere();
+    });
+}
+
+#[test]
+fn old_copies_of_drained_nodes_neither_overrule_nor_halt_the_cluster() {
+    Scenario::of(6, 1).losing_records().reaches("copies went on after a jump").play(|s| {
+        let backups = back_up(s);
+        for node in 0..3 {
+            s.administer(AdminChange::Drain(Host::Node(node).address()));
+            s.wait(secs(10));
+        }
+        s.create("later");
+        s.write_off_since(tidelog_protocol::Instant(0));
+        let [old, live] = [0, 3].map(|first| Vec::from_iter((first..first + 3).map(Host::Node)));
+        s.cut(&old, &live);
+        (0..3).for_each(|node| s.restore(node, &backups[node], Restoration::Files));
+        (0..3).for_each(|node| s.start(node));
+        s.wait(secs(5));
+        s.calm();
+        s.wait(secs(10));
+        s.connect_operator(Some(3));
+        s.create("last");
+        s.wait(secs(1));
+        let has_both =
+            |node| ["later", "last"].iter().all(|it| s.map_on(node).unwrap().stream_named(it).is_some());
+        s.expect(Promise::Saved, (3..6).all(has_both), "a live node has left its map");
+    });
+}
+
+/// The late node has a sealed file of a partition that is open again.
+#[test]
+fn a_late_node_sets_aside_a_file_that_only_the_lost_history_had_sealed() {
+    Scenario::of(4, 1).losing_records().play(|s| {
+        let replicas: [_; 3] = s.members(P1);
+        s.assume(replicas.contains(&3));
+        s.save(Van(1));
+        let backups = back_up(s);
+        s.rolled(P1);
+        s.wait(secs(3));
+        put_back(s, &backups[..3], Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        s.start(3);
+        s.wait(secs(6));
+        expect_set_aside(s, 3, P1, 1);
+        s.give_up(replicas.into_iter().find(|node| *node != 3).unwrap()).unwrap().unwrap();
+        next_place(s);
+    });
+}
+
+#[test]
 fn a_partition_does_not_wait_for_a_node_that_was_given_up_before_it_was_planned() {
     Scenario::of(3, 1).play(|s| {
         s.nodes().for_each(|node| s.cut_power(node));
