@@ -228,7 +228,7 @@ pub(crate) enum ControllerRequest {
     GivenUp(Vec<NodeId>),
     /// A report that has [waits](Report::waits). Only heirs wait, so it is not sent before [`Version::SAFEGUARDS`].
     ReportWithWaits(Report, Vec<tidelog_control::Wait>),
-    /// Open partitions that wait for a jump, since most of their logs are copies. Since [`Version::SAFEGUARDS`].
+    /// Open partitions that wait for a jump, since their logs may have gone back in time. Since [`Version::SAFEGUARDS`].
     Copied(Vec<PartitionId>),
 }
 

@@ -72,6 +72,15 @@ impl Node {
         }
     }
 
+    /// A partition that only a lost history had sealed has gone back in time, and this node's file shows that.
+    pub(super) fn ask_for_jumps(&mut self) {
+        let sealed = self.partitions.left_behind().filter(|id| self.cx.store.has_sealed(*id));
+        let partitions = Vec::from_iter(sealed.filter_map(|id| Some(to_seal(id, self.map())?.1)));
+        if !partitions.is_empty() {
+            self.cx.ask_controller(ControllerRequest::Copied(partitions));
+        }
+    }
+
     /// Where most of a group's folders are copies, nothing says whether they were moved or are an old backup. So the
     /// cluster goes on with all that they have, but only after the jumps that a backup needs.
     pub(super) fn mind_copies(&mut self) {

@@ -346,6 +346,7 @@ impl Node {
             .for_each(|message| self.on_message(self.cx.me, message));
         if let Some(interval) = self.reporter.turn(self.map.map(), &mut self.cx, net) {
             self.mind_copies();
+            self.ask_for_jumps();
             // What it lacks must be as of the index that it gives.
             self.follow_map();
             self.partitions.report_survivors(&mut self.cx);

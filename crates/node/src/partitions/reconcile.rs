@@ -53,6 +53,9 @@ impl Partitions {
         match map.standing(id) {
             Standing::Unborn => {}
             _ if self.sets_aside_first(id, map, cx) => {}
+            // With an empty log here, its group would go on at offsets that the file has.
+            Standing::Open(_) | Standing::Reserved(..)
+                if has_file && self.left_behind.contains(id) && !map.is_condemned(id) => {}
             _ if self.left_behind.remove(id, &mut cx.store) => {
                 self.discard(id, cx);
                 self.have_been_set_aside.remove(&id);
@@ -95,6 +98,11 @@ impl Partitions {
         if self.files.archive.is_damaged(id) {
             self.files.fetch(id, map);
         }
+    }
+
+    /// The partitions that it has from a history which the cluster has left, and has yet to let go of.
+    pub fn left_behind(&self) -> impl Iterator<Item = PartitionId> {
+        self.left_behind.iter()
     }
 
     /// A start takes a sealed file to have replaced its partition's log. So if that was not ours, a log may be lost.

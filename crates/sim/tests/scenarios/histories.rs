@@ -286,7 +286,7 @@ fn a_late_node_sets_aside_a_file_that_only_the_lost_history_had_sealed() {
         s.start(3);
         s.wait(secs(6));
         expect_set_aside(s, 3, P1, 1);
-        s.give_up(replicas.into_iter().find(|node| *node != 3).unwrap()).unwrap().unwrap();
+        s.expect(Promise::Checkpoints, s.map().is_condemned(P1), "its offsets do not jump");
         next_place(s);
     });
 }
