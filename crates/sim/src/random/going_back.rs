@@ -15,7 +15,7 @@ use tidelog_protocol::wire::{
     Tenure,
 };
 use tidelog_protocol::{
-    HashRange, Instant, MemberId, Offset, PartitionId, Random, RangeMap, StreamId, marks,
+    HashRange, Instant, LogId, MemberId, Offset, PartitionId, Random, RangeMap, StreamId, marks,
 };
 use tidelog_storage::MemoryDisk;
 
@@ -214,6 +214,15 @@ impl Run {
             marks::reached("sim: a node came back from a history that was given up");
             self.work(true)?;
             late.into_iter().try_for_each(|node| self.world.start(node))?;
+            self.world.run_for(secs(4))?;
+            // Nobody has agreed to what the copies lack, so the operator is asked now.
+            let is_halted = self.world.problems()?.iter().any(|it| it.contains("changes nothing"));
+            if let Some(leader) = self.world.leader_of(LogId::Metadata).filter(|_| is_halted) {
+                require!(Recovery, how == Restoration::Files, "it halts for a history that was given up");
+                let outcome = self.world.give_up(leader)?;
+                require!(Recovery, outcome.is_ok(), "the other history cannot be given up: {outcome:?}");
+                self.world.run_for(secs(2))?;
+            }
         }
         self.until_healthy()
     }
