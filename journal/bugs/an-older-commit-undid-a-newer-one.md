@@ -13,3 +13,15 @@ Other clients, and members, are refused as before: a member's ticket is only eve
 
 **Cost.** The refusal also showed that the client was still there. For these commits that now rests on its hang-up, as it already did for a connection's first.
 So if a commit is held up, and the hang-up behind it is lost, it can undo a later connection's. A commit that times out is still retried by librdkafka, as in Kafka.
+
+## A hang-up behind unread requests
+
+**Found by** a tester of that fix, with one pause of a node. A consumer had sent it over 1,024 commits, hung up and committed 100,000 elsewhere. The node resumed, and the offset was 1,027. bfbccf96 did that less often.
+
+**Cause.** A node reads only so many requests ahead, so it had not seen the hang-up. The first refusal dropped the ticket, and the next commit that was read took the newest.
+
+**Fix.** A refused ticket is dropped only in its commit's turn, once the connection has had 20 ms to read on. If it is then still in the middle of a request, the node hangs up. That holds for every client.
+
+**Test.** `test_commits_that_wait_unread_before_a_hang_up_do_not_undo_a_later_one`.
+
+**Cost.** Such a refusal takes 20 ms more, and a client with a backlog must dial again. A connection's first commit still takes a ticket without that wait.

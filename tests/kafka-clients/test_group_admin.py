@@ -7,7 +7,7 @@ import time
 from urllib.request import urlopen
 
 import pytest
-from by_hand import Connection
+from by_hand import Connection, array, blob, pack, text
 from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaException, TopicPartition
 from confluent_kafka.admin import AdminClient
 from programs import wait_for
@@ -207,6 +207,26 @@ def test_librdkafkas_commits_stay_in_order_when_it_takes_a_slot_from_a_younger_c
     assert not any(answers)
     assert committed(older, topic, 1).offset == 30
     older.close()
+
+
+def test_commits_that_wait_unread_before_a_hang_up_do_not_undo_a_later_one(site, consumer):
+    topic, later = site.create("unread", 1), consumer(site, "unread")
+
+    def body(offset):
+        offsets = array([text(topic) + array([pack("iq", 0, offset) + text("")])])
+        return text("unread") + pack("i", -1) + text("") + pack("q", -1) + offsets
+
+    earlier = Connection(site.nodes)
+    wait_for(lambda: earlier.ask(8, 2, body(1)).endswith(b"\0\0"), lambda: "it cannot commit")
+    commit(later, topic, 100_000)
+    # This is what a node finds after a pause.
+    requests = [blob(pack("hhi", 8, 2, 1) + text("") + body(offset)) for offset in range(2, 3000)]
+    with contextlib.suppress(OSError):
+        earlier.socket.sendall(b"".join(requests))
+        earlier.socket.shutdown(socket.SHUT_WR)
+        earlier.answers.read()
+    time.sleep(1)
+    assert committed(later, topic).offset == 100_000
 
 
 def test_a_client_that_has_not_heard_of_a_nodes_return_is_not_told_that_there_are_no_groups(site, consumer):

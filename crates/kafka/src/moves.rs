@@ -45,6 +45,10 @@ impl Stay {
         *lock(&self.quiet_since) = (!is_reading).then(Instant::now);
     }
 
+    pub fn is_reading(&self) -> bool {
+        lock(&self.quiet_since).is_none()
+    }
+
     /// For how long its client should send nothing.
     pub fn throttle_ms(&self) -> i32 {
         if self.is_ending.load(Relaxed) { REQUEST_TIMEOUT.as_millis() as i32 } else { 0 }

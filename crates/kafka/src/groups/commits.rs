@@ -4,6 +4,7 @@
 //! begun as it is read, and its [`Stamp`] keeps it in order with the others.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
@@ -26,6 +27,8 @@ use crate::topic::Topic;
 
 /// Each takes a new ticket, so only a busy rival for the same slot could refuse them all.
 const MOST_RETRIES: usize = 4;
+/// For reading what a client has already sent, and any hang-up behind it.
+const TIME_TO_CATCH_UP: Duration = Duration::from_millis(20);
 
 pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     let label = arrival.label;
@@ -36,18 +39,45 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     task.spawn(async move { (commit(&cx, &request, &ticket, seq).await, cx, request, ticket) });
     Ok(Box::pin(async move {
         let (mut response, cx, request, ticket) = task.join_next().await.expect("it has one task")?;
+        discard_if_refused(&cx, &request, &response, &ticket).await?;
         if is_retried_here(&cx, &request) {
             // All before it have been answered by now. If one of those has taken a new ticket, it may have undone this.
             let current = || lock(&cx.connection.groups).stamps.ticket(&request.group_id);
             let mut is_behind = !Arc::ptr_eq(&ticket, &current());
             for _ in 0..MOST_RETRIES {
                 if std::mem::take(&mut is_behind) || is_refused(&response) {
-                    response = commit(&cx, &request, &current(), seq).await;
+                    let ticket = current();
+                    response = commit(&cx, &request, &ticket, seq).await;
+                    discard_if_refused(&cx, &request, &response, &ticket).await?;
                 }
             }
         }
         Ok(Answer { frame: label.encode(&response)?, context: Some(cx) })
     }))
+}
+
+/// Another connection has committed since. If the client is still here, then what it sends next is the newer after all.
+///
+/// Requests that wait to be read may be older, and may hide a hang-up. So that ends the connection.
+async fn discard_if_refused(
+    cx: &Context,
+    request: &OffsetCommitRequest,
+    response: &OffsetCommitResponse,
+    ticket: &Arc<OnceCell<Ticket>>,
+) -> anyhow::Result<()> {
+    let (connection, group) = (&cx.connection, &request.group_id);
+    if is_refused(response)
+        && ticket.initialized()
+        && Arc::ptr_eq(ticket, &lock(&connection.groups).stamps.ticket(group))
+    {
+        tokio::time::sleep(TIME_TO_CATCH_UP).await;
+        anyhow::ensure!(
+            !connection.stay.is_reading(),
+            "a commit was refused, with requests unread behind it"
+        );
+        lock(&connection.groups).stamps.discard(group, ticket);
+    }
+    Ok(())
 }
 
 /// librdkafka would retry a commit behind its later ones, and so undo those. It hangs up on a commit that it has given up.
@@ -120,11 +150,6 @@ async fn store(
         .then(|| speaker(&request.member_id, request.group_instance_id.as_deref(), generation));
     let stamp = Stamp { ticket: *ticket.get_or_try_init(|| take_ticket(cx, group)).await?, seq };
     match ask(cx, group, Action::Commit(member, stamp, offsets)).await {
-        // Another connection has committed since. If the client sends this again, then it is the newer after all.
-        Err(TRY_AGAIN) => {
-            lock(&cx.connection.groups).stamps.discard(group, ticket);
-            Err(TRY_AGAIN)
-        }
         Err(ResponseError::GroupMaxSizeReached) => Err(ResponseError::InvalidCommitOffsetSize),
         answer => answer.map(drop),
     }
