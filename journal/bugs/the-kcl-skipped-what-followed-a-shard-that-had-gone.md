@@ -11,3 +11,14 @@ To remember each expired shard's range would be exact. But it would grow the map
 
 **Cost.** Each such answer lists the stream's whole lineage, and so does each "not found". Where a shard's child has gone too, or after a restore, the children include shards of other keys.
 A consumer that had finished one of those and forgotten it reads it again. That takes one that was far behind on the shard that went, and up to date on the other.
+
+## Shards of other keys
+
+A tester of the fix showed both costs with the real KCL.
+
+**Out of order: fixed.** It was behind on one shard when a restore lost another. The lost one led to every heir, and the KCL waits for no parent that it has yet to come to. A key's records came as 5 to 9, and then 0 to 4.
+Now a child that may be of other keys names all its kept ancestors as parents, up to 10,000 in one answer. The test is `a_shard_of_other_keys_waits_for_all_its_ancestors`.
+The KCL looks those up one by one, so it could still miss one that ends just then.
+
+**Read twice: open.** It was stuck on one shard until that and its child had expired, and was then given another shard's records again. Only the hashes of the shard that went could tell, and nothing has them.
+They could go in a bounded list in the map, or in sequence numbers. Neither was tried. To undo the fix would skip records, which is worse.

@@ -6,7 +6,7 @@
 //! Nothing remembers its hashes. It leads to all the oldest shards that *may* descend from it, so that nothing is skipped. A
 //! consumer that was up to date when it stopped has finished none of them, since they were sealed after the shard that has gone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
 use tidelog_protocol::wire::PartitionStatus;
@@ -18,6 +18,11 @@ use crate::session::lock;
 
 /// A restore leaves far more ids out than this, and nothing else does.
 const LEAST_JUMP: u64 = 1 << 32;
+/// The most that one answer names. The KCL keeps a shard's in its lease, and looks each up while it waits.
+const MAX_ANCESTORS: usize = 10_000;
+
+/// The parents of each shard that is kept.
+type Kept = BTreeMap<PartitionId, Vec<PartitionId>>;
 
 /// Where to go on from a shard that was not found. Their parents are those that a consumer must finish first.
 pub(super) async fn successors(
@@ -26,9 +31,9 @@ pub(super) async fn successors(
     context: &Context,
 ) -> Result<(Stream, Vec<Partition>)> {
     context.make_room(LONG_ANSWER_BYTES).await?;
-    let kept = Mutex::new(BTreeSet::new());
+    let kept = Mutex::new(Kept::new());
     let may_follow = |it @ PartitionStatus { partition, .. }: &PartitionStatus| {
-        lock(&kept).insert(partition.id);
+        lock(&kept).insert(partition.id, partition.parents.to_vec());
         partition.id > gone && (it.is_oldest || partition.parents.len() > 1 || jumps_over(partition, gone))
     };
     let (description, cut) =
@@ -37,7 +42,7 @@ pub(super) async fn successors(
         return Err(refusal.into());
     }
     let kept = lock(&kept);
-    Kind::ServiceUnavailable.unless(!kept.contains(&gone), "the shard has only just opened")?;
+    Kind::ServiceUnavailable.unless(!kept.contains_key(&gone), "the shard has only just opened")?;
     let successors = among(description.partitions.into_iter().map(|it| it.partition).collect(), gone, &kept);
     let was_here = gone >= description.stream.kinesis.first_partition && !successors.is_empty();
     Kind::ResourceNotFound.unless(was_here, &format!("stream `{name}` has no such shard"))?;
@@ -51,7 +56,7 @@ fn jumps_over(partition: &Partition, id: PartitionId) -> bool {
         .any(|parent| *parent < id && partition.id.0.saturating_sub(parent.0) > LEAST_JUMP)
 }
 
-fn among(mut later: Vec<Partition>, gone: PartitionId, kept: &BTreeSet<PartitionId>) -> Vec<Partition> {
+fn among(mut later: Vec<Partition>, gone: PartitionId, kept: &Kept) -> Vec<Partition> {
     // Children's ids are above their parents', and a split's two children have neighbouring ones.
     let children: Vec<_> = later.iter().filter(|it| it.parents.contains(&gone)).collect();
     let least_descendant = match children[..] {
@@ -59,13 +64,29 @@ fn among(mut later: Vec<Partition>, gone: PartitionId, kept: &BTreeSet<Partition
         [child] if child.parents.len() == 1 => child.id.0 - 1,
         _ => u64::MAX,
     };
+    let children_of_gone = Vec::from_iter(children.iter().map(|it| it.id));
     let leads_here =
-        |parent: &PartitionId| *parent == gone || parent.0 >= least_descendant && !kept.contains(parent);
+        |parent: &PartitionId| *parent == gone || parent.0 >= least_descendant && !kept.contains_key(parent);
     later.retain(|it| it.parents.iter().any(leads_here) || jumps_over(it, gone));
-    for parent in later.iter_mut().flat_map(|it| &mut it.parents).filter(|it| !kept.contains(it)) {
+    for parent in later.iter_mut().flat_map(|it| &mut it.parents).filter(|it| !kept.contains_key(it)) {
         *parent = gone;
     }
+    // Some may be of other keys, on which the consumer is behind. The KCL waits only for parents that it has come to.
+    let count = later.len();
+    for shard in later.iter_mut().filter(|it| count > 1 && !children_of_gone.contains(&it.id)) {
+        add_ancestors(&mut shard.parents, kept, MAX_ANCESTORS / count);
+    }
     later
+}
+
+/// The nearest come first.
+fn add_ancestors(parents: &mut Vec<PartitionId>, kept: &Kept, most: usize) {
+    let (mut named, mut next) = (BTreeSet::from_iter(parents.clone()), 0);
+    while next < parents.len() && parents.len() < most {
+        let older = kept.get(&parents[next]).into_iter().flatten();
+        parents.extend(older.filter(|it| kept.contains_key(it) && named.insert(**it)));
+        next += 1;
+    }
 }
 
 #[cfg(test)]
@@ -87,7 +108,8 @@ mod tests {
             ending: None,
         };
         let later = kept.iter().filter(|it| it.0 > gone).map(partition).collect();
-        let found = among(later, PartitionId(gone), &kept.iter().map(|it| PartitionId(it.0)).collect());
+        let kept = kept.iter().map(partition).map(|it| (it.id, it.parents)).collect();
+        let found = among(later, PartitionId(gone), &kept);
         found.iter().map(|it| (it.id.0, it.parents.iter().map(|it| it.0).collect())).collect()
     }
 
@@ -110,5 +132,19 @@ mod tests {
     fn a_shard_that_a_restore_has_lost_leads_to_those_that_the_restore_made() {
         let heir = 1 << 40;
         assert_eq!(after(2, &[(1, &[]), (heir, &[1]), (heir + 1, &[heir])]), [(heir, vec![1])]);
+    }
+
+    #[test]
+    fn a_shard_of_other_keys_waits_for_all_its_ancestors() {
+        let heir = 1 << 40;
+        let kept = [(1, &[][..]), (2, &[]), (3, &[1]), (4, &[3]), (heir, &[2]), (heir + 1, &[4])];
+        assert_eq!(after(5, &kept), [(heir, vec![2]), (heir + 1, vec![4, 3, 1])]);
+    }
+
+    /// The first shard rolled to 3, 5 and 7, and the second to 4, 6 and 8. A consumer may have finished 8 and forgotten it.
+    #[test]
+    #[should_panic(expected = "it leads to other keys")]
+    fn known_issue_a_shard_whose_child_has_gone_too_leads_to_shards_of_other_keys() {
+        assert_eq!(after(1, &[(7, &[5]), (8, &[6])]).len(), 1, "it leads to other keys");
     }
 }
