@@ -20,3 +20,12 @@ A partition's members never change, so it is left as it was.
 **Cost.** A node that is the only voter takes a second longer to start after its machine has booted. If a copy of its folder has run beside it, and met a peer, it waits for an operator.
 
 **What is left.** If nobody reaches it within that second, it goes on alone, as a cluster of one node must. Once exposed it leads no more, and stops with `has forked` itself.
+
+## If the others start late
+
+A tester showed that the harm is not kept to that node. Before the map had a history, the sound nodes took its map once that had got further than theirs, and deleted their only sealed files as gone.
+Since then they have kept those in four runs of four. Version 2 has no such history, and was not tried.
+
+**Open:** the fork itself. Reads to the end succeed without saved records, and the metadata group can stay without a leader.
+A sole voter without proof could wait for its other seeds. That was not tried.
+`known_issue_the_first_node_goes_on_alone_from_an_old_disk_if_the_others_start_late` demands the files first, and is expected to fail after that.

@@ -2,7 +2,7 @@
 
 use tidelog_protocol::StreamSettings;
 use tidelog_protocol::wire::AdminChange;
-use tidelog_storage::MemoryDisk;
+use tidelog_storage::{Disk, FileName, MemoryDisk};
 
 use crate::bad_disks::EVERY_KIND;
 use crate::script::*;
@@ -73,5 +73,33 @@ fn the_first_node_catches_up_after_it_has_waited_alone() {
         s.wait(secs(4));
         s.reconnect_all();
         does_without_another(s);
+    });
+}
+
+/// Its map gets further than the others', and calls their partition's id gone. They must keep its file all the same.
+#[test]
+#[should_panic(expected = "the metadata group is out of reach")]
+fn known_issue_the_first_node_goes_on_alone_from_an_old_disk_if_the_others_start_late() {
+    of_one_node().play(|s| {
+        let alone = grow(s);
+        let id = s.save(Van(1));
+        s.rolled(id);
+        s.finalized(id);
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.restore(0, &alone, Restoration::Rebooted);
+        s.allow_forks();
+        s.start(0);
+        s.wait(secs(4));
+        let settings =
+            StreamSettings { replicas: 1, ..s.map().stream_named(STREAM).unwrap().settings.clone() };
+        for _ in 0..60 {
+            s.create_stream("brief", 1, settings.clone()).unwrap();
+            s.administer(AdminChange::DeleteStream("brief".into()));
+        }
+        (1..3).for_each(|node| s.start(node));
+        s.wait(secs(10));
+        let is_kept = (1..3).all(|node| s.back_up(node).size(FileName::Sealed(id)).unwrap() > 0);
+        s.expect(Promise::Saved, is_kept, "a sound node has deleted its file");
+        s.until_healthy();
     });
 }
