@@ -15,7 +15,7 @@ No old test's seed has changed.
 | `random/bad_disks.rs`, `disaster.rs`, `topic.rs` | More kinds of fault, so a copied folder is drawn less often. A cluster with nothing to restore must recover. |
 | `check/topic.rs` | As strict for the old clients. Only KafkaJS's concurrent batches are let off order. The new excuse for a jump needs a partition that an operator gave up. Implied acks are now owed. |
 | `clients/topic/consumer.rs` | Later: it no longer checks that a fetch's end is above its records, since [a reader's fetch has no end now](bugs/a-slot-ended-before-saved-records.md). Ends come from the leaders as a search's do, and those are still checked. |
-| `process/slot_jumps.rs` | Later: where a jump's start is unknown, `a_consumer_that_has_missed_nothing_is_served_across_a_jump_that_a_damaged_table_had` now expects [an error that moves nobody](bugs/a-consumer-was-taken-across-a-jump-of-unknown-start.md), and the same record from offset 0. "Out of range" still fails it. The simulator's consumer takes that error as its operator would, and goes to the earliest offset. |
+| `process/slot_jumps.rs` | Later: where a jump's start is unknown, `a_consumer_is_served_or_stopped_but_never_moved_at_a_jump_that_a_damaged_table_had` now expects [an error that moves nobody](bugs/a-consumer-was-taken-across-a-jump-of-unknown-start.md), and the same record from offset 0. "Out of range" still fails it. The simulator's consumer takes that error as its operator would, and goes to the earliest offset. |
 | `check/objects.rs` | **More is excused:** an object may stay if it may be the last copy, as after a restore. It must still go with its partition. In runs with a stray node, only releases are checked. |
 | `check/ages.rs`, `resent.rs`, `lineage.rs` | Stricter on clocks and sizes. A key may jump only over a forced seal or a restore. |
 | `audit/scenarios/shared_files.py`, `busy.py` | As strict. The loads are the same or larger, and the demand that stubs need shared files stands. A file of under eight pages has all of them blanked. |
@@ -187,3 +187,11 @@ file by file, or a takeover has been asked for. They also follow ids across a ju
 `new_nodes_take_their_share_of_clients_…` is unchanged. It failed by chance, as bfbccf96 does on seed 101, since each client drew its own lot. They are now dealt out in turn.
 
 A second reader read the changes to the billing example's lock, the chance mark and the tests of a shared pipe, and found the old tests wrong or obsolete, and the new ones as strict.
+
+## Three that a second reader found weaker
+
+| test | what was done |
+|---|---|
+| the simulator's Kafka consumer | It took any `MayHaveMissed` on trust. Its offset must now be above zero and below a partition's start, in a slot that was cut short and has had records expire, or has been restored. |
+| `a_consumer_is_served_or_stopped_but_never_moved_at_a_jump_that_a_damaged_table_had` | Its name said that the consumer is always served. It is renamed, and no assertion has changed. That one who missed nothing is stopped is [a recorded cost](bugs/a-consumer-was-taken-across-a-jump-of-unknown-start.md). |
+| the check for objects that nothing names | It excused an emptied partition's objects on the map's word alone. The checker's own lineage must now agree, which takes a run that allows a forced seal. It cannot be as strict as it was, since the sweep keeps every upload of such a partition on purpose. |

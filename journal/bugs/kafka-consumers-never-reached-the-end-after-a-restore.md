@@ -61,7 +61,7 @@ Once the records before that had expired, a consumer that had read them all was 
 
 **Fix.** The heir rebuilds the jumps too: between two partitions' records, between a table and the records after it, and before a slot's oldest record if its offset is high enough to follow one. The read raises a start only by less than a jump.
 
-**Tests.** `a_consumer_that_has_missed_nothing_is_served_across_a_jump_that_a_damaged_table_had` failed without it. The unit tests are `the_jumps_between_records_are_rebuilt_and_so_is_one_that_may_come_before_them`
+**Tests.** `a_consumer_is_served_or_stopped_but_never_moved_at_a_jump_that_a_damaged_table_had` failed without it. The unit tests are `the_jumps_between_records_are_rebuilt_and_so_is_one_that_may_come_before_them`
 and `a_read_does_not_move_the_start_of_a_jump_past_one_that_is_forgotten`.
 
 **Cost.** Nothing tells such a jump from records that had expired before the rebuilding, so [as above](#what-has-no-fix) a consumer that is behind those is served, and not told. That takes a slot that has jumped before, or has had 2^31 records.

@@ -76,12 +76,13 @@ impl Stored {
 
     /// An object that nothing names. One is kept if a restore has emptied its partition, since no other has its records.
     /// So is one that the old cluster wrote after the map that was restored.
-    /// But that must go if this cluster `has_deleted` its partition.
+    /// But that must go if this cluster `has_deleted` its partition. And all stay of one that `is_emptied` by force.
     pub fn orphan(
         &mut self,
         objects: &Objects,
         map: &Map,
         has_deleted: impl Fn(PartitionId) -> bool,
+        is_emptied: impl Fn(PartitionId) -> bool,
     ) -> Checked<Option<String>> {
         let (named, later) = (self.check_names(map, objects, "the map")?, self.later_attempts.clone());
         let mut pages = self.pages(objects);
@@ -90,7 +91,8 @@ impl Stored {
             Some(Name::Catalogue(_) | Name::CatalogueCopy(_)) | None => false,
             Some(Name::Data(id, _)) if matches!(map.recall(id, &mut pages), Ok(Some((_, None)))) => false,
             Some(Name::Data(id, _))
-                if map.is_condemned(id)
+                if is_emptied(id)
+                    && map.is_condemned(id)
                     && matches!(map.recall(id, &mut pages), Ok(Some((it, _))) if is_empty(&it)) =>
             {
                 false

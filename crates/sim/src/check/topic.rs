@@ -282,6 +282,20 @@ impl Checker {
         Ok(())
     }
 
+    /// A consumer has been stopped. That takes a jump over its offset, and the deletion of what came before.
+    pub fn on_may_have_missed(&self, slot: u32, offset: u64) -> Checked {
+        let is_in_a_jump = self.was_cut_short(slot)
+            && self.chain_of(slot).any(|it| (1..it.partition.start).contains(&offset));
+        let has_expired =
+            self.topic.first_own.is_some() || self.chain_of(slot).any(|it| it.fate == Fate::Expired);
+        require!(
+            Checkpoints,
+            is_in_a_jump && has_expired,
+            "a consumer at {offset} of slot {slot} is stopped"
+        );
+        Ok(())
+    }
+
     /// A search that began at `asked_at` has ended.
     pub fn on_found(&mut self, (slot, mark): (u32, Mark), asked_at: Instant, found: Found) -> Checked {
         let acked = self.topic.acked_end(slot, asked_at);

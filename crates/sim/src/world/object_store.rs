@@ -189,7 +189,7 @@ impl World {
         let orphan = self
             .checker
             .stored
-            .orphan(&state.objects, map, has_deleted)?
+            .orphan(&state.objects, map, has_deleted, |id| self.checker.lineage.is_emptied(id))?
             .map(|name| format!("nothing names {name}"));
         Ok(unarchived.or(orphan))
     }

@@ -255,7 +255,7 @@ async fn a_consumer_is_told_of_missed_records_whose_object_had_a_damaged_table()
 
 /// Only the damaged table had the first jump. The records before that expire, before the second restore or after it.
 #[tokio::test]
-async fn a_consumer_that_has_missed_nothing_is_served_across_a_jump_that_a_damaged_table_had() {
+async fn a_consumer_is_served_or_stopped_but_never_moved_at_a_jump_that_a_damaged_table_had() {
     for has_expired in [false, true] {
         let mut old = TestCluster::planned(1);
         let store = old.folder().join("store");

@@ -161,7 +161,10 @@ impl SlotConsumer {
                         (place.offset, place.is_a_guess) = (Some(next), false);
                     }
                 }
-                Err(FetchError::MayHaveMissed) => (place.offset, place.is_a_guess) = (None, false),
+                Err(FetchError::MayHaveMissed) => {
+                    checker.on_may_have_missed(slot, offset)?;
+                    (place.offset, place.is_a_guess) = (None, false);
+                }
                 Err(FetchError::OutOfRange) => {
                     checker.on_out_of_range(slot, offset, !place.is_a_guess)?;
                     (place.offset, place.is_a_guess) = (None, false);
