@@ -13,3 +13,13 @@ The new node then joined, took a partition, and was wiped. A drain also said so 
 **Tests.** `an_address_is_not_drained_once_a_new_node_is_running_there`, and the end of `what_is_set_aside_is_replayed_though_its_keys_have_gone_on`.
 
 **Cost.** A script that shrinks the cluster stops at a node that has such a file, until someone moves it away.
+
+## Two ways past that
+
+**Found by** a tester of the fix. A lost node returned after a forced seal, and its drain succeeded before it had set its records aside. So did the ninth of nine with such files, since a status lists eight warnings.
+
+**Fix.** A draining node says when it has caught up with the map, set all aside and listed its folder. That comes in one message with its warnings. At version 3 a node that is up is not called drained before then, and its warnings are never cut.
+
+**Tests.** `a_lost_node_that_returns_is_not_drained_before_it_warns_of_what_it_sets_aside`. The ninth node was tried only with the tester's script.
+
+**Cost.** A drain can take a second more, and waits while the node has no room to set records aside. `Notices` has one more field. A node that is down is drained as before, with no word of its folder.

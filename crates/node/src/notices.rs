@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::wire::{AdminResponse, Refusal, Response, WaitingGroup};
-use tidelog_protocol::{Address, Instant, NodeId};
+use tidelog_protocol::{Address, Instant, NodeId, Version};
 use tidelog_storage::{FileName, Store};
 
 /// The most of each kind that a status lists.
@@ -18,6 +18,8 @@ pub(crate) struct Notices {
     pub warnings: BTreeSet<String>,
     /// Problems that nothing else shows.
     pub faults: BTreeSet<String>,
+    /// It is draining, has set aside all that its map calls for, and warns of that.
+    pub has_searched_folder: bool,
 }
 
 impl Notices {
@@ -46,7 +48,12 @@ impl Notices {
                  of its folder, it will have to catch up when the two meet. Check the link between them"
             )
         });
-        Self { problems: silent.chain(cut_short).collect(), warnings, faults: faults.collect() }
+        Self {
+            problems: silent.chain(cut_short).collect(),
+            warnings,
+            faults: faults.collect(),
+            ..Self::default()
+        }
     }
 }
 
@@ -101,6 +108,14 @@ impl NoticeBoard {
             status.problems.extend(all(|it| &it.problems));
         }
         status.problems.extend(all(|it| &it.faults));
-        status.warnings.extend(all(|it| &it.warnings));
+        let mut warnings = BTreeSet::from_iter(all(|it| &it.warnings));
+        // A drain goes by these, so none of them is left out.
+        for node in status.nodes.iter_mut().filter(|it| it.drained && it.up) {
+            let fresh = self.0.get(&node.member.id).filter(|(at, _)| now - *at < RECENT);
+            let searched = fresh.map(|(_, notices)| notices).filter(|it| it.has_searched_folder);
+            node.drained = searched.is_some() || status.version < Version::SAFEGUARDS;
+            warnings.extend(searched.into_iter().flat_map(|it| it.warnings.clone()));
+        }
+        status.warnings.extend(warnings);
     }
 }

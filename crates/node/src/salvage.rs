@@ -122,18 +122,13 @@ impl Salvage {
         let mut folder = Folder { is_intact, ..self.empty_folder() };
         // Without a majority, a restore keeps only what is known to be committed. That is listed as a second, older folder.
         let (mut without_tails, second_attempt) = (self.empty_folder(), Attempt(self.attempt.0 + 1));
-        let (mut set_aside, mut without_room) = (BTreeMap::new(), BTreeMap::new());
+        let mut tails = Vec::new();
         for id in self.map.placed_on(folder.node).collect::<Vec<_>>() {
             let Some((mut log, export)) = self.read(id, u64::MAX) else { continue };
             if log.tail_records() > 0
                 && let Some((cut, export)) = self.read(id, log.committed.position.index)
             {
-                match self.store.plan_setting_aside(id, &log.committed.into()).map_or(Ok(0), |write| write())
-                {
-                    Ok(0) => {}
-                    Err(WriteError::Full) => _ = without_room.insert(id, log.tail_records()),
-                    records => _ = set_aside.insert(id, records.map_err(OpenError::from)?),
-                }
+                tails.push((id, log.committed, log.tail_records()));
                 let mut object = None;
                 if let Some(export) = export {
                     object =
@@ -152,6 +147,15 @@ impl Salvage {
             .await?;
         self.marker.boots.push(self.store.boot());
         self.marker.write(&*self.disk)?;
+        // Not before the marker, or a start would leave these for a replay.
+        let (mut set_aside, mut without_room) = (BTreeMap::new(), BTreeMap::new());
+        for (id, committed, records) in tails {
+            match self.store.plan_setting_aside(id, &committed.into()).map_or(Ok(0), |write| write()) {
+                Ok(0) => {}
+                Err(WriteError::Full) => _ = without_room.insert(id, records),
+                written => _ = set_aside.insert(id, written.map_err(OpenError::from)?),
+            }
+        }
         if !without_tails.logs.is_empty() {
             let list = salvage::List { map: self.map.clone(), folder: without_tails };
             salvage::publish(bucket, (self.cluster, second_attempt), &list).await?;
@@ -171,27 +175,19 @@ impl Salvage {
         let mut folder = self.empty_folder();
         folder.boots.splice(..0, self.marker.boots.iter().copied());
         self.publish(bucket, folder).await?;
-        self.doubt_tails()?;
+        // A cluster that has been restored may lack them, and they are there for that one.
+        if !matches!(Catalogue::newest(bucket).await, Ok(Some((_, it))) if it.cluster != self.cluster) {
+            self.doubt_tails()?;
+        }
         Ok(Marker::remove(&*self.disk)?)
     }
 
     /// What the salvage set aside is still in its log, which now goes on. So a replay would double it.
     fn doubt_tails(&self) -> Result<(), OpenError> {
-        let disk = &*self.disk;
-        for file in disk.list()? {
+        for file in self.disk.list()? {
             let FileName::SetAside(id) = file else { continue };
             if self.store.has_log(LogId::Partition(id)) && !self.map.is_condemned(id) {
-                // An earlier salvage may have left some.
-                let (unchecked, lines) =
-                    (FileName::Unchecked(id), disk.read(file, 0, disk.size(file)? as usize)?);
-                match disk.size(unchecked)? {
-                    0 => disk.rename(file, unchecked)?,
-                    end => {
-                        disk.write(unchecked, end, &lines)?;
-                        disk.sync(unchecked)?;
-                        disk.remove(file)?
-                    }
-                }
+                self.store.doubt_set_aside(id)?;
             }
         }
         Ok(())

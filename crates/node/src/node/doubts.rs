@@ -119,6 +119,11 @@ impl Node {
         let untold = self.cx.peers.untold_of_copies(self.map.map());
         let mut notices = Notices::of(&self.config.advertise, &self.waits().groups, &untold, &self.cx.store);
         notices.faults.extend(self.cx.peers.transport().refusals_of_builds().chain(self.faults_of_history()));
+        let (map, store) = (self.map.map(), &self.cx.store);
+        notices.has_searched_folder = map.node(self.cx.me).is_some_and(|me| me.draining)
+            && crate::suspicion::registered_at(map, store).is_some()
+            && !self.partitions.is_setting_aside()
+            && store.has_listed_set_aside();
         let earlier = self.cx.notices.post(self.cx.now.instant, self.cx.me, notices.clone());
         notices.problems.difference(&earlier.problems).for_each(|problem| tracing::warn!("{problem}"));
         if notices != Notices::default() && self.version() >= Version::SAFEGUARDS {

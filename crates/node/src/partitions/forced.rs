@@ -94,6 +94,10 @@ impl Partitions {
         self.setting_aside.contains(&id)
     }
 
+    pub fn is_setting_aside(&self) -> bool {
+        !self.setting_aside.is_empty()
+    }
+
     pub(super) fn on_set_aside(&mut self, id: PartitionId, map: &Map, cx: &mut Context) {
         self.setting_aside.remove(&id);
         self.reconcile(id, map, cx);

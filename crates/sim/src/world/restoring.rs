@@ -4,6 +4,7 @@
 //! writes, with no answers. So the usual checks hold for whatever it delivers, and those here say what it must.
 
 use std::collections::BTreeSet;
+use std::task::Poll;
 use std::time::Duration;
 
 use rand::Rng;
@@ -50,6 +51,20 @@ impl World {
             disk.set_capacity(Some(disk.used_bytes() + free_bytes));
             salvage.upload(bucket).await
         })
+    }
+
+    /// A stopped node's salvage that is ended while it waits for the store, once its folder `is_far_enough`.
+    pub fn interrupt_salvage(&mut self, node: usize, is_far_enough: impl Fn(&MemoryDisk) -> bool) -> Checked {
+        let disk = self.servers[node].disk.clone();
+        let work = async |salvage: Salvage, bucket: &dyn Bucket| {
+            let mut upload = std::pin::pin!(salvage.upload(bucket));
+            std::future::poll_fn(|cx| match upload.as_mut().poll(cx) {
+                Poll::Pending if is_far_enough(&disk) => Poll::Ready(Ok(())),
+                polled => polled.map_ok(drop),
+            })
+            .await
+        };
+        self.work_on_salvage(node, work).map(drop)
     }
 
     /// A start that ends once the folder has been opened, as when its salvage cannot be withdrawn.

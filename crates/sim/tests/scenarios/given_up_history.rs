@@ -2,7 +2,8 @@
 
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::wire::{AdminRequest, AdminResponse, Request, Response};
-use tidelog_sim::{Progress, Sending, Service};
+use tidelog_sim::{Damage, Progress, Sending, Service};
+use tidelog_storage::FileName;
 
 use crate::forced_seals::{expect_set_aside, force};
 use crate::heirs::{expect_outcome, numbered};
@@ -91,6 +92,24 @@ fn an_object_that_was_never_reported_outlasts_the_giving_up_of_its_partition() {
         s.expect(Promise::Recovery, is_paged, "it is never moved to a page");
         s.wait(secs(3));
         s.expect(Promise::Saved, s.objects_in("data/").contains(&object), "the last copy has been swept");
+    });
+}
+
+#[test]
+#[should_panic(expected = "is not given")]
+fn known_issue_readers_wait_for_an_only_holder_that_has_lost_a_file_which_the_store_has() {
+    archiving(4, 1).with_stream(|it| (it.replicas, it.local_retention) = (1, secs(3600))).play(|s| {
+        let ([holder], first) = (s.members(P1), s.send(Van(1)));
+        s.saved(first);
+        s.rolled(P1);
+        s.until("it is archived", |world| world.map().is_archived(P1));
+        s.wait(secs(5));
+        s.cut_power(holder);
+        s.damage(holder, Some(FileName::Sealed(P1)), Damage::Lose);
+        s.start(holder);
+        s.wait(secs(15));
+        let reader = s.read(ReaderOptions::default());
+        s.delivered(reader, first);
     });
 }
 

@@ -2,7 +2,7 @@
 
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::wire::AdminChange;
-use tidelog_sim::Service;
+use tidelog_sim::{Damage, Service, World};
 use tidelog_storage::{Disk, FileName, MemoryDisk};
 
 use crate::object_store::archiving;
@@ -264,6 +264,72 @@ fn a_salvage_that_is_withdrawn_leaves_nothing_to_replay() {
         s.rolled(P1);
         s.wait(secs(20));
         s.expect(Promise::Saved, !has(s, FileName::SetAside(P1)), "records of the file are set aside");
+    });
+}
+
+fn lines(s: &Stage, node: usize, file: FileName) -> Vec<Vec<u8>> {
+    let bytes = s.back_up(node).read(file, 0, usize::MAX).unwrap();
+    bytes.split_inclusive(|byte| *byte == b'\n').map(<[u8]>::to_vec).collect()
+}
+
+/// Stops every node, and gives one that does not know its last record to be committed.
+fn stop_with_a_tail(s: &mut Stage) -> usize {
+    let [_, follower, _] = s.members(P1);
+    s.save(Van(1));
+    s.wait(secs(2));
+    s.save(Van(1));
+    cut_all_power(s);
+    follower
+}
+
+#[test]
+fn a_tail_that_is_salvaged_and_withdrawn_twice_is_kept_once() {
+    disaster(3, 1).play(|s| {
+        let node = stop_with_a_tail(s);
+        for _ in 0..2 {
+            s.salvage_and_keep(node).unwrap();
+            s.assume(lines(s, node, FileName::SetAside(P1)).len() == 1);
+            s.start(node);
+        }
+        s.expect(Promise::Saved, lines(s, node, FileName::Unchecked(P1)).len() == 1, "it is there twice");
+        s.nodes().for_each(|node| s.start(node));
+    });
+}
+
+#[test]
+fn a_salvage_that_is_cut_short_leaves_nothing_to_replay() {
+    disaster(3, 1).play(|s| {
+        let node = stop_with_a_tail(s);
+        s.interrupt_salvage(node, |disk| disk.size(FileName::SetAside(P1)).unwrap() > 0).unwrap();
+        s.nodes().for_each(|node| s.start(node));
+        s.expect(Promise::Saved, lines(s, node, FileName::SetAside(P1)).is_empty(), "the log has those");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the log has those")]
+fn known_issue_a_salvage_whose_marker_is_deleted_leaves_its_tail_for_a_replay() {
+    disaster(3, 1).play(|s| {
+        let node = stop_with_a_tail(s);
+        s.salvage_and_keep(node).unwrap();
+        s.assume(!lines(s, node, FileName::SetAside(P1)).is_empty());
+        s.damage(node, Some(FileName::Salvaged), Damage::Lose);
+        s.nodes().for_each(|node| s.start(node));
+        s.expect(Promise::Saved, lines(s, node, FileName::SetAside(P1)).is_empty(), "the log has those");
+    });
+}
+
+#[test]
+fn what_a_restore_has_left_out_stays_set_aside_when_the_old_node_starts_again() {
+    disaster(3, 1).play(|s| {
+        let node = stop_with_a_tail(s);
+        s.salvage_and_keep(node).unwrap();
+        s.assume(!lines(s, node, FileName::SetAside(P1)).is_empty());
+        restore_a_prefix(s);
+        World::start(s.old(), node).unwrap();
+        let is_kept = s.old().back_up(node).size(FileName::SetAside(P1)).unwrap() > 0;
+        s.expect(Promise::Saved, is_kept, "the file has gone");
+        s.old().cut_power(node);
     });
 }
 

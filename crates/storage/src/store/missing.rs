@@ -23,6 +23,8 @@ pub(super) struct Watch {
     wal_files: Growth,
     ticks_to_listing: u32,
     pub set_aside: Counts,
+    /// How often those may have changed, and how often as of the listing that they are from.
+    changes: (u64, Option<u64>),
     /// How far the write-ahead log had got when one of its files was last seen to be lost.
     lost_at_bytes: Option<u64>,
     /// Since the last renewal.
@@ -35,7 +37,7 @@ pub(super) struct Missing {
     of_wal: Vec<FileName>,
     others: Vec<FileName>,
     /// If the folder was listed.
-    set_aside: Option<Counts>,
+    set_aside: Option<(Counts, u64)>,
 }
 
 impl Watch {
@@ -44,6 +46,7 @@ impl Watch {
             wal_files,
             ticks_to_listing: 0,
             set_aside: Counts::new(),
+            changes: (0, None),
             lost_at_bytes: None,
             ticks: 0,
             renewed_at_bytes: [None; 2],
@@ -52,10 +55,16 @@ impl Watch {
 
     pub fn list_soon(&mut self) {
         self.ticks_to_listing = 0;
+        self.changes.0 += 1;
     }
 }
 
 impl Store {
+    /// Whether [`set_aside_files`](Self::set_aside_files) has all that was there at the start, or has been written since.
+    pub fn has_listed_set_aside(&self) -> bool {
+        Some(self.watch.changes.0) == self.watch.changes.1
+    }
+
     /// A job's way to find what is missing.
     pub(super) fn plan_search(&mut self) -> impl FnOnce() -> Result<Missing, Fatal> + use<> {
         self.watch.ticks = (self.watch.ticks + 1) % TICKS_A_RENEWAL;
@@ -67,7 +76,7 @@ impl Store {
         let lists = self.watch.ticks_to_listing == 0;
         self.watch.ticks_to_listing =
             if lists { TICKS_BETWEEN_LISTINGS } else { self.watch.ticks_to_listing } - 1;
-        let counts = lists.then(|| self.watch.set_aside.clone());
+        let (counts, changes) = (lists.then(|| self.watch.set_aside.clone()), self.watch.changes.0);
         let mut expected = Vec::new();
         if lists {
             expected.extend(self.files().filter_map(|partition| self.needed_file(partition)));
@@ -85,18 +94,18 @@ impl Store {
                 others.extend((disk.size(file)? == 0).then_some(file));
             }
             let set_aside = counts.map(|earlier| count_records(&*disk, &listed, &earlier)).transpose()?;
-            Ok(Missing { of_wal, others, set_aside })
+            Ok(Missing { of_wal, others, set_aside: set_aside.map(|counts| (counts, changes)) })
         }
     }
 
     pub(super) fn on_searched(&mut self, Missing { of_wal, others, set_aside }: Missing) {
-        if let Some(counts) = set_aside {
+        if let Some((counts, changes)) = set_aside {
             for file in counts.keys() {
                 if let FileName::Unchecked(partition) = file {
                     self.check_unchecked(*partition);
                 }
             }
-            self.watch.set_aside = counts;
+            (self.watch.set_aside, self.watch.changes.1) = (counts, Some(changes));
         }
         let travelled_bytes = self.shared.wal.borrow().travelled_bytes();
         self.watch.lost_at_bytes = (!of_wal.is_empty()).then_some(travelled_bytes);

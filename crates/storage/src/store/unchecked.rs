@@ -16,6 +16,18 @@ use crate::segment::{Footer, SegmentFile};
 use crate::{FileName, Lane, WriteError};
 
 impl Store {
+    /// Moves the lines of the partition's `set-aside` file to its `unchecked` one, which may have them already. This blocks.
+    pub fn doubt_set_aside(&self, partition: PartitionId) -> Result<(), WriteError> {
+        let (disk, file) = (&self.shared.disk, FileName::SetAside(partition));
+        if disk.size(FileName::Unchecked(partition))? == 0 {
+            return disk.rename(file, FileName::Unchecked(partition));
+        }
+        let mut unchecked = Merging::unchecked(disk.clone(), partition)?;
+        unchecked.add(&disk.read(file, 0, disk.size(file)? as usize)?)?;
+        unchecked.finish()?;
+        disk.remove(file)
+    }
+
     pub(super) fn check_unchecked(&mut self, partition: PartitionId) {
         let is_ready =
             self.has_sealed(partition) && !self.shared.damage.borrow().has(partition) && !self.is_full();
