@@ -18,3 +18,6 @@ Later versions of Fetch name a topic by its id, and were not tried. `test_a_cons
 
 **A tester** showed that KafkaJS heeds only the first error of an answer, and so still skipped in every slot but one. A slot now counts as told only when its error is the first:
 `test_a_consumer_that_heeds_one_error_in_an_answer_hears_of_every_slot_that_was_made_again`.
+
+librdkafka drops what it has fetched ahead at a pause, and resumes below where it is remembered. That is still served, and skips. To refuse every lower offset would also reset a consumer that has found one of the new topic on purpose.
+`test_a_consumer_that_fetches_its_last_records_anew_is_out_of_range_in_a_topic_that_was_made_again` is expected to fail.

@@ -150,6 +150,22 @@ def test_a_consumer_that_heeds_one_error_in_an_answer_hears_of_every_slot_that_w
 
 
 @known_issue("the node sees the same when a consumer means that offset of the new topic")
+def test_a_consumer_that_fetches_its_last_records_anew_is_out_of_range_in_a_topic_that_was_made_again(site):
+    topic, connection = site.create("resumed", 1), Connection(site.nodes)
+    write(site, topic, 0, batch(["old"] * 3))
+    fetch_until(connection, [(topic, 0, 2)], lambda it: it[topic, 0].has_records)
+    site.nodes.tidelog("stream", "delete", topic)
+    write(site, site.create(topic, 1), 0, batch(["new"] * 3))
+    answers = fetch_until(
+        connection,
+        [(topic, 0, 1)],
+        lambda it: it[topic, 0].has_records or it[topic, 0].error == OFFSET_OUT_OF_RANGE,
+    )
+    if answers[-1][topic, 0].has_records:
+        raise WrongLog("it skips a record")
+
+
+@known_issue("the node sees the same when a consumer means that offset of the new topic")
 def test_a_consumer_that_dials_again_is_out_of_range_in_a_topic_that_was_made_again(site):
     topic = site.create("redialled", 1)
     write(site, topic, 0, batch(["old"] * 2))
