@@ -5,6 +5,7 @@ from collections import namedtuple
 from . import (
     apis,
     disasters,
+    five_clients,
     groups,
     kafka,
     key_histories,
@@ -23,6 +24,7 @@ __all__ = [
     "CHECKS",
     "apis",
     "disasters",
+    "five_clients",
     "groups",
     "judge",
     "kafka",

@@ -9,6 +9,8 @@ from .registry import check
 
 @check("harness")
 def something_was_checked(h):
+    if h.in_role("application"):
+        return  # `every_application_was_judged` asks the same of those.
     if not (h.saved and h.log and any(each["state"] == "sealed" for each in h.partitions.values())):
         yield "the record lacks saved writes, a final read or a reshard"
 

@@ -54,6 +54,9 @@ class Cli:
             "kafka": [sys.executable, DRIVERS / "kafka/client.py"],
         }
 
+    def add_programs(self, programs):
+        self._programs |= programs
+
     def spawn_from(self, program):
         """From now on, background clients of the command line are this build's."""
         self._programs["cli"] = [program]

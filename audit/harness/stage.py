@@ -30,6 +30,7 @@ class Scenario:
     needs_libraries: bool = False
     needs_previous: bool = False
     has_store: bool = False
+    has_five_clients: bool = False
     prepare: Callable = None
     epilogue: Callable = None
     must_break: str = None
@@ -56,6 +57,11 @@ class Stage:
         if scenario.must_break:
             self.record.add("control", must_break=scenario.must_break)
         self._bootstrap(scenario)
+        if scenario.has_five_clients:
+            # They are the whole load.
+            scenario.script(self)
+            self._expect_no_exit_or_panic()
+            return
         if scenario.api != "cli" or scenario.needs_libraries:
             self.cli.use(scenario.api, self.libraries)
         self.traffic = Traffic(self.cli, self._seed)

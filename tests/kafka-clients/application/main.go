@@ -1,0 +1,124 @@
+// The audit's applications of franz-go and Sarama. audit/drivers/README.md says how they are used.
+package main
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"log"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/IBM/sarama"
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+type order struct {
+	Producer  string
+	TimeoutMs time.Duration `json:"timeout_ms"`
+	Purge     string
+	Records   []struct {
+		ID    int
+		Topic string
+		Key   *string
+		Value string
+	}
+}
+
+func main() {
+	run := map[string]func([]string, order, chan order){"franz-go": runFranz, "sarama": runSarama}[os.Args[1]]
+	producers := map[string]chan order{}
+	fmt.Println(`{"note": "ready"}`)
+	for input := json.NewDecoder(os.Stdin); input.More(); {
+		var next order
+		must(input.Decode(&next))
+		if producers[next.Producer] == nil {
+			producers[next.Producer] = make(chan order, 1<<16)
+			go run(strings.Split(os.Args[2], ","), next, producers[next.Producer])
+		}
+		producers[next.Producer] <- next
+	}
+}
+
+func must(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func bytes(digits string) []byte {
+	value, err := hex.DecodeString(digits)
+	must(err)
+	return value
+}
+
+func tell(id any, slot int32, offset int64, err error) {
+	answer := map[string]any{"id": id, "slot": slot, "offset": offset}
+	if err != nil {
+		answer = map[string]any{"id": id, "error": err.Error()}
+	}
+	must(json.NewEncoder(os.Stdout).Encode(answer))
+}
+
+func runFranz(brokers []string, first order, orders chan order) {
+	options := []kgo.Opt{kgo.SeedBrokers(brokers...), kgo.ClientID(first.Producer)}
+	if timeout := first.TimeoutMs * time.Millisecond; timeout > 0 {
+		options = append(options, kgo.RecordDeliveryTimeout(timeout))
+		options = append(options, kgo.ProduceRequestTimeout(timeout/3), kgo.RequestTimeoutOverhead(timeout*2/3))
+	}
+	client, err := kgo.NewClient(options...)
+	must(err)
+	for next := range orders {
+		if next.Purge != "" {
+			client.PurgeTopicsFromClient(next.Purge)
+		}
+		for _, it := range next.Records {
+			record := &kgo.Record{Topic: it.Topic, Value: bytes(it.Value)}
+			if it.Key != nil {
+				record.Key = []byte(*it.Key)
+			}
+			client.Produce(context.Background(), record, func(saved *kgo.Record, err error) {
+				tell(it.ID, saved.Partition, saved.Offset, err)
+			})
+		}
+	}
+}
+
+func runSarama(brokers []string, first order, orders chan order) {
+	config := sarama.NewConfig()
+	config.ClientID = first.Producer
+	config.Producer.Idempotent = true
+	config.Producer.RequiredAcks = sarama.WaitForAll
+	config.Producer.Return.Successes = true
+	config.Net.MaxOpenRequests = 1
+	if first.TimeoutMs > 0 {
+		config.Net.ReadTimeout = first.TimeoutMs * time.Millisecond
+	}
+	producer, err := sarama.NewAsyncProducer(brokers, config)
+	for err != nil {
+		log.Print(err)
+		time.Sleep(time.Second)
+		producer, err = sarama.NewAsyncProducer(brokers, config)
+	}
+	go func() {
+		for it := range producer.Successes() {
+			tell(it.Metadata, it.Partition, it.Offset, nil)
+		}
+	}()
+	go func() {
+		for it := range producer.Errors() {
+			tell(it.Msg.Metadata, 0, 0, it.Err)
+		}
+	}()
+	for next := range orders {
+		for _, it := range next.Records {
+			message := &sarama.ProducerMessage{Topic: it.Topic, Value: sarama.ByteEncoder(bytes(it.Value)), Metadata: it.ID, Offset: -1}
+			if it.Key != nil {
+				message.Key = sarama.StringEncoder(*it.Key)
+			}
+			producer.Input() <- message
+		}
+	}
+}
