@@ -60,6 +60,43 @@ A promise becomes held when all that is beside it below has gone, in every row t
 | 123 | an SDK's retry after its receipts have gone |
 | 124 | a planned stop of a starved node |
 
+## Five Kafka clients
+
+These are the first runs of [the new scenarios](../audit/PROMISES.md#five-kafka-clients), on three cores of a machine with a load average of 40 to 140, with the folders in memory.
+**At bfbccf96 `five-clients-briefly` failed:** franz-go lost 323 acknowledged records after purges, and KafkaJS lost two and doubled four. It then still had Sarama 1.45, and KafkaJS's records without keys.
+
+| program | failed | passed |
+|---|---|---|
+| a710d634, with Sarama 1.45 as the fifth | `kills`, `pauses` and `cuts`: Sarama doubled and reordered records, and KafkaJS doubled some without a key. `briefly`: a JVM's warning broke the harness, which was mended. `old-sarama-kills`, `kafkajs-without-keys` and two traced runs failed too | `topics-made-again`. With Sarama 1.62, `briefly`, and `cuts` of it and KafkaJS alone |
+| 30951e8b | `kills` twice, and one of two traced runs: KafkaJS doubled 6, 7 and 1 without a key | `briefly` and `stops`, in a debug build |
+| 8ba32d87 | | `briefly` five times, `pauses` |
+| 57dae422 | `kills`: KafkaJS doubled 5 without a key | `briefly`, `cuts`, `topics-made-again` |
+| 66fceb51, which has fixes for both | `old-sarama-kills`: **four acknowledged records were out of order**, and none doubled | `kills` three times, `briefly`, `kafkajs-without-keys`, and a traced run of Sarama 1.45 |
+| c3be3782 | | `briefly` |
+
+So 150 kills since those fixes had nothing wrong under any of the five. Java, librdkafka, franz-go and KafkaJS with keys had nothing wrong in the 200 before them either.
+Sarama 1.45 is kept as a scenario of its own. No check or limit was changed after a failure.
+
+- **Open: Sarama 1.45 can reorder a key's acknowledged records at a plain kill.** It was seen in one run of two since the fixes, and not traced. Before them, it sent the records that it had held back all as number 0.
+- **Open: franz-go's writes wait for up to about 30 s while nodes are killed in turn,** one every 4.5 s, which breaks 83. These scenarios print that wait, and set no limit. It probably comes from its 5 s between requests for metadata.
+
+## 3bda474d, 8ba32d87 and 57dae422, seeds 3163604 to 3163606
+
+There were 49 runs of 42 older scenarios, three at a time beside the runs above, and 47 passed. They were chosen for kills, give-ups, forced seals, restores and upgrades from release 0.2.
+No check found a saved record lost, doubled or reordered, but for what scenarios bring about or allow. **The other 202 scenarios were not run, nor any of these on a later commit.** So the table at the top stands.
+
+| program | passed |
+|---|---|
+| 3bda474d | `kills-and-pauses`, `storm`, `mid-split`, `restarts-of-all`, `rust-under-fire`, `every-api-kills-and-pauses`, `kafka-kills-and-pauses`, `kafka-planned-stops`, `a-topic-made-again`, `kinesis-sequence-numbers`, `forced-seal`, `every-api-forced-seal`, `restore`, `kafka-restore`, `older-clients` |
+| that and 8ba32d87 | `life-after-giving-a-node-up`, `giving-up-while-a-node-is-away`, `life-after-a-forced-seal`, `every-api-restore`, `every-api-salvage`, `rolling-upgrade` |
+| 8ba32d87 | `every-api-forced-seal-of-a-leader`, `forced-seal-among-two-survivors`, `life-after-a-restore`, `life-after-two-restores`, `life-after-a-minoritys-salvage`, `life-after-two-salvages`, `restore-beside-the-old`, `salvage-in-mid-reshard`, `withdrawn-salvage`, `resends-past-a-missing-object`, `a-young-group-through-a-restore`, `upgrade-with-a-store`, `restore-of-an-older-cluster`, `salvage-of-an-older-cluster`, `documented-loss`, `metadata-down`, `old-copy-and-laggard`, `power-losses` |
+| 57dae422 | `kafka-cuts`, `kafka-planned-stops` |
+
+| failed | promise | whose | what was seen |
+|---|---|---|---|
+| `kafka-storm`, at 8ba32d87 | 120 | **the system's, and new** | Three records of an idempotent librdkafka were acknowledged without an offset, after about 6 s in which two or three nodes of five were down. They are stored once and in order. It probably inferred them from the next batch's ack. |
+| `kafka-stuck-partitions`, at 57dae422 | 120 | the system's, and a known issue | 1,682 acks had no offset. It had no other finding. |
+
 ## 2b7cc887: workloads
 
 Each was run once and unchanged, beside a soak and some mutants. **All eight passed, and none lost, doubled or reordered a record.** The three at the peak had their folders in memory.
