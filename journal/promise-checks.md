@@ -72,9 +72,10 @@ These are the first runs of [the new scenarios](../audit/PROMISES.md#five-kafka-
 | 8ba32d87 | | `briefly` five times, `pauses` |
 | 57dae422 | `kills`: KafkaJS doubled 5 without a key | `briefly`, `cuts`, `topics-made-again` |
 | 66fceb51, which has fixes for both | `old-sarama-kills`: **four acknowledged records were out of order**, and none doubled | `kills` three times, `briefly`, `kafkajs-without-keys`, and a traced run of Sarama 1.45 |
-| c3be3782 | | `briefly` |
+| c3be3782 | | `briefly`, `kills` |
+| 18190aaf | | `briefly` |
 
-So 150 kills since those fixes had nothing wrong under any of the five. Java, librdkafka, franz-go and KafkaJS with keys had nothing wrong in the 200 before them either.
+So 200 kills since those fixes had nothing wrong under any of the five. Java, librdkafka, franz-go and KafkaJS with keys had nothing wrong in the 200 before them either.
 Sarama 1.45 is kept as a scenario of its own. No check or limit was changed after a failure.
 
 - **Open: Sarama 1.45 can reorder a key's acknowledged records at a plain kill.** It was seen in one run of two since the fixes, and not traced. Before them, it sent the records that it had held back all as number 0.
