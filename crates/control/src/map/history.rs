@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{BootId, NodeId, PartitionId, Timestamp, marks};
 
-use super::{JUMP, Map};
+use super::{JUMP, Map, Standing};
 
 /// A point that is older than all of these is taken to be in the map's past.
 const KEPT_STAMPS: usize = 256;
@@ -171,6 +171,12 @@ impl Map {
     pub fn planned_after(&self, index: u64) -> impl Iterator<Item = PartitionId> {
         let ids = self.partitions.keys().chain(self.engaged.keys()).copied();
         ids.filter(move |id| self.planned_at(*id) > index)
+    }
+
+    /// The partitions that are open or reserved here, and had ended in `other`.
+    pub fn reopened_since(&self, other: &Self) -> impl Iterator<Item = PartitionId> {
+        let ids = self.all_open().map(|entry| entry.partition.id).chain(self.engaged.keys().copied());
+        ids.filter(|id| matches!(other.standing(*id), Standing::Sealed(_) | Standing::Paged | Standing::Gone))
     }
 
     /// The index that the entry at `log_index` of the metadata group's log has in the map, if no branch comes first.

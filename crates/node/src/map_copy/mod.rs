@@ -26,7 +26,7 @@ const TERM: u64 = 1;
 pub(crate) struct Touched {
     pub everything: bool,
     pub partitions: Vec<PartitionId>,
-    /// Present if the map has left its history for another: the partitions of the first that the second never had.
+    /// Present if the map has left its history for another: the partitions of the first that the second never had, or has open again.
     pub left_behind: Option<Vec<PartitionId>>,
 }
 
@@ -149,7 +149,10 @@ impl MapCopy {
                 parted_at,
                 "the cluster has gone on without this node's latest changes of the map"
             );
-            touched.left_behind.get_or_insert_default().extend(self.map.planned_after(parted_at));
+            touched
+                .left_behind
+                .get_or_insert_default()
+                .extend(self.map.planned_after(parted_at).chain(map.reopened_since(&self.map)));
         }
         (self.recent_after, self.spreading.relayed) = (map.index(), map.index());
         (self.map, self.recent, self.recent_bytes) = (map, VecDeque::new(), 0);

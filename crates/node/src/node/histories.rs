@@ -72,10 +72,10 @@ impl Node {
         }
     }
 
-    /// A partition that only a lost history had sealed has gone back in time, and this node's file shows that.
+    /// A partition that only a lost history had sealed has gone back in time, and only this node may know that.
     pub(super) fn ask_for_jumps(&mut self) {
-        let sealed = self.partitions.left_behind().filter(|id| self.cx.store.has_sealed(*id));
-        let partitions = Vec::from_iter(sealed.filter_map(|id| Some(to_seal(id, self.map())?.1)));
+        let partitions =
+            Vec::from_iter(self.partitions.left_behind().filter_map(|id| Some(to_seal(id, self.map())?.1)));
         if !partitions.is_empty() {
             self.cx.ask_controller(ControllerRequest::Copied(partitions));
         }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use tidelog_protocol::{LogId, PartitionId, codec};
+use tidelog_protocol::{PartitionId, codec};
 use tidelog_storage::Store;
 
 const NOTE: &str = "left behind";
@@ -17,9 +17,7 @@ impl LeftBehind {
         Self(store.note(NOTE).and_then(|note| codec::decode(&note).ok()).unwrap_or_default())
     }
 
-    /// Adds those of `ids` that the store has.
-    pub fn add(&mut self, mut ids: Vec<PartitionId>, store: &mut Store) {
-        ids.retain(|id| store.has_log(LogId::Partition(*id)) || store.has_sealed(*id));
+    pub fn add(&mut self, ids: Vec<PartitionId>, store: &mut Store) {
         if !ids.is_empty() {
             self.0.extend(ids);
             self.save(store);

@@ -20,10 +20,9 @@ impl Partitions {
     /// Acts on whatever has changed in the map.
     pub fn follow_map(&mut self, mut touched: Touched, map: &Map, cx: &mut Context) {
         if let Some(mut ids) = touched.left_behind.take() {
-            // Only the history that is left had sealed these.
-            let is_open =
-                |id: &PartitionId| matches!(map.standing(*id), Standing::Open(_) | Standing::Reserved(..));
-            ids.extend(cx.store.sealed().filter(is_open));
+            let is_here =
+                |id: &PartitionId| cx.store.has_log(LogId::Partition(*id)) || cx.store.has_sealed(*id);
+            ids.retain(|id| is_here(id) || map.should_hold(cx.me, *id));
             self.left_behind.add(ids, &mut cx.store);
         }
         if touched.everything {
@@ -53,13 +52,16 @@ impl Partitions {
         match map.standing(id) {
             Standing::Unborn => {}
             _ if self.sets_aside_first(id, map, cx) => {}
-            // With an empty log here, its group would go on at offsets that the file has.
+            // With an empty log here, its group would go on at offsets that the other history has used.
             Standing::Open(_) | Standing::Reserved(..)
-                if has_file && self.left_behind.contains(id) && !map.is_condemned(id) => {}
+                if is_placed_here && self.left_behind.contains(id) && !map.is_condemned(id) =>
+            {
+                self.unhost(id, cx)
+            }
             _ if self.left_behind.remove(id, &mut cx.store) => {
                 self.discard(id, cx);
                 self.have_been_set_aside.remove(&id);
-                return if has_file { self.on_disowned(id, map, cx) } else { self.reconcile(id, map, cx) };
+                return self.on_disowned(id, map, cx);
             }
             _ if is_placed_here && !has_file && map.is_condemned(id) => self.reconcile_condemned(id, map, cx),
             Standing::Open(_) | Standing::Reserved(..) if is_placed_here && !has_file => {

@@ -291,6 +291,25 @@ fn a_late_node_sets_aside_a_file_that_only_the_lost_history_had_sealed() {
     });
 }
 
+/// The late nodes have deleted their logs of it, and would be a majority with empty ones.
+#[test]
+fn a_partition_that_only_the_lost_history_had_ended_does_not_go_on_at_its_old_offsets() {
+    Scenario::of(5, 1).losing_records().play(|s| {
+        let replicas: [_; 3] = s.members(P1);
+        s.assume(replicas.contains(&3) && replicas.contains(&4));
+        let backups = back_up(s);
+        let (_, used) = next_place(s);
+        s.administer(AdminChange::DeleteStream(STREAM.into()));
+        s.wait(secs(3));
+        put_back(s, &backups[..3], Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        [3, 4].into_iter().for_each(|node| s.start(node));
+        s.wait(secs(6));
+        let (_, offset) = next_place(s);
+        s.expect(Promise::Checkpoints, offset > used, format_args!("offset {offset} follows {used}"));
+    });
+}
+
 #[test]
 fn a_partition_does_not_wait_for_a_node_that_was_given_up_before_it_was_planned() {
     Scenario::of(3, 1).play(|s| {
