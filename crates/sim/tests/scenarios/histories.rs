@@ -220,6 +220,7 @@ fn copies_wait_for_an_operator_if_a_node_knows_of_later_changes() {
         expect_set_aside(s, 3, lost, 0);
         let says_why = s.problems().unwrap().iter().any(|it| it.contains("the controller changes nothing"));
         s.expect(Promise::Recovery, says_why, "the status does not say why it waits");
+        s.expect(Promise::Saved, !s.map().has_branched_since(0), "the copies have gone on unasked");
 
         let leader = s.leader(METADATA);
         s.give_up(leader).unwrap().unwrap();
@@ -332,6 +333,7 @@ fn a_restore_leaves_out_the_salvage_of_a_history_that_was_given_up() {
         (0..20).for_each(|_| _ = s.save(Van(1)));
         s.create("lost");
         s.wait(secs(2));
+        let lost = s.map().clone();
         s.nodes().for_each(|node| s.kill(node));
         s.salvage_and_keep(0).unwrap();
         s.replace_object("none", None);
@@ -341,6 +343,8 @@ fn a_restore_leaves_out_the_salvage_of_a_history_that_was_given_up() {
         s.until_healthy();
         s.wait(secs(3));
         let catalogued = s.catalogued_map().unwrap();
+        let is_left_out = tidelog_tiering::salvage::is_of_a_copy(&lost, &catalogued);
+        s.expect(Promise::Saved, is_left_out, "the salvage passes for one of this history");
         s.nodes().for_each(|node| s.kill(node));
         s.restore_beside(3);
         let counted = s.restored().unwrap().salvaged_nodes;
