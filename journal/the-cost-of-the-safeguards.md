@@ -37,6 +37,20 @@ The machine was shared this time, as the last row shows.
 By the medians a CPU-second saves 14% fewer records, and the wait is no longer. The two slow runs are those whose cores waited most, and the undisturbed one is as fast as 0.2.
 So this does not tell the fixes' cost from the noise. It was not repeated, and nothing was tuned.
 
+## The first fixes to bfbccf96
+
+The same day, on another idle machine of 32 cores, in turn. 57dae422 lacks the last fixes to Kafka's producers, salvages and backups. Every run met its limits, and none lost, doubled or reordered a record.
+
+| | bfbccf96 | 57dae422 |
+|---|---|---|
+| reshard wait p99, ms | 38.1, 37.4, 39.9 | 37.6, 37.4, 40.7 |
+| worst phase's delivery p99, ms | 36.4, 35.8, 37.6 | 36.1, 36.1, 46.6 |
+| records a server CPU-second | 26,600, 27,500, 26,300 | 26,100, 25,100, 25,600 |
+| disk bytes a saved byte | 6.11, 6.06, 6.09 | 7.12, 7.02, 6.99 |
+| time that its cores waited for the host, s | 43, 5, 112 | 6, 22, 52 |
+
+The wait is no longer. A CPU-second saves 4% fewer records, and 15% more is written to disk. Which fix writes that was not traced.
+
 ## Under faults and floods
 
 The same way, with the second batch of fixes. Every run met its workload's limits, and none lost, doubled or reordered a record.

@@ -12,3 +12,5 @@
 
 **A second tester** found that this fix kept a member from ever leaving a socket that another writer kept busy. It now adds up the falls of the queue, and what it had written has gone once they pass what was waiting:
 `a_member_leaves_though_another_writer_never_lets_its_socket_be_empty`.
+That did not mend the tester's own case, since another member fills all room as soon as it is made. So a member that waits for its reader also takes the writers' lock, and the others wait until the socket is empty:
+`a_member_that_leaves_keeps_others_from_filling_its_socket`.

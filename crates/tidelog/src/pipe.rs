@@ -124,6 +124,17 @@ impl Outlet {
         Ok(is_alone)
     }
 
+    /// Tries to keep our other commands from writing, or lets them go on, where it cannot tell their bytes from its own.
+    /// They would fill all room as soon as it was made, so nothing would show that its own had gone.
+    pub fn hold_others(&self, holds: bool) {
+        if self.kind != Kind::Other && self.own.is_none() {
+            _ = fcntl_lock(
+                &self.file,
+                if holds { FlockOperation::NonBlockingLockExclusive } else { FlockOperation::Unlock },
+            );
+        }
+    }
+
     /// Whether nobody can read any more.
     pub fn is_deserted(&self) -> bool {
         self.kind != Kind::Other && self.events(Duration::ZERO).intersects(PollFlags::ERR | PollFlags::HUP)

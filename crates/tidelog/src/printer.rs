@@ -115,6 +115,11 @@ impl Printer {
         }
     }
 
+    /// See [`Outlet::hold_others`].
+    pub fn hold_others(&self, holds: bool) {
+        self.stdout.hold_others(holds);
+    }
+
     /// Whether it writes to a pipe or a socket that nobody can read any more.
     pub fn is_deserted(&self) -> bool {
         self.stdout.is_deserted()

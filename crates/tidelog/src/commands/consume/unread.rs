@@ -96,8 +96,10 @@ impl Unread {
             let (is_deserted, taken) = (printer.is_deserted(), printer.taken(true)?);
             self.commit_taken(taken, member);
             if is_deserted || taken == printer.written() {
+                printer.hold_others(false);
                 return Ok(std::mem::take(&mut self.0).is_empty());
             }
+            printer.hold_others(true);
             if is_overdue && !std::mem::replace(&mut has_said_so, true) {
                 output::note(
                     "waiting for the reader to take the last lines. A second signal leaves them for the next member",

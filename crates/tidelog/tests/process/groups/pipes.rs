@@ -8,6 +8,7 @@ use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::ioctl_fionread;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -394,5 +395,24 @@ fn a_member_leaves_though_another_writer_never_lets_its_socket_be_empty() {
         member.try_wait().unwrap()
     });
     assert!(status.success());
+    assert_eq!(left_for_the_next_member(&cluster), 0);
+}
+
+/// Another member would keep the socket as full at every look. The test takes the lock as that one would.
+#[test]
+fn a_member_that_leaves_keeps_others_from_filling_its_socket() {
+    let cluster = TestCluster::with_stream(1, 1);
+    cluster.save_numbers(0..1);
+    let (reader, other) = UnixStream::pair().unwrap();
+    let mut member = member_on(&cluster, other.try_clone().unwrap());
+    eventually("it prints", || (ioctl_fionread(&reader).unwrap() > 0).then_some(()));
+    terminate(&member);
+    let may_write = || {
+        let locked = fcntl_lock(&other, FlockOperation::NonBlockingLockExclusive);
+        locked.and_then(|()| fcntl_lock(&other, FlockOperation::Unlock)).is_ok()
+    };
+    eventually("others are held", || (!may_write()).then_some(()));
+    take_lines(&reader, 1);
+    assert!(member.wait().unwrap().success() && may_write());
     assert_eq!(left_for_the_next_member(&cluster), 0);
 }
