@@ -195,3 +195,11 @@ A second reader read the changes to the billing example's lock, the chance mark 
 | the simulator's Kafka consumer | It took any `MayHaveMissed` on trust. Its offset must now be above zero and below a partition's start, in a slot that was cut short and has had records expire, or has been restored. |
 | `a_consumer_is_served_or_stopped_but_never_moved_at_a_jump_that_a_damaged_table_had` | Its name said that the consumer is always served. It is renamed, and no assertion has changed. That one who missed nothing is stopped is [a recorded cost](bugs/a-consumer-was-taken-across-a-jump-of-unknown-start.md). |
 | the check for objects that nothing names | It excused an emptied partition's objects on the map's word alone. The checker's own lineage must now agree, which takes a run that allows a forced seal. It cannot be as strict as it was, since the sweep keeps every upload of such a partition on purpose. |
+
+## Reproductions that a right fix stops in their set-up
+
+These are a review's and testers' own scripts, and not the project's tests.
+
+- Two of a lost sealed partition stop at `force-seal`, since giving up history now takes `--give-up-history`. Copies with that flag pass.
+- The one of reused numbers stores too few batches, since only KafkaJS may now reuse one. A second reader's copy, which sends as KafkaJS with the same time and threshold, reached 324 MiB without the fix and 125 MiB with it.
+- The one of drained nodes beside full disks waits for writes, which now stop. A copy that allows for that finds nothing on the drained nodes.
