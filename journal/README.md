@@ -442,6 +442,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [`consume --group` committed lines that waited in a socket](bugs/consume-committed-lines-in-a-socket.md)
   - [`consume --group` repeated lines behind a reader that was slow, or had ended](bugs/consume-repeated-lines-behind-a-slow-reader.md)
   - [Members on one pipe tore each other's long lines](bugs/members-tore-each-others-long-lines.md)
+  - [One KafkaJS task's own timestamps doubled another's retry](bugs/one-tasks-times-doubled-anothers-retry.md)
   - [A copy that a signal cut short succeeded](bugs/a-copy-that-was-cut-short-succeeded.md)
   - [Beyond 699,050 failed keys, a first reading was passed by the next](bugs/failures-beyond-a-bound-held-no-key-back.md)
   - [A reader that had had no record yet skipped expired ones in silence](bugs/a-live-reader-skipped-expired-records.md)

@@ -203,3 +203,7 @@ These are a review's and testers' own scripts, and not the project's tests.
 - Two of a lost sealed partition stop at `force-seal`, since giving up history now takes `--give-up-history`. Copies with that flag pass.
 - The one of reused numbers stores too few batches, since only KafkaJS may now reuse one. A second reader's copy, which sends as KafkaJS with the same time and threshold, reached 324 MiB without the fix and 125 MiB with it.
 - The one of drained nodes beside full disks waits for writes, which now stop. A copy that allows for that finds nothing on the drained nodes.
+
+## The folders of an earlier build
+
+`the_folders_of_an_earlier_build_load_with_nothing_lost` failed whenever it had run before on the same machine. That remembered those nodes' later writes, and rightly took the folders for old. Each run now has a `--run-dir` of its own. Its assertions are the same.

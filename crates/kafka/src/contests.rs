@@ -134,7 +134,10 @@ impl Contests {
             let shown = self.shown.entry(writer).or_insert(times);
             *shown = if *shown == times { times } else { Times::Unknown };
         }
-        let times = self.shown.get(&writer).copied().filter(|_| times == Times::Unknown).unwrap_or(times);
+        // Other tasks' own times say nothing of a batch that is like a refused one, and so may be its retry.
+        let is_telling =
+            |shown: &Times| times == Times::Unknown && (*shown != Times::Own || alike.is_empty());
+        let times = self.shown.get(&writer).copied().filter(is_telling).unwrap_or(times);
         Caution {
             may_be_given_up: !is_listening,
             times,
@@ -203,6 +206,25 @@ mod tests {
         contests.on_contested(vec![print(start, 1200, 200)]);
         let again = [(1000, 360), (1200, 560)].map(|(time, after_ms)| print(start, time, after_ms));
         assert_eq!(again.map(|it| contests.caution(&it, true).times), [Times::Own; 2]);
+    }
+
+    #[test]
+    fn one_tasks_own_times_do_not_make_anothers_retry_look_new() {
+        let (mut contests, start) = (Contests::default(), Instant::now());
+        let record = Record::new(KeyHash(0), b"van", b"moving");
+        let sequence = Sequence { producer: 7, epoch: 0, first: 0 };
+        let other = |after_ms| Print {
+            arrived_at: start + Duration::from_millis(after_ms),
+            ..Print::new(
+                (StreamId(1), 0),
+                sequence,
+                None,
+                [Record { created_at: Some(Timestamp(5)), ..record }].into_iter(),
+            )
+        };
+        contests.on_contested(vec![other(0), print(start, 1000, 200)]);
+        assert_eq!(contests.caution(&other(400), true).times, Times::Own);
+        assert_eq!(contests.caution(&print(start, 1210, 410), true).times, Times::Unknown);
     }
 
     #[test]

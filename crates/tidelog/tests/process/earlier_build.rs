@@ -51,6 +51,9 @@ fn the_folders_of_an_earlier_build_load_with_nothing_lost() {
     let mut cluster = unpacked();
     for node in 0..3 {
         cluster.nodes_mut()[node].dir = cluster.folder().join(format!("folders/node-{node}"));
+        // The machine would remember these nodes' writes from this test's last run, and rightly take the folders for old.
+        let run_dir = cluster.folder().join("run").display().to_string();
+        cluster.nodes_mut()[node].flags.extend(["--run-dir".into(), run_dir]);
         cluster.start(node).unwrap();
     }
     expect_everything(&cluster, "folders");
