@@ -207,3 +207,5 @@ These are a review's and testers' own scripts, and not the project's tests.
 ## The folders of an earlier build
 
 `the_folders_of_an_earlier_build_load_with_nothing_lost` failed whenever it had run before on the same machine. That remembered those nodes' later writes, and rightly took the folders for old. Each run now has a `--run-dir` of its own. Its assertions are the same.
+
+The billing example's test failed once more after its lock was changed, on a busy machine, and in another way. Two of its three workers fell silent in the same instant, with no error, and one was the sleeper. The cause is not known. It passed the next 30 runs, five at a time.

@@ -134,9 +134,8 @@ impl Contests {
             let shown = self.shown.entry(writer).or_insert(times);
             *shown = if *shown == times { times } else { Times::Unknown };
         }
-        // Other tasks' own times say nothing of a batch that is like a refused one, and so may be its retry.
-        let is_telling =
-            |shown: &Times| times == Times::Unknown && (*shown != Times::Own || alike.is_empty());
+        // One task's own times say nothing of another's, whose retry would then look new.
+        let is_telling = |shown: &Times| times == Times::Unknown && *shown == Times::Restamped;
         let times = self.shown.get(&writer).copied().filter(is_telling).unwrap_or(times);
         Caution {
             may_be_given_up: !is_listening,
