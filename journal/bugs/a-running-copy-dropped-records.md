@@ -4,11 +4,11 @@
 
 **Cause.** `consume` marks each `key_seq` that may repeat, but read the setting only when it opened.
 
-**Fix.** Before it prints a `key_seq` without that mark, it has asked its node for the setting within the last half second. No key is forgotten within a second of its leader's hearing of an expiry.
+**A first fix** had it ask its node for the setting twice a second. A second tester cut that node off from the others, and 2 of 8 copies still dropped records.
 
-**Test.** `a_running_copy_hears_that_its_source_has_been_given_a_key_expiry`.
+**Fix.** It asks nobody. Whoever serves the records says that keys may have expired, before any page for which that is so: if its map has an expiry, or its replica's key table has been swept,
+since a follower's log may be ahead of its map. `Records::key_seqs_may_repeat` gives it to the library's users too.
 
-**Cost.** One more connection and two look-ups a second, for `consume --json` of such records. The answer is from that node's own map, so that reads go on without the metadata group.
+**Tests.** `a_running_copy_hears_that_its_source_has_been_given_a_key_expiry`, and `a_running_copy_hears_of_a_key_expiry_though_its_entry_node_has_not`, which was an expected failure.
 
-**Open.** A second tester cut that node off from the others, and 2 of 8 copies still dropped records: `known_issue_a_running_copy_does_not_hear_of_a_key_expiry_from_a_node_that_is_cut_off`.
-To ask the metadata group would stop such reads whenever it is down. A flag on each page, from the replica that serves it, is left to try.
+**Cost.** A new kind of push, sent once in a subscription, and only if a bit of its id asks for it. A node of release 0.2 never sends it.

@@ -27,6 +27,11 @@ pub struct Stream {
 }
 
 impl Stream {
+    /// Whether it has a key expiry, or has had one.
+    pub fn may_forget_keys(&self) -> bool {
+        self.had_key_expiry || self.settings.key_expiry.is_some()
+    }
+
     /// Whether a stream may be called `name`, and if not, what the rule is. It is Kinesis's rule too.
     pub fn check_name(name: &str) -> Result<(), &'static str> {
         let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "_-.".contains(c));

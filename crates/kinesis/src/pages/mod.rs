@@ -197,7 +197,7 @@ impl Fetch {
                     self.pages.push(if is_probe { Page { bytes: Default::default(), ..page } } else { page });
                 }
             }
-            Push::Leader(_) => {}
+            Push::Leader(_) | Push::KeySeqsMayRepeat => {}
             Push::Finished(_) | Push::Elsewhere | Push::BadObject(_) => self.is_over = true,
         }
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::Succession;
-use tidelog_protocol::{HashRange, Instant, NodeId, Offset, Partition, PartitionId};
+use tidelog_protocol::{HashRange, Instant, NodeId, Offset, Partition, PartitionId, Stream};
 use tidelog_replica::{Phase, Replica, Source, Supply};
 use tidelog_storage::Store;
 use tidelog_tiering::Ask;
@@ -47,6 +47,13 @@ impl Source for Records<'_> {
         }
         let succession = released::succession(id, self.map, &mut self.cx.tiering);
         succession.map_or_else(|instead| instead, |(start, it)| Supply::Released(start, it))
+    }
+
+    /// A follower's log may be ahead of its map. A file is made, or an object found, only by a map that is later than its records.
+    fn may_have_forgotten_keys(&self, id: PartitionId) -> bool {
+        let stream = self.map.stream_of(id).and_then(|stream| self.map.stream(stream));
+        stream.is_some_and(Stream::may_forget_keys)
+            || self.replicas.get(id).is_some_and(Replica::has_swept_keys)
     }
 
     fn read(&mut self, id: PartitionId, range: HashRange, from: Offset, max_bytes: usize) -> u64 {

@@ -14,6 +14,14 @@ impl SubscriptionId {
     /// Where a remainder of the stream's id goes. Release 0.2 leaves those 16 bits empty, and makes nothing of them.
     const STREAM_SHIFT: u32 = 32;
     const STREAM_BITS: u64 = 0xffff << Self::STREAM_SHIFT;
+    /// No earlier client counts so high.
+    const WARNS_OF_REPEATS: u64 = 1 << 31;
+
+    /// The same id, asking for [`Push::KeySeqsMayRepeat`].
+    #[must_use]
+    pub fn warning_of_repeats(self) -> Self {
+        Self(self.0 | Self::WARNS_OF_REPEATS)
+    }
 
     /// The same id, naming the stream that its client takes the partition to be of.
     #[must_use]
@@ -58,6 +66,9 @@ pub enum Push {
     Elsewhere,
     /// Nodes have let the partition go, and this object, which has it, is missing or damaged.
     BadObject(String),
+    /// A hint: keys may have expired, and begun again, in any of the pages that follow. It is sent only to
+    /// [those who ask](SubscriptionId::warning_of_repeats).
+    KeySeqsMayRepeat,
 }
 
 /// How a sealed partition's hashes carry on.

@@ -95,6 +95,10 @@ impl Feed {
         self.fresh.push(block);
     }
 
+    pub fn warn_of_repeats(&mut self, net: &mut dyn Network) {
+        self.subscribers.values_mut().for_each(|subscriber| subscriber.warn_of_repeats(net));
+    }
+
     /// Sends what can be sent, and queues those who are behind in `reads`. Returns when to be called
     /// again, and the subscriptions that have ended.
     pub fn serve(

@@ -56,6 +56,9 @@ pub trait Source {
     /// What there is of a partition now.
     fn supply(&mut self, partition: PartitionId) -> Supply;
 
+    /// Whether a key may have expired before any of the records that there are of a partition now.
+    fn may_have_forgotten_keys(&self, partition: PartitionId) -> bool;
+
     /// Starts reading the records of `range` from an offset on, up to the one that reaches `max_bytes`. It gives the
     /// ticket for [`Feeds::on_read`].
     fn read(&mut self, partition: PartitionId, range: HashRange, from: Offset, max_bytes: usize) -> u64;
@@ -194,6 +197,9 @@ impl Feeds {
             feed.due_at = Instant::NEVER;
             let supply = source.supply(partition);
             self.fetching.extend(matches!(supply, Supply::Fetching).then_some(partition));
+            if source.may_have_forgotten_keys(partition) {
+                feed.warn_of_repeats(net);
+            }
             let (again_at, ended) = feed.serve(now, &supply, &mut self.reads, net);
             let idle_at = feed.find_idle(now, |range| self.left.push((partition, range)));
             self.look_at(partition, again_at.min(idle_at));

@@ -36,6 +36,7 @@ pub(super) struct Subscriber {
     /// It is queued for a read, or one is in flight.
     pub reading: bool,
     leader_hinted: Option<NodeId>,
+    awaits_warning: bool,
 }
 
 /// A reader that only looks ahead takes its first credit, and gives no more until it has finished the parents.
@@ -61,6 +62,7 @@ impl Subscriber {
             last_page_bytes: 0,
             reading: false,
             leader_hinted: None,
+            awaits_warning: request.id == request.id.warning_of_repeats(),
         }
     }
 
@@ -156,6 +158,12 @@ impl Subscriber {
             && let Some(leader) = leader
         {
             self.push(Push::Leader(leader), net);
+        }
+    }
+
+    pub fn warn_of_repeats(&mut self, net: &mut dyn Network) {
+        if std::mem::take(&mut self.awaits_warning) {
+            self.push(Push::KeySeqsMayRepeat, net);
         }
     }
 

@@ -45,6 +45,10 @@ impl Source for Partition {
         Supply::Open(0..self.0, None)
     }
 
+    fn may_have_forgotten_keys(&self, _: PartitionId) -> bool {
+        false
+    }
+
     fn read(&mut self, _: PartitionId, _: HashRange, from: Offset, _: usize) -> u64 {
         self.1.push(from);
         self.1.len() as u64 - 1

@@ -242,6 +242,11 @@ impl Replica {
         self.state.start..self.state.next_offset
     }
 
+    /// Whether its keys, or its ancestors', have been swept for those that have expired.
+    pub fn has_swept_keys(&self) -> bool {
+        self.state.keys.has_been_swept()
+    }
+
     /// The digest of the records applied.
     pub fn digest(&self) -> Digest {
         self.state.digest

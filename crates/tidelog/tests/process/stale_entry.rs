@@ -125,10 +125,9 @@ fn a_producer_that_was_first_told_of_a_deleted_stream_writes_to_the_live_one() {
     assert_eq!(all.trim(), "van-7\tfirst\nvan-7\tsecond\nvan-7\tthird");
 }
 
-/// The node that it asks for the setting has not heard of it, as if it were cut off. The records come from the leader.
+/// Its entry node has not heard of it, as if it were cut off. The records come from the leader.
 #[test]
-#[should_panic(expected = "a number that repeats is not marked")]
-fn known_issue_a_running_copy_does_not_hear_of_a_key_expiry_from_a_node_that_is_cut_off() {
+fn a_running_copy_hears_of_a_key_expiry_though_its_entry_node_has_not() {
     let cluster = TestCluster::with_stream(1, 1);
     let address = proxy(cluster.addresses(), |answer| match answer {
         NodeFrame::Reply(_, Ok(Response::Members(_))) => *answer = NodeFrame::Pong,

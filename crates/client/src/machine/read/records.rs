@@ -11,6 +11,7 @@ pub struct Records {
     /// The pages that follow it without a gap, if several were waiting.
     more: Vec<Page>,
     len: usize,
+    key_seqs_may_repeat: bool,
 }
 
 impl Records {
@@ -29,6 +30,12 @@ impl Records {
         self.len == 0
     }
 
+    /// Whether the stream has, or has had, a key expiry. A key may then have begun again, so its `key_seq` does not tell its
+    /// records apart. This is the word of the node that served them, and holds for an expiry that is set in mid-read.
+    pub fn key_seqs_may_repeat(&self) -> bool {
+        self.key_seqs_may_repeat
+    }
+
     /// The records.
     pub fn iter(&self) -> impl Iterator<Item = SavedRecord<'_>> {
         // Another core may have received them.
@@ -40,7 +47,11 @@ impl Records {
         let len = page.iter().try_fold(0, |len, saved| {
             if range.contains(saved?.record.hash) { Ok(len + 1) } else { Err(Malformed) }
         })?;
-        Ok(Self { partition, page, more: Vec::new(), len })
+        Ok(Self { partition, page, more: Vec::new(), len, key_seqs_may_repeat: false })
+    }
+
+    pub(super) fn with_repeats(self, key_seqs_may_repeat: bool) -> Self {
+        Self { key_seqs_may_repeat, ..self }
     }
 
     /// The offsets that the pages speak for.
@@ -62,12 +73,8 @@ impl Records {
 
     /// The same records, `most` at a time.
     pub(super) fn pieces(&self, most: usize) -> Vec<Self> {
-        let piece = |page: PageWriter, next, len| Self {
-            partition: self.partition,
-            page: page.finish(next),
-            more: Vec::new(),
-            len,
-        };
+        let piece =
+            |page: PageWriter, next, len| Self { page: page.finish(next), more: Vec::new(), len, ..*self };
         let (mut pieces, mut page, mut encoded, mut len) =
             (Vec::new(), PageWriter::new(self.page.from, 0), Vec::new(), 0);
         for saved in self.iter() {
@@ -101,6 +108,6 @@ impl Records {
             page.push(saved.offset, saved.saved_at, &encoded);
             len += 1;
         }
-        Self { partition: self.partition, page: page.finish(self.span().end), more: Vec::new(), len }
+        Self { page: page.finish(self.span().end), more: Vec::new(), len, ..self }
     }
 }

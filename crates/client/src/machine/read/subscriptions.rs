@@ -30,7 +30,8 @@ impl Subscriptions {
         net: &mut dyn Network,
     ) -> SubscriptionId {
         self.last_id += 1;
-        let (id, Leg { partition, range }) = (SubscriptionId(self.last_id).naming(stream), leg);
+        let id = SubscriptionId(self.last_id).naming(stream).warning_of_repeats();
+        let Leg { partition, range } = leg;
         net.send(conn, &ClientFrame::Subscribe(Subscription { id, partition, range, from, credit }));
         self.open.insert(id, (leg, conn));
         id

@@ -49,6 +49,7 @@ pub(crate) struct Walk {
     buffered_bytes: usize,
     max_ahead_feeds: usize,
     checks_ends: bool,
+    key_seqs_may_repeat: bool,
     must_replan: bool,
     sweep_at: Instant,
 }
@@ -71,6 +72,7 @@ impl Walk {
             buffered_bytes: 0,
             max_ahead_feeds: (buffer_bytes / BUFFER_BYTES_PER_AHEAD_FEED).clamp(1, MAX_AHEAD_FEEDS),
             checks_ends: false,
+            key_seqs_may_repeat: stream.may_forget_keys(),
             must_replan: false,
             sweep_at: Instant::NEVER,
         }
@@ -175,7 +177,7 @@ impl Walk {
             }
             let records = self.position.deliver(leg, page);
             if !records.is_empty() {
-                return Some(records);
+                return Some(records.with_repeats(self.key_seqs_may_repeat));
             }
         }
     }
@@ -297,6 +299,7 @@ impl Walk {
                 feed.on_leader(leader);
                 self.sweep_at = AT_ONCE;
             }
+            Push::KeySeqsMayRepeat => self.key_seqs_may_repeat = true,
             Push::Finished(succession) => {
                 self.subscriptions.forget(id);
                 feed.on_finished();

@@ -53,7 +53,6 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
     let Some(mut reader) = open(opening, client, interrupt).await? else {
         return Ok(());
     };
-    lines.on_opened(reader.stream());
     let (mut checkpoints, mut wait_notes) = (every(CHECKPOINT_INTERVAL), every(WAIT_NOTE_INTERVAL));
     lines.progress(reader.checkpoint());
     let mut left = args.max_records.unwrap_or(u64::MAX);
@@ -70,9 +69,6 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
             _ = wait_notes.tick() => reader.waiting_for().into_iter().for_each(output::note),
             records = reader.next() => match records? {
                 Some(records) => {
-                    if !lines.follow_settings(&records, (client, reader.stream()), interrupt).await? {
-                        return Ok(lines.finish(before).await?);
-                    }
                     let place_of = |offset| before.towards(&reader.checkpoint(), offset);
                     // Another key may have the same hash.
                     let wanted = records.iter().filter(|it| args.key.as_ref().is_none_or(|key| it.record.key == key.as_bytes()));
@@ -80,7 +76,7 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
                         if left == 0 {
                             return Ok(lines.finish(place_of(saved.offset)).await?);
                         }
-                        lines.record_with_progress(records.partition(), saved, place_of);
+                        lines.record_with_progress(&records, saved, place_of);
                         left -= 1;
                     }
                 }

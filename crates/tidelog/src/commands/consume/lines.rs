@@ -3,17 +3,14 @@
 use std::borrow::Cow;
 use std::fmt::{self, Write};
 use std::io;
-use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::Serialize;
 use serde_json::json;
-use tidelog_client::{Admin, Client, Records};
-use tidelog_protocol::{Checkpoint, Header, Offset, PartitionId, SavedRecord, Stream, Timestamp};
-use tokio::time::Instant;
+use tidelog_client::Records;
+use tidelog_protocol::{Checkpoint, Header, Offset, PartitionId, SavedRecord, Timestamp};
 
-use super::open;
 use crate::interrupt::Interrupt;
 use crate::printer::Printer;
 
@@ -22,17 +19,11 @@ use crate::printer::Printer;
 const MOST_UNCOVERED_BYTES: usize = 128 << 10;
 /// About what a line has beside its key and value.
 const LINE_OVERHEAD_BYTES: usize = 80;
-/// No key is forgotten until a second after its leader has heard of an expiry.
-const SETTINGS_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub struct Lines {
     printer: Printer,
     json: bool,
-    keys_may_expire: bool,
-    /// When it last asked whether they may.
-    asked_at: Instant,
-    admin: Option<Admin>,
     last_checkpoint: Option<Checkpoint>,
     uncovered_bytes: usize,
     /// Where each record that has yet to be written begins in the output, and its offset.
@@ -44,38 +35,10 @@ impl Lines {
         Ok(Self {
             printer: Printer::new()?,
             json,
-            keys_may_expire: false,
-            asked_at: Instant::now(),
-            admin: None,
             last_checkpoint: None,
             uncovered_bytes: 0,
             unwritten: Vec::new(),
         })
-    }
-
-    pub fn on_opened(&mut self, stream: &Stream) {
-        self.keys_may_expire = stream.had_key_expiry || stream.settings.key_expiry.is_some();
-    }
-
-    /// Call this before records are printed, since their stream may have been given a key expiry. It waits out an outage,
-    /// and gives false if it is interrupted first.
-    pub async fn follow_settings(
-        &mut self,
-        records: &Records,
-        (client, stream): (&Client, &Stream),
-        interrupt: &Interrupt,
-    ) -> anyhow::Result<bool> {
-        let is_due = self.json && !self.keys_may_expire && self.asked_at.elapsed() >= SETTINGS_INTERVAL;
-        if is_due && records.iter().any(|saved| saved.record.key_seq.is_some()) {
-            let admin = self.admin.get_or_insert_with(|| client.admin());
-            let (asked_at, ask) = (Instant::now(), async || Ok(admin.stream(&stream.name).await?));
-            let Some(latest) = open(ask, client, interrupt).await? else { return Ok(false) };
-            if latest.id == stream.id {
-                self.asked_at = asked_at;
-                self.on_opened(&latest);
-            }
-        }
-        Ok(true)
     }
 
     pub fn printer(&mut self) -> &mut Printer {
@@ -84,14 +47,14 @@ impl Lines {
 
     /// Gives where each begins in the output, and its offset.
     pub fn records(&mut self, records: &Records) -> Vec<(u64, Offset)> {
-        records.iter().for_each(|saved| self.record(records.partition(), saved));
+        records.iter().for_each(|saved| self.record(records, saved));
         self.unwritten.clone()
     }
 
     /// One record, and now and then a checkpoint first. `place_of` gives the one that is just before an offset.
     pub fn record_with_progress(
         &mut self,
-        partition: PartitionId,
+        among: &Records,
         saved: SavedRecord<'_>,
         place_of: impl Fn(Offset) -> Checkpoint,
     ) {
@@ -102,13 +65,13 @@ impl Lines {
             self.progress(place_of(saved.offset));
         }
         self.uncovered_bytes += bytes;
-        self.record(partition, saved);
+        self.record(among, saved);
     }
 
-    fn record(&mut self, partition: PartitionId, saved: SavedRecord<'_>) {
+    fn record(&mut self, among: &Records, saved: SavedRecord<'_>) {
         self.unwritten.push((self.printer.position(), saved.offset));
         if self.json {
-            self.printer.json(&RecordLine::new(partition, saved, self.keys_may_expire));
+            self.printer.json(&RecordLine::new(among, saved));
         } else {
             self.printer.text(format_args!("{}\t{}", Legible(saved.record.key), Legible(saved.record.value)));
         }
@@ -174,20 +137,16 @@ struct HeaderFields<'a> {
 }
 
 impl<'a> RecordLine<'a> {
-    fn new(
-        partition: PartitionId,
-        SavedRecord { offset, saved_at, record }: SavedRecord<'a>,
-        keys_may_expire: bool,
-    ) -> Self {
+    fn new(among: &Records, SavedRecord { offset, saved_at, record }: SavedRecord<'a>) -> Self {
         let ((key, key_base64), (value, value_base64)) = (spell(record.key), spell(record.value));
         Self {
             key,
             value,
-            partition,
+            partition: among.partition(),
             offset,
             saved_at_ms: saved_at,
             key_seq: record.key_seq,
-            key_seq_may_repeat: keys_may_expire && record.key_seq.is_some(),
+            key_seq_may_repeat: among.key_seqs_may_repeat() && record.key_seq.is_some(),
             slot_offset: record.slot_offset,
             key_base64,
             value_base64,
