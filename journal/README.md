@@ -447,6 +447,9 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Beyond 699,050 failed keys, a first reading was passed by the next](bugs/failures-beyond-a-bound-held-no-key-back.md)
   - [A reader that had had no record yet skipped expired ones in silence](bugs/a-live-reader-skipped-expired-records.md)
   - [A restored cluster's checkpoint skipped everything in the original](bugs/a-checkpoint-beyond-the-end-skipped-everything.md)
+  - [A member's late request brought a deleted group back](bugs/a-late-request-brought-a-group-back.md)
+  - [A start at a time to come gave earlier records](bugs/a-start-at-a-time-to-come.md)
+  - [A copy changed a header's name](bugs/a-copy-changed-a-headers-name.md)
   - [A running copy dropped records once its source was given a key expiry](bugs/a-running-copy-dropped-records.md)
   - [After a short pause, a read from a time skipped records that were sent later](bugs/a-pause-dated-records-too-early.md)
   - [The fenced billing recipe stopped for good after a quiet spell](bugs/the-fenced-recipe-expired-in-a-quiet-spell.md)

@@ -209,3 +209,7 @@ These are a review's and testers' own scripts, and not the project's tests.
 `the_folders_of_an_earlier_build_load_with_nothing_lost` failed whenever it had run before on the same machine. That remembered those nodes' later writes, and rightly took the folders for old. Each run now has a `--run-dir` of its own. Its assertions are the same.
 
 The billing example's test failed once more after its lock was changed, on a busy machine, and in another way. Two of its three workers fell silent in the same instant, with no error, and one was the sleeper. The cause is not known. It passed the next 30 runs, five at a time.
+
+## Expected failures that became tests
+
+`known_issue_a_late_copy_of_a_members_request_makes_a_deleted_group_again` sent a request that had no nonce, as only clients of release 0.2 now do. [Its successor](bugs/a-late-request-brought-a-group-back.md) replays what a real member sent, and failed without the fix.

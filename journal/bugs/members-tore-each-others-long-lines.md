@@ -9,7 +9,13 @@ A kill in mid-write would tear the next writer's line as well. So a long line wa
 
 **Tests.** `members_that_share_a_pipe_or_a_socket_tear_no_long_line` and `a_member_that_is_killed_leaves_no_half_of_a_long_line_in_its_pipe`.
 
-**Cost.** Two more system calls for each write. A member that is paused while it waits with a long line holds up the pipe's other members.
+**A tester then found** that a member which was paused while it waited for room held that lock, and so the pipe's other members. It now waits without it. It keeps only a turn, which nobody honours beside an empty pipe:
+`a_member_that_is_paused_while_it_waits_with_a_long_line_holds_up_no_other`. One that is paused in mid-line must still hold the others.
+
+And the line that followed a killed member's half was joined to it, and committed. A long write now sets the sticky bit of its pipe or socket while it lasts, and whoever finds that set begins with a newline:
+`no_line_is_joined_to_the_half_that_a_killed_member_has_left`. Only the output's owner can set it. A kill just before or after the write leaves an empty line.
+
+**Cost.** Five more system calls for each write, and seven for a long one.
 
 **Left.** A kill can still cut a line that its output cannot hold. A socket does not say whether a write will fit, and a pipe grows beyond 1 MB only for root:
 `known_issue_a_member_that_is_killed_leaves_half_of_a_line_that_its_socket_cannot_hold`.

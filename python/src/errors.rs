@@ -25,7 +25,7 @@ import_exception!(tidelog.errors, RolledBack);
 pub fn raise(error: Error) -> PyErr {
     let message = error.to_string();
     match error {
-        Error::BadAddress(_) => PyValueError::new_err(message),
+        Error::BadAddress(_) | Error::TimeToCome => PyValueError::new_err(message),
         Error::TimedOut { .. } => Timeout::new_err(message),
         Error::Refused(Refusal::UnknownStream(_)) | Error::StreamDeleted(_) => {
             StreamNotFound::new_err(message)

@@ -91,6 +91,11 @@ pub enum Error {
         /// The stream's end, as its leader has confirmed it.
         end: Offset,
     },
+    /// There is no place yet for a start at that time.
+    #[error(
+        "that time has yet to come, so records that are saved before it could not be left out. Check its time zone, and this machine's clock"
+    )]
+    TimeToCome,
     /// The checkpoint speaks for other hashes than are to be read.
     #[error(
         "the checkpoint is of hashes {checkpoint}, not {asked}: resume with the range that it was taken with"

@@ -1,5 +1,7 @@
 //! Finding a place in a stream by time.
 
+use std::time::{Duration, SystemTime};
+
 use tidelog_protocol::wire::{End, Request, Response};
 use tidelog_protocol::{
     Checkpoint, HashRange, Offset, Partition, PartitionId, RangeMap, Stream, Timestamp, Version, timing,
@@ -8,17 +10,31 @@ use tidelog_protocol::{
 use crate::machine::{Search, Seeker};
 use crate::{Admin, Driver, Error};
 
+/// Another machine's "now" may be this far ahead.
+const MOST_WAIT_MS: u64 = 3000;
+
+#[allow(clippy::disallowed_methods, reason = "this is the driver's side, and the time is the user's")]
+fn wall_clock() -> Timestamp {
+    SystemTime::now().into()
+}
+
 impl Admin {
     /// The place in `range` just before the records that were saved at `time` or later, to read from or to reset a group to.
     ///
     /// Records are dated by their partitions' leaders, so it is as exact as those clocks agree. A time before all that is
-    /// kept gives the oldest record, and one in the future gives the present end.
+    /// kept gives the oldest record. One that has yet to come by this machine's clock is waited for, if that takes only a
+    /// moment. Otherwise it is [refused](Error::TimeToCome), since the present end is too early.
     pub async fn checkpoint_at(
         &self,
         stream: &str,
         range: HashRange,
         time: Timestamp,
     ) -> Result<Checkpoint, Error> {
+        match time.0.saturating_sub(wall_clock().0) {
+            0 => {}
+            ahead_ms @ ..=MOST_WAIT_MS => tokio::time::sleep(Duration::from_millis(ahead_ms)).await,
+            _ => return Err(Error::TimeToCome),
+        }
         let stream = self.current_stream(stream).await?;
         let mut legs = self.partitions_at(self.past_pages(&stream, range, time).await?, time).await?;
         let mut next = RangeMap::default();

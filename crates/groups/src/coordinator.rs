@@ -123,7 +123,12 @@ impl Coordinator {
         if let Err(refusal) = self.vet(&request) {
             return orders.push(Order::Reply(call, Err(refusal)));
         }
-        let step = Step::Request(request);
+        let step = Step::Request(match (request, call.id.nonce().filter(|_| self.has_safeguards)) {
+            (GroupRequest::Change(key, GroupChange::Create(start)), Some(nonce)) => {
+                GroupRequest::Change(key, GroupChange::CreateOnce(nonce, start))
+            }
+            (request, _) => request,
+        });
         let has_room = self.waiting.has_room_for(&step);
         // A member that is turned away has still been heard, and must not be expelled for it.
         if let Some((key, member)) = sender_of(&step)
@@ -274,6 +279,9 @@ impl Coordinator {
             && !progress.is_sorted_by(|(one, _), (next, _)| one.last() < next.first())
         {
             return invalid("a heartbeat's hash ranges must ascend, and not overlap".into());
+        }
+        if let GroupRequest::Change(_, GroupChange::CreateOnce(..)) = request {
+            return invalid("only a coordinator makes that change".into());
         }
         if ranges_in(request) > MAX_ENTRY_WEIGHT {
             return invalid(format!("a request may name at most {MAX_ENTRY_WEIGHT} hash ranges"));

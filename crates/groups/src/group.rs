@@ -86,7 +86,10 @@ impl Group {
             // The same entry may change what its member owns first.
             GroupChange::LifelineClosed { probe, .. } => 2 * probe.progress.len(),
             GroupChange::Reset(_, start) => start.run_count().saturating_sub(self.committed.run_count()),
-            GroupChange::Create(_) | GroupChange::Delete(_) | GroupChange::ConnectionClosed(_) => 0,
+            GroupChange::Create(_)
+            | GroupChange::CreateOnce(..)
+            | GroupChange::Delete(_)
+            | GroupChange::ConnectionClosed(_) => 0,
         }
     }
 

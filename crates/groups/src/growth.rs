@@ -106,7 +106,10 @@ fn take_unreserved(
 ) -> Vec<Waiting> {
     let mut census = None;
     let is_excess = |(_, step): &mut Waiting| {
-        let Step::Request(GroupRequest::Change(key, GroupChange::Create(_) | GroupChange::Reset(..))) = step
+        let Step::Request(GroupRequest::Change(
+            key,
+            GroupChange::Create(_) | GroupChange::CreateOnce(..) | GroupChange::Reset(..),
+        )) = step
         else {
             return false;
         };

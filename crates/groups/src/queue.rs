@@ -141,7 +141,9 @@ pub(crate) fn ranges_in(request: &GroupRequest) -> usize {
     };
     match change {
         GroupChange::Heartbeat(heartbeat) => heartbeat.progress.len() + heartbeat.holding.run_count(),
-        GroupChange::Create(start) | GroupChange::Reset(_, start) => start.run_count(),
+        GroupChange::Create(start) | GroupChange::CreateOnce(_, start) | GroupChange::Reset(_, start) => {
+            start.run_count()
+        }
         GroupChange::LifelineClosed { probe, .. } => probe.progress.len(),
         GroupChange::Delete(_) | GroupChange::ConnectionClosed(_) => 0,
     }

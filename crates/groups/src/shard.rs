@@ -24,7 +24,7 @@ const MAX_STREAM_SIZE_TO_JOIN: usize = MAX_STREAM_SIZE / 2 * 3;
 const MAX_STREAM_SIZE_TO_GO_ON: usize = MAX_STREAM_SIZE * 2;
 /// Kafka's groups have no runs, so their work is counted in bytes.
 pub(crate) const BYTES_PER_RUN: usize = 32;
-/// How many clean leaves, and how many resets and deletions, are remembered for the sake of retries.
+/// How many clean leaves, and how many other changes, are remembered for the sake of retries.
 const REMEMBERED: usize = 4096;
 
 /// One log entry: all that was waiting when it was proposed.
@@ -70,7 +70,7 @@ impl Step {
         match self {
             Self::Request(GroupRequest::Change(
                 _,
-                GroupChange::Reset(nonce, _) | GroupChange::Delete(nonce),
+                GroupChange::CreateOnce(nonce, _) | GroupChange::Reset(nonce, _) | GroupChange::Delete(nonce),
             )) => Some(*nonce),
             Self::Request(GroupRequest::Kafka(_, _, action)) => nonce_of(action),
             _ => None,
@@ -385,7 +385,14 @@ impl CoordinatorShard {
             GroupChange::ConnectionClosed(_) => {}
             GroupChange::Create(_) if self.groups.contains_key(key) => {}
             GroupChange::Create(start) => self.put(key, Group::new(start.clone()))?,
-            GroupChange::Reset(nonce, _) | GroupChange::Delete(nonce) if self.done.contains(nonce) => {}
+            GroupChange::CreateOnce(nonce, _) | GroupChange::Reset(nonce, _) | GroupChange::Delete(nonce)
+                if self.done.contains(nonce) => {}
+            GroupChange::CreateOnce(nonce, start) => {
+                if !self.groups.contains_key(key) {
+                    self.put(key, Group::new(start.clone()))?;
+                }
+                remember(&mut self.done, *nonce);
+            }
             GroupChange::Reset(nonce, start) => {
                 self.insist_on_no_members(key)?;
                 self.put(key, Group::new(start.clone()))?;

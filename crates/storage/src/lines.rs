@@ -42,7 +42,7 @@ pub(crate) fn offset_of(line: &[u8]) -> Option<Offset> {
 
 fn header(Header { name, value }: Header<'_>) -> String {
     let value = value.map_or(String::new(), |value| format!(",{}", field("value", value)));
-    format!(r#"{{"name":{}{value}}}"#, quoted(&String::from_utf8_lossy(name)))
+    format!("{{{}{value}}}", field("name", name))
 }
 
 fn field(name: &str, bytes: &[u8]) -> String {

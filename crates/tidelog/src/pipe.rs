@@ -9,8 +9,8 @@ use std::os::unix::fs::FileTypeExt;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{FlockOperation, Mode, OFlags, fcntl_lock, flock};
-use rustix::io::{ioctl_fionread, retry_on_intr};
+use rustix::fs::{FlockOperation, Mode, OFlags, fchmod, fcntl_lock, flock, fstat};
+use rustix::io::{Errno, ioctl_fionread, retry_on_intr};
 use rustix::ioctl::{Getter, Opcode, ioctl};
 use rustix::param::page_size;
 use rustix::pipe::{SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe, tee};
@@ -55,19 +55,64 @@ impl Outlet {
     pub fn write_whole(&self, bytes: &[u8], stops: impl Fn() -> bool) -> io::Result<bool> {
         while self.kind != Kind::Other && !stops() && self.events(ROOM_CHECK).is_empty() {}
         let is_long = bytes.len() > ATOMIC_BYTES;
-        self.lock(if is_long { FlockOperation::LockExclusive } else { FlockOperation::LockShared });
-        // A write that has to wait may be cut short by a kill, and the next writer's line would be joined to it.
         let mut pause = FIRST_ROOM_CHECK;
-        while is_long && !stops() && !self.has_room_for(bytes.len()) && !self.is_deserted() {
+        let outcome = loop {
+            if stops() {
+                break Ok(false);
+            }
+            if self.take_turn()
+                && let Some(outcome) = self.write_if_it_fits(bytes, is_long).transpose()
+            {
+                break outcome.map(|()| true);
+            }
             std::thread::sleep(pause);
             pause = ROOM_CHECK.min(pause + pause / 2);
+        };
+        if self.own.is_some() {
+            _ = fcntl_lock(&self.file, FlockOperation::Unlock);
         }
-        let outcome = if stops() { Ok(false) } else { (&self.file).write_all(bytes).map(|()| true) };
-        self.lock(FlockOperation::Unlock);
         outcome.map_err(|error| match error.kind() {
             io::ErrorKind::ConnectionReset => io::ErrorKind::BrokenPipe.into(),
             _ => error,
         })
+    }
+
+    /// Whoever waits for room keeps its turn, or short lines would always get in first. But it may have been paused, so nobody
+    /// waits for it beside an empty pipe. This lock is of another kind than the one that keeps lines whole.
+    fn take_turn(&self) -> bool {
+        self.own.is_none()
+            || fcntl_lock(&self.file, FlockOperation::NonBlockingLockExclusive) != Err(Errno::AGAIN)
+            || ioctl_fionread(&self.file).is_ok_and(|waiting| waiting == 0)
+            || self.is_deserted()
+    }
+
+    /// A write that has to wait may be cut short by a kill, so a long line is not begun while waiting would make room for it.
+    fn write_if_it_fits(&self, bytes: &[u8], is_long: bool) -> io::Result<Option<()>> {
+        self.lock(if is_long { FlockOperation::LockExclusive } else { FlockOperation::LockShared });
+        let fits = !is_long || self.has_room_for(bytes.len()) || self.is_deserted();
+        let outcome = fits.then(|| self.write_on_a_new_line(bytes, is_long)).transpose();
+        self.lock(FlockOperation::Unlock);
+        outcome
+    }
+
+    /// Some lines never fit. A kill takes its victim's locks away, so the output's own mode says that one is unfinished.
+    /// Otherwise the next writer's line would be joined to it, and committed.
+    fn write_on_a_new_line(&self, bytes: &[u8], is_long: bool) -> io::Result<()> {
+        const UNFINISHED: Mode = Mode::SVTX;
+        if self.kind == Kind::Other {
+            return (&self.file).write_all(bytes);
+        }
+        let mode = Mode::from_raw_mode(fstat(&self.file)?.st_mode);
+        // Only the output's owner may change that.
+        if mode.contains(UNFINISHED) && fchmod(&self.file, mode - UNFINISHED).is_ok() {
+            (&self.file).write_all(b"\n")?;
+        }
+        let is_marked = is_long && fchmod(&self.file, mode | UNFINISHED).is_ok();
+        let outcome = (&self.file).write_all(bytes);
+        if is_marked {
+            fchmod(&self.file, mode - UNFINISHED)?;
+        }
+        outcome
     }
 
     /// At least as many bytes as wait for the reader, whoever wrote them. `None` if there is no telling.
@@ -87,7 +132,7 @@ impl Outlet {
         let (capacity, (from_copy, to_copy)) = (fcntl_getpipe_size(&read_end)?, pipe()?);
         fcntl_setpipe_size(&to_copy, capacity)?;
         let length = match tee(&read_end, &to_copy, capacity, SpliceFlags::NONBLOCK) {
-            Err(rustix::io::Errno::AGAIN) => 0,
+            Err(Errno::AGAIN) => 0,
             length => length?,
         };
         let mut bytes = vec![0; length];

@@ -14,6 +14,22 @@ use crate::{Address, BootId, Checkpoint, Located, Member, NodeId, PartitionId, S
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CallId(pub u64);
 
+impl CallId {
+    /// The top two bits of an id that is a nonce too. No client counts so high, and a few fixed ids are higher.
+    const NONCE_MARK: u64 = 0b10;
+
+    /// An id that tells its question from every other client's too. It is for a request that has no room for a nonce, from a
+    /// client that does not know the cluster's version.
+    pub fn unique(random: u64) -> Self {
+        Self(Self::NONCE_MARK << 62 | random >> 2)
+    }
+
+    /// Its nonce, if it is [unique](Self::unique).
+    pub fn nonce(self) -> Option<super::Nonce> {
+        (self.0 >> 62 == Self::NONCE_MARK).then_some(super::Nonce(self.0))
+    }
+}
+
 /// The return address of a client, which travels with whatever is relayed for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Caller {

@@ -118,6 +118,9 @@ pub enum GroupChange {
         /// It had been this long, or longer, since the member sent that.
         since_probe: Duration,
     },
+    /// What a coordinator makes of a [`Create`](Self::Create) whose call [has a nonce](super::CallId::nonce), from
+    /// [`Version::SAFEGUARDS`](crate::Version::SAFEGUARDS) on. A late copy does nothing, even if the group has gone since.
+    CreateOnce(Nonce, RangeMap<Offset>),
 }
 
 /// A connection that a member holds to some node, and keeps open for as long as its heartbeats name it. If it

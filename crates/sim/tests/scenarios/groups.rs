@@ -120,18 +120,3 @@ fn a_reset_or_a_deletion_that_was_refused_is_not_made_by_a_late_copy() {
         s.resume(Host::Worker(worker));
     });
 }
-
-/// The second copy has lain in a stalled connection. Nothing in it says that it is a copy.
-#[test]
-#[should_panic(expected = "the group is back")]
-fn known_issue_a_late_copy_of_a_members_request_makes_a_deleted_group_again() {
-    Scenario::of(3, 1).play(|s| {
-        let key = GroupKey { stream: s.map().stream_named(STREAM).unwrap().id, name: "late".into() };
-        let create = GroupChange::Create(RangeMap::default());
-        for change in [create.clone(), GroupChange::Delete(Nonce(1)), create] {
-            s.demand(Request::Group(GroupRequest::Change(key.clone(), change)));
-        }
-        let answer = s.ask(Request::Group(GroupRequest::Describe(key)));
-        s.expect(Promise::Saved, matches!(answer, Ok(Err(_))), "the group is back");
-    });
-}

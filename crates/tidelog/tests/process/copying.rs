@@ -1,5 +1,8 @@
 //! Copying a stream with `consume` and `produce`.
 
+use tidelog_client::{Client, Write};
+use tidelog_protocol::HeaderBuf;
+
 use crate::support::{TestCluster, eventually};
 
 /// Copies a stream to a new one, and gives that one's values.
@@ -50,4 +53,17 @@ fn a_running_copy_hears_that_its_source_has_been_given_a_key_expiry() {
         cluster.tidelog("stream last-key-seq s van-7 --json").json()["key_seq"].as_null()
     });
     assert_eq!(save_and_read()["key_seq_may_repeat"], true);
+}
+
+#[tokio::test]
+async fn a_header_whose_name_is_not_text_is_copied_exactly() {
+    let cluster = TestCluster::with_stream(1, 1);
+    let (client, mut headers) = (Client::new(&cluster.addresses()).unwrap(), HeaderBuf::default());
+    headers.push(b"\xff", Some(b"km"));
+    let pool = client.pool();
+    pool.submit([(pool.open("s"), (), Write::new(b"van-7", b"").headers(headers.as_headers()))]).await;
+    pool.flush().await;
+    assert_eq!(copy(&cluster, "s").len(), 1);
+    let records = client.reader("copy", Default::default()).await.unwrap().next().await.unwrap().unwrap();
+    assert_eq!(records.iter().next().unwrap().record.headers.encoded(), headers.as_headers().encoded());
 }

@@ -135,6 +135,14 @@ fn reading_from_a_time_gives_just_the_records_saved_since() {
 }
 
 #[test]
+fn a_start_at_a_time_to_come_gives_no_earlier_record() {
+    let cluster = TestCluster::with_stream(1, 1);
+    for command in ["consume s --until-end", "group reset s g"] {
+        cluster.tidelog(&format!("{command} --from 2999-01-01T00:00:00Z")).fails(1, "has yet to come");
+    }
+}
+
+#[test]
 fn a_tail_starts_at_the_end_and_leaves_a_checkpoint_on_sigterm() {
     let cluster = TestCluster::with_stream(3, 2);
     produce_numbers(&cluster, 0..10);

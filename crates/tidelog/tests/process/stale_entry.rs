@@ -1,11 +1,13 @@
-//! An entry node whose map is behind.
+//! An entry node whose map is behind, or that is given a request late.
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 
 use tidelog_client::Client;
-use tidelog_protocol::wire::{NodeFrame, Response};
+use tidelog_protocol::wire::{
+    ClientFrame, Greeting, GroupChange, GroupRequest, NodeFrame, Request, Response, Role,
+};
 use tidelog_protocol::{HashRange, Timestamp, codec, frame};
 
 use crate::support::{Run, TestCluster, eventually, tidelog};
@@ -40,6 +42,13 @@ fn pass_answers(mut node: TcpStream, mut client: TcpStream, edit: impl Fn(&mut N
         client.write_all(&out)?;
     }
     Ok(())
+}
+
+/// Or the client would go straight to the node.
+fn hide_members(answer: &mut NodeFrame) {
+    if let NodeFrame::Reply(_, Ok(Response::Members(_))) = answer {
+        *answer = NodeFrame::Pong;
+    }
 }
 
 /// Its listings say that the first partition is still open.
@@ -80,10 +89,7 @@ fn made_again() -> (TestCluster, impl Fn(&str) -> Run) {
     let (old, is_due) = (Arc::new(Mutex::new(None)), Arc::new(Mutex::new(false)));
     let is_armed = is_due.clone();
     let address = proxy(cluster.addresses(), move |answer| {
-        // Or the client would go straight to the node.
-        if let NodeFrame::Reply(_, Ok(Response::Members(_))) = answer {
-            *answer = NodeFrame::Pong;
-        }
+        hide_members(answer);
         if let NodeFrame::Reply(_, Ok(response @ Response::Resolve(..))) = answer {
             let old = old.lock().unwrap().get_or_insert_with(|| response.clone()).clone();
             if std::mem::take(&mut *is_due.lock().unwrap()) {
@@ -147,4 +153,47 @@ fn a_running_copy_hears_of_a_key_expiry_though_its_entry_node_has_not() {
         cluster.tidelog("stream last-key-seq s van-7 --json").json()["key_seq"].as_null()
     });
     assert!(save_and_read()["key_seq_may_repeat"] == true, "a number that repeats is not marked");
+}
+
+/// The copy has lain in a stalled connection, while the member made its group through another.
+#[test]
+fn a_late_copy_of_a_members_request_does_not_make_a_deleted_group_again() {
+    let cluster = TestCluster::with_stream(1, 1);
+    cluster.save_numbers(0..10);
+    let (listener, node) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.addresses());
+    let (address, sent) = (listener.local_addr().unwrap(), Arc::new(Mutex::new(Vec::new())));
+    let tap = sent.clone();
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let mut node = TcpStream::connect(&node).unwrap();
+            let (from, to, tap) = (node.try_clone().unwrap(), client.try_clone().unwrap(), tap.clone());
+            std::thread::spawn(move || pass_answers(from, to, hide_members));
+            std::thread::spawn(move || {
+                let (mut all, mut chunk) = (Vec::new(), [0; 4096]);
+                while let Ok(length @ 1..) = client.read(&mut chunk) {
+                    all.extend(&chunk[..length]);
+                    tap.lock().unwrap().push(all.clone());
+                    _ = node.write_all(&chunk[..length]);
+                }
+            });
+        }
+    });
+    tidelog(&format!("consume s --group g --from latest --until-end --cluster {address}")).succeeds();
+    cluster.tidelog("group delete s g").succeeds();
+
+    let creation = |mut bytes: &[u8]| {
+        let mut calls = std::iter::from_fn(|| frame::take(&mut bytes, usize::MAX).unwrap()).skip(1);
+        calls.find_map(|body| match codec::decode(body).ok()? {
+            call @ ClientFrame::Call(_, Request::Group(GroupRequest::Change(_, GroupChange::Create(_)))) => {
+                Some(call)
+            }
+            _ => None,
+        })
+    };
+    let (mut late, mut node) = (Vec::new(), TcpStream::connect(cluster.addresses()).unwrap());
+    frame::write(&Greeting::from(Role::Client), &mut late);
+    frame::write(&sent.lock().unwrap().iter().find_map(|bytes| creation(bytes)).unwrap(), &mut late);
+    node.write_all(&late).unwrap();
+    assert!(node.read(&mut [0; 64]).unwrap() > 0);
+    assert_eq!(cluster.tidelog("consume s --group g --until-end").succeeds().lines().count(), 10);
 }

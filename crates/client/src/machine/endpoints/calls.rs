@@ -47,7 +47,10 @@ struct OpenCall {
 impl Calls {
     pub fn open(&mut self, request: Request) -> CallId {
         self.last_id += 1;
-        let id = CallId(self.last_id);
+        self.open_as(CallId(self.last_id), request)
+    }
+
+    pub fn open_as(&mut self, id: CallId, request: Request) -> CallId {
         let call = OpenCall {
             request,
             due: Instant(0),

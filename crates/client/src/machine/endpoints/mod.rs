@@ -349,6 +349,11 @@ impl Endpoints {
         self.calls.open(request)
     }
 
+    /// The same, under an id that [is a nonce](CallId::unique).
+    pub(crate) fn call_once(&mut self, request: Request) -> CallId {
+        self.calls.open_as(CallId::unique(rand::Rng::random(&mut self.random)), request)
+    }
+
     /// Stops asking. No answer to the call will be given.
     pub fn cancel(&mut self, id: CallId) {
         self.calls.cancel(id);

@@ -85,6 +85,6 @@ impl Creation {
 
     fn create(&mut self, key: &GroupKey, start: RangeMap<Offset>, endpoints: &mut Endpoints) {
         let create = GroupRequest::Change(key.clone(), GroupChange::Create(start));
-        self.call = Some(endpoints.call(Request::Group(create)));
+        self.call = Some(endpoints.call_once(Request::Group(create)));
     }
 }

@@ -133,6 +133,8 @@ struct HeaderFields<'a> {
     name: Cow<'a, str>,
     value: Option<Cow<'a, str>>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    name_base64: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     value_base64: Option<String>,
 }
 
@@ -157,8 +159,8 @@ impl<'a> RecordLine<'a> {
 
 impl<'a> From<Header<'a>> for HeaderFields<'a> {
     fn from(Header { name, value }: Header<'a>) -> Self {
-        let (value, value_base64) = value.map(spell).unzip();
-        Self { name: String::from_utf8_lossy(name), value, value_base64: value_base64.flatten() }
+        let ((name, name_base64), (value, value_base64)) = (spell(name), value.map(spell).unzip());
+        Self { name, value, name_base64, value_base64: value_base64.flatten() }
     }
 }
 

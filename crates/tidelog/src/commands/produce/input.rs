@@ -108,7 +108,8 @@ fn parse_json(line: &[u8]) -> Line {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct HeaderFields {
-        name: String,
+        name: Option<String>,
+        name_base64: Option<String>,
         value: Option<String>,
         value_base64: Option<String>,
     }
@@ -130,8 +131,8 @@ fn parse_json(line: &[u8]) -> Line {
         hash => hash.map(|it| it.parse()).transpose().map_err(|_| "`hash` is not a hash")?,
     };
     let mut headers = HeaderBuf::default();
-    for HeaderFields { name, value, value_base64 } in fields.headers {
-        headers.push(name.as_bytes(), bytes("value", value, value_base64)?.as_deref());
+    for HeaderFields { name, name_base64, value, value_base64 } in fields.headers {
+        headers.push(&required("name", name, name_base64)?, bytes("value", value, value_base64)?.as_deref());
     }
     Ok(Record {
         key: required("key", fields.key, fields.key_base64)?,

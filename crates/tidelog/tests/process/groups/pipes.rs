@@ -312,6 +312,58 @@ fn known_issue_a_member_that_is_killed_leaves_half_of_a_line_that_its_socket_can
 }
 
 #[test]
+fn no_line_is_joined_to_the_half_that_a_killed_member_has_left() {
+    let (reader, writer) = UnixStream::pair().unwrap();
+    rustix::net::sockopt::set_socket_send_buffer_size(&writer, 100_000).unwrap();
+    let cluster = TestCluster::with_stream(1, 1);
+    save_long_records(&cluster, 3, 1_000_000);
+    let mut member = member_on(&cluster, writer.try_clone().unwrap());
+    eventually("it prints", || (ioctl_fionread(&reader).unwrap() > 0).then_some(()));
+    member.kill().unwrap();
+    member.wait().unwrap();
+    let args = ["consume", "s", "--json", "--group", "g", "--until-end"];
+    let mut next = cluster.command().args(args).stdout(OwnedFd::from(writer)).spawn().unwrap();
+    let is_whole =
+        |line: &std::io::Result<String>| serde_json::from_str::<Value>(line.as_ref().unwrap()).is_ok();
+    assert_eq!(BufReader::new(reader).lines().filter(is_whole).count(), 3);
+    assert!(next.wait().unwrap().success());
+}
+
+#[test]
+fn a_member_that_is_paused_while_it_waits_with_a_long_line_holds_up_no_other() {
+    let cluster = TestCluster::with_stream(1, 1);
+    save_long_records(&cluster, 20, 10_000);
+    let (reader, writer) = std::io::pipe().unwrap();
+    let mut paused = member_on(&cluster, writer.try_clone().unwrap());
+    eventually("it prints", || (ioctl_fionread(&reader).unwrap() > 0).then_some(()));
+    std::thread::sleep(Duration::from_secs(1));
+    // It looks for room twenty times a second, and holds the lock for those instants.
+    let lock = std::fs::File::from(OwnedFd::from(reader.try_clone().unwrap()));
+    let is_free = (0..100).any(|_| {
+        std::thread::sleep(Duration::from_millis(7));
+        lock.try_lock().is_ok()
+    });
+    kill_process(Pid::from_child(&paused), Signal::STOP).unwrap();
+    let state = || {
+        std::fs::read_dir(format!("/proc/{}/task", paused.id()))
+            .unwrap()
+            .map(|task| std::fs::read_to_string(task.unwrap().path().join("stat")).unwrap_or_default())
+    };
+    eventually("it is paused", || state().all(|it| it.contains(") T ")).then_some(()));
+    lock.unlock().unwrap();
+    let args = ["consume", "s", "--json", "--group", "other", "--until-end"];
+    let mut other = cluster.command().args(args).stdout(writer).spawn().unwrap();
+    let lines = std::thread::spawn(|| BufReader::new(reader).lines().map(key_of).collect::<BTreeSet<_>>());
+    if is_free {
+        eventually("the other ends", || other.try_wait().unwrap());
+    }
+    paused.kill().unwrap();
+    assert!(paused.wait().is_ok() && other.wait().unwrap().success());
+    assert!(is_free, "it holds the lock while it waits");
+    assert_eq!(lines.join().unwrap().len(), 20);
+}
+
+#[test]
 fn lines_that_a_dead_reader_left_in_a_socket_are_not_committed() {
     let cluster = TestCluster::with_stream(1, 1);
     cluster.save_numbers(0..10);
