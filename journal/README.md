@@ -250,6 +250,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Power loss on separate machines](power-loss.md)
 - [An hour of faults](soaks.md)
 - [Are the tests that changed as strict as they were?](changed-tests.md)
+- [Every call of the native API, asked three questions](every-call-native.md)
 - [Auditing the libraries and the object store](auditing-the-libraries.md)
 - Bugs:
   - [Forced seals were excused from more checks than they needed](bugs/forced-seals-were-checked-too-little.md)
@@ -448,6 +449,8 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A reader that had had no record yet skipped expired ones in silence](bugs/a-live-reader-skipped-expired-records.md)
   - [A restored cluster's checkpoint skipped everything in the original](bugs/a-checkpoint-beyond-the-end-skipped-everything.md)
   - [A member's late request brought a deleted group back](bugs/a-late-request-brought-a-group-back.md)
+  - [An old list of streams hid groups](bugs/an-old-list-of-streams-hid-groups.md)
+  - [A copy refuses a key that has jumped over a loss](bugs/a-copy-refuses-a-key-that-has-jumped.md)
   - [A start at a time to come gave earlier records](bugs/a-start-at-a-time-to-come.md)
   - [A copy changed a header's name](bugs/a-copy-changed-a-headers-name.md)
   - [A running copy dropped records once its source was given a key expiry](bugs/a-running-copy-dropped-records.md)

@@ -15,5 +15,8 @@ Where two copies or more stay, they are not read: one bad copy then loses nothin
 
 **Tests.** `a_copy_is_read_through_before_it_becomes_the_last` and `the_last_copy_is_not_left_to_a_node_that_has_just_died`.
 
+**A second tester** found that this missed every partition that was open at the command. Those roll, and their replicas vouched for their logs in the second and a half before they made files of them.
+Such a replica now counts as a file to check: `an_open_partitions_copy_is_read_through_before_it_becomes_the_last`.
+
 **Cost.** Going down to one replica reads all of the stream's history on every holder, at up to 256 MiB/s. The cluster is not healthy meanwhile, and those nodes' uploads and moves wait.
 A file of a stream with one replica is also read again when it is moved.

@@ -58,7 +58,7 @@ class Client(ClientBase):
         await finish(self._admin.delete_stream(name))
 
     async def streams(self) -> list[str]:
-        """Every stream's name."""
+        """Every stream's name. Without the metadata group it is one node's list, which may be old."""
         return await finish(self._admin.streams())
 
     async def describe_stream(self, name: str, *, lineage: bool = False) -> Stream:

@@ -54,7 +54,7 @@ class Client(ClientBase):
         self._admin.delete_stream(name).wait()
 
     def streams(self) -> list[str]:
-        """Every stream's name."""
+        """Every stream's name. Without the metadata group it is one node's list, which may be old."""
         return self._admin.streams().wait()
 
     def describe_stream(self, name: str, *, lineage: bool = False) -> Stream:

@@ -1,9 +1,12 @@
 //! Inspecting and changing consumer groups.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use rand::Rng;
+use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::wire::{
-    Description, GroupChange, GroupKey, GroupRequest, GroupResponse, GroupState, MemberState, Nonce, Request,
-    Response, Shards,
+    Description, GroupChange, GroupKey, GroupRequest, GroupResponse, GroupState, MemberState, Nonce, Refusal,
+    Request, Response, Shards,
 };
 use tidelog_protocol::{Checkpoint, HashRange, Offset, Partition, PartitionId, StreamId};
 
@@ -38,28 +41,56 @@ pub struct GroupDescription {
 impl Admin {
     /// Every group, by stream and name.
     pub async fn groups(&self) -> Result<Vec<GroupSummary>, Error> {
-        let (streams, mut all) = (self.streams().await?, Vec::new());
+        let mut groups = Vec::new();
         for shard in 0.. {
-            let GroupResponse::Groups(groups, Shards(shards)) =
+            let GroupResponse::Groups(more, Shards(shards)) =
                 self.ask_group(GroupRequest::List(shard)).await?
             else {
                 return Err(Error::Protocol);
             };
-            all.extend(groups.into_iter().filter_map(|(key, members)| {
-                let stream = streams.iter().find(|stream| stream.id == key.stream)?;
-                Some(GroupSummary { stream: stream.name.clone(), name: key.name, members })
-            }));
+            groups.extend(more);
             if shard + 1 >= shards {
                 break;
             }
         }
+        let names = self.names_of(groups.iter().map(|(key, _)| key.stream).collect()).await?;
+        let summary = |(key, members): (GroupKey, u32)| {
+            Some(GroupSummary { stream: names.get(&key.stream)?.clone(), name: key.name, members })
+        };
+        let mut all: Vec<_> = groups.into_iter().filter_map(summary).collect();
         all.sort();
         Ok(all)
     }
 
+    /// The names of at least those of `wanted` that have not been deleted. A list of streams may be old, so it cannot show that.
+    async fn names_of(&self, mut wanted: BTreeSet<StreamId>) -> Result<BTreeMap<StreamId, String>, Error> {
+        let waited = self.client.options().call_timeout;
+        let listing = async {
+            loop {
+                let names: BTreeMap<_, _> =
+                    self.streams().await?.into_iter().map(|it| (it.id, it.name)).collect();
+                // Ids rise, so a list that has a later stream has heard of this one's deletion.
+                let is_unheard_of = |id: &&StreamId| names.keys().next_back() < Some(id);
+                let Some(&id) = wanted.last().filter(is_unheard_of) else { return Ok(names) };
+                let (from, after) = (Checkpoint::origin(id, HashRange::ALL), PartitionId(u64::MAX - 1));
+                match self.call(Request::Lineage { from, after }).await {
+                    Err(Error::Refused(Refusal::UnknownStream(_))) => _ = wanted.remove(&id),
+                    other => other.map(|_| tokio::time::sleep(RETRY))?.await,
+                }
+            }
+        };
+        let timed_out = |_| Error::TimedOut { waited, trouble: "the list of streams is old".into() };
+        tokio::time::timeout(waited, listing).await.map_err(timed_out)?
+    }
+
     /// A group's members, commits and lag.
     pub async fn describe_group(&self, stream: &str, group: &str) -> Result<GroupDescription, Error> {
-        let open = self.describe(stream, false).await?;
+        let (id, open) = (self.current_stream(stream).await?.id, self.describe(stream, false).await?);
+        if open.stream.id != id {
+            let why =
+                format!("stream `{stream}` has been made again, and a node has yet to hear of it: try again");
+            return Err(Refusal::Unavailable(why).into());
+        }
         let state = self.group_state(open.stream.id, group).await?;
         let committed = Checkpoint::in_stream(&open.stream, HashRange::ALL, &state.committed);
         let ranges: Vec<_> =
@@ -122,7 +153,7 @@ impl Admin {
 
     /// Forgets a group that has no members.
     pub async fn delete_group(&self, stream: &str, group: &str) -> Result<(), Error> {
-        let key = GroupKey { stream: self.describe(stream, false).await?.stream.id, name: group.into() };
+        let key = GroupKey { stream: self.current_stream(stream).await?.id, name: group.into() };
         let delete = GroupChange::Delete(Nonce(fresh_random().random()));
         self.ask_group(GroupRequest::Change(key, delete)).await.map(drop)
     }

@@ -126,7 +126,7 @@ impl Node {
             waits: self.partitions.waiting_heirs(cx.now.instant).take(MAX_LACKING).collect(),
             lacking_count: self.partitions.lacking_count(),
             no_room_for: files.archive().no_room_for().take(MAX_LACKING).collect(),
-            unchecked: files.unchecked(self.map(), &cx.store),
+            unchecked: self.partitions.unchecked(self.map(), &cx.store),
             recovering: self.groups().filter(|group| group.is_recovering()).map(Group::id).collect(),
             lagging,
             slow_peers,

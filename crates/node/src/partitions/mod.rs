@@ -27,7 +27,7 @@ use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::Push;
 use tidelog_protocol::{Ending, FastMap, Instant, NodeId, PartitionId};
 use tidelog_replica::{Feeds, PartitionRequest, Phase, Replica, Tuning};
-use tidelog_storage::Event;
+use tidelog_storage::{Event, Store};
 
 use self::commit_waits::CommitWaits;
 pub(crate) use self::files::Files;
@@ -224,6 +224,12 @@ impl Partitions {
     /// The heirs that it leads, and that have waited for a while for their ancestors' tables.
     pub fn waiting_heirs(&self, now: Instant) -> impl Iterator<Item = tidelog_control::Wait> {
         self.heirs.waiting(now)
+    }
+
+    /// How many files it cannot yet speak for. One that may be the last copy counts from before it is made.
+    pub fn unchecked(&self, map: &Map, store: &Store) -> usize {
+        let unmade = self.replicas.hosted.keys().filter(|it| map.awaits_last_holder(**it));
+        self.files.unchecked(map, store) + unmade.count()
     }
 
     /// The partitions whose records this node should hold and does not. The controller takes any other to be safe here,

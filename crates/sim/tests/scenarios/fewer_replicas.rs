@@ -42,6 +42,21 @@ fn a_copy_is_read_through_before_it_becomes_the_last() {
     });
 }
 
+/// The lower count rolls the partition, whose replicas go on for a while before they make their files.
+#[test]
+fn an_open_partitions_copy_is_read_through_before_it_becomes_the_last() {
+    for node in 0..3 {
+        seldom_scrubbed().variant(format!("n{node}")).play(|s| {
+            (0..48).for_each(|_| s.save_everywhere());
+            s.wait(secs(2));
+            s.damage(node, Some(FileName::Segment(P1)), Damage::Garble);
+            keep_one_copy(s);
+            let is_made = s.replicas_of(P1.into()).count() == 0;
+            s.expect(Promise::Saved, is_made, "the others were dropped before the last copy was made");
+        });
+    }
+}
+
 #[test]
 fn the_last_copy_is_not_left_to_a_node_that_has_just_died() {
     seldom_scrubbed().play(|s| {

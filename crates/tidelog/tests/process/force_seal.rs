@@ -141,3 +141,25 @@ async fn what_is_set_aside_is_replayed_though_its_keys_have_gone_on() {
     eventually("it is warned of", || cluster.tidelog("status").succeeds().contains(&warning).then_some(()));
     cluster.tidelog(&format!("node drain {address}")).fails(1, "its folder must be kept");
 }
+
+#[test]
+#[should_panic(expected = "expected 1")]
+fn known_issue_a_copy_refuses_a_key_that_has_jumped_over_a_loss() {
+    let (mut cluster, id, nodes) = doomed();
+    let save = |cluster: &TestCluster, key_seq| {
+        let line = format!(r#"{{"key": "van-7", "value": "", "key_seq": {key_seq}}}"#);
+        cluster.tidelog("produce s").input(line).succeeds()
+    };
+    save(&cluster, 0);
+    // A leader has all that is saved.
+    let (_, survivor) = cluster.led(0);
+    cluster.stop(survivor).unwrap();
+    save(&cluster, 1);
+    nodes.iter().filter(|node| **node != survivor).for_each(|node| cluster.kill(*node).unwrap());
+    cluster.start(survivor).unwrap();
+    force(&cluster, &id, 2);
+    save(&cluster, 2);
+    cluster.tidelog("stream create copy --replicas 1").succeeds();
+    let printed = cluster.tidelog("consume s --json --until-end").succeeds();
+    cluster.tidelog("produce copy").input(printed).succeeds();
+}

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use tidelog_client::Client;
 use tidelog_protocol::wire::{
-    ClientFrame, Greeting, GroupChange, GroupRequest, NodeFrame, Request, Response, Role,
+    AdminResponse, ClientFrame, Greeting, GroupChange, GroupRequest, NodeFrame, Request, Response, Role,
 };
 use tidelog_protocol::{HashRange, Timestamp, codec, frame};
 
@@ -196,4 +196,34 @@ fn a_late_copy_of_a_members_request_does_not_make_a_deleted_group_again() {
     node.write_all(&late).unwrap();
     assert!(node.read(&mut [0; 64]).unwrap() > 0);
     assert_eq!(cluster.tidelog("consume s --group g --until-end").succeeds().lines().count(), 10);
+}
+
+/// The first two lists of streams are from before `s` was made, and each description is of an earlier `s`.
+#[test]
+fn an_old_list_or_description_hides_no_group() {
+    let cluster = TestCluster::with_stream(1, 1);
+    let (lists, old) = (Arc::new(Mutex::new(0)), Arc::new(Mutex::new(None)));
+    let address = proxy(cluster.addresses(), move |answer| {
+        hide_members(answer);
+        match answer {
+            NodeFrame::Reply(_, Ok(Response::Admin(AdminResponse::Streams(all)))) => {
+                let mut lists = lists.lock().unwrap();
+                *lists += 1;
+                all.retain(|_| *lists > 2)
+            }
+            NodeFrame::Reply(_, Ok(Response::Admin(it @ AdminResponse::Description(_)))) => {
+                *it = old.lock().unwrap().get_or_insert_with(|| it.clone()).clone()
+            }
+            _ => {}
+        }
+    });
+    let stale = |args: &str| tidelog(&format!("{args} --cluster {address}"));
+    stale("stream describe s").succeeds();
+    for command in ["stream delete s", "stream create s --replicas 1", "group reset s g --from earliest"] {
+        cluster.tidelog(command).succeeds();
+    }
+    assert_eq!(stale("group list --json").lines().len(), 1);
+    stale("group describe s g").fails(1, "has been made again");
+    stale("group delete s g").succeeds();
+    assert!(cluster.tidelog("group list --json").lines().is_empty());
 }
