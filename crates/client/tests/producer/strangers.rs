@@ -44,6 +44,39 @@ fn a_producer_goes_on_in_a_restored_cluster() {
     assert!(world.outcomes[&0].is_saved());
 }
 
+/// Two addresses are a drill's, and each of the three in turn is the cluster's own.
+#[test]
+fn a_producer_leaves_no_live_cluster_for_one_that_was_restored_from_it() {
+    for own in NODES {
+        let (mut world, producer) = replaced();
+        world.strangers.remove(&own.into());
+        world.run_ms(2000);
+        world.strangers_are_restored = true;
+        for line in 0..10 {
+            world.tell(&NodeFrame::Goodbye("restarting".into()));
+            world.run_ms(5);
+            world.submit(producer, Write::new("van", "x"));
+            world.run_ms(3000);
+            assert!(world.outcomes[&line].is_saved());
+        }
+        let mut written_to = world.heard.iter().filter(|(_, it)| matches!(it, ClientFrame::Produce(..)));
+        assert!(written_to.all(|(node, _)| *node == own.into()), "it has written to the drill");
+    }
+}
+
+/// Its own cluster is only out of reach. A cluster that is restored from a copy of the store says just what a successor would.
+#[test]
+#[should_panic(expected = "it has joined the drill")]
+fn known_issue_a_producer_that_reaches_only_a_drill_takes_it_for_its_cluster() {
+    let (mut world, producer) = replaced();
+    world.strangers.remove(&NODES[2].into());
+    world.paused.insert(NODES[2].into());
+    world.strangers_are_restored = true;
+    world.submit(producer, Write::new("van", "x"));
+    world.run_ms(10_000);
+    assert!(world.outcomes.is_empty(), "it has joined the drill");
+}
+
 #[test]
 fn a_cluster_that_was_restored_from_another_is_sent_no_record() {
     let (mut world, producer) = replaced();

@@ -101,6 +101,10 @@ impl Directory {
         self.seeds.len() + self.contacts.iter().filter(|it| !self.is_seed(&it.address)).count()
     }
 
+    pub fn addresses(&self) -> impl Iterator<Item = &Address> {
+        self.seeds.iter().chain(self.contacts.iter().map(|it| &it.address))
+    }
+
     pub fn is_seed(&self, address: &Address) -> bool {
         self.seeds.contains(address)
     }

@@ -4,14 +4,16 @@
 //! node is. The first cluster to be named is the client's own. From then on a node is sent no call or record, and its pages
 //! are not used, until it has named that one.
 //!
-//! A restored cluster has a new name, and does not say whose place it took. It is taken for the client's once it has shown
-//! a stream that the client knows, with the same id and time of birth.
+//! A restored cluster has a new name, and does not say whose place it took. It may be a drill, beside the real one. It is
+//! taken for the client's only once the other nodes have all been tried in vain, and it has shown a stream that the client
+//! knows, with the same id and time of birth.
 
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{Bootstrap, CallId, Request, Response};
-use tidelog_protocol::{ClusterId, Instant, Stream, StreamId, Timestamp};
+use tidelog_protocol::{Address, ClusterId, Instant, Stream, StreamId, Timestamp};
 
 use super::Answer;
+use super::directory::Directory;
 
 /// The question that each connection begins with.
 pub(super) const IDENTITY_CALL: CallId = CallId(u64::MAX);
@@ -19,6 +21,8 @@ pub(super) const IDENTITY_CALL: CallId = CallId(u64::MAX);
 pub(super) const PROOF_CALL: CallId = CallId(u64::MAX - 1);
 /// More than one, since a stream may have been deleted, or made too late to be restored.
 const MAX_LANDMARKS: usize = 8;
+/// Of a large cluster, so many nodes stand for all.
+const MAX_MISSED: usize = 16;
 
 /// How far a node's word goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +41,8 @@ pub(super) struct Home {
     /// Some streams that the client has looked up. The first is the next to be asked for.
     landmarks: Vec<(String, StreamId, Timestamp)>,
     trial: Option<Trial>,
+    /// The entry nodes that have failed to name the client's cluster since a node last did.
+    missed: Vec<Address>,
 }
 
 /// A restored cluster that has been asked for a landmark.
@@ -62,10 +68,33 @@ impl Home {
         }
     }
 
+    pub fn on_missed(&mut self, address: &Address) {
+        if self.missed.len() < MAX_MISSED && !self.missed.contains(address) {
+            self.missed.push(address.clone());
+        }
+    }
+
+    /// Whether the node at `address` is of a restored cluster, while another in the `directory` may still be of the client's.
+    pub fn is_too_soon_for(
+        &self,
+        theirs: Option<&Bootstrap>,
+        address: &Address,
+        directory: &Directory,
+    ) -> bool {
+        let is_untried = |other: &Address| other != address && !self.missed.contains(other);
+        self.rival(theirs).is_some()
+            && self.missed.len() < MAX_MISSED
+            && directory.addresses().any(is_untried)
+    }
+
+    fn rival(&self, theirs: Option<&Bootstrap>) -> Option<ClusterId> {
+        let is_new = |it: &&Bootstrap| self.cluster.is_some_and(|ours| ours != it.cluster);
+        Some(theirs.filter(is_new).filter(|it| it.restore_from.is_some())?.cluster)
+    }
+
     /// What the entry node must answer by `due`, if it is of a restored cluster that is not yet the client's.
     pub fn begin_trial(&mut self, conn: ConnId, theirs: Option<&Bootstrap>, due: Instant) -> Option<Request> {
-        let is_new = |it: &&Bootstrap| self.cluster.is_some_and(|ours| ours != it.cluster);
-        let cluster = theirs.filter(is_new).filter(|it| it.restore_from.is_some())?.cluster;
+        let cluster = self.rival(theirs)?;
         let name = self.landmarks.first()?.0.clone();
         self.landmarks.rotate_left(1);
         self.trial = Some(Trial { conn, cluster, due });
@@ -87,7 +116,7 @@ impl Home {
                  if it has taken the old one's place, start the client again"
             ));
         }
-        self.cluster = Some(cluster);
+        (self.cluster, self.missed) = (Some(cluster), Vec::new());
         Ok(())
     }
 
@@ -106,7 +135,7 @@ impl Home {
             }
             (Some(_), None) => return Err("is not part of a cluster yet".into()),
         }
-        self.cluster = theirs.map(|bootstrap| bootstrap.cluster);
+        (self.cluster, self.missed) = (theirs.map(|bootstrap| bootstrap.cluster), Vec::new());
         Ok(())
     }
 }

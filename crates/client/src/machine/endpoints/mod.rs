@@ -216,10 +216,18 @@ impl Endpoints {
             Purpose::Detour | Purpose::Reads => Say::None,
             Purpose::Timing => return self.close(conn, net),
         };
-        if let (Say::Entry, Ok(Response::Identify(identity))) = (say, &answer)
-            && let Some(request) = self.home.begin_trial(conn, identity.bootstrap.as_ref(), due)
-        {
-            return net.send(conn, &ClientFrame::Call(PROOF_CALL, request));
+        if let (Say::Entry, Ok(Response::Identify(identity))) = (say, &answer) {
+            if self.home.is_too_soon_for(identity.bootstrap.as_ref(), &link.address, &self.directory) {
+                return self.fail(
+                    now,
+                    conn,
+                    "is in a restored cluster, and this client's own may still be up",
+                    net,
+                );
+            }
+            if let Some(request) = self.home.begin_trial(conn, identity.bootstrap.as_ref(), due) {
+                return net.send(conn, &ClientFrame::Call(PROOF_CALL, request));
+            }
         }
         // Only a secured node that is busy refuses, and that has accepted this client's credentials.
         if let Ok(Response::Identify(identity)) = answer
@@ -322,6 +330,9 @@ impl Endpoints {
         self.directory.demote(now, &link.address, Score::Suspect);
         if self.entry.conn == Some(conn) {
             self.trouble = Some(format!("{} {why}", link.address));
+            if !link.is_identified {
+                self.home.on_missed(&link.address);
+            }
             self.entry.on_failure(now, &mut self.random);
         }
     }
