@@ -367,6 +367,16 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A consumer was taken across a jump of unknown start without a word](bugs/a-consumer-was-taken-across-a-jump-of-unknown-start.md)
   - [KafkaJS had records acknowledged and dropped](bugs/kafkajs-reused-its-numbers.md)
   - [Contests bred, until KafkaJS was refused for ever and doubled thousands of records](bugs/contests-bred.md)
+  - [KafkaJS was acknowledged on a guess about its times](bugs/kafkajs-was-acknowledged-on-a-guess.md)
+  - [KafkaJS doubled a send without keys behind other tasks' sends](bugs/kafkajs-doubled-a-keyless-send-behind-others.md)
+  - [KafkaJS's second copy of a request for two topics came behind other batches](bugs/kafkajs-second-copy-came-behind-others.md)
+  - [Over 64 of KafkaJS's sends waited to be retried, and all were stored again](bugs/kafkajs-outran-a-slots-memory.md)
+  - [Sarama 1.45's wrong numbers lost, doubled and reordered records](bugs/saramas-wrong-numbers.md)
+  - [Idempotent librdkafka called records delivered with no offset](bugs/librdkafka-inferred-acks-without-offsets.md)
+  - [A planned stop hung up on a Java that was about to send](bugs/a-stop-hung-up-on-a-resting-java.md)
+  - [Our prompts held franz-go's writes for up to 30 s](bugs/our-prompts-held-franz-go.md)
+  - [franz-go without an id doubled a batch that was in flight behind a timeout](bugs/franz-go-ignored-an-ack-behind-a-timeout.md)
+  - [A retry that comes a day late](bugs/a-retry-that-comes-a-day-late.md)
   - [A Sarama that did not name itself was taken for KafkaJS](bugs/sarama-was-taken-for-kafkajs.md)
   - [A frozen node had Connect start a source again from an old offset](bugs/a-frozen-node-restarted-a-connect-source.md)
   - [Every planned stop reordered Java without an id](bugs/a-planned-stop-reordered-java.md)

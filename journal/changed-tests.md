@@ -142,6 +142,25 @@ Two other mutants survived their tests, with that fix and [the sixth of five rep
 | `test_a_batch_whose_refusals_are_lost_is_never_stored_again_and_one_of_many_alike_is` | Its first and last batches have connections of their own, since nothing that was answered on the same one is doubted now. It demands the same answers. |
 | the unit tests of `row` | Those of the two-minute limit and of acks across epochs went with those rules. A batch that may be either of two rivals now fails, where it was acknowledged. |
 
+## KafkaJS is acknowledged on no guess
+
+[That fix](bugs/kafkajs-was-acknowledged-on-a-guess.md) fails a retry that has new times, where tests demanded its ack. None demands less of the log.
+
+| test | change |
+|---|---|
+| `test_an_ordinary_retry_of_kafkajs_is_stored_once_…` | It demands that error, and that the record is there once. With a timestamp it demands the ack. |
+| `test_kafkajs_stores_each_of_many_sends_once_when_answers_are_lost` | Its records are all alike, so up to six sends may fail. Each that does not must be stored, and none twice. A new twin with different records demands that none fails. |
+| `a_cautious_batch_is_neither_dropped_nor_doubled_by_a_guess`, and three tests of `row` | They gave the slot the gateway's guess. They now demand the error, and that the next like batch is stored. The three unit tests of the guess are gone with it. |
+| four expected failures, three of KafkaJS and one of franz-go | They are plain tests. franz-go's has its second batch truly in flight. |
+| `five-clients-briefly` | KafkaJS has its habit without keys back. |
+
+## The simulator's Java and librdkafka
+
+They name their own libraries again, so their rules run under its faults. Java raises its epoch when its oldest batch leaves a gap, as the real one does, and librdkafka's records have times.
+
+"A batch that is stored has failed at its producer" is asserted again, by `a_stored_batch_that_timed_out_does_not_fail_while_its_producer_keeps_its_epoch`: the same faults, for both libraries, with gateways of both kinds.
+Under a new epoch it cannot hold, since that error is the rule. But every run now demands that only a batch which was unanswered when its epoch ended gets it.
+
 ## A refusal that was heard too soon
 
 `test_a_refusal_keeps_its_turn_while_its_answer_waits_for_another_slot` failed twice on a very busy machine: the first retry was refused, and the second stored. It passed 48 runs side by side, so the cause is from reading.

@@ -59,10 +59,9 @@ def _in_turn(s, count):
 
 @scenario(**WITH_FIVE_CLIENTS)
 def five_clients_briefly(s):
-    """Some of each, for `scripts/test`. Only here do all of KafkaJS's records have keys: see README.md."""
-    with_keys = {name: habit for name, habit in HABITS.items() if habit.has_keys}
+    """Some of each, for `scripts/test`."""
     first, second, third = s.cluster.nodes
-    with _five_clients(s, EVERY_HABIT | {"kafkajs": with_keys}) as clients:
+    with _five_clients(s) as clients:
         for node in _in_turn(s, 6):
             _kill(s, node)
         clients.make_a_topic_again()

@@ -57,3 +57,5 @@ The test is `a_batch_is_not_taken_for_a_retry_before_one_like_it_has_had_time_to
 **What is left** is a refused record that takes longer to return: it had failed before, its `initialRetryTime` is longer, or its process stalled. The expected failure shows that.
 **An error cannot replace the drop.** Its requests are those of `test_an_ordinary_retry_of_kafkajs_is_stored_once_though_it_has_a_new_time`, so both get the same answer. An error that is retried only repeats the question.
 One that is not would fail every retry of a stored batch whose times KafkaJS sets, at every lost answer, and callers would send those again and double them. What is dropped has the key, value and headers of a stored record, and only another time.
+
+**Since then** the guess about times has been [replaced by an error](kafkajs-was-acknowledged-on-a-guess.md), and the tests of it that are named here with it.

@@ -29,3 +29,6 @@ There is one more cost, which was not measured. Where unclaimed and other batche
 - A batch that the node refuses itself, for want of room or to prompt its client, while the slot's refusal of an earlier one is on its way. It gets the earlier turn. That is from reading.
 - The 4 s run from when the connection next writes to the slot, and not from when its producer hears of the refusal. If that answer waits longer behind a stuck partition's, the turns lapse. That is from reading too.
 - A batch whose claims were lost or revoked is refused in the same way, and can still be overtaken. This fix does not carry over: the batches behind it may have later claims, or need none, and are then stored. No other was tried.
+
+Other clients' batches are now queued again by the node, which waits a second for that. After one such wait in vain, it waits for none for 30 s:
+`test_a_producer_without_an_id_keeps_its_order_when_native_producers_come_just_after_a_stall` is expected to fail. To wait each time would hold every slot of the connection for one that is stuck.

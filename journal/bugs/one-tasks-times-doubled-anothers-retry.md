@@ -7,3 +7,5 @@
 **Fix.** [That is not carried over](../../crates/kafka/src/contests.rs) to any other batch. To leave out only those that are like a refused one was tried first, and still doubled 29.
 
 **Test.** `one_tasks_own_times_do_not_make_anothers_retry_look_new`. **Cost.** A batch whose caller gave its times may wait for one more retry.
+
+That rule and its test have [since been deleted](kafkajs-was-acknowledged-on-a-guess.md).

@@ -11,7 +11,8 @@ import pytest
 from by_hand import Connection, batch
 from confluent_kafka import Producer
 from nodes import Nodes
-from programs import Site, wait_for
+from programs import Site, read, wait_for
+from test_answers import values
 from test_failover import is_open, paused
 
 NOT_LEADER_OR_FOLLOWER = 6
@@ -174,3 +175,70 @@ def test_a_producer_without_an_id_is_not_made_to_hang_up_on_a_node(site):
     with paused(site.nodes.nodes[1]):
         wait_for(lambda: idempotent.count_brokers(topic) < 3, lambda: "the frozen node is still listed")
         assert plain.count_brokers(topic) == 3
+
+
+def test_franz_go_is_prompted_once_for_a_frozen_node_and_never_for_a_dead_one(site):
+    """After each refusal it sends the slot nothing for up to five seconds."""
+    topic = site.create("prompted", 1, "--replicas", 1)
+    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
+    connection = Connection(site.nodes, holder).name_library("kgo")
+    producer, saved = connection.producer_id(), 0
+
+    def count_refusals(seconds):
+        nonlocal saved
+        until, refusals = time.monotonic() + seconds, 0
+        while time.monotonic() < until:
+            connection.begin_produce(topic, batch("reading", producer, saved), version=8)
+            error = struct.unpack_from(">h", connection.receive(), 14 + len(topic))[0]
+            saved, refusals = saved + (error == 0), refusals + (error == NOT_LEADER_OR_FOLLOWER)
+            time.sleep(0.05)
+        return refusals
+
+    other = (holder + 1) % 3
+    count_refusals(1)
+    site.nodes.kill(other)
+    assert count_refusals(3) == 0
+    site.nodes.up()
+    wait_for(lambda: connection.count_brokers(topic) == 3, lambda: "it is not back")
+    count_refusals(1)
+    with paused(site.nodes.nodes[other]):
+        wait_for(lambda: count_refusals(0.1), lambda: "it is not prompted", 20)
+        assert count_refusals(2) <= 1
+
+
+def test_franz_go_with_several_requests_in_flight_doubles_nothing_at_a_timeout(site):
+    """It has no id, and ignores the answer to a batch that it had sent behind one that failed."""
+    topic = site.create("several", 1, "--replicas", 1)
+    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
+    connection = Connection(site.nodes, (holder + 1) % 3).name_library("kgo")
+    first, second = batch("first"), batch("second")
+    with paused(site.nodes.nodes[holder]):
+        connection.begin_produce(topic, first)
+        time.sleep(6)
+        connection.begin_produce(topic, second)
+        assert connection.produced()[0] != 0
+    connection.produced()
+    for each in (first, second):
+        wait_for(lambda each=each: connection.produce(topic, each)[0] == 0, lambda: "no write is taken")
+    assert values(site, topic) == ["first", "second"]
+
+
+@pytest.mark.xfail(
+    reason="it waits for its next look at the leaders, unless that is due", raises=TimeoutError
+)
+def test_franz_go_goes_on_as_soon_as_its_nodes_are_back(site):
+    writer = site.client("franz", "write", site.create("held", 1))
+    writer.send(["van 1"])
+    read(writer, 1)
+    for node in range(3):
+        site.nodes.kill(node)
+    writer.send(["van 2"])
+    time.sleep(0.6)
+    site.nodes.up()
+    wait_for(lambda: Connection(site.nodes).produce("held", batch("other"))[0] == 0, lambda: "refused")
+    back_at = time.monotonic()
+    read(writer, 2)
+    if time.monotonic() - back_at > 1:
+        raise TimeoutError

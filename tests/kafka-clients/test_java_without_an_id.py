@@ -35,6 +35,15 @@ def test_a_node_that_stops_stores_what_java_sends_and_has_it_pause_before_it_han
     assert values(site, topic) == ["first", "second"]
 
 
+def test_a_node_that_stops_does_not_hang_up_on_a_java_that_rests_or_whose_burst_is_on_its_way(site):
+    topic, connection = site.create("resting", 1), Connection(site.nodes).name_library(JAVA)
+    assert connection.produce(topic, batch("before"))[0] == 0
+    os.kill(site.nodes.nodes[0]["pid"], signal.SIGTERM)
+    for value, pause in [("after a rest", 0.5), ("sent before that answer came", 0.1)]:
+        time.sleep(pause)
+        assert connection.produce(topic, batch(value))[0] == 0
+
+
 def test_a_batch_of_javas_that_is_too_large_to_store_at_once_is_not_split(site):
     topic, connection = site.create("large", 1), Connection(site.nodes).name_library(JAVA)
     records = [f"{n:03}".ljust(50_000) for n in range(200)]

@@ -25,32 +25,36 @@ def expect(site, topic, right):
         raise WrongLog(stored)
 
 
-@known_issue("the node sees the same when KafkaJS sets the times, and the third is a retry of the second")
-def test_a_kafkajs_record_is_stored_if_it_is_sent_while_one_just_like_it_waits_to_be_retried(site):
-    """The first answer is lost. Two more tasks send the same record, each with the time of its call."""
-    topic, connection = site.create("alike", 1), Connection(site.nodes)
-    producer, now = connection.producer_id(), lambda: int(time.time() * 1000)
-    assert connection.produce(topic, batch("parked", producer, 0, timestamp=now() - 1000))[0] == 0
-    assert connection.produce(topic, batch("parked", producer, 0, timestamp=now()))[0] != 0
-    time.sleep(2)
-    if connection.produce(topic, batch("parked", producer, 0, timestamp=now()))[0] == 0:
-        expect(site, topic, ["parked", "parked"])
-
-
-@known_issue(
-    "the node sees the same when the answer was read, and the next heartbeat comes on a new connection"
-)
-def test_a_kafkajs_heartbeat_without_a_key_is_stored_once_though_its_answer_is_lost(site):
-    topic, old, new = site.create("heartbeats", 4), Connection(site.nodes, 0), Connection(site.nodes, 1)
+@known_issue("a slot knows Sarama's batches by their first records")
+def test_a_record_from_the_middle_of_a_batch_that_sarama_sends_as_number_zero_is_stored_once(site):
+    topic = site.create("middle", 1)
+    old, new = (Connection(site.nodes, it).name_library("sarama") for it in (0, 1))
     producer = old.producer_id()
-    for connection, slot in [(old, 0), (old, 1), (new, 2)]:
-        wait_for(
-            lambda c=connection, s=slot: (
-                c.produce(topic, batch("alive", producer, 0, timestamp=1000 + 1000 * s), s)[0] <= 0
-            ),
-            lambda: "refused",
-        )
-    expect(site, topic, ["alive"] * 2)
+    assert old.produce(topic, batch(["a", "b"], producer, 0, 1, timestamp=1000))[0] == 0
+    for epoch, value in [(2, "a"), (3, "b")]:
+        new.produce(topic, batch(value, producer, 0, epoch))
+    expect(site, topic, ["a", "b"])
+
+
+@known_issue("to wait for each batch would hold all of a connection's slots for one that is stuck")
+def test_a_producer_without_an_id_keeps_its_order_when_native_producers_come_just_after_a_stall(site):
+    topic = site.create("stalled", 1024, "--replicas", 1)
+    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
+    connection = Connection(site.nodes, (holder + 1) % 3)
+    wait_for(lambda: connection.produce(topic, batch("0", key="van"))[0] == 0, lambda: "no write is taken")
+    with paused(site.nodes.nodes[holder]):
+        connection.begin_produce(topic, batch("1", key="van"))
+        time.sleep(2)
+    assert connection.produced()[0] == 0
+    site.nodes.produce(topic, [("lorry", "native")])
+    batches = [batch("2", key="van"), batch("3")]
+    for each in batches:
+        connection.begin_produce(topic, each)
+    for each in [it for it in batches if connection.produced()[0] != 0]:
+        wait_for(lambda each=each: connection.produce(topic, each)[0] == 0, lambda: "no write is taken")
+    if (stored := [it for it in values(site, topic) if it != "native"]) != list("0123"):
+        raise WrongLog(stored)
 
 
 @known_issue("a task that starts again has a new producer, and makes its records afresh")
@@ -116,21 +120,6 @@ def test_a_batch_that_timed_out_is_not_stored_beside_a_retry_that_the_node_canno
     # Behind whatever the first node has kept.
     wait_for(lambda: connection.produce(topic, batch("next"))[0] == 0, lambda: "no write is taken")
     expect(site, topic, ["reading", "next"])
-
-
-@known_issue("franz-go ignores the ack of a batch that was in flight behind one that failed")
-def test_franz_go_with_several_requests_in_flight_doubles_nothing_at_a_timeout(site):
-    topic = site.create("several", 1, "--replicas", 1)
-    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
-    holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
-    connection = Connection(site.nodes, (holder + 1) % 3).name_library("kgo")
-    first, second = batch("first"), batch("second")
-    with paused(site.nodes.nodes[holder]):
-        assert connection.produce(topic, first)[0] != 0
-    # The second was sent before it had heard of the first.
-    for each in (second, first, second):
-        wait_for(lambda each=each: connection.produce(topic, each)[0] == 0, lambda: "no write is taken")
-    expect(site, topic, ["first", "second"])
 
 
 @known_issue("an answer has one outcome for a batch, and no error that is retried has the client part it")

@@ -9,9 +9,10 @@ from confluent_kafka import Producer
 from programs import wait_for
 from proxy import Proxy
 from test_answers import values
+from test_failover import paused
 from test_retries import kafkajs
 
-UNKNOWN_SERVER_ERROR, OUT_OF_ORDER_SEQUENCE_NUMBER = -1, 45
+UNKNOWN_SERVER_ERROR, REQUEST_TIMED_OUT, NOT_ENOUGH_REPLICAS, OUT_OF_ORDER_SEQUENCE_NUMBER = -1, 7, 19, 45
 
 
 @pytest.mark.parametrize("library", ["kgo", "sarama", "librdkafka"])
@@ -108,6 +109,119 @@ def test_a_request_for_two_topics_that_kafkajs_sends_to_both_its_nodes_is_stored
     assert [error(old, 0), error(new, 1)] == [0, UNKNOWN_SERVER_ERROR]
     assert [values(site, it) for it in topics] == [["once"]] * 2
     assert [error(new, 1), error(new, 2)] == [0, 0], "a heartbeat goes on"
+
+
+def test_a_request_for_two_topics_that_kafkajs_repeats_while_it_is_slow_is_stored_once(site):
+    """Its first copy has failed at another node, so its retry does not wait for this one's answer."""
+    topics = [site.create(f"slow-{n}", 1, "--replicas", 1) for n in (0, 1)]
+    (partition,) = site.nodes.json("stream", "describe", topics[0])[0]["partitions"]
+    holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
+    producer, new = Connection(site.nodes).producer_id(), Connection(site.nodes, (holder + 1) % 3)
+
+    def send(value, first):
+        slots = array([pack("i", 0) + blob(batch(value, producer, first, key="van"))])
+        new.send(0, 3, pack("hhi", -1, -1, 30000) + array([text(it) + slots for it in topics]))
+
+    send("before", 0)
+    assert new.produced()[0] == 0
+    with paused(site.nodes.nodes[holder]):
+        send("once", 1)
+        time.sleep(0.4)
+    assert new.produced()[0] == 0
+    send("once", 2)
+    new.produced()
+    assert [values(site, it) for it in topics] == [["before", "once"]] * 2
+
+
+def insist(connection, topic, make, slot=0):
+    """KafkaJS's answer, after the errors that it retries."""
+    for _ in range(20):
+        if (answer := connection.produce(topic, make(), slot))[0] != NOT_ENOUGH_REPLICAS:
+            return answer
+        time.sleep(0.45)
+
+
+def test_a_kafkajs_record_like_one_that_had_no_answer_is_not_given_that_ones_offset(site):
+    """The first answer is lost. Then other tasks send, each with the time of its call."""
+    topic, old, new = site.create("alike", 1), Connection(site.nodes, 0), Connection(site.nodes, 1)
+    producer = old.producer_id()
+    assert old.produce(topic, batch("parked", producer, 0)) == (0, 0)
+    assert insist(new, topic, lambda: batch("moving", producer, 0)) == (0, 1)
+    answers = [insist(new, topic, lambda: batch("parked", producer, 1)) for _ in range(2)]
+    assert answers == [(UNKNOWN_SERVER_ERROR, -1), (0, 2)]
+
+
+def test_a_kafkajs_heartbeat_without_a_key_is_stored_once_though_its_answer_is_lost(site):
+    topic, old, new = site.create("heartbeats", 4), Connection(site.nodes, 0), Connection(site.nodes, 1)
+    producer = old.producer_id()
+    errors = [
+        connection.produce(topic, batch("alive", producer, 0, timestamp=1000 + 1000 * slot), slot)[0]
+        for connection, slot in [(old, 0), (old, 1), (new, 2), (new, 3)]
+    ]
+    assert (errors, values(site, topic)) == ([0, 0, UNKNOWN_SERVER_ERROR, 0], ["alive"] * 3)
+
+
+@pytest.mark.parametrize("slot", [1, 0], ids=["it is its slot's latest", "two have taken its numbers"])
+def test_a_retry_without_a_key_is_known_behind_other_tasks_sends_and_connections(site, slot):
+    topic, connections = site.create(f"shared-{slot}", 3), [Connection(site.nodes, it) for it in range(3)]
+    producer = connections[0].producer_id()
+    assert connections[0].produce(topic, batch("lost", producer, 0, timestamp=1000))[0] == 0
+    for value in ["other", "another"]:
+        assert insist(connections[1], topic, lambda it=value: batch(it, producer, 0), slot)[0] == 0
+    assert connections[2].produce(topic, batch("lost", producer, 0), 2)[0] == UNKNOWN_SERVER_ERROR
+
+
+def test_a_send_to_several_slots_is_not_stored_in_part_for_anothers_lost_answer(site):
+    """Its retry would have new times, and so would fail."""
+    topic, old, new = site.create("in-part", 2), Connection(site.nodes, 0), Connection(site.nodes, 1)
+    producer = old.producer_id()
+    assert old.produce(topic, batch("lost", producer, 0, key="van"), 1)[0] == 0
+    for error, stored in [(NOT_ENOUGH_REPLICAS, []), (0, ["next"] * 2)]:
+        new.begin_produce_many(topic, dict.fromkeys(range(2), batch("next", producer, 0, key="van")))
+        assert (new.produced()[0], sorted(values(site, topic))) == (error, ["lost", *stored])
+
+
+def test_sarama_is_not_left_to_retry_a_batch_that_later_records_would_pass(site):
+    """After a failure, 1.45 sends a record with its old number, and those that it has held back as 0."""
+    topic, connection = site.create("passed", 1), Connection(site.nodes).name_library("sarama")
+    earlier = batch("earlier", connection.producer_id(), 1, 1)
+    assert connection.produce(topic, earlier)[0] == OUT_OF_ORDER_SEQUENCE_NUMBER
+
+
+def test_equal_records_that_sarama_sends_as_number_zero_are_not_given_one_offset(site):
+    topic = site.create("zeros", 1)
+    old, new = (Connection(site.nodes, it).name_library("sarama") for it in (0, 1))
+    producer = old.producer_id()
+    tries = [(old, 1000), (old, 1000), (new, 2000)]
+    errors = [it.produce(topic, batch("parked", producer, 0, timestamp=at))[0] for it, at in tries]
+    assert errors == [0, OUT_OF_ORDER_SEQUENCE_NUMBER, UNKNOWN_SERVER_ERROR]
+
+
+def test_kafkajs_is_not_told_to_retry_more_stored_batches_than_a_slot_remembers(site):
+    """Each request's batch for the second slot leaves a gap."""
+    topic, connection = site.create("crowded", 2), Connection(site.nodes)
+    producer, sends = connection.producer_id(), [str(n) for n in range(80)]
+
+    def error(value, first, other_first):
+        batches = [batch(value, producer, it, timestamp=1000, key="van") for it in (first, other_first)]
+        connection.begin_produce_many(topic, dict(enumerate(batches)))
+        return connection.produced()[0]
+
+    retried = [it for n, it in enumerate(sends) if error(it, 0, 1000 - n) == NOT_ENOUGH_REPLICAS]
+    assert [error(it, n, n) for n, it in enumerate(retried)] == [0] * len(retried) and len(retried) >= 16
+    assert sorted(values(site, topic)) == sorted(sends + retried)
+
+
+def test_librdkafka_is_given_no_ack_that_it_would_take_for_an_earlier_batchs_too(site):
+    """The second is refused here for a gap, and is then stored through another node."""
+    topic = site.create("implied", 1)
+    here, there = (Connection(site.nodes, it).name_library("librdkafka") for it in (0, 1))
+    producer = here.producer_id()
+    batches = [batch(value, producer, first) for first, value in enumerate("abc")]
+    assert here.produce(topic, batches[1])[0] == NOT_ENOUGH_REPLICAS
+    assert [there.produce(topic, it) for it in batches[:2]] == [(0, 0), (0, 1)]
+    answers = [here.produce(topic, batches[it]) for it in (2, 1, 2)]
+    assert answers == [(REQUEST_TIMED_OUT, -1), (0, 1), (0, 2)]
 
 
 def test_a_later_retry_without_a_key_is_known_though_its_slot_has_a_displaced_batch(site):

@@ -37,19 +37,38 @@ def test_kafkajs_stores_each_of_many_sends_once_when_answers_are_lost(site, time
     script = """
         const reading = (n, partition) => ({ partition, value: "parked", timestamp: %s });
         const one = (n) => send(reading(n, n %% 3), reading(n, (n + 1) %% 3));
+        const failure = (n) => (error) => console.log(n, error.type);
+        await Promise.all([...Array(12).keys()].map((n) => one(n).catch(failure(n))));"""
+    with Proxy(site.nodes, "unanswered", None, None, None, "unanswered") as proxy:
+        failed = [it.split() for it in kafkajs(site, proxy.address, topic, script % times).finish().lines()]
+    stored = site.start("kcat", "kcat", "-b", site.bootstrap, "-t", topic, "-Ceqf", "%T\\n").finish().lines()
+    # The records are all alike and have no key. So each lost answer may fail one send for each slot.
+    assert len(failed) <= 6 and all(why == "UNKNOWN" for _, why in failed)
+    if times == "undefined":
+        assert 24 - 2 * len(failed) <= len(stored) <= 24
+    else:
+        counts = [stored.count(str(1000 + n)) for n in range(12)]
+        assert all(it == 2 or it < 2 and [str(n), "UNKNOWN"] in failed for n, it in enumerate(counts))
+
+
+@pytest.mark.parametrize("time", ["undefined", "1000"], ids=["set at each try", "given"])
+def test_an_ordinary_retry_of_kafkajs_is_stored_once_and_acknowledged_if_it_has_its_first_time(site, time):
+    topic = site.create(f"retried-{len(time)}", 1)
+    script = f'await send({{ value: "once", timestamp: {time} }}).catch((it) => console.log(it.type));'
+    with Proxy(site.nodes, "unanswered") as proxy:
+        told = kafkajs(site, proxy.address, topic, script).finish().lines()
+    assert (told, values(site, topic)) == (["UNKNOWN"] if time == "undefined" else [], ["once"])
+
+
+def test_many_different_sends_of_kafkajs_with_their_own_times_are_all_saved_when_answers_are_lost(site):
+    topic = site.create("lossy", 3)
+    script = """
+        const reading = (n, partition) => ({ partition, value: `${n}`, timestamp: 1000 + n });
+        const one = (n) => send(reading(n, n % 3), reading(n, (n + 1) % 3));
         await Promise.all([...Array(12).keys()].map(one));"""
     with Proxy(site.nodes, "unanswered", None, None, None, "unanswered") as proxy:
-        assert kafkajs(site, proxy.address, topic, script % times).finish().lines() == []
-    stored = site.start("kcat", "kcat", "-b", site.bootstrap, "-t", topic, "-Ceqf", "%T\\n").finish().lines()
-    assert len(stored) == 24
-    assert times == "undefined" or sorted(map(int, stored)) == sorted([*range(1000, 1012)] * 2)
-
-
-def test_an_ordinary_retry_of_kafkajs_is_stored_once_though_it_has_a_new_time(site):
-    topic = site.create("retried", 1)
-    with Proxy(site.nodes, "unanswered") as proxy:
-        assert kafkajs(site, proxy.address, topic, 'await send({ value: "once" });').finish().lines() == []
-    assert values(site, topic) == ["once"]
+        assert kafkajs(site, proxy.address, topic, script).finish().lines() == []
+    assert sorted(map(int, values(site, topic))) == sorted([*range(12)] * 2)
 
 
 def test_a_request_that_kafkajs_gave_up_is_stored_once_if_it_arrives_after_the_next(site):

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tidelog_protocol::wire::{ClaimStep, Sequence, Unheard};
+use tidelog_protocol::wire::{ClaimStep, Look, Sequence, Unheard};
 use tidelog_protocol::{KeyHash, PartitionId, Stream, StreamId};
 use tokio::sync::oneshot;
 
@@ -159,23 +159,24 @@ impl SlotWriter {
         self.driver.with(|Dispatcher(it), _| it.on_given_up((topic, slot), producer));
     }
 
-    /// This producer's latest batch in each of the topic's slots, and the latest there that has lost its numbers.
-    pub async fn unheard(
+    /// What each of these slots has of this producer, if anything.
+    pub async fn look(
         &self,
         topic: &Stream,
-        producer: u64,
+        (slots, producer): (&[u32], u64),
+        look: Look,
         timeout: Duration,
     ) -> Result<Vec<(u32, Unheard)>, AppendError> {
         let mut found = Vec::new();
+        let Some(&first) = slots.first() else { return Ok(found) };
         // A node of release 0.2 would take the numbers for records.
-        if self.claim(topic, (0, &[]), ClaimStep::Ask, timeout).await? == SlotClaim::NotKept {
+        if self.claim(topic, (first, &[]), ClaimStep::Ask, timeout).await? == SlotClaim::NotKept {
             return Ok(found);
         }
-        let slots = topic.hash.slots().map_or(0, |it| it.count());
-        for (first, is_displaced) in (0..slots).step_by(LOOKS_AT_ONCE).flat_map(|it| [(it, 0), (it, 1)]) {
-            let look =
-                |slot| (slot, self.tell(topic, (slot, &[producer, is_displaced], ClaimStep::Look), timeout));
-            for (slot, answer) in Vec::from_iter((first..slots).take(LOOKS_AT_ONCE).map(look)) {
+        for slots in slots.chunks(LOOKS_AT_ONCE) {
+            let ask =
+                |&slot| (slot, self.tell(topic, (slot, &[producer, look.into()], ClaimStep::Look), timeout));
+            for (slot, answer) in Vec::from_iter(slots.iter().map(ask)) {
                 match answer.await {
                     Ok(0) | Err(AppendError::AlreadyStored) => {}
                     answer => found.push((slot, Unheard(answer?))),

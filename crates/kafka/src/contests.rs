@@ -1,32 +1,27 @@
-//! Having KafkaJS show what a batch is, by how it sends it again.
+//! What a connection has told KafkaJS, and so knows of its next batches.
 //!
 //! When a request fails, it gives the numbers to its next one. So a batch with a stored one's numbers may be that next
-//! one, or else the failed one, arriving late. And it gives a record the time of each try unless its caller gave one. So
-//! a batch that differs from a stored one only in its times may be a retry, or new readings. The slot refuses both kinds.
-//! Only a producer that is still listening then goes on, and only its caller's times come back unchanged.
+//! one, or else the failed one, arriving late. The slot *contests* it, and only a producer that is still listening goes on.
 //!
-//! A contest fails a whole request, whose other batches are stored and then lose their numbers too. So that contests do not
-//! breed, nothing is asked that the connection knows already: which numbers are taken back, and who sets a topic's times.
+//! It gives a record the time of each try, unless its caller gave one. So a batch that differs from an unheard one only in its
+//! times may be a retry, or new readings, and fails for good. Once the producer has heard that, the next like it is new.
+//!
+//! Any error fails a whole request, whose other batches are stored and then lose their numbers too. So that errors do not
+//! breed, the slots are told what the connection knows: which numbers are taken back, and which sends will not come again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use tidelog_protocol::wire::{Caution, Sequence, Times, Unheard};
-use tidelog_protocol::{Fingerprint, Fingerprints, Record, StreamId, Timestamp};
+use tidelog_protocol::wire::{Caution, Times};
 
 use crate::keeping::Slot;
 
-/// KafkaJS waits at most half a minute between tries.
-const MEMORY: Duration = Duration::from_secs(60);
 const MAX_REMEMBERED: usize = 1 << 14;
+/// For one slot, which sets four times as many aside.
+const MAX_AWAITED: usize = 16;
+/// KafkaJS waits at most half a minute between tries, and a minute for its turn.
+pub(crate) const LONGEST_RETRY: Duration = Duration::from_secs(120);
 const MAX_FAILED: usize = 1 << 10;
-/// What comes sooner than this after a refused batch was queued behind it, and is no retry. KafkaJS waits 300 ms by default.
-const LEAST_BACKOFF: Duration = Duration::from_millis(100);
-/// By default, a send that has failed once is back within 360 ms, and one that has failed twice takes longer. What is
-/// refused as a retry has failed twice. So a batch like it that comes sooner is another task's, and the first may yet return.
-const FIRST_BACKOFF: Duration = Duration::from_millis(400);
-/// How much longer one try may take to arrive than another, beside half the time between them.
-const JITTER: Duration = Duration::from_millis(100);
 const LATEST_API_VERSIONS_OF_KAFKAJS: i16 = 2;
 const LATEST_LIST_GROUPS_OF_KAFKAJS: i16 = 2;
 const LATEST_PRODUCE_OF_KAFKAJS: i16 = 7;
@@ -39,62 +34,49 @@ pub(crate) struct Contests {
     is_of_another_client: bool,
     /// The last answer was a contest, so whoever sends the next request has heard it.
     is_listening: bool,
-    /// The batches of contested requests, and whether each has come back unchanged.
-    refused: VecDeque<(Print, bool)>,
-    /// Those that are stored, or may be, and whose sends have failed for good.
+    /// The batches that it has been told may be stored, with no later one like them.
     failed: VecDeque<Print>,
-    /// The slots and producers whose last request has been answered with an error.
-    taken_back: BTreeSet<(Slot, u64)>,
-    /// What contests have shown of each topic and producer. It is unknown for good once they have shown both.
-    shown: BTreeMap<(StreamId, u64), Times>,
+    /// Where its last request has been answered with an error, and whether it stored a batch there that will not come again.
+    taken_back: BTreeMap<Counter, bool>,
+    /// Where it is known that no earlier connection has left a batch with the next numbers.
+    settled: BTreeSet<Counter>,
+    /// The batches that are stored, or may be, and that it has been told to send again, each with when that was.
+    awaited: BTreeMap<Counter, Vec<(u32, Instant)>>,
 }
 
-/// One try of a batch.
-#[derive(Clone, Copy, Debug)]
+/// A slot and a producer id.
+pub(crate) type Counter = (Slot, u64);
+
+/// A batch, whatever its times and its numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Print {
-    pub slot: Slot,
-    pub sequence: Sequence,
-    /// If its request has records without a key.
-    pub unheard: Option<Unheard>,
-    records: Fingerprint,
-    times: Fingerprint,
-    latest_time: Timestamp,
-    arrived_at: Instant,
+    pub counter: Counter,
+    /// As [`Unheard`](tidelog_protocol::wire::Unheard::records) has them.
+    pub records: u32,
 }
 
-impl Print {
-    pub fn new<'a>(
-        slot: Slot,
-        sequence: Sequence,
-        request: Option<u32>,
-        records: impl Iterator<Item = Record<'a>>,
-    ) -> Self {
-        let mut prints = Fingerprints::default();
-        let (mut earliest, mut latest_time) = (Timestamp(u64::MAX), Timestamp(0));
-        for record in records {
-            prints.add(&record);
-            let time = record.created_at.unwrap_or_default();
-            (earliest, latest_time) = (earliest.min(time), latest_time.max(time));
-        }
-        let (records, times) = prints.finish();
-        let unheard = request.map(|it| Unheard::new(it, records, earliest.0, false));
-        Self { slot, sequence, unheard, records, times, latest_time, arrived_at: Instant::now() }
-    }
+/// What has become of one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Stored,
+    TimedOut,
+    /// It is like one that is stored.
+    Doubted,
+    Refused,
+}
 
-    /// Whether it has the same records, for the same slot, from the same producer.
-    fn is_like(&self, other: &Self) -> bool {
-        (self.slot, self.sequence.producer, self.records)
-            == (other.slot, other.sequence.producer, other.records)
+impl Fate {
+    pub fn may_be_taken(self) -> bool {
+        matches!(self, Self::Stored | Self::TimedOut)
     }
+}
 
-    /// Whether its times have moved on from an earlier try's as a clock would. Its caller may have given one that is later.
-    fn is_restamped(&self, earlier: &Self) -> bool {
-        let waited = self.arrived_at - earlier.arrived_at;
-        let moved = self.latest_time.0.checked_sub(earlier.latest_time.0).map(Duration::from_millis);
-        let is_like_a_clock =
-            |it: Duration| it >= LEAST_BACKOFF && it.abs_diff(waited) <= JITTER + waited / 2;
-        waited >= FIRST_BACKOFF && moved.is_some_and(|it| it.is_zero() || is_like_a_clock(it))
-    }
+/// What its producer makes of a request's answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Ending {
+    Saved,
+    Retried,
+    Failed,
 }
 
 impl Contests {
@@ -113,56 +95,62 @@ impl Contests {
         std::mem::take(&mut self.is_listening)
     }
 
-    pub fn caution(&mut self, batch: &Print, is_listening: bool) -> Caution {
-        while self.refused.pop_front_if(|(it, _)| batch.arrived_at - it.arrived_at >= MEMORY).is_some() {}
-        let is_listening = self.taken_back.remove(&(batch.slot, batch.sequence.producer)) || is_listening;
-        let mut alike: Vec<_> = self.refused.iter_mut().filter(|(it, _)| it.is_like(batch)).collect();
-        let is_same =
-            |it: &Print| it.times == batch.times && batch.arrived_at - it.arrived_at >= LEAST_BACKOFF;
-        let times = if let Some((_, is_back)) = alike.iter_mut().find(|(it, _)| is_same(it)) {
-            *is_back = true;
-            Times::Own
-        } else if alike.iter().all(|(_, is_back)| !is_back)
-            && alike.iter().any(|(it, _)| batch.is_restamped(it))
-        {
-            Times::Restamped
-        } else {
-            Times::Unknown
-        };
-        let writer = (batch.slot.0, batch.sequence.producer);
-        if times != Times::Unknown && (self.shown.len() < MAX_FAILED || self.shown.contains_key(&writer)) {
-            let shown = self.shown.entry(writer).or_insert(times);
-            *shown = if *shown == times { times } else { Times::Unknown };
-        }
-        // One task's own times say nothing of another's, whose retry would then look new.
-        let is_telling = |shown: &Times| times == Times::Unknown && *shown == Times::Restamped;
-        let times = self.shown.get(&writer).copied().filter(is_telling).unwrap_or(times);
+    pub fn caution(&self, batch: &Print, is_listening: bool) -> Caution {
+        let taken_back = self.taken_back.get(&batch.counter);
+        let is_listening = is_listening || taken_back.is_some();
         Caution {
             may_be_given_up: !is_listening,
-            times,
+            times: Times::Unknown,
             follows_a_contest: is_listening,
-            repeats_a_failure: self.failed.iter().any(|it| it.is_like(batch)),
+            repeats_a_failure: self.failed.contains(batch),
+            follows_a_failure: taken_back == Some(&true),
             ..Caution::default()
         }
     }
 
+    /// Whether a batch here might be contested for one that came through an earlier connection.
+    pub fn may_be_contested(&self, counter: Counter) -> bool {
+        !self.settled.contains(&counter) && !self.taken_back.contains_key(&counter)
+    }
+
     /// The producer is told that a request has failed, which had this slot's latest numbers.
-    pub fn on_taken_back(&mut self, slot: Slot, producer: u64) {
-        if self.taken_back.len() >= MAX_REMEMBERED {
+    pub fn on_taken_back(&mut self, counter: Counter) -> &mut bool {
+        if self.taken_back.len() >= MAX_REMEMBERED && !self.taken_back.contains_key(&counter) {
             self.taken_back.pop_first();
         }
-        self.taken_back.insert((slot, producer));
+        self.taken_back.entry(counter).or_default()
     }
 
-    /// This batch is stored, or may be, but its producer is told that its send has failed for good.
-    pub fn on_failed(&mut self, batch: &Print) {
-        self.failed.push_back(*batch);
-        self.failed.drain(..self.failed.len().saturating_sub(MAX_FAILED));
+    /// Whether its slot would remember this batch until its retry. If not, its send must fail for good.
+    pub fn may_await(&self, batch: Print) -> bool {
+        let awaited = self.awaited.get(&batch.counter).into_iter().flatten();
+        awaited.filter(|(it, at)| *it != batch.records && at.elapsed() < LONGEST_RETRY).count() < MAX_AWAITED
     }
 
-    /// This batch's slot has taken it, or may have. So the next like it may be its retry.
-    pub fn on_taken(&mut self, batch: &Print) {
-        self.failed.iter().position(|it| it.is_like(batch)).and_then(|at| self.failed.remove(at));
+    /// A request with this batch is about to be answered.
+    pub fn on_answer(&mut self, batch: Print, fate: Fate, ending: Ending) {
+        if fate.may_be_taken() || ending != Ending::Retried {
+            let mut awaited = self.awaited.remove(&batch.counter).unwrap_or_default();
+            awaited.retain(|(it, at)| *it != batch.records && at.elapsed() < LONGEST_RETRY);
+            awaited.extend((ending == Ending::Retried).then(|| (batch.records, Instant::now())));
+            if !awaited.is_empty() && self.awaited.len() < MAX_REMEMBERED {
+                self.awaited.insert(batch.counter, awaited);
+            }
+        }
+        if fate.may_be_taken() {
+            // The next like it may be its retry.
+            self.failed.retain(|it| *it != batch);
+            self.taken_back.remove(&batch.counter);
+        }
+        if (fate, ending) == (Fate::Doubted, Ending::Failed) {
+            self.failed.push_back(batch);
+            self.failed.drain(..self.failed.len().saturating_sub(MAX_FAILED));
+        }
+        if ending != Ending::Saved {
+            *self.on_taken_back(batch.counter) |= (fate, ending) == (Fate::Stored, Ending::Failed);
+        } else if self.settled.insert(batch.counter) && self.settled.len() > MAX_REMEMBERED {
+            self.settled.pop_first();
+        }
     }
 
     /// Whether a client that asks for Metadata in this version may be KafkaJS.
@@ -175,70 +163,32 @@ impl Contests {
         version == LATEST_LIST_GROUPS_OF_KAFKAJS && !self.is_of_another_client
     }
 
-    /// A request with these batches has failed only because some were contested. All of them will come again.
-    pub fn on_contested(&mut self, batches: Vec<Print>) {
+    /// A request has failed only because some of its batches were contested.
+    pub fn on_contested(&mut self) {
         self.is_listening = true;
-        self.refused.extend(batches.into_iter().map(|it| (it, false)));
-        self.refused.drain(..self.refused.len().saturating_sub(MAX_REMEMBERED));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::KeyHash;
+    use tidelog_protocol::StreamId;
 
     use super::*;
 
-    fn print(start: Instant, time: u64, after_ms: u64) -> Print {
-        let arrived_at = start + Duration::from_millis(after_ms);
-        let record =
-            Record { created_at: Some(Timestamp(time)), ..Record::new(KeyHash(0), b"van", b"parked") };
-        let sequence = Sequence { producer: 7, epoch: 0, first: 0 };
-        Print { arrived_at, ..Print::new((StreamId(1), 0), sequence, None, [record].into_iter()) }
-    }
-
     #[test]
-    fn a_batch_is_not_taken_for_a_retry_before_one_like_it_has_had_time_to_come_back() {
-        let (mut contests, start) = (Contests::default(), Instant::now());
-        contests.on_contested(vec![print(start, 1000, 0)]);
-        assert_eq!(contests.caution(&print(start, 1200, 200), true).times, Times::Unknown);
-        contests.on_contested(vec![print(start, 1200, 200)]);
-        let again = [(1000, 360), (1200, 560)].map(|(time, after_ms)| print(start, time, after_ms));
-        assert_eq!(again.map(|it| contests.caution(&it, true).times), [Times::Own; 2]);
-    }
-
-    #[test]
-    fn one_tasks_own_times_do_not_make_anothers_retry_look_new() {
-        let (mut contests, start) = (Contests::default(), Instant::now());
-        let record = Record::new(KeyHash(0), b"van", b"moving");
-        let sequence = Sequence { producer: 7, epoch: 0, first: 0 };
-        let other = |after_ms| Print {
-            arrived_at: start + Duration::from_millis(after_ms),
-            ..Print::new(
-                (StreamId(1), 0),
-                sequence,
-                None,
-                [Record { created_at: Some(Timestamp(5)), ..record }].into_iter(),
-            )
+    fn a_slot_is_told_of_a_failure_only_until_it_may_have_taken_another_batch() {
+        let batch = Print { counter: ((StreamId(1), 0), 7), records: 1 };
+        let mut contests = Contests::default();
+        let mut after = |fate, ending| {
+            contests.on_answer(batch, fate, ending);
+            let Caution { repeats_a_failure, follows_a_failure, .. } = contests.caution(&batch, false);
+            (repeats_a_failure, follows_a_failure)
         };
-        contests.on_contested(vec![other(0), print(start, 1000, 200)]);
-        assert_eq!(contests.caution(&other(400), true).times, Times::Own);
-        assert_eq!(contests.caution(&print(start, 1210, 410), true).times, Times::Unknown);
-    }
-
-    #[test]
-    fn times_are_set_afresh_only_if_they_move_as_a_clock_does_and_none_has_come_back() {
-        let (mut contests, start) = (Contests::default(), Instant::now());
-        let print = |time, after_ms| print(start, time, after_ms);
-        contests.on_contested(vec![print(1000, 0)]);
-        let mut times = |(time, after_ms)| contests.caution(&print(time, after_ms), true).times;
-        assert_eq!(
-            [(1000, 1), (1010, 10), (1001, 600), (9000, 600), (700, 600)].map(&mut times),
-            [Times::Unknown; 5]
-        );
-        assert_eq!(
-            [(1600, 610), (1000, 620), (1630, 630)].map(times),
-            [Times::Restamped, Times::Own, Times::Unknown]
-        );
+        assert_eq!(after(Fate::Doubted, Ending::Retried), (false, false));
+        assert_eq!(after(Fate::Stored, Ending::Failed), (false, true));
+        assert_eq!(after(Fate::Doubted, Ending::Failed), (true, true));
+        assert_eq!(after(Fate::Refused, Ending::Retried), (true, true));
+        assert_eq!(after(Fate::TimedOut, Ending::Failed), (false, false));
+        assert_eq!(after(Fate::Stored, Ending::Retried), (false, false));
     }
 }

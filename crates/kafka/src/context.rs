@@ -15,6 +15,7 @@ use crate::departures::Prompts;
 use crate::doubts::Doubts;
 use crate::gaps::GapAges;
 use crate::group_state::GroupState;
+use crate::implied::Implied;
 use crate::keeping::Keeper;
 use crate::keyless::Keyless;
 use crate::moves::Stay;
@@ -22,6 +23,7 @@ use crate::positions::Positions;
 use crate::readers::Readers;
 use crate::redials::Redial;
 use crate::room::{Room, Space};
+use crate::sarama::Sarama;
 use crate::searches::Searches;
 use crate::session::Session;
 use crate::software::Software;
@@ -39,6 +41,8 @@ pub(crate) struct Connection {
     pub doubts: Mutex<Doubts>,
     pub keyless: Mutex<Keyless>,
     pub gap_ages: Mutex<GapAges>,
+    pub implied: Mutex<Implied>,
+    pub sarama: Mutex<Sarama>,
     pub stay: Stay,
     /// When a request last waited in vain to know that its keys were taken.
     pub stalled_at: Mutex<Option<Instant>>,

@@ -9,6 +9,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use tidelog_client::Sequence;
 use tidelog_protocol::timing::{ACK_TIMEOUT, BACKOFF};
@@ -16,6 +17,7 @@ use tidelog_protocol::{Address, Brokers, StreamId};
 
 use crate::brokers::{Broker, Cluster};
 use crate::context::Context;
+use crate::probes::Presence;
 use crate::software::Software;
 use crate::{lock, redials};
 
@@ -147,6 +149,8 @@ fn should_prompt(cx: &Context, first_version: i16) -> bool {
     if cx.version < first_version {
         return false;
     }
+    let is_franz_producer =
+        first_version == FIRST_PRODUCE_TO_PROMPT && *lock(&cx.connection.software) == Software::Franz;
     if lock(&cx.connection.prompts).led_at.take_if(|at| at.elapsed() >= LED_FOR).is_some() {
         return true;
     }
@@ -165,7 +169,21 @@ fn should_prompt(cx: &Context, first_version: i16) -> bool {
     prompts.checked_at = Some(Instant::now());
     drop((prompts, seen));
     let cluster = Cluster::new(Brokers::clone(&brokers), cx.connection.peer, &cx.client_id);
-    cluster.passed_over.iter().any(|address| news.contains(address))
+    let is_news = cluster.passed_over.iter().any(|address| news.contains(address));
+    if is_news && is_franz_producer {
+        // It sends a refused slot nothing until it has asked, which it does every five seconds at most. So it is prompted
+        // once, and not for a node that has ended, which it finds for itself. It asks through another connection.
+        let since = Instant::now().checked_sub(NEWS_FOR / 2).unwrap_or_else(Instant::now);
+        let is_frozen = |(_, node): &(_, Address)| {
+            cx.session.probes.of(node, since).now_or_never() == Some(Presence::Unknown)
+        };
+        let is_due = cluster.down.iter().any(is_frozen);
+        if is_due {
+            lock(&cx.connection.prompts).informed_at = Some(Instant::now());
+        }
+        return is_due;
+    }
+    is_news
 }
 
 #[cfg(test)]

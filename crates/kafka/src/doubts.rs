@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::time::{Duration, Instant};
 
 use tidelog_client::Sequence;
 
@@ -16,17 +17,22 @@ use crate::keeping::Slot;
 const ENOUGH_REFUSALS: u16 = 16;
 /// To forget one only has more of its batches refused.
 const MAX_REMEMBERED: usize = 256;
+/// KafkaJS tries a send again after 240 ms or more, some of which goes on connecting.
+const BEFORE_A_RETRY: Duration = Duration::from_millis(150);
+/// By then no send is left that began before KafkaJS moved to this connection.
+const SETTLED_AFTER: Duration = Duration::from_secs(60);
 
 /// One connection's.
 pub(crate) struct Doubts {
     /// For each slot and producer, in how many epochs it has been refused, and the last of them.
     refused: BTreeMap<(Slot, u64), (u16, u16)>,
     connection: u32,
+    opened_at: Instant,
 }
 
 impl Default for Doubts {
     fn default() -> Self {
-        Self { refused: BTreeMap::new(), connection: any_but_zero() }
+        Self { refused: BTreeMap::new(), connection: any_but_zero(), opened_at: Instant::now() }
     }
 }
 
@@ -43,6 +49,14 @@ impl Doubts {
     /// A batch may be stored, though its producer is not told so. Slots must doubt it as if it had come another way.
     pub fn on_unanswered(&mut self) {
         self.connection = any_but_zero();
+    }
+
+    /// A batch that came at `since` has its answer, and KafkaJS [may have sent it](tidelog_protocol::wire::Caution::may_be_sent_twice)
+    /// to another node first. If that failed, and this was slow, it has not waited, and sends it here once more.
+    pub fn on_copy_answered(&mut self, since: Instant) {
+        if since.elapsed() >= BEFORE_A_RETRY && since - self.opened_at < SETTLED_AFTER {
+            self.on_unanswered();
+        }
     }
 
     /// Whether this batch may be a retry from an earlier epoch.

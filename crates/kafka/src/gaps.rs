@@ -37,7 +37,10 @@ impl Gaps {
     pub fn error_for(&self, producer: u64, library: Library, age: Age) -> ResponseError {
         let was_refused = lock(&self.0).get(&producer).is_some_and(|at| at.elapsed() < IDLE_TIMEOUT);
         // Java only retries that too, unless the batch is its oldest.
-        let is_lasting = was_refused || age == Age::Lasting || library == Library::Java;
+        // Sarama goes on while it retries one, and up to 1.45 at least its numbers are wrong after a failure: later records would
+        // fill the gap, and the retry would be stored behind them.
+        let is_lasting =
+            was_refused || age == Age::Lasting || matches!(library, Library::Java | Library::Sarama);
         if is_lasting { OutOfOrderSequenceNumber } else { NotEnoughReplicas }
     }
 }

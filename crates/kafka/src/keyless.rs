@@ -3,23 +3,20 @@
 //! So a request that has any is judged as a whole, by a fingerprint of its records that ignores their slots and their order.
 //! It fails, as one that may be stored, if a slot has a batch of a request like it which may have had no answer, and it does
 //! not have that very batch again. It cannot be acknowledged, since a repeat on purpose is the same bytes. A connection knows
-//! its own failed requests, and asks the slots about those of earlier connections.
-//!
-//! Records that a producer is seen to repeat are not doubted, or every reconnection would fail a heartbeat.
+//! its own failed requests, and asks the slots about those of earlier connections. There it doubts every batch that its
+//! producer has not gone on from, since only the next number shows that an answer was heard.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::ops::RangeInclusive;
+use std::time::Instant;
 
 use tidelog_protocol::StreamId;
 use tidelog_protocol::wire::Unheard;
 
-/// KafkaJS waits at most half a minute between tries.
-const MEMORY: Duration = Duration::from_secs(120);
-/// It gives each batch of a request the time at which it encodes that.
-const ENCODING_MS: i32 = 50;
+use crate::contests::LONGEST_RETRY;
+
 /// One that is forgotten is asked about again.
 const MAX_TOPICS: usize = 1024;
-/// A slot tells of two at most.
 const MAX_SUSPECTS: usize = 1 << 15;
 
 /// A topic and a producer id.
@@ -31,17 +28,10 @@ pub(crate) struct Keyless {
     /// It was issued here, so it has had no earlier connection.
     pub new_producer: Option<u64>,
     asked: BTreeSet<Writer>,
-    /// By their requests and their slots.
-    suspects: BTreeMap<(Writer, u32, u32), Suspect>,
+    /// Each with its request, its slot and its records.
+    suspects: BTreeSet<(Writer, u32, u32, u32)>,
     /// When a request last failed, or the slots were asked.
     noted_at: Option<Instant>,
-}
-
-#[derive(Clone, Copy)]
-struct Suspect {
-    batch: Unheard,
-    /// It is so likely to be unheard that its times need not match.
-    is_likely: bool,
 }
 
 impl Keyless {
@@ -49,66 +39,58 @@ impl Keyless {
         self.new_producer != Some(writer.1) && !self.asked.contains(&writer)
     }
 
-    /// The slots have told of the batches of earlier connections. KafkaJS has had an answer for all but the last request.
+    /// The slots have told of the batches of earlier connections.
     pub fn on_told(&mut self, now: Instant, writer: Writer, batches: &[(u32, Unheard)]) {
         if self.asked.len() >= MAX_TOPICS {
             self.asked.pop_first();
         }
         self.asked.insert(writer);
-        let (mut times, mut repeated) = (BTreeMap::new(), BTreeSet::new());
-        for &(_, batch) in batches {
-            let other = times.insert((batch.request(), batch.records()), batch);
-            repeated.extend(other.filter(|it| it.ms_before(batch) != 0).map(Unheard::request));
-        }
-        let newest = batches.iter().map(|it| it.1).reduce(|a, b| if a.ms_before(b) > 0 { b } else { a });
-        for &(slot, batch) in batches.iter().filter(|(_, it)| !repeated.contains(&it.request())) {
-            let is_last = newest.is_some_and(|newest| batch.ms_before(newest) <= ENCODING_MS);
-            self.note(now, (writer, slot), Suspect { batch, is_likely: batch.is_sure() || is_last });
-        }
+        batches.iter().for_each(|&(slot, batch)| self.on_unheard(now, (writer, slot), batch));
     }
 
-    /// This batch is stored, or may be, and its request will come again.
-    pub fn on_unheard(&mut self, now: Instant, place: (Writer, u32), batch: Unheard) {
-        self.note(now, place, Suspect { batch, is_likely: true });
-    }
-
-    fn note(&mut self, now: Instant, (writer, slot): (Writer, u32), suspect: Suspect) {
+    /// This batch is stored, or may be, and its request may come again.
+    pub fn on_unheard(&mut self, now: Instant, (writer, slot): (Writer, u32), batch: Unheard) {
         self.expire(now);
         self.noted_at = Some(now);
         if self.suspects.len() >= MAX_SUSPECTS {
             self.suspects.pop_first();
         }
-        self.suspects.insert((writer, suspect.batch.request(), slot), suspect);
+        self.suspects.insert((writer, batch.number(), slot, batch.records()));
+    }
+
+    /// While requests fail, a suspect's retry may be among them, or waiting behind them.
+    pub fn on_trouble(&mut self, now: Instant) {
+        self.expire(now);
+        self.noted_at = Some(now);
     }
 
     fn expire(&mut self, now: Instant) {
-        if self.noted_at.take_if(|at| now - *at >= MEMORY).is_some() {
+        if self.noted_at.take_if(|at| now - *at >= LONGEST_RETRY).is_some() {
             self.suspects.clear();
         }
     }
 
-    /// The slots that may have a request with these batches, if its own would not know it. It then fails, and only it.
-    pub fn holders(&mut self, now: Instant, writer: Writer, batches: &BTreeMap<u32, Unheard>) -> Vec<u32> {
+    /// The slots that may have one of these requests, and their records, if they would not know it by these batches. It then fails, and only it.
+    pub fn holders(
+        &mut self,
+        now: Instant,
+        (writer, requests): (Writer, RangeInclusive<u32>),
+        batches: &BTreeMap<u32, Unheard>,
+    ) -> Vec<(u32, u32)> {
         self.expire(now);
-        let Some(request) = batches.values().next().map(|it| it.request()) else { return Vec::new() };
-        let suspects = self.suspects.range((writer, request, 0)..=(writer, request, u32::MAX));
-        let suspects = Vec::from_iter(suspects.map(|(key, it)| (key.2, *it)));
-        let earliest = |a: Unheard, b| if a.ms_before(b) < 0 { b } else { a };
-        let ours = batches.values().copied().reduce(earliest);
-        let is_likely =
-            |(_, it): &(u32, Suspect)| it.is_likely || ours.is_some_and(|ours| ours.ms_before(it.batch) == 0);
-        let has_moved = |(slot, it): &(u32, Suspect)| {
-            batches.get(slot).is_none_or(|ours| ours.records() != it.batch.records())
+        let range = (writer, *requests.start(), 0, 0)..=(writer, *requests.end(), u32::MAX, u32::MAX);
+        let is_there = |&(.., slot, records): &(Writer, u32, u32, u32)| {
+            batches.get(&slot).is_some_and(|it| it.records() == records)
         };
-        let may_be_stored = suspects.iter().any(is_likely) && suspects.iter().any(has_moved);
-        let holders = Vec::from_iter(suspects.into_iter().filter(|_| may_be_stored).map(|(slot, _)| slot));
-        holders.iter().for_each(|slot| _ = self.suspects.remove(&(writer, request, *slot)));
-        holders
+        if self.suspects.range(range.clone()).all(is_there) {
+            return Vec::new();
+        }
+        self.suspects.extract_if(range, |_| true).map(|(.., slot, records)| (slot, records)).collect()
     }
 
     /// A batch has been acknowledged. If it was a suspect's retry, its own slot has known it.
     pub fn on_heard(&mut self, (writer, slot): (Writer, u32), batch: Unheard) {
-        self.suspects.remove(&(writer, batch.request(), slot));
+        self.suspects.remove(&(writer, batch.number(), slot, batch.records()));
     }
 }
 
@@ -119,24 +101,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_last_request_is_doubted_once_and_only_if_it_has_moved_and_is_not_repeated() {
+    fn a_request_is_doubted_once_and_only_if_it_has_moved() {
         let (now, writer) = (Instant::now(), (StreamId(1), 7));
-        let batch =
-            |request, value: &str, ms| Unheard::new(request, Fingerprint::of(value.as_bytes()), ms, false);
-        let told = [(1, "parked", 900), (2, "open", 800), (3, "a", 900), (3, "b", 892), (1, "parked", 700)];
+        let batch = |request, value: &str| Unheard::new(request, Fingerprint::of(value.as_bytes()));
+        let told = [(1, "parked"), (2, "open"), (3, "a"), (3, "b"), (1, "parked")];
         let mut keyless = Keyless::default();
         keyless.on_told(
             now,
             writer,
-            &Vec::from_iter((0..).zip(told.map(|(request, it, ms)| batch(request, it, ms)))),
+            &Vec::from_iter((0..).zip(told.map(|(request, it)| batch(request, it)))),
         );
-        let mut is_doubted = |request, ms, batches: &[(u32, &str)]| {
-            let batches = batches.iter().map(|(slot, it)| (*slot, batch(request, it, ms))).collect();
-            !keyless.holders(now, writer, &batches).is_empty()
+        let mut is_doubted = |request, batches: &[(u32, &str)]| {
+            let batches = batches.iter().map(|(slot, it)| (*slot, batch(request, it))).collect();
+            !keyless.holders(now, (writer, request..=request), &batches).is_empty()
         };
-        assert!(!is_doubted(1, 1200, &[(5, "parked")]) && !is_doubted(2, 1200, &[(5, "open")]));
-        assert!(!is_doubted(3, 1200, &[(2, "a"), (3, "b")]));
-        assert_eq!([(); 2].map(|()| is_doubted(3, 1200, &[(2, "ab")])), [true, false]);
-        assert!(is_doubted(2, 800, &[(5, "open")]), "its caller has given its time");
+        assert!(!is_doubted(3, &[(2, "a"), (3, "b")]) && !is_doubted(4, &[(5, "closed")]));
+        for (request, moved) in [(3, (2, "ab")), (2, (5, "open")), (1, (0, "parked"))] {
+            assert_eq!([(); 2].map(|()| is_doubted(request, &[moved])), [true, false]);
+        }
     }
 }

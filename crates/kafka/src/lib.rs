@@ -40,6 +40,7 @@ mod gaps;
 mod group_state;
 mod groups;
 mod hearing;
+mod implied;
 mod keeping;
 mod keyless;
 mod moves;
@@ -51,6 +52,7 @@ mod redials;
 mod requests;
 mod retries;
 mod room;
+mod sarama;
 mod sasl;
 mod searches;
 mod session;
@@ -181,6 +183,8 @@ impl Service {
                 doubts,
                 keyless,
                 gap_ages,
+                implied: Default::default(),
+                sarama: Default::default(),
                 stay: Default::default(),
                 stalled_at: Default::default(),
                 contests: greeting.0.into(),

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use kafka_protocol::messages::ProduceRequest;
-use tidelog_protocol::timing::{BACKOFF, REQUEST_TIMEOUT};
+use tidelog_protocol::timing::{BACKOFF, POLL, REQUEST_TIMEOUT};
 
 use crate::context::Context;
 use crate::lock;
@@ -19,8 +19,11 @@ use crate::software::Software;
 /// A client keeps its stand-in until it next asks who leads. By default that is within five minutes, or ten for Sarama.
 const MOVES_BACK_WITHIN: Duration = Duration::from_secs(11 * 60);
 
-/// By then, whatever Java had sent before its last answer has come.
-const QUIET: Duration = Duration::from_millis(50);
+/// By then, whatever Java had sent before its last answer has come, and it is still pausing.
+const QUIET: Duration = Duration::from_millis(400);
+/// One that is resting has been told nothing, and may begin a burst just as it is hung up on. So its next request is awaited for
+/// as long as leaves time to answer that before the node ends.
+const REST: Duration = REQUEST_TIMEOUT.saturating_mul(2);
 
 /// A connection of Java's, which puts the batches that it was hung up on back last first.
 ///
@@ -30,6 +33,8 @@ const QUIET: Duration = Duration::from_millis(50);
 pub(crate) struct Stay {
     write: OnceLock<Box<dyn Send + Sync>>,
     is_ending: AtomicBool,
+    /// An answer has told it to pause.
+    is_told: AtomicBool,
     /// When its last request had been begun, unless another is being read.
     quiet_since: Mutex<Option<Instant>>,
     /// Each write has a share of it until it has been answered.
@@ -51,23 +56,26 @@ impl Stay {
 
     /// For how long its client should send nothing.
     pub fn throttle_ms(&self) -> i32 {
-        if self.is_ending.load(Relaxed) { REQUEST_TIMEOUT.as_millis() as i32 } else { 0 }
+        let is_ending = self.is_ending.load(Relaxed);
+        self.is_told.store(is_ending, Relaxed);
+        if is_ending { REQUEST_TIMEOUT.as_millis() as i32 } else { 0 }
     }
 
     /// Ends when it is time to hang up.
     pub async fn until_over(&self, stopping: impl Future<Output = ()>) {
         stopping.await;
-        let mut idle_since = Instant::now();
+        let (began, mut idle_since) = (Instant::now(), Instant::now());
         loop {
             self.is_ending.store(self.is_held(), Relaxed);
             let quiet_since =
                 lock(&self.quiet_since).filter(|_| self.is_held() && Arc::strong_count(&self.writes) == 1);
+            let may_hang_up = self.is_told.load(Relaxed) || began.elapsed() >= REST;
             match quiet_since {
-                Some(since) if since.max(idle_since).elapsed() >= QUIET => return,
+                Some(since) if may_hang_up && since.max(idle_since).elapsed() >= QUIET => return,
                 Some(_) => {}
                 None => idle_since = Instant::now(),
             }
-            tokio::time::sleep(QUIET / 5).await;
+            tokio::time::sleep(POLL).await;
         }
     }
 }

@@ -16,7 +16,7 @@ use futures_util::FutureExt;
 use futures_util::future::Shared;
 use kafka_protocol::ResponseError;
 use tidelog_client::{AppendError, Appending, SlotBatch, SlotWriter};
-use tidelog_protocol::timing::{BACKOFF, REQUEST_TIMEOUT};
+use tidelog_protocol::timing::{BACKOFF, IDLE_TIMEOUT, REQUEST_TIMEOUT};
 use tidelog_protocol::{Fingerprints, Record, Stream, StreamId};
 
 use crate::hearing::Hearing;
@@ -47,6 +47,8 @@ pub(crate) struct Keeper {
     /// How many of a slot's batches have yet to be answered, as the count of a pointer that each has.
     unanswered: BTreeMap<Slot, Weak<()>>,
     unclaimed: BTreeMap<Slot, unclaimed::Unclaimed>,
+    /// When a slot's batch last failed, and the first record of each that is to come again since.
+    recalled: BTreeMap<Slot, (Instant, Vec<Sum>)>,
     hearing: Hearing,
     swept_at: Instant,
 }
@@ -85,6 +87,7 @@ impl Keeper {
             slots,
             unanswered,
             unclaimed: BTreeMap::new(),
+            recalled: BTreeMap::new(),
             hearing,
             swept_at: Instant::now(),
         }
@@ -105,6 +108,7 @@ impl Keeper {
             self.slots.values_mut().for_each(|it| it.retries.expire(now));
             self.slots.retain(|_, it| it.retries.len() > 0);
             self.unclaimed.retain(|_, it| !it.is_over());
+            self.recalled.retain(|_, (at, _)| at.elapsed() < IDLE_TIMEOUT);
             // A retry that went to another node looks the same, so that is believed only while the trouble lasts.
             self.has_given_up &= !self.slots.is_empty();
             self.unanswered.retain(|_, it| it.strong_count() > 0);
@@ -203,6 +207,23 @@ impl Keeper {
         if Arc::strong_count(&unanswered) == 1 && self.slots.contains_key(&slot) {
             self.writer.hold(self.id, slot.0, slot.1);
         }
+    }
+
+    /// franz-go ignores the ack of a batch that was in flight behind one that failed, and sends both again. So this says whether
+    /// a batch that came at `since` must be treated as failed, and its retry be expected.
+    pub fn recalls(&mut self, batch: &Kept, since: Instant, has_failed: bool) -> bool {
+        let Some(&first) = batch.old.first().map(|it| &it.sum).or(batch.new.first()) else {
+            return has_failed;
+        };
+        let is_behind =
+            |(at, sums): &(Instant, Vec<Sum>)| since < *at + REQUEST_TIMEOUT && !sums.contains(&first);
+        let behind = self.recalled.remove(&batch.slot).filter(is_behind);
+        let Some((at, mut sums)) = behind.or_else(|| has_failed.then(|| (Instant::now(), Vec::new()))) else {
+            return false;
+        };
+        sums.push(first);
+        self.recalled.insert(batch.slot, (at, sums));
+        true
     }
 
     /// Without the memory for it, the slot's batches are given up as any other client's are.

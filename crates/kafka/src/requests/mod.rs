@@ -5,6 +5,7 @@
 
 mod configs;
 mod fetch;
+mod kafkajs;
 mod late_sasl;
 mod metadata;
 mod numbered;

@@ -1,22 +1,23 @@
 //! An idempotent producer's batches: what the gateway tells their slots, and what it learns from the answers.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::ProduceResponse;
 use kafka_protocol::messages::produce_request::TopicProduceData;
 use tidelog_client::{AppendError, Appending, Sequence, SlotBatch};
+use tidelog_protocol::Fingerprints;
 use tidelog_protocol::timing::ACK_TIMEOUT;
-use tidelog_protocol::wire::{Caution, Library, Times, Unheard};
-use tidelog_protocol::{Fingerprints, Record};
+use tidelog_protocol::wire::{Caution, Library, Unheard};
 
-use crate::contests::Print;
+use crate::contests::{Ending, Fate, Print};
 use crate::context::Context;
 use crate::error::{Error, Result};
 use crate::gaps::Age;
 use crate::records::Batch;
+use crate::software::Software;
 use crate::topic::Topic;
-use crate::{PATIENCE, lock};
+use crate::{PATIENCE, lock, sarama};
 
 /// With `socket.max.fails=0`, librdkafka gives a request up when its records time out, and stays connected. None that is
 /// younger than this has been through that.
@@ -31,16 +32,18 @@ pub(super) struct Numbered {
     since: Instant,
     /// If it may be from KafkaJS.
     print: Option<Print>,
+    /// As its slot was told.
+    caution: Caution,
 }
 
-/// `ours` has the records of `theirs`. Its request `is_listening` if it follows a contest, and may have been [judged as a whole](judge_keyless).
+/// `ours` has the records of `theirs`. Its request `is_listening` if it follows a contest, and may have been [judged as a whole](super::kafkajs::judge).
 pub(super) fn append(
     cx: &Context,
     (topic, slot): (&Topic, u32),
     (theirs, sequence): (&Batch<'_>, Sequence),
     mut ours: SlotBatch,
     (is_listening, has_several_topics, request): (bool, bool, Option<u32>),
-) -> Numbered {
+) -> Result<Numbered> {
     let (Context { session, connection, .. }, slot_id) = (cx, (topic.stream.id, slot));
     let may_be_kafkajs = lock(&connection.contests).may_be_kafkajs(cx.version, theirs.has_latest_time);
     let library = lock(&connection.software).library(
@@ -48,10 +51,19 @@ pub(super) fn append(
         theirs.has_latest_time,
         (cx.version, sequence.epoch),
     );
-    let print = (library == Library::KafkaJs).then(|| Print::new(slot_id, sequence, request, ours.records()));
+    let print = (library == Library::KafkaJs).then(|| {
+        let mut all = Fingerprints::default();
+        ours.records().for_each(|it| all.add(&it));
+        Print { counter: (slot_id, sequence.producer), records: Unheard::new(0, all.finish().0).records() }
+    });
     let mut caution = match &print {
         Some(print) => lock(&connection.contests).caution(print, is_listening),
-        None if library == Library::Sarama => Caution { times: Times::Restamped, ..Caution::default() },
+        None if library == Library::Sarama => {
+            if !lock(&connection.sarama).admits(slot_id, sequence) {
+                return Err(AppendError::Behind.into());
+            }
+            Caution { times: sarama::times_of(*lock(&connection.software), sequence), ..Caution::default() }
+        }
         None => Caution::default(),
     };
     caution.may_be_sent_twice = has_several_topics && library == Library::KafkaJs;
@@ -63,58 +75,29 @@ pub(super) fn append(
     caution.may_ignore_answers = library == Library::Librdkafka && sequence.first == 0 && !is_young(&ours);
     ours.caution = caution;
     let appending = session.writer.append(&topic.stream, ours, Some(sequence), PATIENCE);
-    Numbered { appending, slot, sequence, library, since: Instant::now(), print }
+    Ok(Numbered { appending, slot, sequence, library, since: Instant::now(), print, caution })
 }
 
-/// What stands for all of a request's records for a topic, if they are KafkaJS's and any [lacks a key](crate::keyless).
-/// If this fails, none of the request may be queued.
-pub(super) async fn judge_keyless(cx: &Context, data: &TopicProduceData) -> Result<Option<u32>> {
-    let Context { session, connection, .. } = cx;
-    if !lock(&connection.contests).may_be_kafkajs(cx.version, true) {
-        return Ok(None);
+/// The sequence of each of a request's batches, if its client is librdkafka.
+pub(super) fn of_librdkafka(cx: &Context, written: &[TopicProduceData]) -> Vec<Option<Sequence>> {
+    let is_librdkafka = *lock(&cx.connection.software) == Software::Librdkafka;
+    let slots = written.iter().filter(|_| is_librdkafka).flat_map(|it| &it.partition_data);
+    slots.map(|it| Batch::decode(it.records.as_deref()?).ok()?.sequence).collect()
+}
+
+/// Of the batches with those `sequences`, none is acknowledged if that would [imply](crate::implied) another's ack.
+pub(super) fn withhold_acks(cx: &Context, response: &mut ProduceResponse, sequences: Vec<Option<Sequence>>) {
+    let mut sequences = sequences.into_iter();
+    for topic in &mut response.responses {
+        for (slot, sequence) in topic.partition_responses.iter_mut().zip(&mut sequences) {
+            let (place, error) =
+                ((&**topic.name, slot.index as u32), ResponseError::try_from_code(slot.error_code));
+            if sequence.is_some_and(|it| lock(&cx.connection.implied).withholds(place, it, error)) {
+                (slot.error_code, slot.base_offset) = (ResponseError::RequestTimedOut.code(), -1);
+                lock(&cx.connection.doubts).on_unanswered();
+            }
+        }
     }
-    let (mut request, mut lacks_a_key, mut prints) = (0u32, false, Vec::new());
-    for slot in &data.partition_data {
-        let Ok(batch) = Batch::decode(slot.records.as_deref().unwrap_or_default()) else { continue };
-        let Some(sequence) = batch.sequence.filter(|it| it.epoch == 0 && batch.has_latest_time) else {
-            return Ok(None);
-        };
-        let (mut all, mut earliest_ms) = (Fingerprints::default(), u64::MAX);
-        // A bad batch is refused when it is queued.
-        _ = batch.for_each::<ResponseError>(|record| {
-            all.add(&record);
-            request = request
-                .wrapping_add(Fingerprints::of_one(&Record { created_at: None, ..record }).short() as u32);
-            (lacks_a_key, earliest_ms) =
-                (lacks_a_key || record.null_key, earliest_ms.min(record.created_at.unwrap_or_default().0));
-            Ok(())
-        });
-        prints.push((slot.index as u32, sequence.producer, all.finish().0, earliest_ms));
-        tokio::task::yield_now().await;
-    }
-    let Some(&(_, producer, ..)) = prints.first().filter(|_| lacks_a_key) else { return Ok(None) };
-    let topic = session.topic(&data.name).await?;
-    if topic.slots.count() == 1 {
-        return Ok(None);
-    }
-    let writer = (topic.stream.id, producer);
-    if lock(&connection.keyless).should_ask(writer) {
-        let told = session.writer.unheard(&topic.stream, producer, PATIENCE).await?;
-        lock(&connection.keyless).on_told(Instant::now(), writer, &told);
-    }
-    let is_repeated = BTreeSet::from_iter(prints.iter().map(|it| it.2)).len() < prints.len();
-    let batches =
-        prints.into_iter().map(|(slot, _, records, ms)| (slot, Unheard::new(request, records, ms, false)));
-    let batches = if is_repeated { Default::default() } else { batches.collect() };
-    let holders = lock(&connection.keyless).holders(Instant::now(), writer, &batches);
-    if !holders.is_empty() {
-        holders
-            .into_iter()
-            .for_each(|slot| lock(&connection.contests).on_taken_back((writer.0, slot), producer));
-        let why = "these records are probably stored in other partitions, by a try that had no answer";
-        return Err(Error::new(ResponseError::UnknownServerError, why));
-    }
-    Ok(Some(request))
 }
 
 fn is_young(batch: &SlotBatch) -> bool {
@@ -126,8 +109,9 @@ fn is_young(batch: &SlotBatch) -> bool {
 /// What has become of a request's batches. KafkaJS sends them all again if the first that fails may be retried.
 #[derive(Default)]
 pub(super) struct Outcomes {
-    /// Each that may be from KafkaJS, with its outcome.
-    prints: Vec<(Print, std::result::Result<u64, AppendError>)>,
+    /// Each that may be from KafkaJS, with its [request](Caution::request) and its fate.
+    prints: Vec<(Print, Option<u32>, Fate)>,
+    contested: usize,
     /// Those that may be stored under an earlier epoch.
     doubted: Vec<(crate::keeping::Slot, Sequence)>,
 }
@@ -136,12 +120,25 @@ impl Outcomes {
     /// The outer error is one that needs no more thought.
     pub async fn wait_for(
         &mut self,
-        Numbered { appending, slot, sequence, library, since, print }: Numbered,
+        Numbered { appending, slot, sequence, library, since, print, caution }: Numbered,
         topic: &Topic,
         Context { session, connection, .. }: &Context,
     ) -> Result<std::result::Result<u64, AppendError>> {
         let (outcome, slot_id, producer) = (appending.await, (topic.stream.id, slot), sequence.producer);
-        self.prints.extend(print.map(|it| (it, outcome.clone())));
+        let fate = match outcome {
+            Ok(_) => Fate::Stored,
+            Err(AppendError::TimedOut) => Fate::TimedOut,
+            Err(AppendError::MayBeStored) => Fate::Doubted,
+            Err(_) => Fate::Refused,
+        };
+        self.prints.extend(print.map(|it| (it, caution.request, fate)));
+        if library == Library::Sarama && outcome.is_err() {
+            lock(&connection.sarama).on_failed(slot_id, sequence);
+        }
+        self.contested += usize::from(outcome == Err(AppendError::Contested));
+        if caution.may_be_sent_twice && lock(&connection.keyless).new_producer != Some(producer) {
+            lock(&connection.doubts).on_copy_answered(since);
+        }
         // If it has been sent twice, a refusal of one copy says nothing of the other.
         if outcome == Err(AppendError::TimedOut) || outcome.is_err() && since.elapsed() >= ACK_TIMEOUT {
             lock(&connection.doubts).on_unanswered();
@@ -173,6 +170,12 @@ impl Outcomes {
         Ok(outcome)
     }
 
+    /// Whether the request may come again with no harm.
+    pub fn may_be_retried(&self, cx: &Context) -> bool {
+        let contests = lock(&cx.connection.contests);
+        self.prints.iter().all(|(print, _, fate)| !fate.may_be_taken() || contests.may_await(*print))
+    }
+
     /// The refusals for good will not be sent after all.
     pub fn withdraw_refusals(&mut self) {
         self.doubted.clear();
@@ -181,33 +184,29 @@ impl Outcomes {
     /// The request is about to be answered with these errors.
     pub fn report(self, Context { connection, .. }: &Context, errors: &[ResponseError]) {
         self.doubted.into_iter().for_each(|(slot, it)| lock(&connection.doubts).on_refused(slot, it));
-        if self.prints.is_empty() {
-            return;
-        }
+        let ending = match errors.first() {
+            None => Ending::Saved,
+            Some(error) if error.is_retriable() => Ending::Retried,
+            Some(_) => Ending::Failed,
+        };
         let (mut contests, mut keyless, now) =
             (lock(&connection.contests), lock(&connection.keyless), Instant::now());
-        let is_for_good = errors.first().map(|it| !it.is_retriable());
-        for (print @ Print { slot: (topic, slot), sequence, unheard, .. }, outcome) in &self.prints {
-            let (place, may_be_taken) =
-                (((*topic, sequence.producer), *slot), matches!(outcome, Ok(_) | Err(AppendError::TimedOut)));
-            if may_be_taken {
-                contests.on_taken(print);
-            }
-            if is_for_good == Some(true) && (may_be_taken || *outcome == Err(AppendError::MayBeStored)) {
-                contests.on_failed(print);
-            }
-            if is_for_good.is_some() {
-                contests.on_taken_back(print.slot, sequence.producer);
-            }
-            match (is_for_good, *unheard) {
-                (None, Some(batch)) => keyless.on_heard(place, batch),
-                (Some(false), Some(batch)) if may_be_taken => keyless.on_unheard(now, place, batch),
+        if ending == Ending::Retried {
+            keyless.on_trouble(now);
+        }
+        for (print @ Print { counter: ((topic, slot), producer), records }, request, fate) in self.prints {
+            contests.on_answer(print, fate, ending);
+            let place = ((topic, producer), slot);
+            match (request.map(|it| Unheard::of(it, records)), ending, fate) {
+                (Some(batch), Ending::Saved, _) => keyless.on_heard(place, batch),
+                (Some(batch), Ending::Retried, Fate::Stored | Fate::TimedOut) => {
+                    keyless.on_unheard(now, place, batch);
+                }
                 _ => {}
             }
         }
-        let contested = self.prints.iter().filter(|(_, it)| *it == Err(AppendError::Contested)).count();
-        if contested > 0 && contested == errors.len() {
-            contests.on_contested(self.prints.into_iter().map(|(print, _)| print).collect());
+        if self.contested > 0 && self.contested == errors.len() {
+            contests.on_contested();
         }
     }
 }

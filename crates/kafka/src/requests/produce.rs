@@ -17,6 +17,7 @@ use tidelog_protocol::wire::Refusal;
 use tidelog_protocol::{MAX_KEY_BYTES, Record, Stream};
 use tokio::time::{timeout, timeout_at};
 
+use super::kafkajs;
 use super::numbered::{self, Numbered};
 use crate::arrival::{Answer, Arrival, Pending};
 use crate::context::Context;
@@ -72,17 +73,14 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     };
     let written = std::mem::take(&mut request.topic_data);
     let mut topics = Vec::with_capacity(written.len());
-    let mut keyless = Vec::new();
-    for data in written.iter().filter(|_| cx.write.is_some()) {
-        keyless.push(Box::pin(numbered::judge_keyless(&cx, data)).await);
-    }
-    // KafkaJS must hear the refusal for good, whichever error it looks at.
-    let refusal =
-        keyless.iter().filter_map(|it| it.as_ref().err()).min_by_key(|it| it.kind.is_retriable()).cloned();
+    let judged = match cx.write {
+        Some(_) => Box::pin(kafkajs::judge(&cx, &written, is_listening)).await,
+        None => Ok(Vec::new()),
+    };
     for (place, data) in written.iter().enumerate() {
-        let sender = Sender { keyless: keyless.get(place).and_then(|it| *it.as_ref().ok()?), ..sender };
+        let sender = Sender { keyless: judged.as_ref().ok().and_then(|it| *it.get(place)?), ..sender };
         let topic = match (&request.transactional_id, request.acks) {
-            _ if let Some(refusal) = &refusal => Err(refusal.clone()),
+            _ if let Err(refusal) = &judged => Err(refusal.clone()),
             (Some(_), _) => Err(ResponseError::TransactionalIdAuthorizationFailed.into()),
             (None, _) if cx.write.is_none() => Err(ResponseError::NotLeaderOrFollower.into()),
             (None, -1..=1) => cx.session.topic(&data.name).await,
@@ -97,6 +95,7 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     if request.acks != 0 && *lock(&cx.connection.software) != Software::Librdkafka {
         Box::pin(claim_again(&cx, &written, &mut topics, sender)).await;
     }
+    let sequences = numbered::of_librdkafka(&cx, &written);
     drop(written);
     // The writer has the records now, and nothing else may point into the frame. So a wait for a partition that is
     // down keeps no other request out.
@@ -122,6 +121,12 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
                 .for_each(|it| *it = describe(it.index, Err(ResponseError::NotLeaderOrFollower.into())));
             verdicts.numbered.withdraw_refusals();
         }
+        let slots = response.responses.iter_mut().flat_map(|topic| &mut topic.partition_responses);
+        let mut failed = slots.filter(|it| it.error_code != 0).peekable();
+        if failed.peek().is_some() && !verdicts.numbered.may_be_retried(&cx) {
+            failed.for_each(|it| *it = describe(it.index, Err(AppendError::MayBeStored.into())));
+        }
+        numbered::withhold_acks(&cx, &mut response, sequences);
         let slots = response.responses.iter().flat_map(|topic| &topic.partition_responses);
         verdicts
             .report(&cx, &Vec::from_iter(slots.filter_map(|it| ResponseError::try_from_code(it.error_code))));
@@ -333,7 +338,7 @@ async fn append(
                 ours,
                 (is_listening, has_several_topics, keyless),
             );
-            Wait::Numbered(Box::new(numbered))
+            Wait::Numbered(Box::new(numbered?))
         }
         None => {
             ours.overtime = overtime;
@@ -486,7 +491,12 @@ impl Verdicts {
                 timeout_at(until.into(), appending).await.unwrap_or(Err(AppendError::TimedOut))
             }
             Wait::Kept(kept, since, overtime) => {
-                let outcome = kept.outcome(&session.writer, since, overtime).await;
+                let mut outcome = kept.outcome(&session.writer, since, overtime).await;
+                if *lock(&cx.connection.software) == Software::Franz
+                    && lock(&cx.connection.keeper).recalls(&kept, since, outcome.is_err())
+                {
+                    outcome = outcome.and(Err(AppendError::TimedOut));
+                }
                 if outcome.is_err() { &mut self.expected } else { &mut self.saved }.push(kept);
                 outcome.map(|offset| offset.unwrap_or_else(|| lock(&cx.connection.software).no_offset()))
             }

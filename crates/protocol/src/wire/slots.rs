@@ -92,6 +92,7 @@ impl Batch<'_> {
             follows_a_contest: bits & 16 != 0,
             library: Library::ALL.get(habits & 7).copied().unwrap_or_default(),
             repeats_a_failure: habits & 8 != 0,
+            follows_a_failure: habits & 128 != 0,
             may_ignore_answers: habits & 16 != 0,
             may_be_sent_twice: habits & 64 != 0,
             connection: if names_a_request { 0 } else { number },
@@ -110,7 +111,8 @@ impl Batch<'_> {
             | u128::from(caution.repeats_a_failure) << 3
             | u128::from(caution.may_ignore_answers) << 4
             | u128::from(caution.request.is_some()) << 5
-            | u128::from(caution.may_be_sent_twice) << 6;
+            | u128::from(caution.may_be_sent_twice) << 6
+            | u128::from(caution.follows_a_failure) << 7;
         let producer = ProducerId(self.producer.0 | bits << Self::CAUTION_AT | habits << Self::HABITS_AT);
         Self {
             producer,
@@ -161,8 +163,10 @@ pub struct Caution {
     pub follows_a_contest: bool,
     /// Whose habits its producer has.
     pub library: Library,
-    /// Its producer has been told that a stored batch with the same records has failed for good, so this is no retry of that.
+    /// Its producer has heard that a batch with the same records may be stored. That send has failed for good, and answers for the copy.
     pub repeats_a_failure: bool,
+    /// The last batch that its connection stored in the slot was part of a send that failed for good.
+    pub follows_a_failure: bool,
     /// Its producer may have given a request up without hanging up.
     pub may_ignore_answers: bool,
     /// Its request is KafkaJS's, for several topics. If its leader moves just then, it sends that to both nodes, one after the other.
@@ -170,8 +174,18 @@ pub struct Caution {
     /// Stands for its producer's connection, for as long as every batch there has had a definite answer. Zero is unknown.
     pub connection: u32,
     /// Stands for all that its request has for the topic, if KafkaJS may spread that over other slots at its next try. It takes
-    /// the place of the connection.
+    /// the place of the connection. If it `may_be_sent_twice`, [some of its bits](Self::CONNECTION_IN_REQUEST) stand for that.
     pub request: Option<u32>,
+}
+
+impl Caution {
+    /// See [`request`](Self::request).
+    pub const CONNECTION_IN_REQUEST: u32 = 0xff;
+
+    /// Whether its batch may come again from more than five back.
+    pub fn may_be_overtaken(self) -> bool {
+        matches!(self.library, Library::Other | Library::Java) || self.may_be_sent_twice
+    }
 }
 
 /// The clients for which a slot's rules make an exception, each with the facts that allow it.
@@ -196,11 +210,6 @@ pub enum Library {
 impl Library {
     const ALL: [Self; 6] =
         [Self::Other, Self::Java, Self::Librdkafka, Self::Franz, Self::Sarama, Self::KafkaJs];
-
-    /// Whether a batch that it has had no answer for may be more than five back.
-    pub fn may_overtake_itself(self) -> bool {
-        matches!(self, Self::Other | Self::Java)
-    }
 }
 
 /// Where the times of a batch's records come from.
@@ -209,10 +218,34 @@ pub enum Times {
     /// They are part of the records.
     #[default]
     Own = 0,
-    /// If only they tell it from a stored batch, it is [contested](super::AckStatus::Contested).
+    /// Its producer may have set them at this try, or its caller once and for all.
     Unknown = 1,
-    /// A contest, or its producer's library, has shown that a retry gets new ones.
+    /// A retry gets new ones, and keeps its numbers.
     Restamped = 3,
+}
+
+/// Which of a KafkaJS producer's batches in a slot a [look](ClaimStep::Look) is at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Look {
+    /// The latest, with its first number.
+    Numbers,
+    /// The latest if this is zero, and then each that has lost its numbers, with its [request](Caution::request).
+    Request(u32),
+}
+
+impl From<Look> for u64 {
+    fn from(look: Look) -> Self {
+        match look {
+            Look::Numbers => Self::MAX,
+            Look::Request(place) => place.into(),
+        }
+    }
+}
+
+impl From<u64> for Look {
+    fn from(number: u64) -> Self {
+        number.try_into().map_or(Self::Numbers, Self::Request)
+    }
 }
 
 /// A stored batch that KafkaJS may have had no answer for. It [fits in an ack's offset](ClaimStep::Look), and is never zero.
@@ -220,31 +253,24 @@ pub enum Times {
 pub struct Unheard(pub u64);
 
 impl Unheard {
-    /// One of this [request](Caution::request), with these records, the earliest of which has this time. It `is_sure` if its
-    /// producer is known to have had no answer.
-    pub fn new(request: u32, records: Fingerprint, earliest_ms: u64, is_sure: bool) -> Self {
-        let (records, time) = (records.short() % (1 << 18), earliest_ms / 4 % (1 << 26));
-        Self(u64::from(request) << 46 | records << 28 | time << 2 | u64::from(is_sure) << 1 | 1)
+    /// One with these records, and with the number that was [looked for](Look).
+    pub fn new(number: u32, records: Fingerprint) -> Self {
+        Self::of(number, records.short() as u32)
     }
 
-    /// Stands for its request.
-    pub fn request(self) -> u32 {
-        (self.0 >> 46) as u32
+    /// The same, from what stands for [those](Self::records).
+    pub fn of(number: u32, records: u32) -> Self {
+        Self(u64::from(number) << 32 | u64::from(records | 1))
+    }
+
+    /// Its first number, or its request.
+    pub fn number(self) -> u32 {
+        (self.0 >> 32) as u32
     }
 
     /// Stands for its records.
     pub fn records(self) -> u32 {
-        (self.0 >> 28) as u32 % (1 << 18)
-    }
-
-    /// How much older it is than the other, in steps of four, if that is under a day and a half either way.
-    pub fn ms_before(self, other: Self) -> i32 {
-        (((other.0 as u32 & !3).wrapping_sub(self.0 as u32 & !3) << 4) as i32) >> 4
-    }
-
-    /// Whether its producer is known to have had no answer.
-    pub fn is_sure(self) -> bool {
-        self.0 & 2 != 0
+        self.0 as u32
     }
 }
 
@@ -268,7 +294,7 @@ pub enum ClaimStep {
     Reclaim,
     /// That its partition honour no claim from before an epoch, which is its record's value.
     Revoke,
-    /// To know which batch is [`Unheard`], if any. Its records' values say whether a displaced one is wanted, and which producer's.
+    /// To know which batch is [`Unheard`], if any. Its records' values say [which](Look) is wanted, and which producer's.
     Look,
 }
 
@@ -363,6 +389,7 @@ mod tests {
                 library,
                 times: [Times::Own, Times::Unknown, Times::Restamped][number % 3],
                 repeats_a_failure: number % 2 == 0,
+                follows_a_failure: number % 2 == 1,
                 may_ignore_answers: number > 2,
                 connection: if number == 5 { 0 } else { u32::MAX },
                 request: (number == 5).then_some(9),

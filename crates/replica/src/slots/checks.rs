@@ -4,6 +4,7 @@
 //! repeat must have the same records as its original.
 
 use serde::{Deserialize, Serialize};
+use tidelog_protocol::wire::{Caution, Library};
 use tidelog_protocol::{Fingerprint, Fingerprints, Record, Records};
 
 use super::sums::{SummedCheck, Sums};
@@ -13,8 +14,8 @@ use super::sums::{SummedCheck, Sums};
 pub(super) struct Contents {
     pub records: Fingerprint,
     pub times: Fingerprint,
-    /// The [mark](mark_of) of its last record. If it names its [request](tidelog_protocol::wire::Caution::request), that instead:
-    /// KafkaJS begins no epoch.
+    /// The [mark](mark_of) of its last record. If it names its [request](Caution::request), that instead:
+    /// KafkaJS begins no epoch. If it is Sarama's, [that of its first](first_mark_of).
     pub last_record: u64,
     /// The lowest of its records' times, and how far above that the highest is.
     pub earliest_ms: u64,
@@ -22,7 +23,7 @@ pub(super) struct Contents {
 }
 
 impl Contents {
-    pub fn of(records: &[u8]) -> Self {
+    pub fn of(records: &[u8], caution: Caution) -> Self {
         let (mut prints, mut last, mut earliest_ms, mut latest_ms) =
             (Fingerprints::default(), None, u64::MAX, 0);
         for (record, _) in Records(records).flatten() {
@@ -30,9 +31,14 @@ impl Contents {
             let ms = record.created_at.unwrap_or_default().0;
             (earliest_ms, latest_ms, last) = (earliest_ms.min(ms), latest_ms.max(ms), Some(record));
         }
-        let (records, times) = prints.finish();
+        let last_record = match caution.request {
+            Some(request) => request.into(),
+            None if caution.library == Library::Sarama => first_mark_of(records),
+            None => last.map_or(0, |it| mark_of(&it)),
+        };
+        let (prints, times) = prints.finish();
         let span_ms = latest_ms.saturating_sub(earliest_ms).try_into().unwrap_or(u32::MAX);
-        Self { records, times, last_record: last.map_or(0, |it| mark_of(&it)), earliest_ms, span_ms }
+        Self { records: prints, times, last_record, earliest_ms, span_ms }
     }
 
     /// Whether all the other's times lie among its own.
@@ -46,6 +52,11 @@ impl Contents {
 /// Stands for one record, with its time. It is short, since a match never has a batch called saved.
 pub(super) fn mark_of(record: &Record<'_>) -> u64 {
     Fingerprints::of_one(record).short()
+}
+
+/// Stands for a batch's first record, whatever its time. Sarama cuts a retry anew, and gives it new times.
+fn first_mark_of(records: &[u8]) -> u64 {
+    Records(records).flatten().next().map_or(0, |(it, _)| mark_of(&Record { created_at: None, ..it }))
 }
 
 /// How a stored batch is known again.
@@ -64,7 +75,7 @@ pub(super) enum Proof {
 pub(super) struct Check {
     pub owner: u32,
     pub proof: Proof,
-    /// See [`Caution::connection`](tidelog_protocol::wire::Caution::connection).
+    /// See [`Caution::connection`].
     pub connection: u32,
     /// By its leader's clock.
     pub second: u32,
@@ -82,8 +93,18 @@ pub(super) enum Taken {
     InPart,
     /// Nothing. It is a displaced batch, which only takes new numbers.
     Renumbered,
-    /// All of it, though it is like the batch at this slot offset, whose send has failed for good.
+    /// All of it, and the batch at this slot offset is forgotten. No leader writes this any more.
     Beside(u64),
+    /// All of it. A send that has failed for good answers for each of the batches at these slot offsets.
+    Past([Option<u64>; 2]),
+    /// All of it. It is Sarama's, which may begin an epoch before it has done with the earlier ones.
+    Saramas,
+}
+
+impl Taken {
+    pub fn whole(caution: Caution) -> Self {
+        if caution.library == Library::Sarama { Self::Saramas } else { Self::Whole }
+    }
 }
 
 /// A check as an entry has it. The first two are the bytes of an `Option`.

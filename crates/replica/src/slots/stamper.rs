@@ -120,9 +120,8 @@ impl Stamper {
         let (row_key, draft, caution) =
             ((slot as u16, sequence.producer, batch.owner()), drafting.number, batch.caution());
         // A gateway never uses its own numbers twice.
-        let mut contents =
-            if sequence.is_issued() { Contents::of(batch.records) } else { Contents::default() };
-        contents.last_record = caution.request.map_or(contents.last_record, u64::from);
+        let contents =
+            if sequence.is_issued() { Contents::of(batch.records, caution) } else { Contents::default() };
         let mut claim = Claim {
             sequence,
             count,
@@ -173,7 +172,7 @@ impl Stamper {
         let (has_heard, keeps_its_epoch) = (!caution.doubts_new_epochs, !has_own_times);
         let attempt = Attempt { sums, epoch: Some(sequence.epoch), has_heard, keeps_its_epoch };
         let is_new =
-            matches!(decision, Decision::Append | Decision::AppendBeside(_) | Decision::AppendAfter(_));
+            matches!(decision, Decision::Append | Decision::AppendPast(_) | Decision::AppendAfter(_));
         if is_new
             && loss.before > 0
             && is_from_before
@@ -203,8 +202,8 @@ impl Stamper {
             }
             Decision::OldRepeat => return said(committed(0, sequence.first)),
             Decision::Renumber(slot_offset) => (slot_offset, Taken::Renumbered, 0),
-            Decision::Append => (self.next_of(slot, table).0, Taken::Whole, 0),
-            Decision::AppendBeside(other) => (self.next_of(slot, table).0, Taken::Beside(other), 0),
+            Decision::Append => (self.next_of(slot, table).0, Taken::whole(caution), 0),
+            Decision::AppendPast(failed) => (self.next_of(slot, table).0, Taken::Past(failed), 0),
             Decision::AppendAfter(count) => (self.next_of(slot, table).0, Taken::InPart, count),
         };
         if known.is_none() && drafting.refuses_new_rows {
@@ -218,7 +217,7 @@ impl Stamper {
             proof: Proof::Contents(contents),
             connection: caution.connection,
             second: second_of(drafting.wall),
-            may_be_overtaken: caution.library.may_overtake_itself(),
+            may_be_overtaken: caution.may_be_overtaken(),
             taken,
         };
         let check = (may_check && sequence.is_issued()).then_some(check);
@@ -227,7 +226,11 @@ impl Stamper {
         let row = Row::with(known.as_ref(), placed, check);
         if outgrows(request.and_then(|it| row.noting(it)).as_ref().unwrap_or(&row)) {
             // Nothing may suggest that a batch which is stored is not.
-            return Err(if taken == Taken::Whole { AckStatus::NoRoomForProducer } else { AckStatus::Busy });
+            return Err(if decision == Decision::Append {
+                AckStatus::NoRoomForProducer
+            } else {
+                AckStatus::Busy
+            });
         }
         if is_new {
             self.claims.admit_strays((slot, batch), (slots, table), drafting)?;
@@ -245,10 +248,10 @@ impl Stamper {
     fn look(&self, (slot, batch): (u32, &Batch<'_>), table: &SlotTable) -> u64 {
         let mut numbers =
             Records(batch.records).flatten().filter_map(|(it, _)| codec::decode::<u64>(it.value).ok());
-        let (is_displaced, producer) = numbers.next().zip(numbers.next()).unwrap_or_default();
+        let (look, producer) = numbers.next().zip(numbers.next()).unwrap_or_default();
         let key = (slot as u16, producer, batch.owner());
         let row = self.ahead.get(&key).map(|(row, _)| row).or_else(|| table.row(key));
-        row.and_then(|it| it.unheard(is_displaced != 0)).map_or(0, |it| it.0)
+        row.and_then(|it| it.unheard(look.into())).map_or(0, |it| it.0)
     }
 
     /// Has the draft note an accepted request, if its row needs to. Gives the row as it will then be.

@@ -70,34 +70,52 @@ fn a_slot_remembers_a_producer_for_longer_than_its_topics_keys() {
     });
 }
 
+/// Has batches time out that are then stored. Returns whether one came again under a later epoch and was refused, and whether
+/// one was acknowledged as a repeat.
+fn time_out_stored_batches(s: &mut Stage, habits: Habits) -> (bool, bool) {
+    let id = s.issue_producer_id();
+    s.add_slot_producer(Sending { id, timeout: ms(100), habits, ..STEADY });
+    let ((), reached) = marks::watch(|| {
+        for _ in 0..3 {
+            s.save_in_every_slot();
+            let leader = s.leader(P1);
+            let followers = s.members::<3>(P1).into_iter().filter(|node| *node != leader).collect::<Vec<_>>();
+            followers.iter().for_each(|node| s.pause(Host::Node(*node)));
+            s.wait(ms(250));
+            followers.iter().for_each(|node| s.resume(Host::Node(*node)));
+        }
+        s.save_in_every_slot();
+    });
+    // Only reading the topic back shows a double, and a script that has missed its case ends before that.
+    s.settle().unwrap_or_else(|it| s.expect(it.promise, false, it.detail));
+    ["a batch that began an epoch was just like an earlier one", "slot recognised a repeated batch"]
+        .map(|it| reached.contains_key(it))
+        .into()
+}
+
 #[test]
 fn a_batch_that_is_in_doubt_when_its_producer_raises_its_epoch_is_stored_once() {
     Scenario::of(3, 1).with_slots(2).play(|s| {
         s.make_gateways_cautious();
-        let id = s.issue_producer_id();
-        s.add_slot_producer(Sending {
-            id,
-            timeout: ms(100),
-            habits: Habits::LibrdkafkaWithRefusals,
-            ..STEADY
-        });
-        let ((), reached) = marks::watch(|| {
-            for _ in 0..3 {
-                s.save_in_every_slot();
-                let leader = s.leader(P1);
-                let followers =
-                    s.members::<3>(P1).into_iter().filter(|node| *node != leader).collect::<Vec<_>>();
-                followers.iter().for_each(|node| s.pause(Host::Node(*node)));
-                s.wait(ms(250));
-                followers.iter().for_each(|node| s.resume(Host::Node(*node)));
-            }
-            s.save_in_every_slot();
-        });
-        // Only reading the topic back shows a double, and a script that has missed its case ends before that.
-        s.settle().unwrap_or_else(|it| s.expect(it.promise, false, it.detail));
-        let is_recognised = reached.contains_key("a batch that began an epoch was just like an earlier one");
-        s.expect(Promise::Scenario, is_recognised, "no batch came again under a new epoch");
+        let (is_refused, _) = time_out_stored_batches(s, Habits::LibrdkafkaWithRefusals);
+        s.expect(Promise::Scenario, is_refused, "no batch came again under a new epoch");
     });
+}
+
+#[test]
+fn a_stored_batch_that_timed_out_does_not_fail_while_its_producer_keeps_its_epoch() {
+    for (habits, is_cautious) in
+        [Habits::Librdkafka, Habits::Java].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        Scenario::of(3, 1).with_slots(2).play(|s| {
+            if is_cautious {
+                s.make_gateways_cautious();
+            }
+            let (is_refused, is_repeated) = time_out_stored_batches(s, habits);
+            s.expect(Promise::Saved, !is_refused, "a batch that is stored has failed at its producer");
+            s.expect(Promise::Scenario, is_repeated, "no stored batch came again");
+        });
+    }
 }
 
 /// A new gateway cannot say that the batch has been sent before, so the slot refuses it as just like one that it has.

@@ -29,16 +29,15 @@ async fn a_cautious_batch_is_neither_dropped_nor_doubled_by_a_guess() {
         library: Library::KafkaJs,
         ..Caution::default()
     };
-    let second_try = |times| Caution { may_be_given_up: false, times, follows_a_contest: true, ..first_try };
+    let second_try = Caution { may_be_given_up: false, follows_a_contest: true, ..first_try };
 
     assert_eq!(send(("parked", 1), 0, first_try).await, Ok(0));
     // The child must know the times too.
     cluster.reshard(&format!("roll s {}", cluster.open()[0]["id"]));
     assert_eq!(send(("parked", 1), 0, first_try).await, Ok(0));
     assert_eq!(send(("moving", 1), 0, first_try).await, Err(AppendError::Contested));
-    assert_eq!(send(("parked", 2), 0, second_try(Times::Unknown)).await, Err(AppendError::Contested));
-    assert_eq!(send(("parked", 3), 0, second_try(Times::Restamped)).await, Ok(0));
-    assert_eq!(send(("parked", 2), 0, second_try(Times::Own)).await, Ok(1));
+    assert_eq!(send(("parked", 2), 0, second_try).await, Err(AppendError::MayBeStored));
+    assert_eq!(send(("parked", 2), 0, Caution { repeats_a_failure: true, ..second_try }).await, Ok(1));
     assert_eq!(send(("parked", 2), 1, first_try).await, Err(AppendError::MayBeStored));
     assert_eq!(send(("parked", 4), 1, first_try).await, Ok(2));
     // Refusals do not wear its doubt out, since they may be lost. Only a caller that knows them to be heard ends it.

@@ -1,11 +1,12 @@
 //! What a slot remembers of one producer. [`rules`] judges a batch by that.
 //!
-//! A row has its producer's last five batches. It sets two kinds *aside*, since their producer may have had no answer:
+//! A row has its producer's last five batches. It sets three kinds *aside*, since their producer may have had no answer:
 //!
 //! - When a request fails, KafkaJS gives its numbers to the next batch, and sends the failed one again under later ones. A
 //!   stored batch whose numbers are taken so is *displaced*.
 //! - Java writes through a slot's new node while the old one owes it answers. So it may send a batch again that it has
-//!   *overtaken* by any number of others.
+//!   *overtaken* by any number of others. So may KafkaJS, if it sends one request to two nodes.
+//! - Sarama may send a batch that began an epoch again to begin a later one, even behind others.
 
 mod rules;
 mod stored;
@@ -13,16 +14,18 @@ mod stored;
 mod tests;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{REMEMBERED_BATCHES, Sequence, Unheard};
+use tidelog_protocol::wire::{Look, REMEMBERED_BATCHES, Sequence, Unheard};
 
 pub(super) use self::rules::{Claim, Decision};
 #[cfg(test)]
 pub(crate) use self::stored::Proofs;
 pub(super) use self::stored::take;
-use super::checks::{Check, Proof, Taken};
+use super::checks::{Check, Contents, Proof, Taken};
 use super::copies::Request;
 
 const MAX_SET_ASIDE: usize = 64;
+/// Sarama's retries pass few others.
+const MAX_FROM_EARLIER_EPOCHS: usize = 8;
 /// Java gives a request up after half a minute by default.
 const OVERTAKEN_SECONDS: u32 = 15 * 60;
 /// Under one number. A producer makes another only after a backoff, and only if it had no answer to the last.
@@ -81,6 +84,8 @@ enum Standing {
     Displaced,
     /// It is displaced, but it or another with its numbers was acknowledged.
     Disputed,
+    /// It is displaced, and a send that has failed for good answers for it. Only a retry with its very times can be its own.
+    Spent,
 }
 
 /// Few rows have one.
@@ -100,6 +105,11 @@ impl Stored {
     }
 
     fn is_displaced(&self) -> bool {
+        self.is_unheard() || self.standing == Standing::Spent
+    }
+
+    /// Whether it is displaced, and its send may be waiting to be retried.
+    fn is_unheard(&self) -> bool {
         matches!(self.standing, Standing::Displaced | Standing::Disputed)
     }
 }
@@ -140,11 +150,27 @@ impl Row {
             {
                 batches.push(*oldest);
             }
+        } else if check.taken == Taken::Saramas {
+            let mark = |proof| if let Proof::Contents(it) = proof { Some(it.last_record) } else { None };
+            let earlier = self.set_aside().iter().chain(self.recent.iter().rev());
+            // One that is like this is past doubt.
+            batches.extend(
+                earlier.filter(|it| self.may_come_as_zero(it) && mark(it.proof) != mark(check.proof)),
+            );
+            batches.drain(..batches.len().saturating_sub(MAX_FROM_EARLIER_EPOCHS));
         }
         batches
             .retain(|it| it.slot_offset != batch.slot_offset && check.taken != Taken::Beside(it.slot_offset));
         batches.retain(|it| it.is_displaced() || check.second.saturating_sub(it.second) <= OVERTAKEN_SECONDS);
-        batches.drain(..batches.len().saturating_sub(MAX_SET_ASIDE));
+        if let Taken::Past(failed) = check.taken {
+            // If it is disputed, not even its times show whose it is.
+            let has_failed = |it: &Stored| it.is_displaced() && failed.contains(&Some(it.slot_offset));
+            batches.retain(|it| !has_failed(it) || it.standing != Standing::Disputed);
+            batches.iter_mut().filter(|it| has_failed(it)).for_each(|it| it.standing = Standing::Spent);
+        }
+        while batches.len() > MAX_SET_ASIDE {
+            batches.remove(batches.iter().position(|it| it.standing == Standing::Spent).unwrap_or(0));
+        }
         batches.shrink_to_fit();
         requests.retain(|it| (it.epoch, it.first) == (batch.epoch, batch.first));
         (check.taken == Taken::Renumbered || !batches.is_empty() || !requests.is_empty())
@@ -171,9 +197,14 @@ impl Row {
     /// request that it had given up, and that arrived late. Either the numbers show that, or the connection does.
     fn is_rival(&self, other: &Stored, first: u32, connection: u32) -> bool {
         let latest = self.latest();
-        other.is_displaced()
+        other.is_unheard()
             && (other.first, other.next) == (latest.first, first)
             && (first != latest.next || other.connection == connection && latest.connection != connection)
+    }
+
+    /// Whether Sarama may begin an epoch with this batch's first record. It has two requests in flight at most.
+    fn may_come_as_zero(&self, batch: &Stored) -> bool {
+        batch.first == 0 && !self.recent.iter().skip(2).any(|it| it == batch)
     }
 
     /// Any batch that it has had so far may have been in a partition that is given up.
@@ -198,12 +229,14 @@ impl Row {
         Some(row)
     }
 
-    /// Its latest batch, or the latest that is displaced.
-    pub fn unheard(&self, is_displaced: bool) -> Option<Unheard> {
-        let batch =
-            if is_displaced { self.set_aside().iter().rfind(|it| it.is_displaced())? } else { self.latest() };
-        let Proof::Contents(contents) = batch.proof else { return None };
-        Some(Unheard::new(contents.last_record as u32, contents.records, contents.earliest_ms, is_displaced))
+    pub fn unheard(&self, look: Look) -> Option<Unheard> {
+        let displaced = self.set_aside().iter().rev().filter(|it| it.is_unheard());
+        let place = if let Look::Request(place) = look { place as usize } else { 0 };
+        let batch = [self.latest()].into_iter().chain(displaced).nth(place)?;
+        // An older one has no request, but others may follow it.
+        let contents = if let Proof::Contents(it) = batch.proof { it } else { Contents::default() };
+        let number = if look == Look::Numbers { batch.first } else { contents.last_record as u32 };
+        Some(Unheard::new(number, contents.records))
     }
 
     pub fn key(&self) -> RowKey {

@@ -10,17 +10,15 @@ use super::{Row, Standing, Stored};
 use crate::slots::checks::{Contents, Proof, mark_of};
 use crate::slots::sums::Sums;
 
-/// On its defaults, KafkaJS tries a send for longer than this. After that it may have given up, and made another like it.
-const LEAST_PERSISTENCE_MS: u64 = 7000;
-/// It makes its second copy of a request as soon as the first has its answer, which may have waited for a failover.
-const SECOND_COPY_MS: u64 = 10_000;
+/// KafkaJS makes its second copy of a request once the first has its answer, and tries that again for a while.
+const SECOND_COPY_MS: u64 = 60_000;
 
 /// What to do with a batch that is not refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::slots) enum Decision {
     Append,
-    /// The same, and forget the batch at this slot offset, which nobody will send again.
-    AppendBeside(u64),
+    /// The same, and note that sends which have failed for good answer for the batches at these slot offsets.
+    AppendPast([Option<u64>; 2]),
     /// So many of its records may be stored. Append the others, and say that it may be stored.
     AppendAfter(u32),
     /// It is stored, from this slot offset on.
@@ -94,7 +92,10 @@ impl Claim<'_> {
         if let Some(batch) = numbered {
             let likeness = self.likeness(batch);
             if likeness == Likeness::ButForTimes && batch == row.latest() && self.may_be_restamped(batch) {
-                return Some(self.once_restamped(Ok(Decision::Repeat(batch.slot_offset))));
+                let is_retry = self.caution.times == Times::Restamped;
+                return Some(
+                    is_retry.then_some(Decision::Repeat(batch.slot_offset)).ok_or(AckStatus::MayBeStored),
+                );
             } else if likeness == Likeness::Same && batch.standing == Standing::InPart {
                 return Some(Err(AckStatus::MayBeStored));
             } else if likeness == Likeness::Same {
@@ -103,13 +104,6 @@ impl Claim<'_> {
             }
         }
         if self.caution.library == Library::KafkaJs && (first == row.next() || self.reuses_numbers(row)) {
-            if self.caution.may_be_given_up && first != row.next() {
-                marks::reached("a batch that had another's numbers was asked for again");
-                return Some(Err(AckStatus::Contested));
-            }
-            if first == row.next() && self.may_be_second_copy(row.latest()) {
-                return Some(Err(AckStatus::MayBeStored));
-            }
             return Some(self.among_displaced(row));
         }
         if first == row.next() {
@@ -135,14 +129,16 @@ impl Claim<'_> {
     /// A producer that raises its epoch sends again, from zero, all that it has had no answer for and has not given up. Those
     /// that are stored come first, and are the last that the slot has had.
     fn begin_epoch(&self, row: &Row) -> Verdict {
-        let Caution { doubts_new_epochs, library, may_ignore_answers, times, .. } = self.caution;
+        let Caution { doubts_new_epochs, library, may_ignore_answers, .. } = self.caution;
         let may_be_unheard = |it: &&Stored| may_ignore_answers || !self.shares_connection(it);
         let unheard = row.batches().filter(may_be_unheard).filter(|_| doubts_new_epochs);
-        let is_like = |it: &Stored| match self.likeness(it) {
-            Likeness::Same => it.proof != Proof::Numbers,
-            // Sarama keeps a retry's numbers.
-            Likeness::ButForTimes => times == Times::Restamped && it.first == 0 && it == row.latest(),
-            Likeness::Other => false,
+        // Sarama's retry has new times, and may be cut anew. But it keeps its first record's number.
+        let is_like = |it: &Stored| match it.proof {
+            Proof::Numbers => false,
+            _ if self.likeness(it) == Likeness::Same => true,
+            _ if library != Library::Sarama || !row.may_come_as_zero(it) => false,
+            Proof::Contents(theirs) if theirs.last_record == self.contents.last_record => true,
+            _ => self.likeness(it) == Likeness::ButForTimes,
         };
         let mut verdict =
             if unheard.clone().any(is_like) { Err(AckStatus::MayBeStored) } else { Ok(Decision::Append) };
@@ -179,13 +175,22 @@ impl Claim<'_> {
         }
     }
 
-    /// Whether it is just like the latest, which came through another connection a moment ago.
-    fn may_be_second_copy(&self, latest: &Stored) -> bool {
-        let Caution { may_be_sent_twice, repeats_a_failure, connection, .. } = self.caution;
-        let is_soon = |it: Contents| self.contents.earliest_ms.abs_diff(it.earliest_ms) <= SECOND_COPY_MS;
+    /// Whether the last batch like it came a moment ago, through another connection.
+    fn may_be_second_copy(&self, row: &Row) -> bool {
+        let Caution { may_be_sent_twice, repeats_a_failure, connection, request, .. } = self.caution;
+        let alike = row.batches().filter_map(|batch| match batch.proof {
+            Proof::Contents(it) if it.records == self.contents.records => Some((batch, it)),
+            _ => None,
+        });
+        let came_another_way = |(batch, theirs): (&Stored, Contents)| match request {
+            Some(ours) => (1..=Caution::CONNECTION_IN_REQUEST).contains(&(ours ^ theirs.last_record as u32)),
+            None => connection != 0 && batch.connection != 0 && connection != batch.connection,
+        };
         (may_be_sent_twice && !repeats_a_failure)
-            && (connection != 0 && latest.connection != 0 && connection != latest.connection)
-            && matches!(latest.proof, Proof::Contents(it) if it.records == self.contents.records && is_soon(it))
+            && alike.max_by_key(|(batch, _)| batch.slot_offset).is_some_and(|last| {
+                self.contents.earliest_ms.abs_diff(last.1.earliest_ms) <= SECOND_COPY_MS
+                    && came_another_way(last)
+            })
     }
 
     /// Whether KafkaJS has taken the numbers of the row's latest batch back.
@@ -195,54 +200,39 @@ impl Claim<'_> {
             || row.set_aside().iter().any(|it| row.is_rival(it, first, self.caution.connection))
     }
 
-    /// It may have been stored, and then have lost its numbers.
+    /// KafkaJS's batch may have been stored, and then have lost its numbers. With other times than that copy's it may as well be
+    /// another task's equal records. So for each such copy one send fails, and the others like it are stored.
     fn among_displaced(&self, row: &Row) -> Verdict {
-        let aside = row.aside_for(self.sequence.first, self.caution.connection);
-        let find = |likeness| {
-            let is_it = |it: &&Stored| {
-                it.is_displaced() && it.proof != Proof::Numbers && self.likeness(it) == likeness
-            };
-            aside.iter().find(is_it)
-        };
-        let renumber = |batch: &Stored, is_sure: bool| {
+        let Caution { may_be_given_up, repeats_a_failure, follows_a_failure, connection, .. } = self.caution;
+        let (first, latest) = (self.sequence.first, row.latest());
+        let failed = (follows_a_failure && (first, connection) == (latest.first, latest.connection))
+            .then_some(latest.slot_offset);
+        let aside = row.aside_for(first, connection);
+        let displaced = aside.iter().filter(|it| it.is_displaced() && it.proof != Proof::Numbers);
+        let same = displaced
+            .clone()
+            .find(|it| it.standing != Standing::Disputed && self.likeness(it) == Likeness::Same);
+        let mut unheard = displaced.filter(|it| it.is_unheard() && Some(it.slot_offset) != failed);
+        let like = unheard.find(|it| self.likeness(it) != Likeness::Other).map(|it| it.slot_offset);
+        if same.is_none() && (like.is_some() && !repeats_a_failure || self.may_be_second_copy(row)) {
+            marks::reached("a batch differed from a stored one only in its times");
+            Err(AckStatus::MayBeStored)
+        } else if may_be_given_up && first != row.next() {
+            marks::reached("a batch that had another's numbers was asked for again");
+            Err(AckStatus::Contested)
+        } else if let Some(batch) = same {
             marks::reached("slot recognised a batch under other numbers");
-            (is_sure && batch.standing == Standing::Displaced)
-                .then_some(Decision::Renumber(batch.slot_offset))
-                .ok_or(AckStatus::MayBeStored)
-        };
-        match (find(Likeness::Same), find(Likeness::ButForTimes)) {
-            (Some(batch), _) if batch.standing == Standing::Displaced => renumber(batch, true),
-            (Some(batch), _) | (_, Some(batch)) if self.caution.repeats_a_failure => {
-                Ok(Decision::AppendBeside(batch.slot_offset))
-            }
-            (Some(batch), _) => renumber(batch, false),
-            (_, Some(batch)) if self.may_be_restamped(batch) => {
-                let is_soon =
-                    |it: Contents| self.contents.earliest_ms.abs_diff(it.earliest_ms) <= LEAST_PERSISTENCE_MS;
-                self.once_restamped(renumber(
-                    batch,
-                    matches!(batch.proof, Proof::Contents(it) if is_soon(it)),
-                ))
-            }
-            _ => Ok(Decision::Append),
+            Ok(Decision::Renumber(batch.slot_offset))
+        } else if like.or(failed).is_some() {
+            Ok(Decision::AppendPast([like, failed]))
+        } else {
+            Ok(Decision::Append)
         }
     }
 
     /// Whether it may be that batch's retry, though its times are others. Sarama's get new ones only when a connection fails.
     fn may_be_restamped(&self, batch: &Stored) -> bool {
-        let Caution { times, library, repeats_a_failure, .. } = self.caution;
-        times != Times::Own
-            && !repeats_a_failure
-            && !(library == Library::Sarama && self.shares_connection(batch))
-    }
-
-    /// The verdict holds only once it is known who sets the times.
-    fn once_restamped(&self, verdict: Verdict) -> Verdict {
-        if self.caution.times == Times::Unknown {
-            marks::reached("a batch differed from a stored one only in its times");
-            return Err(AckStatus::Contested);
-        }
-        verdict
+        self.caution.library == Library::Sarama && !self.shares_connection(batch)
     }
 
     /// If so, that batch's answer has been sent to this one's producer.

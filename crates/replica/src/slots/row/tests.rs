@@ -110,19 +110,19 @@ impl Slot {
 
     fn send_as(&mut self, first: u32, letters: &str, records: &[u8]) -> Result<Decision, AckStatus> {
         let Self { second, epoch, caution, .. } = *self;
-        let (contents, end) = (Contents::of(records), self.log.len() as u64);
+        let (contents, end) = (Contents::of(records, caution), self.log.len() as u64);
         let claim = Claim { records, contents, caution, ..claim(epoch, first, letters.len() as u32) };
         let decision = claim.judge(self.row.as_ref(), 7)?;
         let (slot_offset, taken, stored) = match decision {
-            Decision::Append => (end, Taken::Whole, letters),
-            Decision::AppendBeside(other) => (end, Taken::Beside(other), letters),
+            Decision::Append => (end, Taken::whole(caution), letters),
+            Decision::AppendPast(failed) => (end, Taken::Past(failed), letters),
             Decision::AppendAfter(count) => (end, Taken::InPart, &letters[count as usize..]),
             Decision::Renumber(slot_offset) => (slot_offset, Taken::Renumbered, ""),
             Decision::Repeat(_) | Decision::OldRepeat => return Ok(decision),
         };
         self.log += stored;
         let placed = Placed { key: (0, 7), epoch, first, next: first + claim.count, slot_offset };
-        let (connection, may_be_overtaken) = (caution.connection, caution.library.may_overtake_itself());
+        let (connection, may_be_overtaken) = (caution.connection, caution.may_be_overtaken());
         let check =
             Check { owner: 1, proof: Proof::Contents(contents), connection, second, may_be_overtaken, taken };
         let row = Row::with(self.row.as_ref(), placed, Some(check));
@@ -147,19 +147,65 @@ fn other_records_under_the_same_numbers_are_stored_and_the_first_are_not_stored_
     assert_eq!((slot.log.as_str(), slot.row.unwrap().aside), ("abcda", None));
 }
 
-/// KafkaJS may have given the first up by then.
+/// It may be that one's retry, or another task's equal record.
 #[test]
-fn a_displaced_batch_that_comes_much_later_with_new_times_is_neither_stored_again_nor_called_saved() {
+fn a_batch_like_a_displaced_one_but_for_its_times_is_neither_stored_again_nor_called_saved() {
+    for time in [600, 6_000_000] {
+        let mut slot = Slot::of(Library::KafkaJs);
+        assert_eq!([slot.send(0, "a"), slot.send(0, "b")], [APPEND; 2]);
+        (slot.second, slot.time) = (time as u32 / 1000, time);
+        assert_eq!(
+            [slot.send(1, "d"), slot.send(2, "a"), slot.send(2, "a")],
+            [APPEND, MAY_BE_STORED, MAY_BE_STORED]
+        );
+        slot.caution.repeats_a_failure = true;
+        assert_eq!(slot.send(2, "a"), Ok(Decision::AppendPast([Some(0), None])));
+        slot.caution.repeats_a_failure = false;
+        assert_eq!(slot.send(3, "a"), APPEND);
+        slot.time = 0;
+        assert_eq!(
+            slot.send(4, "a"),
+            Ok(Decision::Renumber(0)),
+            "its caller gave the times, and this is the retry"
+        );
+    }
+}
+
+#[test]
+fn a_batch_of_a_send_that_has_failed_for_good_has_no_later_one_like_it_fail() {
     let mut slot = Slot::of(Library::KafkaJs);
-    assert_eq!([slot.send(0, "a"), slot.send(0, "b"), slot.send(0, "c")], [APPEND; 3]);
-    (slot.second, slot.time, slot.caution.times) = (0, 600, Times::Restamped);
-    assert_eq!(slot.send(1, "b"), Ok(Decision::Renumber(1)));
-    (slot.second, slot.time) = (6000, 6_000_000);
-    assert_eq!([slot.send(2, "d"), slot.send(3, "a")], [APPEND, MAY_BE_STORED]);
+    assert_eq!(slot.send(0, "a"), APPEND);
+    (slot.time, slot.caution.follows_a_failure, slot.caution.connection) = (1, true, 2);
+    assert_eq!(slot.send(0, "a"), MAY_BE_STORED, "that failure was of another batch");
+    slot.caution.connection = 1;
+    assert_eq!(slot.send(0, "b"), Ok(Decision::AppendPast([None, Some(0)])));
+    slot.caution.follows_a_failure = false;
+    assert_eq!(slot.send(1, "a"), APPEND);
+}
+
+#[test]
+fn a_second_copy_of_a_request_for_two_topics_is_known_behind_other_batches() {
+    let mut slot = Slot::of(Library::KafkaJs);
+    slot.caution.may_be_sent_twice = true;
+    assert_eq!(slot.send(0, "a"), APPEND);
+    (slot.time, slot.caution.connection) = (300, 2);
+    (1..9).for_each(|first| assert_eq!(slot.send(first, "b"), APPEND));
+    assert_eq!(slot.send(9, "a"), MAY_BE_STORED);
     slot.caution.repeats_a_failure = true;
-    assert_eq!(slot.send(3, "a"), Ok(Decision::AppendBeside(0)));
+    assert_eq!(slot.send(9, "a"), APPEND);
     slot.caution.repeats_a_failure = false;
-    assert_eq!(slot.send(4, "a"), APPEND);
+    assert_eq!(slot.send(10, "a"), APPEND, "a heartbeat goes on");
+}
+
+#[test]
+fn a_second_copy_without_keys_is_known_by_its_request() {
+    let mut slot = Slot::of(Library::KafkaJs);
+    (slot.caution.may_be_sent_twice, slot.caution.connection) = (true, 0);
+    let verdicts = [(0, 0x101), (1, 0x101), (2, 0x202), (3, 0x203)].map(|(first, request)| {
+        slot.caution.request = Some(request);
+        slot.send(first, "a")
+    });
+    assert_eq!(verdicts, [APPEND, APPEND, APPEND, MAY_BE_STORED]);
 }
 
 #[test]
@@ -243,16 +289,6 @@ fn known_issue_a_retry_that_comes_after_its_row_has_expired_is_not_stored_again(
     assert_ne!(slot.send(1, "b"), APPEND, "it is stored twice");
 }
 
-/// "a" waits to be retried. The third batch is the same bytes as that retry.
-#[test]
-#[should_panic(expected = "it has an older offset")]
-fn known_issue_a_new_batch_like_one_that_waits_to_be_retried_is_stored_behind_earlier_ones() {
-    let mut slot = Slot::of(Library::KafkaJs);
-    assert_eq!([slot.send(0, "a"), slot.send(0, "b")], [APPEND; 2]);
-    (slot.time, slot.caution.times) = (300, Times::Restamped);
-    assert_eq!(slot.send(1, "a"), APPEND, "it has an older offset");
-}
-
 #[test]
 fn saramas_retry_has_new_times_only_on_a_new_connection_and_only_if_it_is_the_latest() {
     let mut slot = Slot::of(Library::Sarama);
@@ -262,6 +298,26 @@ fn saramas_retry_has_new_times_only_on_a_new_connection_and_only_if_it_is_the_la
     assert_eq!(slot.send(1, "b"), BEHIND);
     slot.caution.connection = 2;
     assert_eq!([slot.send(0, "a"), slot.send(1, "b")], [BEHIND, Ok(Decision::Repeat(1))]);
+}
+
+#[test]
+fn saramas_number_zero_proves_nothing_and_its_retry_is_known_in_a_new_epoch_however_it_is_cut() {
+    let mut slot = Slot::of(Library::Sarama);
+    slot.caution.times = Times::Unknown;
+    assert_eq!(slot.send(0, "ab"), APPEND);
+    (slot.time, slot.caution.connection) = (300, 2);
+    assert_eq!(slot.send(0, "ab"), MAY_BE_STORED);
+    slot.epoch = 1;
+    assert_eq!(
+        [slot.send(0, "a"), slot.send(0, "abc"), slot.send(0, "c")],
+        [MAY_BE_STORED, MAY_BE_STORED, APPEND]
+    );
+    slot.epoch = 2;
+    assert_eq!(slot.send(0, "a"), MAY_BE_STORED, "an epoch has come between");
+    slot.caution.doubts_new_epochs = false;
+    assert_eq!(slot.send(0, "a"), APPEND);
+    (slot.epoch, slot.caution.doubts_new_epochs) = (3, true);
+    assert_eq!(slot.send(0, "a"), APPEND, "equal records go on");
 }
 
 #[test]
@@ -340,21 +396,12 @@ fn a_row_and_an_entry_that_have_checksums_are_judged_by_those() {
 }
 
 #[test]
-fn a_batch_that_differs_only_in_its_times_is_judged_once_it_is_known_whose_they_are() {
+fn a_batch_with_the_latest_ones_numbers_is_its_retry_only_if_it_has_its_times() {
     let mut slot = Slot::of(Library::KafkaJs);
-    let mut send = |first, time, times| {
-        (slot.time, slot.caution.times) = (time, times);
-        slot.send(first, "a")
-    };
-    assert_eq!([send(0, 1, Times::Unknown), send(0, 1, Times::Unknown)], [APPEND, Ok(Decision::Repeat(0))]);
-    assert_eq!(
-        [send(0, 2, Times::Unknown), send(0, 2, Times::Restamped)],
-        [Err(AckStatus::Contested), Ok(Decision::Repeat(0))]
-    );
-    assert_eq!(send(0, 2, Times::Own), APPEND);
-    // The first is displaced now.
-    assert_eq!([send(1, 3, Times::Unknown), send(1, 3, Times::Own)], [Err(AckStatus::Contested), APPEND]);
-    assert_eq!(send(2, 1, Times::Unknown), Ok(Decision::Renumber(0)));
+    slot.caution.times = Times::Unknown;
+    assert_eq!([slot.send(0, "a"), slot.send(0, "a")], [APPEND, Ok(Decision::Repeat(0))]);
+    slot.time = 1;
+    assert_eq!(slot.send(0, "a"), MAY_BE_STORED);
 }
 
 #[test]

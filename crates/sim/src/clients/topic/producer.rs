@@ -11,7 +11,7 @@ use tidelog_client::machine::{Endpoints, SlotWriter};
 use tidelog_client::{AppendError, Sequence, SlotBatch};
 use tidelog_protocol::net::{Endpoint, Network};
 use tidelog_protocol::wire::{Library, REMEMBERED_BATCHES};
-use tidelog_protocol::{Instant, KeyHash, Random, Record, Stream, marks};
+use tidelog_protocol::{Instant, KeyHash, Random, Record, Stream, Timestamp, marks};
 
 use super::TopicClient;
 use crate::check::{BatchId, Checker, value_of};
@@ -62,6 +62,15 @@ pub enum Habits {
 }
 
 impl Habits {
+    fn library(self) -> Library {
+        match self {
+            Self::Java => Library::Java,
+            Self::Librdkafka | Self::LibrdkafkaWithRefusals => Library::Librdkafka,
+            Self::KafkaJs => Library::KafkaJs,
+            Self::Patient | Self::Kept => Library::Other,
+        }
+    }
+
     fn are_librdkafkas(self) -> bool {
         matches!(self, Self::Librdkafka | Self::LibrdkafkaWithRefusals)
     }
@@ -74,6 +83,8 @@ pub(crate) struct SlotProducer {
     writer: SlotWriter<(u32, BatchId)>,
     queues: Vec<SlotQueue>,
     next_at: Instant,
+    /// The time of its latest batch. No two share one.
+    made_at: Timestamp,
     random: Random,
 }
 
@@ -88,11 +99,15 @@ struct SlotQueue {
 struct Open {
     id: BatchId,
     count: u32,
+    /// The rules for librdkafka go by its records' times.
+    made_at: Option<Timestamp>,
     sequence: Option<Sequence>,
     /// When it is next given to the gateway.
     send_at: Instant,
     first_gap_at: Option<Instant>,
     is_settled: bool,
+    /// It was open when an epoch began. No other may fail for being stored.
+    is_renumbered: bool,
 }
 
 impl SlotProducer {
@@ -102,7 +117,16 @@ impl SlotProducer {
             .map(|_| SlotQueue { next, window: VecDeque::new(), has_had_refusal: false })
             .collect();
         let (random, writer) = (endpoints.random().fork(), SlotWriter::new(endpoints, usize::MAX));
-        Self { host, topic: topic.clone(), sending, writer, queues, next_at: Instant(0), random }
+        Self {
+            host,
+            topic: topic.clone(),
+            sending,
+            writer,
+            queues,
+            next_at: Instant(0),
+            made_at: Timestamp(0),
+            random,
+        }
     }
 
     fn make_batch(&mut self, moment: Moment, checker: &mut Checker) {
@@ -118,7 +142,18 @@ impl SlotProducer {
         let id = checker.topic.new_batch(moment.real, self.host, slot as u32, count);
         let sequence = std::mem::replace(next, next.map(|it| it.after(count)));
         let send_at = moment.local.instant;
-        window.push_back(Open { id, count, sequence, send_at, first_gap_at: None, is_settled: false });
+        self.made_at = moment.local.wall.max(Timestamp(self.made_at.0 + 1));
+        let made_at = self.sending.habits.are_librdkafkas().then_some(self.made_at);
+        window.push_back(Open {
+            id,
+            count,
+            made_at,
+            sequence,
+            send_at,
+            first_gap_at: None,
+            is_settled: false,
+            is_renumbered: false,
+        });
     }
 
     fn send_due(&mut self, now: Instant, checker: &Checker) {
@@ -139,10 +174,12 @@ impl SlotProducer {
                     SlotBatch::new(checker.topic.slots(), slot).expect("it has a queue for each slot");
                 for index in 0..open.count {
                     let value = value_of(open.id, index, open.id as usize % (self.sending.padding_bytes + 1));
-                    batch.push(Record::new(KeyHash(0), &index.to_le_bytes(), &value)).expect("it is small");
+                    let (key, created_at) = (index.to_le_bytes(), open.made_at);
+                    batch
+                        .push(Record { created_at, ..Record::new(KeyHash(0), &key, &value) })
+                        .expect("it is small");
                 }
-                // Whatever its habits, it has five batches unanswered at most, and sends them again only whole.
-                batch.caution.library = Library::Franz;
+                batch.caution.library = self.sending.habits.library();
                 batch.caution.doubts_new_epochs =
                     open.sequence.is_some() && checker.topic.has_cautious_gateways;
                 if self.sending.habits == Habits::Patient {
@@ -190,7 +227,9 @@ impl SlotProducer {
                 checker.on_batch_doubted(id).map(|()| true)?
             }
             // No two of its batches are alike, so it is. The producer fails it, and raises its epoch.
-            (Err(AppendError::MayBeStored), Some(_)) if checker.topic.has_cautious_gateways => {
+            (Err(AppendError::MayBeStored), Some(_))
+                if checker.topic.has_cautious_gateways && open.is_renumbered =>
+            {
                 queue.has_had_refusal = true;
                 checker.on_batch_saved(id, None).map(|()| true)?
             }
@@ -207,6 +246,8 @@ impl SlotProducer {
                 sequence.is_none()
             }
             (Err(AppendError::Gap), Some(_)) => {
+                // It is told that its oldest is out of order.
+                queue.has_had_refusal |= self.sending.habits == Habits::Java && place == 0;
                 open.first_gap_at = open.first_gap_at.or(Some(now)).filter(|_| place == 0);
                 false
             }
@@ -263,7 +304,7 @@ impl SlotQueue {
             marks::reached("sim: a stuck producer began a new epoch");
             (self.next, self.has_had_refusal) = (self.next.map(next_epoch), false);
             for open in self.window.iter_mut().filter(|open| !open.is_settled) {
-                (open.sequence, open.first_gap_at) = (self.next, None);
+                (open.sequence, open.first_gap_at, open.is_renumbered) = (self.next, None, true);
                 self.next = self.next.map(|it| it.after(open.count));
             }
         }

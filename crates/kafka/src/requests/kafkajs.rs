@@ -1,0 +1,163 @@
+//! KafkaJS's requests, which are judged as a whole before any of their batches is queued. It takes back all of a request if
+//! any of it fails, and a batch that was stored by then would make its retry fail for good.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::produce_request::TopicProduceData;
+use tidelog_client::{AppendError, Sequence};
+use tidelog_protocol::wire::{Caution, Look, Unheard};
+use tidelog_protocol::{Fingerprint, Fingerprints, Record};
+
+use crate::contests::{Ending, Fate, Print};
+use crate::context::Context;
+use crate::error::{Error, Result};
+use crate::records::Batch;
+use crate::topic::Topic;
+use crate::{PATIENCE, lock};
+
+/// What a request has for one topic.
+struct Share {
+    topic: Topic,
+    producer: u64,
+    /// Each batch's slot, first number and records.
+    batches: Vec<(u32, u32, Fingerprint)>,
+    /// Stands for all its records, if any [lacks a key](crate::keyless).
+    request: Option<u32>,
+    /// Some of its batches differ only in their times, so a slot could be given the wrong one.
+    has_twins: bool,
+}
+
+/// Gives each topic's [request](Caution::request). If this fails, nothing may be queued.
+pub(super) async fn judge(
+    cx: &Context,
+    written: &[TopicProduceData],
+    is_listening: bool,
+) -> Result<Vec<Option<u32>>> {
+    if !lock(&cx.connection.contests).may_be_kafkajs(cx.version, true) {
+        return Ok(Vec::new());
+    }
+    let mut shares = Vec::new();
+    for data in written {
+        shares.push(Share::of(cx, data).await?);
+    }
+    let count: usize = shares.iter().flatten().map(|it| it.batches.len()).sum();
+    let verdict = async {
+        for share in shares.iter().flatten() {
+            share.refuse_if_moved(cx, written.len() > 1).await?;
+        }
+        for share in shares.iter().flatten().filter(|_| count > 1 && !is_listening) {
+            share.refuse_if_contested(cx).await?;
+        }
+        Ok(())
+    };
+    let verdict: Result<()> = verdict.await;
+    for Share { topic, producer, batches, .. } in shares.iter().flatten().filter(|_| verdict.is_err()) {
+        let mut contests = lock(&cx.connection.contests);
+        batches
+            .iter()
+            .for_each(|(slot, ..)| _ = contests.on_taken_back(((topic.stream.id, *slot), *producer)));
+    }
+    verdict?;
+    let connection = match written.len() {
+        1 => None,
+        _ => Some(lock(&cx.connection.doubts).connection() & Caution::CONNECTION_IN_REQUEST),
+    };
+    let named = |request| connection.map_or(request, |it| request & !Caution::CONNECTION_IN_REQUEST | it);
+    Ok(shares.into_iter().map(|it| it?.request.map(named)).collect())
+}
+
+impl Share {
+    /// Unless it is not an idempotent KafkaJS's.
+    async fn of(cx: &Context, data: &TopicProduceData) -> Result<Option<Self>> {
+        let (mut request, mut lacks_a_key, mut batches, mut id) = (0u32, false, Vec::new(), None);
+        let mut prints = BTreeSet::new();
+        for slot in &data.partition_data {
+            let Ok(batch) = Batch::decode(slot.records.as_deref().unwrap_or_default()) else { continue };
+            let Some(Sequence { producer, epoch: 0, first }) =
+                batch.sequence.filter(|_| batch.has_latest_time)
+            else {
+                return Ok(None);
+            };
+            let mut all = Fingerprints::default();
+            // A bad batch is refused when it is queued.
+            _ = batch.for_each::<ResponseError>(|record| {
+                all.add(&record);
+                let timeless = Fingerprints::of_one(&Record { created_at: None, ..record });
+                (request, lacks_a_key) =
+                    (request.wrapping_add(timeless.short() as u32), lacks_a_key || record.null_key);
+                Ok(())
+            });
+            id = Some(producer);
+            let (records, times) = all.finish();
+            prints.insert((records, times));
+            batches.push((slot.index as u32, first, records));
+            tokio::task::yield_now().await;
+        }
+        let Some(producer) = id else { return Ok(None) };
+        let topic = match cx.session.topic(&data.name).await {
+            Err(error) if !error.kind.is_retriable() => return Ok(None),
+            topic => topic?,
+        };
+        batches.retain(|(slot, ..)| *slot < topic.slots.count());
+        let request = (lacks_a_key && topic.slots.count() > 1).then_some(request);
+        let has_twins = BTreeSet::from_iter(prints.iter().map(|it| it.0)).len() < prints.len();
+        Ok(Some(Self { topic, producer, batches, request, has_twins }))
+    }
+
+    /// Fails if its records may be stored in other slots.
+    async fn refuse_if_moved(&self, cx: &Context, has_several_topics: bool) -> Result<()> {
+        let (Context { session, connection, .. }, Self { topic, producer, .. }) = (cx, self);
+        let Some(request) = self.request else { return Ok(()) };
+        let writer = (topic.stream.id, *producer);
+        if lock(&connection.keyless).should_ask(writer) {
+            let (mut slots, mut told) = (Vec::from_iter(0..topic.slots.count()), Vec::new());
+            for look in (0..).map(Look::Request) {
+                let found = session.writer.look(&topic.stream, (&slots, *producer), look, PATIENCE).await?;
+                slots = found.iter().map(|(slot, _)| *slot).collect();
+                told.extend(found);
+                if slots.is_empty() {
+                    break;
+                }
+            }
+            lock(&connection.keyless).on_told(Instant::now(), writer, &told);
+        }
+        let batches = self.batches.iter().map(|&(slot, _, records)| (slot, Unheard::new(request, records)));
+        let batches = batches.filter(|_| !self.has_twins).collect();
+        let any = if has_several_topics { Caution::CONNECTION_IN_REQUEST } else { 0 };
+        let requests = request & !any..=request | any;
+        let holders = lock(&connection.keyless).holders(Instant::now(), (writer, requests), &batches);
+        if holders.is_empty() {
+            return Ok(());
+        }
+        let mut contests = lock(&connection.contests);
+        for (slot, records) in holders {
+            let copy = Print { counter: ((writer.0, slot), *producer), records };
+            contests.on_answer(copy, Fate::Doubted, Ending::Failed);
+        }
+        let why = "these records are probably stored in other partitions, by a try that had no answer";
+        Err(Error::new(ResponseError::UnknownServerError, why))
+    }
+
+    /// Fails if a slot would [contest](crate::contests) its batch, for one that an earlier connection has left there.
+    async fn refuse_if_contested(&self, cx: &Context) -> Result<()> {
+        let (Context { session, connection, .. }, Self { topic, producer, batches, .. }) = (cx, self);
+        if lock(&connection.keyless).new_producer == Some(*producer) {
+            return Ok(());
+        }
+        let is_open =
+            |slot: &u32| lock(&connection.contests).may_be_contested(((topic.stream.id, *slot), *producer));
+        let slots = Vec::from_iter(batches.iter().map(|it| it.0).filter(is_open));
+        let latest = session.writer.look(&topic.stream, (&slots, *producer), Look::Numbers, PATIENCE).await?;
+        let latest = BTreeMap::from_iter(latest);
+        let is_contested = |&(slot, first, records): &(u32, u32, Fingerprint)| {
+            latest.get(&slot).is_some_and(|it| it.number() == first && *it != Unheard::new(first, records))
+        };
+        if batches.iter().any(is_contested) {
+            lock(&connection.contests).on_contested();
+            return Err(AppendError::Contested.into());
+        }
+        Ok(())
+    }
+}

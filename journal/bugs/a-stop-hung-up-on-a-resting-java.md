@@ -1,0 +1,15 @@
+# A planned stop hung up on a Java that was about to send
+
+**Found by** a tester of 00c2d403. Java without an id sent in bursts over a link with 35 ms of delay each way, and nine stops put 17 records out of order.
+
+**Cause.** A stopping node tells Java to pause in its answers, and hung up after 50 ms of quiet. A Java that was resting had been told nothing, and 50 ms is less than such a round trip. What was in flight was put back last first.
+
+**Fix.** The node hangs up only once an answer has told Java to pause, and 400 ms of that second have been quiet. It waits up to 2 s for a request to answer.
+
+**Test.** `test_a_node_that_stops_does_not_hang_up_on_a_java_that_rests_or_whose_burst_is_on_its_way`. The tester's script now finds nothing.
+
+**Cost.** A stop takes 0.6 s with such a producer, or 2 s if that is idle, where it took 0.2.
+
+## What is left
+
+A Java that rests for all of those 2 s, and sends two batches for one slot within a round trip of the hang-up. A broker can say nothing unasked, and the node must end. That is the README's issue of a slot that moves.

@@ -1,0 +1,14 @@
+# KafkaJS doubled a send without keys behind other tasks' sends
+
+**Found by** a tester of 00c2d403, and the audit. After one lost answer, a producer that tasks shared had 5 to 13 acknowledged records stored twice. Heartbeats that are always the same were a known issue.
+
+**Cause.** A new connection asked the slots for their batches, and doubted only those that looked like the last request, or that a slot had displaced last, and none that the producer was seen to repeat.
+KafkaJS often reconnects a second time before the retry is due, and by then the lost request was none of those.
+
+**Fix.** Those three guesses are deleted. Only its slot's next number shows that a batch was heard, so every slot's latest batch is doubted, and all that are displaced.
+A slot's answer now has 32 bits for the request, in place of 18 and a time, so that different records do not match by chance.
+
+**Tests.** `test_a_retry_without_a_key_is_known_behind_other_tasks_sends_and_connections`, and `test_a_kafkajs_heartbeat_without_a_key_is_stored_once_though_its_answer_is_lost`, which was expected to fail.
+The tester's script doubles nothing now.
+
+**Cost.** Within two minutes of a reconnection, a send without keys fails once if it is equal to one that is still some slot's latest. So a planned stop fails one such heartbeat.

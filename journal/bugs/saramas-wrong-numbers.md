@@ -1,0 +1,23 @@
+# Sarama 1.45's wrong numbers lost, doubled and reordered records
+
+**Found by** the audit, which saw records out of order at a kill, and by a tester of 4e9716c8, who saw equal records given one offset, and others stored twice.
+
+**Cause.** From its source, and the wire. After a retry it sends the records that it has held back as number 0. At each failure it raises its epoch, and sends older records under that, with their old numbers.
+
+- We told it to retry a batch that left a gap. Later records filled the gap, and the retry was stored behind them.
+- Equal records of one millisecond, both number 0, were taken for one. So were any equal ones on a new connection.
+- A retry that began a later epoch was known only if it was the latest batch, and whole.
+
+**Fix.** A gap fails its batch at once, as in Kafka. A number that the connection has had already is refused. With new times, number 0 or a raised epoch is never called saved.
+A batch that begins an epoch is compared by its first record, with up to eight that began earlier ones.
+
+**Tests.** `test_sarama_is_not_left_to_retry_a_batch_that_later_records_would_pass`, `test_equal_records_that_sarama_sends_as_number_zero_are_not_given_one_offset`, and
+`saramas_number_zero_proves_nothing_and_its_retry_is_known_in_a_new_epoch_however_it_is_cut`. Sixteen producers had three records out of order in 14 kills and pauses before, and none in 25 after.
+
+**Cost.** Any Sarama has more sends fail after a lost answer, once it has raised its epoch.
+
+## What is left
+
+With 937 lost answers and 496 late requests among 8,128 records, two were still doubled and two out of order, and none was lost. One came from the middle of a stored batch, as number 0 of a later epoch.
+The other kept number 1, which happened to be next there. To know those, a row would need a mark of every record. And nothing in two batches that are both number 0 says which was made first.
+To refuse that Sarama an id would leave it with retries that always double. `test_a_record_from_the_middle_of_a_batch_that_sarama_sends_as_number_zero_is_stored_once` is expected to fail.
