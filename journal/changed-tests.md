@@ -152,6 +152,7 @@ Two other mutants survived their tests, with that fix and [the sixth of five rep
 | `test_kafkajs_stores_each_of_many_sends_once_when_answers_are_lost` | Its records are all alike, so up to six sends may fail. Each that does not must be stored, and none twice. A new twin with different records demands that none fails. |
 | `a_cautious_batch_is_neither_dropped_nor_doubled_by_a_guess`, and three tests of `row` | They gave the slot the gateway's guess. They now demand the error, and that the next like batch is stored. The three unit tests of the guess are gone with it. |
 | four expected failures, three of KafkaJS and one of franz-go | They are plain tests. franz-go's has its second batch truly in flight. |
+| `kafkajs_client.cjs`, which writes through the short day's kills | It gives timestamps, as the table of clients now says. It must still have no send fail. |
 | `five-clients-briefly` | KafkaJS has its habit without keys back. |
 
 ## The simulator's Java and librdkafka
