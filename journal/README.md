@@ -237,6 +237,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Python polls the Rust futures itself](python-binding.md)
 - [The Kinesis API is a client, with no rights of its own](kinesis-api.md)
 - [What AWS's own clients needed](kinesis-clients.md)
+- [Every call of the Kinesis API, late or at a node that is behind](every-call-kinesis.md)
 - [The Kafka listener](kafka-listener.md)
 - [The dashboard keeps the lineage in the browser](dashboard.md)
 
@@ -397,6 +398,13 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Kinesis writes took more than they were charged for](bugs/kinesis-writes-outlived-their-room.md)
   - [Kinesis readers got nothing from a slow store or link, and starved others](bugs/kinesis-readers-starved.md)
   - [The KCL skipped what followed a shard that had gone](bugs/the-kcl-skipped-what-followed-a-shard-that-had-gone.md)
+  - [A shard was listed below an id that had already been given](bugs/a-shard-was-listed-below-an-earlier-one.md)
+  - [The KCL read other shards again when one had expired](bugs/the-kcl-read-other-shards-again.md)
+  - [An SDK's retry was stored again after a forced seal or a restore](bugs/a-kinesis-retry-was-stored-again-after-a-restore.md)
+  - [Late attempts at Kinesis's changes undid later ones](bugs/late-kinesis-changes-undid-later-ones.md)
+  - [The KCL dropped records of aggregates that were stored whole](bugs/the-kcl-dropped-records-of-whole-aggregates.md)
+  - [Kinesis's readers stopped after a split that was not published](bugs/kinesis-readers-stopped-after-an-unpublished-split.md)
+  - [A deletion was answered before its replicas had heard](bugs/a-deletion-was-answered-before-its-replicas-had-heard.md)
   - [Kinesis answered from an old map](bugs/kinesis-answered-from-an-old-map.md)
   - [A late attempt at a deletion deleted the next stream of that name](bugs/a-late-attempt-deleted-the-next-stream.md)
   - [A node that was starting or stopping doubled Kinesis's records](bugs/a-starting-or-stopping-node-doubled-kinesis-records.md)

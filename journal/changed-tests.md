@@ -233,3 +233,9 @@ The billing example's test failed once more after its lock was changed, on a bus
 ## Expected failures that became tests
 
 `known_issue_a_late_copy_of_a_members_request_makes_a_deleted_group_again` sent a request that had no nonce, as only clients of release 0.2 now do. [Its successor](bugs/a-late-request-brought-a-group-back.md) replays what a real member sent, and failed without the fix.
+
+## Kinesis's aggregates, and an empty page
+
+- `test_anyones_aggregate_is_unpacked` expected one to stay whole on a stream that hashes with MD5. [That lost records to the KCL](bugs/the-kcl-dropped-records-of-whole-aggregates.md), so it now expects the records on both kinds.
+- `a_time_is_past_the_pages_only_once_their_last_partition_has_closed` now leaves its second page empty, which is the harder case. Its assertions are the same.
+- The script of a shard that is listed below an earlier one is replaced by two plain tests, one of which holds the reshard up and so needs no luck.

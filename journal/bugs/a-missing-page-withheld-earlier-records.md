@@ -51,4 +51,5 @@ A consumer that began `AT_TIMESTAMP` or `FROM_TIMESTAMP` would skip the ancestor
 **Cost.** A few more calls while a page is bad. A list for a later time then fails if the caller may not consume, or no page is of version 3. A page of release 0.2 is judged by its last seal, as in any search by time.
 
 **A second reader** asked a real node, with its pages deleted, at each side of their dates: `a_time_is_past_the_pages_only_once_their_last_partition_has_closed`. Nothing broke. No test goes through `ListShards` itself with a missing page.
-By reading, a later page that has no records at all is not noticed, so an empty shard can be left out of a list. That skips no record.
+By reading, a later page that has no records at all is not noticed, so an empty shard could be left out of a list. That skipped no record.
+It is fixed: the node now gives the latest date in its pages, where offsets were compared. That test's second page is now empty.

@@ -20,5 +20,4 @@ A tester of the fix showed both costs with the real KCL.
 Now a child that may be of other keys names all its kept ancestors as parents, up to 10,000 in one answer. The test is `a_shard_of_other_keys_waits_for_all_its_ancestors`.
 The KCL looks those up one by one, so it could still miss one that ends just then.
 
-**Read twice: open.** It was stuck on one shard until that and its child had expired, and was then given another shard's records again. Only the hashes of the shard that went could tell, and nothing has them.
-They could go in a bounded list in the map, or in sequence numbers. Neither was tried. To undo the fix would skip records, which is worse.
+**Read twice: [since fixed](the-kcl-read-other-shards-again.md).** It was stuck on one shard until that and its child had expired, and was then given another shard's records again. Only the hashes of the shard that went could tell, and nothing had them.

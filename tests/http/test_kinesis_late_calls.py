@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from botocore.exceptions import ClientError
 from nodes import Nodes
 from shards import as_one_call, ids, iterator, open_shards, refused, split
 
@@ -52,6 +53,43 @@ def test_late_attempts_at_other_changes_undo_nothing(nodes, kinesis, name):
     [shard] = ids(open_shards(kinesis, name))
     twice("split_shard", summary, StreamName=name, ShardToSplit=shard, NewStartingHashKey="1" + "0" * 30)
     assert [summary()[it] for it in ("RetentionPeriodHours", "ConsumerCount", "OpenShardCount")] == [72, 1, 2]
+
+
+def test_a_late_attempt_at_a_new_shard_count_leaves_a_later_one_alone(nodes, kinesis, stream):
+    def rescale(client, count):
+        client.update_shard_count(StreamName=stream, TargetShardCount=count, ScalingType="UNIFORM_SCALING")
+
+    for late in (8, 3):
+        rescale(as_one_call(nodes.kinesis(0), stream), late)
+        rescale(kinesis, 3)
+        split(kinesis, stream, open_shards(kinesis, stream)[0])
+        rescale(as_one_call(nodes.kinesis(1), stream), late)
+        assert len(open_shards(kinesis, stream)) == 4
+        rescale(kinesis, 3)
+
+
+def test_other_changes_that_were_refused_are_not_made_by_a_late_attempt(nodes, kinesis, name):
+    first, second = (f"shardId-{n:012}" for n in range(2))
+
+    def attempt_all(node, requests):
+        for operation, request in requests.items():
+            with pytest.raises(ClientError):
+                getattr(as_one_call(nodes.kinesis(node), name), operation)(StreamName=name, **request)
+
+    unknown = {
+        "update_shard_count": dict(TargetShardCount=5, ScalingType="UNIFORM_SCALING"),
+        "split_shard": dict(ShardToSplit=first, NewStartingHashKey="1" + "0" * 30),
+        "merge_shards": dict(ShardToMerge=first, AdjacentShardToMerge=second),
+        "add_tags_to_stream": dict(Tags={"fleet": "north"}),
+    }
+    decrease = {"decrease_stream_retention_period": dict(RetentionPeriodHours=48)}
+    attempt_all(0, unknown)
+    kinesis.create_stream(StreamName=name, ShardCount=2)
+    attempt_all(0, decrease)
+    kinesis.increase_stream_retention_period(StreamName=name, RetentionPeriodHours=168)
+    attempt_all(1, decrease | unknown)
+    summary = kinesis.describe_stream_summary(StreamName=name)["StreamDescriptionSummary"]
+    assert (summary["RetentionPeriodHours"], ids(open_shards(kinesis, name))) == (168, [first, second])
 
 
 @pytest.fixture

@@ -2,9 +2,10 @@
 
 import hashlib
 
+import pytest
 from botocore.exceptions import ClientError, ReadTimeoutError
 from nodes import Nodes
-from shards import Consumer, iterator, refused
+from shards import Consumer, as_one_call, iterator, open_shards, refused, split
 
 
 def aggregate(keys):
@@ -16,11 +17,43 @@ def aggregate(keys):
     return {"PartitionKey": "a", "Data": b"\xf3\x89\x9a\xc2" + message + hashlib.md5(message).digest()}
 
 
-def test_anyones_aggregate_is_unpacked_on_a_stream_that_does_not_hash_with_md5(nodes, kinesis, stream):
+def test_anyones_aggregate_is_unpacked(nodes, kinesis, stream):
+    """Of a whole one, the KCL would drop the records whose MD5 is not in its shard."""
     nodes.tidelog("stream", "create", native := f"{stream}-native", "--partitions", 4)
-    for name, keys in [(stream, ["a"]), (native, ["van-1", "van-2"])]:
+    for name in (stream, native):
         kinesis.put_record(StreamName=name, **aggregate(["van-1", "van-2"]))
-        assert sorted(it["PartitionKey"] for it in Consumer(kinesis, name).drain()) == keys
+        assert sorted(it["PartitionKey"] for it in Consumer(kinesis, name).drain()) == ["van-1", "van-2"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing else says that the caller is the KPL")
+def test_known_issue_a_kpl_without_its_name_is_told_that_a_saved_record_missed_its_shard(kinesis, name):
+    kinesis.create_stream(StreamName=name, ShardCount=1)
+    [expected] = open_shards(kinesis, name)
+    split(kinesis, name, expected)
+    answer = kinesis.put_record(StreamName=name, **aggregate(["van-1", "van-2"]))
+    assert answer["ShardId"] == expected["ShardId"]
+
+
+def test_a_request_that_is_sent_in_parts_is_stored_once_and_in_order(nodes, kinesis, name):
+    def packed(number):
+        values = (b"%07d" % (number * 2500 + n) for n in range(2500))
+        message = b"\x0a\x01k" + b"".join(b"\x1a\x0b\x08\x00\x1a\x07" + it for it in values)
+        return {"PartitionKey": "a", "Data": b"\xf3\x89\x9a\xc2" + message + hashlib.md5(message).digest()}
+
+    def put(node):
+        call = as_one_call(nodes.kinesis(node), name)
+        answer = call.put_records(StreamName=name, Records=[packed(n) for n in range(12)])
+        return [int(it["SequenceNumber"][1:21]) for it in answer["Records"]]
+
+    kinesis.create_stream(StreamName=name, ShardCount=1)
+    assert put(0) == put(0) == put(1) == list(range(0, 30_000, 2500))
+    assert nodes.tidelog("consume", name, "--until-end").count("\n") == 30_000
+
+
+def test_an_error_does_not_repeat_a_large_request(kinesis, stream):
+    with pytest.raises(ClientError) as caught:
+        kinesis.get_shard_iterator(StreamName=stream, ShardId="shardId-0", ShardIteratorType="x" * 200_000)
+    assert len(caught.value.response["Error"]["Message"]) < 4000
 
 
 def test_another_clusters_sequence_number_is_refused(tmp_path_factory):

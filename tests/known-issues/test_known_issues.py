@@ -1,4 +1,4 @@
-"""Runs the script of each bug in open.toml on real processes, and expects it to fail.
+"""Runs the script of each bug in open.toml on real processes, and expects it to fail. Those in fixed.toml must not.
 
 A script exits with 1 while its bug is there, 0 when it is gone, and 2 if its set-up failed. Each has its own network, mounts and
 processes, so it sends nothing beyond itself and leaves nothing running.
@@ -15,6 +15,7 @@ import pytest
 
 HERE = Path(__file__).resolve().parent
 ISSUES = tomllib.loads((HERE / "open.toml").read_text())
+FIXED = tomllib.loads((HERE / "fixed.toml").read_text())
 TIME_LIMIT_S = 480
 ALONE = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc", "sh", "-c", 'ip link set lo up && "$@"; exit', "sh"]
 
@@ -24,13 +25,13 @@ class StillThere(Exception):
 
 
 def case(title, issue):
-    mark = pytest.mark.xfail(reason=title, raises=StillThere, strict=not issue.get("racy"))
+    mark = pytest.mark.xfail(title in ISSUES, reason=title, raises=StillThere, strict=not issue.get("racy"))
     is_left_out = "minutes" in issue and not os.environ.get("LONG")
     long = pytest.mark.skipif(is_left_out, reason="it takes long, or a whole machine: set LONG=1")
     return pytest.param(issue, marks=[mark, long], id=issue["script"])
 
 
-@pytest.mark.parametrize("issue", [case(title, issue) for title, issue in ISSUES.items()])
+@pytest.mark.parametrize("issue", [case(title, issue) for title, issue in (ISSUES | FIXED).items()])
 def test_the_bug_is_gone(issue):
     name, *arguments = issue["script"].split()
     program = Path(os.environ["TIDELOG_PROGRAM"])

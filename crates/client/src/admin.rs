@@ -5,8 +5,8 @@ use std::time::Duration;
 use rand::Rng;
 use tidelog_protocol::wire::{
     Act, AdminChange, AdminRequest, AdminResponse, Amendment, CallId, ClusterStatus, Consent, Description,
-    End, HistoryPage, Identity, Nonce, PartitionStatus, Refusal, Request, Reshard, ReshardOutcome, Response,
-    Risk, Routes,
+    End, HistoryPage, Identity, Kin, Nonce, Outline, PartitionStatus, Refusal, Request, Reshard,
+    ReshardOutcome, Response, Risk, Routes,
 };
 use tidelog_protocol::{
     Address, Credential, CredentialId, Grant, HashFunction, Hidden, KinesisChange, Located, PartitionId,
@@ -167,7 +167,7 @@ impl Admin {
     ) -> Result<(Description, Option<(PartitionId, Refusal)>), Error> {
         let response = self.ask(AdminRequest::Describe { stream: stream.into(), lineage }).await?;
         let AdminResponse::Description(mut description) = response else { return Err(Error::Protocol) };
-        description.partitions.retain(|status| status.partition.id > after && is_wanted(status));
+        description.partitions.retain(|status| is_wanted(status) && status.partition.id > after);
         let (newest, mut oldest, mut cut) = (description.left_out.take(), Vec::new(), None);
         while let Some(newest) = newest.filter(|_| oldest.len() < limit) {
             let request = Request::LeftOut { stream: stream.into(), newest, after };
@@ -196,6 +196,22 @@ impl Admin {
             return Err(Error::Protocol);
         };
         Ok(located)
+    }
+
+    /// How far a stream's lineage is settled, if the node knows the stream. The node must not be of release 0.2.
+    pub async fn outline(&self, stream: &str) -> Result<Option<Outline>, Error> {
+        let Response::Outline(outline) = self.call(Request::Outline(stream.into())).await? else {
+            return Err(Error::Protocol);
+        };
+        Ok(outline)
+    }
+
+    /// The stream that has this name, and what an id is to it, on the same terms.
+    pub async fn kin(&self, stream: &str, id: PartitionId) -> Result<Option<(StreamId, Kin)>, Error> {
+        let Response::Kin(kin) = self.call(Request::Kin(stream.into(), id)).await? else {
+            return Err(Error::Protocol);
+        };
+        Ok(kin)
     }
 
     /// Some of the partitions that were sealed after `after`. It too spares the metadata group.

@@ -68,12 +68,10 @@ impl Admin {
     }
 
     /// Whether the map shows that all the records in a stream's pages are from before `time`, and so are their seals.
-    /// It needs no page.
+    /// It needs no page. The node must not be of release 0.2.
     pub async fn are_pages_before(&self, stream: &Stream, time: Timestamp) -> Result<bool, Error> {
-        let earlier = self.past_pages(stream, HashRange::ALL, time).await?.next;
-        let all = self.past_pages(stream, HashRange::ALL, Timestamp(u64::MAX)).await?.next;
-        // Pages from before version 3 have no dates, and are passed only on the way to one that has.
-        Ok(earlier != RangeMap::default() && earlier == all)
+        let outline = self.outline(&stream.name).await?.filter(|it| it.stream == stream.id);
+        Ok(outline.and_then(|it| it.pages_end).is_some_and(|end| end < time))
     }
 
     /// Recent records must be found while the object store is down, and the oldest partitions are listed only there.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use tidelog_control::*;
-use tidelog_protocol::wire::{Bootstrap, Nonce, Reshard};
+use tidelog_protocol::wire::{Bootstrap, Kin, Nonce, Reshard};
 use tidelog_protocol::*;
 use tidelog_protocol::{Version, Versions};
 
@@ -29,6 +29,10 @@ fn claim(id: u64, boot: u64, map_index: u64) -> Change {
 }
 
 fn bootstrapped() -> Map {
+    bootstrapped_at(Version::FIRST)
+}
+
+fn bootstrapped_at(version: Version) -> Map {
     let mut map = Map::default();
     map.apply(
         1,
@@ -36,7 +40,7 @@ fn bootstrapped() -> Map {
             cluster: ClusterId(1),
             voters: (1..=3).map(member).collect(),
             restore_from: None,
-            version: Version::FIRST,
+            version,
         }),
     );
     map
@@ -231,7 +235,47 @@ fn check_stream(before: &Map, map: &Map, stream: StreamId, offset: Offset, pages
     assert_eq!(paged[1..], unread.map(|it| it.id).collect::<Vec<_>>());
 }
 
+/// What follows one that has expired, by the lineage as it was.
+fn true_sequel(
+    gone: &Partition,
+    map: &Map,
+    ever: &BTreeMap<PartitionId, Partition>,
+) -> Vec<(PartitionId, Vec<PartitionId>)> {
+    let mut last = gone;
+    while map.standing(last.id) == Standing::Gone && ever[&last.children[0]].range == last.range {
+        last = &ever[&last.children[0]];
+    }
+    match last.id == gone.id {
+        true => gone.children.iter().map(|child| (*child, ever[child].parents.clone())).collect(),
+        false => vec![(last.id, vec![gone.id])],
+    }
+}
+
 proptest! {
+    #[test]
+    fn what_has_expired_leads_to_just_what_followed_it(steps in prop::collection::vec((12..100_u8, any::<[Index; 3]>()), 1..200)) {
+        let (mut map, pages, mut ever) = (bootstrapped_at(Version::SAFEGUARDS), &mut Pages::new(), BTreeMap::new());
+        let mut create = change(&map, 1, steps[0].1);
+        if let Change::Asked(_, Ok(Edit::CreateStream(new)), _) = &mut create {
+            (new.settings.retention.bytes, new.replicas) = (Some(1), vec![vec![NodeId(1), NodeId(2)]; 3]);
+        }
+        map.apply(2, &create);
+        let stream = map.streams().next().unwrap().id;
+        for (kind, choices) in steps {
+            map.apply(map.index() + 1, &change(&map, if (34..38).contains(&kind) { 41 } else { kind }, choices));
+            pages.extend(map.pending_page().zip(map.draft_page().map(Arc::new)));
+            let settled = map.outline(stream).unwrap().settled;
+            ever.extend(all(&map, pages).into_iter().map(|it| (it.id, it)));
+            let is_reserved = |id: &PartitionId| matches!(map.standing(*id), Standing::Reserved(..) | Standing::Unborn);
+            prop_assert_eq!((1..).map(PartitionId).find(is_reserved), Some(PartitionId(settled.0 + 1)));
+        }
+        let map: Map = codec::decode(&codec::encode(&map)).unwrap();
+        for gone in ever.values().filter(|it| map.standing(it.id) == Standing::Gone) {
+            let Kin::Gone(found) = map.kin(stream, gone.id) else { panic!("{} is forgotten", gone.id) };
+            prop_assert_eq!(Vec::from_iter(found.into_iter().map(|it| (it.id, it.parents))), true_sequel(gone, &map, &ever));
+        }
+    }
+
     #[test]
     fn invariants_hold(steps in prop::collection::vec((0..100_u8, any::<[Index; 3]>()), 0..260)) {
         let (mut map, pages) = (bootstrapped(), &mut Pages::new());

@@ -37,6 +37,11 @@ impl CallId {
         Self(KeyHash(rand::random()), KeyHash(rand::random()))
     }
 
+    /// The part of the call that begins with its record at this place.
+    pub fn part(self, first: usize) -> Self {
+        Self(self.0, KeyHash(self.1.0 ^ first as u64))
+    }
+
     /// Every node gives this step of the call the same.
     pub fn nonce(self, step: u64) -> Nonce {
         Nonce(HashFunction::default().hash([self.0.0, self.1.0, step].map(u64::to_le_bytes).as_flattened()).0)

@@ -5,6 +5,9 @@ use serde::Serialize;
 use tidelog_client::Error as ClientError;
 use tidelog_protocol::wire::Refusal;
 
+/// A message may repeat any part of its request, and waits for its reader without a charge.
+const MAX_MESSAGE_BYTES: usize = 2 << 10;
+
 pub(crate) type Result<T> = std::result::Result<T, Error>;
 
 #[derive(Clone, Debug, Serialize)]
@@ -39,7 +42,8 @@ pub(crate) enum Kind {
 
 impl Kind {
     pub fn because(self, message: impl ToString) -> Error {
-        Error { kind: self, message: message.to_string() }
+        let message = message.to_string();
+        Error { kind: self, message: message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)].into() }
     }
 
     /// Is this error unless `holds`.
@@ -71,6 +75,12 @@ impl Error {
         }
     }
 
+    /// Whether it says that a change cannot be made, as things stand.
+    pub fn is_final(&self) -> bool {
+        use Kind::{InvalidArgument, ResourceInUse, ResourceNotFound, Validation};
+        matches!(self.kind, InvalidArgument | ResourceInUse | ResourceNotFound | Validation)
+    }
+
     pub fn status(&self) -> StatusCode {
         match self.kind {
             Kind::InternalFailure => StatusCode::INTERNAL_SERVER_ERROR,
@@ -87,6 +97,7 @@ impl From<Refusal> for Error {
             Refusal::Unavailable(_) | Refusal::NoCluster => Kind::ServiceUnavailable,
             // The call is as it should be, and will work once the page is put back.
             _ if refusal.is_of_a_bad_page() => Kind::ServiceUnavailable,
+            _ if refusal == Refusal::nodes_changed() => Kind::ServiceUnavailable,
             Refusal::UnknownStream(_) | Refusal::NotFound(_) => Kind::ResourceNotFound,
             Refusal::StreamExists(_) => Kind::ResourceInUse,
             Refusal::Invalid(_) => Kind::InvalidArgument,

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidelog_client::{Admin, Client, Producer, Shares};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::{Stream, StreamId};
+use tidelog_protocol::wire::{End, Kin};
+use tidelog_protocol::{Located, PartitionId, Stream, StreamId};
 
 use crate::calls::Calls;
 use crate::error::Result;
@@ -21,9 +22,15 @@ const WRITING_BYTES: usize = 20 << 20;
 /// One stream's aggregates have about half of this.
 const UNPACKING_BYTES: usize = 32 << 20;
 pub(crate) const BUFFER_BYTES: usize = 32 << 20;
+/// A reshard is nearly always in the map by so long after its parents have named its children.
+const PUBLISHING_TIME: Duration = Duration::from_millis(200);
 
 pub(crate) struct Session {
     pub admin: Admin,
+    /// It asks only this node, so it may ask what an older one could not read.
+    pub own_node: Admin,
+    /// Held while all streams, or all of one's shards, are in memory for a short answer.
+    pub whole_listing: tokio::sync::Mutex<()>,
     pub pages: Pages,
     pub calls: Calls,
     pub requests: Room,
@@ -58,6 +65,8 @@ impl Session {
             (rooms.each_ref().map(NodeRoom::for_caller), Mutex::default());
         Self {
             admin: client.admin(),
+            own_node: client.clone().pinned().admin(),
+            whole_listing: Default::default(),
             pages: Pages::new(&client),
             calls: Calls::default(),
             requests,
@@ -67,6 +76,25 @@ impl Session {
             subscriptions,
             client,
             writers,
+        }
+    }
+
+    /// A partition, even if the metadata group has yet to publish the reshard that has opened it.
+    pub async fn locate(&self, stream: &str, id: PartitionId) -> Result<Located> {
+        let through_its_parent = async {
+            loop {
+                tokio::time::sleep(PUBLISHING_TIME).await;
+                if let Ok(Some((_, Kin::ChildOf(parent)))) = self.own_node.kin(stream, id).await
+                    && let Ok(End::Sealed(succession)) = self.admin.end_of(parent).await
+                    && let Some(child) = succession.children.into_iter().find(|it| it.partition.id == id)
+                {
+                    return child;
+                }
+            }
+        };
+        tokio::select! {
+            located = self.admin.partition(stream, id) => Ok(located?),
+            located = Box::pin(through_its_parent) => Ok(located),
         }
     }
 

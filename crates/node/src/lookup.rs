@@ -40,6 +40,12 @@ pub(crate) fn look_up(map: &Map, request: &Request, pages: &mut dyn Pages) -> Re
         Request::PastPages(stream, range, time) => {
             Lookup::Found(Response::PastPages(map.past_pages(*stream, *range, *time)))
         }
+        Request::Outline(name) => {
+            Lookup::Found(Response::Outline(map.stream_named(name).and_then(|it| map.outline(it.id))))
+        }
+        Request::Kin(name, id) => {
+            Lookup::Found(Response::Kin(map.stream_named(name).map(|it| (it.id, map.kin(it.id, *id)))))
+        }
         Request::Partition(stream, id) => look_up_partition(map, stream, *id, pages)?,
         Request::History { stream, after } => {
             let page = map.stream_named(stream).and_then(|it| map.history(it.id, *after, LONGEST_PAGE));

@@ -216,6 +216,7 @@ impl State {
             Command::Adopt { rows, slot_rows, is_last } => {
                 self.keys.inherit(&rows);
                 self.slots.adopt(&slot_rows, self.start, is_last);
+                self.receipts.calls.on_all_rows_lost();
                 self.inherited.extend(is_last.then_some((ANCESTORS, Reach::default())));
             }
             Command::NoteGap(gap, hash) if self.has_yet_to_note(&gap) => {

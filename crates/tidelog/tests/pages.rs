@@ -42,8 +42,9 @@ async fn a_time_is_past_the_pages_only_once_their_last_partition_has_closed() {
     let stream = admin.stream("s").await.unwrap();
     assert!(!admin.are_pages_before(&stream, Timestamp(u64::MAX)).await.unwrap(), "there is no page yet");
 
-    for _ in 0..3 {
-        assert!(producer.send(Write::new("van", "")).await.await.is_saved());
+    for round in 0..3 {
+        // The second page has no record.
+        assert!(round == 1 || producer.send(Write::new("van", "")).await.await.is_saved());
         let open = admin.describe("s", false).await.unwrap().partitions[0].partition.id;
         admin.reshard("s", Reshard::Roll(open)).await.unwrap();
     }

@@ -232,6 +232,7 @@ impl Map {
         self.safeguards.heirs.last_loss.remove(&id);
         self.safeguards.heirs.gaps.remove(&id);
         self.safeguards.old_topics.remove(&id);
+        self.forget_traces(id);
         for id in lineage.all() {
             self.remove(id, applied);
         }
@@ -283,5 +284,5 @@ pub(super) fn just_deleted() -> Refusal {
 }
 
 pub(super) fn nodes_changed() -> Refusal {
-    Refusal::NotFound("a node left the cluster just as this was asked: try again".into())
+    Refusal::nodes_changed()
 }

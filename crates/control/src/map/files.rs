@@ -16,7 +16,9 @@ impl Map {
             self.safeguards.kept_endings.retain(|id, _| !page.has(*id));
         }
         let Some(last) = last else { return };
-        for id in lineage.sealed().take(last + 1).collect::<Vec<_>>() {
+        let expired: Vec<_> = lineage.sealed().take(last + 1).collect();
+        self.keep_traces(stream, expired.len());
+        for id in expired {
             if let (Some(partition), Some(lineage)) =
                 (self.remove(id, applied), self.streams.get_mut(&stream))
             {

@@ -77,6 +77,11 @@ impl Lineage {
         self.spans.iter().map(|span| span.id)
     }
 
+    /// The same, each with its hashes.
+    pub(super) fn ranges(&self) -> impl Iterator<Item = (PartitionId, HashRange)> {
+        self.spans.iter().map(|span| (span.id, span.range))
+    }
+
     pub(super) fn open_at(&self, hash: KeyHash) -> Option<PartitionId> {
         self.open.range(..=hash).next_back().map(|(_, id)| *id)
     }

@@ -33,6 +33,7 @@ mod salvage;
 mod stamps;
 mod stream_ids;
 mod takeover;
+mod traces;
 mod version;
 
 use std::collections::{BTreeMap, BTreeSet};

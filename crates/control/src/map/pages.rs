@@ -274,6 +274,9 @@ impl Map {
         if self.has_safeguards() {
             self.date_page(paging);
         }
+        if summary.is_some() {
+            self.keep_traces(paging.stream, paging.count);
+        }
         if let Some((lineage, summary)) = self.streams.get_mut(&paging.stream).zip(summary) {
             marks::reached("partitions were moved to a page");
             let paged =

@@ -8,10 +8,13 @@ use std::fmt;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::traces::Traces;
 use super::{History, Kinship, Map};
 
 /// Set in the first number if the history follows. Earlier builds kept none.
 const HAS_HISTORY: u64 = 1 << 63;
+/// The same for the traces, which follow that. They are kept here since nothing else in a map has a bit to spare.
+const HAS_TRACES: u64 = 1 << 62;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Stamps {
@@ -20,17 +23,22 @@ pub(super) struct Stamps {
     /// That one and all since, each after its index. Only an election leaves one that never gets there.
     recent: Vec<(u64, u64)>,
     pub history: History,
+    pub traces: Traces,
 }
 
 impl Stamps {
     /// What a restored cluster keeps of them. They go by the map's index, which begins again.
     pub fn for_a_restore(self) -> Self {
-        Self { history: self.history.for_a_restore(), ..Self::default() }
+        Self { history: self.history.for_a_restore(), traces: self.traces, ..Self::default() }
     }
 }
 
 impl Serialize for Stamps {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.traces != Traces::default() {
+            let first = self.stored | HAS_HISTORY | HAS_TRACES;
+            return (first, &self.recent, &self.history, &self.traces).serialize(serializer);
+        }
         match self.history == History::default() {
             true => (self.stored, &self.recent).serialize(serializer),
             false => (self.stored | HAS_HISTORY, &self.recent, &self.history).serialize(serializer),
@@ -40,7 +48,7 @@ impl Serialize for Stamps {
 
 impl<'de> Deserialize<'de> for Stamps {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_struct("Stamps", &["stored", "recent", "history"], Fields)
+        deserializer.deserialize_struct("Stamps", &["stored", "recent", "history", "traces"], Fields)
     }
 }
 
@@ -61,7 +69,11 @@ impl<'de> Visitor<'de> for Fields {
             0 => History::default(),
             _ => fields.next_element()?.ok_or_else(|| missing(2))?,
         };
-        Ok(Stamps { stored: stored & !HAS_HISTORY, recent, history })
+        let traces = match stored & HAS_TRACES {
+            0 => Traces::default(),
+            _ => fields.next_element()?.ok_or_else(|| missing(3))?,
+        };
+        Ok(Stamps { stored: stored & !(HAS_HISTORY | HAS_TRACES), recent, history, traces })
     }
 }
 

@@ -91,7 +91,7 @@ pub(crate) struct DeregisterStreamConsumer {
 impl DeregisterStreamConsumer {
     pub(super) async fn run(self, context: &Context) -> Result<Done> {
         let (consumer, stream) = match Consumer::find(self.consumer_name.as_deref(), true, context).await {
-            Err(error) if error.kind == Kind::ResourceNotFound => return context.refuse(error).await,
+            Err(error) if error.kind == Kind::ResourceNotFound => return context.refuse(0, error).await,
             found => found?,
         };
         let deregister = KinesisChange::DeregisterConsumer(consumer.consumer_name);

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Description;
 use tidelog_protocol::{PartitionId, Stream};
 
-use super::shards::{Shard, Wanted, list, start_after};
+use super::shards::{Shard, Wanted, describe, list, start_after};
 use super::streams::{Mode, ModeDetails};
 use super::{Context, LONG_ANSWER_BYTES, page, page_size, retention};
 use crate::encoding::Time;
@@ -41,6 +41,7 @@ impl ListStreams {
         // The node would give its own list, and nothing here can say that it may be old.
         let is_led = context.session.admin.status().await?.leader.is_some();
         Kind::ServiceUnavailable.unless(is_led, "the metadata group is out of this node's reach")?;
+        let _turn = context.wait_to_list_all().await?;
         context.make_room(LONG_ANSWER_BYTES).await?;
         let all = context.session.admin.streams().await?;
         let (streams, has_more_streams) = page(all.iter().filter(|it| Some(&it.name) > after.as_ref()), size);
@@ -158,7 +159,7 @@ pub(super) struct Counts {
 impl DescribeStreamSummary {
     pub(super) async fn run(self, context: &Context) -> Result<Described> {
         let (Description { stream, partitions, .. }, _) =
-            list(context.stream()?, Wanted::Open, (PartitionId(0), usize::MAX), context).await?;
+            describe(context.stream()?, false, (PartitionId(0), usize::MAX), |_| true, context).await?;
         let counts = Counts {
             open_shard_count: partitions.len(),
             consumer_count: stream.kinesis.consumers.len(),

@@ -4,6 +4,7 @@
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
+use tidelog_protocol::wire::Relative;
 use tidelog_protocol::{Page, Partition, PartitionId, SavedRecord, StreamId, Timestamp};
 
 use super::iterators::ShardIterator;
@@ -113,10 +114,9 @@ impl ShardIterator {
                 if stream.id != self.of_stream {
                     return Err(made_again());
                 }
-                Sequel::ChildShards(ChildShard::all(
-                    children.iter().map(|it| &it.partition),
-                    Layout::of(&stream),
-                ))
+                let relative = |Partition { id, range, parents, .. }| Relative { id, range, parents };
+                let children = Vec::from_iter(children.into_iter().map(|it| relative(it.partition)));
+                Sequel::ChildShards(ChildShard::all(&children, Layout::of(&stream)))
             }
             Err(error) if is_caught_up && records.is_empty() => return Err(error),
             _ => sequel(self),
@@ -127,7 +127,7 @@ impl ShardIterator {
     /// The end of a shard that is no longer kept, unless there never was one.
     pub async fn leave_gone_shard(&self, context: &Context) -> Result<Records> {
         let (stream, children) = gone::successors(&self.stream, self.partition, context).await?;
-        let sequel = Sequel::ChildShards(ChildShard::all(children.iter(), Layout::of(&stream)));
+        let sequel = Sequel::ChildShards(ChildShard::all(&children, Layout::of(&stream)));
         Ok(Records { records: Vec::new(), millis_behind_latest: 0, sequel })
     }
 }
@@ -156,10 +156,10 @@ impl Record {
 }
 
 impl ChildShard {
-    fn all<'a>(children: impl ExactSizeIterator<Item = &'a Partition>, layout: Layout) -> Vec<Self> {
+    fn all(children: &[Relative], layout: Layout) -> Vec<Self> {
         // Kinesis has no rolls. The KCL takes an only child for a merge's, and stops for good unless it has two parents.
         let parents_named = if children.len() == 1 { 2 } else { 1 };
-        let child = |partition: &Partition| Self {
+        let child = |partition: &Relative| Self {
             shard_id: layout.shard(partition.id),
             parent_shards: partition
                 .parents
@@ -170,6 +170,6 @@ impl ChildShard {
                 .collect(),
             hash_key_range: layout.range(partition.range),
         };
-        children.map(child).collect()
+        children.iter().map(child).collect()
     }
 }

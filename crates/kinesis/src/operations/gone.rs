@@ -3,17 +3,18 @@
 //! In Kinesis a shard goes only after a reshard, and here every shard rolls. The KCL takes one that is not found for one
 //! without children, and begins those at their end. So such a shard is served as a closed and empty one.
 //!
-//! Nothing remembers its hashes. It leads to all the oldest shards that *may* descend from it, so that nothing is skipped. A
-//! consumer that was up to date when it stopped has finished none of them, since they were sealed after the shard that has gone.
+//! The map remembers the hashes of the latest that have expired, and so what followed each. Any other leads to all the oldest shards
+//! that *may* descend from it, so that nothing is skipped. A consumer that was up to date when it stopped has finished none of
+//! those, since they were sealed after the shard that has gone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
-use tidelog_protocol::wire::PartitionStatus;
+use tidelog_protocol::wire::{Kin, PartitionStatus, Relative};
 use tidelog_protocol::{Partition, PartitionId, Stream};
 
 use super::{Context, LONG_ANSWER_BYTES, shards};
-use crate::error::{Kind, Result};
+use crate::error::{Kind, Result, made_again};
 use crate::session::lock;
 
 /// A restore leaves far more ids out than this, and nothing else does.
@@ -29,7 +30,29 @@ pub(super) async fn successors(
     name: &str,
     gone: PartitionId,
     context: &Context,
+) -> Result<(Stream, Vec<Relative>)> {
+    match context.session.own_node.kin(name, gone).await? {
+        Some((id, Kin::Gone(children))) => {
+            let stream = context.session.admin.current_stream(name).await?;
+            if stream.id == id { Ok((stream, children)) } else { Err(made_again()) }
+        }
+        Some((_, Kin::Kept | Kin::ChildOf(_))) => {
+            Err(Kind::ServiceUnavailable.because("this node has yet to hear what has become of the shard"))
+        }
+        Some((_, Kin::Unknown)) | None => {
+            let (stream, found) = possible_successors(name, gone, context).await?;
+            let relative = |Partition { id, range, parents, .. }| Relative { id, range, parents };
+            Ok((stream, found.into_iter().map(relative).collect()))
+        }
+    }
+}
+
+async fn possible_successors(
+    name: &str,
+    gone: PartitionId,
+    context: &Context,
 ) -> Result<(Stream, Vec<Partition>)> {
+    let _turn = context.wait_to_list_all().await?;
     context.make_room(LONG_ANSWER_BYTES).await?;
     let kept = Mutex::new(Kept::new());
     let may_follow = |it @ PartitionStatus { partition, .. }: &PartitionStatus| {
@@ -144,7 +167,7 @@ mod tests {
     /// The first shard rolled to 3, 5 and 7, and the second to 4, 6 and 8. A consumer may have finished 8 and forgotten it.
     #[test]
     #[should_panic(expected = "it leads to other keys")]
-    fn known_issue_a_shard_whose_child_has_gone_too_leads_to_shards_of_other_keys() {
+    fn known_issue_a_shard_that_the_map_has_forgotten_leads_to_shards_of_other_keys() {
         assert_eq!(after(1, &[(7, &[5]), (8, &[6])]).len(), 1, "it leads to other keys");
     }
 }

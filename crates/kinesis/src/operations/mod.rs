@@ -7,6 +7,7 @@ mod gone;
 mod iterators;
 mod placing;
 mod put;
+mod rescaling;
 mod resharding;
 mod retention;
 mod shards;
@@ -20,7 +21,7 @@ use axum::body::Bytes;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use tidelog_client::{Admin, Error as ClientError};
-use tidelog_protocol::wire::Refusal;
+use tidelog_protocol::wire::{AdminChange, AdminResponse, Nonce, Refusal, ReshardOutcome};
 use tidelog_protocol::{KinesisChange, Stream, StreamId, StreamSettings};
 
 use crate::calls::CallId;
@@ -76,7 +77,8 @@ operations! {
     get::{GetRecords},
     consumers::{RegisterStreamConsumer, DeregisterStreamConsumer, DescribeStreamConsumer, ListStreamConsumers},
     subscribe::{SubscribeToShard},
-    resharding::{SplitShard, MergeShards, UpdateShardCount},
+    resharding::{SplitShard, MergeShards},
+    rescaling::{UpdateShardCount},
     retention::{IncreaseStreamRetentionPeriod, DecreaseStreamRetentionPeriod},
     tags::{AddTagsToStream, RemoveTagsFromStream, ListTagsForStream},
     tags::{TagResource, UntagResource, ListTagsForResource},
@@ -140,7 +142,7 @@ pub(crate) struct Context {
     call: Option<CallId>,
     /// Which of those attempts it is, from 1.
     attempt: u32,
-    /// The cluster's partitions keep receipts.
+    /// The cluster has its safeguards, so its partitions keep receipts.
     has_receipts: bool,
     is_from_kpl: bool,
     /// For an answer that may be long.
@@ -181,6 +183,12 @@ impl Context {
         Ok(())
     }
 
+    /// Such a list can be far longer than the answer that is made from it, so a caller has one at a time.
+    async fn wait_to_list_all(&self) -> Result<tokio::sync::MutexGuard<'_, ()>> {
+        let turn = tokio::time::timeout(crate::PATIENCE, self.session.whole_listing.lock()).await;
+        turn.map_err(|_| Kind::LimitExceeded.because("this caller has too many lists under way at this node"))
+    }
+
     /// Keeps that room until `answer` has been sent.
     fn hold(&self, answer: Vec<u8>) -> Bytes {
         match lock(&self.space).take() {
@@ -205,18 +213,37 @@ impl Context {
 
     /// An administrator for one of the call's changes. Whichever attempt comes first makes it, and all get its answer.
     fn step(&self, step: u64) -> Admin {
-        self.session.admin.once(self.call.unwrap_or_else(CallId::random).nonce(step))
+        self.session.admin.once(self.nonce(step))
     }
 
-    /// Refuses the call's first change, for good: an earlier attempt that is still on its way will not make it either.
-    /// If one has made it already, the call has succeeded.
-    async fn refuse(&self, error: Error) -> Result<Done> {
+    fn nonce(&self, step: u64) -> Nonce {
+        self.call.unwrap_or_else(CallId::random).nonce(step)
+    }
+
+    /// Refuses one of the call's changes, for good: an earlier attempt that is still on its way will not make it either.
+    /// If one has made it already, the call has succeeded. An error that the SDK retries is only passed on.
+    async fn refuse(&self, step: u64, error: Error) -> Result<Done> {
+        if !error.is_final() {
+            return Err(error);
+        }
         // This takes the right to administer, and names neither a stream's id nor a consumer.
-        let nothing = KinesisChange::DeregisterConsumer(String::new());
-        match self.step(0).change_kinesis(self.stream()?, StreamId(0), nothing).await {
-            Ok(()) => Ok(Done {}),
-            Err(ClientError::Refused(Refusal::Invalid(_) | Refusal::UnknownStream(_))) => Err(error),
-            Err(other) => Err(other.into()),
+        let (name, nobody) = (self.stream()?.into(), KinesisChange::DeregisterConsumer(String::new()));
+        let nothing = match self.has_receipts {
+            true => AdminChange::KinesisOfThisStream(name, StreamId(0), nobody),
+            false => AdminChange::Kinesis(name, nobody),
+        };
+        let mut nonce = self.nonce(step);
+        loop {
+            match self.session.admin.once(nonce).change(nothing.clone()).await {
+                // An amendment goes on with the next.
+                Ok(AdminResponse::Outdated) => nonce.0 = nonce.0.wrapping_add(1),
+                Ok(AdminResponse::Resharded(ReshardOutcome::RolledBack))
+                | Err(ClientError::Refused(Refusal::Invalid(_) | Refusal::UnknownStream(_))) => {
+                    return Err(error);
+                }
+                Ok(_) => return Ok(Done {}),
+                Err(other) => return Err(other.into()),
+            }
         }
     }
 
@@ -226,8 +253,10 @@ impl Context {
 
     async fn configure(&self, edit: impl Fn(&mut StreamSettings) -> Result<()>) -> Result<Done> {
         let edit = |mut settings| edit(&mut settings).map(|()| settings);
-        self.step(0).amend_stream(self.stream()?, edit).await?;
-        Ok(Done {})
+        match self.step(0).amend_stream(self.stream()?, edit).await {
+            Ok(()) => Ok(Done {}),
+            Err(error) => self.refuse(0, error).await,
+        }
     }
 }
 

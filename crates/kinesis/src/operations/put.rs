@@ -4,7 +4,8 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use serde::{Deserialize, Serialize, Serializer};
+use serde::de::{Error as _, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_client::{Outcome, Reason, Receipt, Share, Write};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::{HashFunction, MAX_VALUE_BYTES, RECEIPTS_PER_CALL, Stream, StreamId};
@@ -24,8 +25,11 @@ const MAX_RECORDS: usize = 500;
 const MAX_TOTAL_BYTES: usize = 5 << 20;
 /// What a record that is on its way takes beside its key and its data.
 const RECORD_BYTES: usize = 128;
-/// What a record of an aggregate takes while it waits to be on its way.
-const UNPACKED_RECORD_BYTES: usize = 512;
+/// What a record of an aggregate takes while it waits to be sent, and what one of the part that is next takes beside.
+const UNPACKED_RECORD_BYTES: usize = 128;
+const NEXT_RECORD_BYTES: usize = 384;
+/// A request with more records is sent in parts, one after another.
+const PART_RECORDS: usize = 16 << 10;
 /// Requests up to this size have a share of their own, so large ones for a shard that is down do not keep them out.
 const SMALL_BYTES: usize = 64 << 10;
 /// A full request has fewer, unless they take under 20 bytes each.
@@ -72,8 +76,8 @@ impl PutRecord {
             .expect("each record has its result")
     }
 
-    /// What is to be stored for it.
-    fn unpack(&self, unpacks: bool) -> Vec<UserRecord<'_>> {
+    /// What is to be stored for it. Of an aggregate that was stored whole, the KCL would drop each record whose MD5 is not in its shard.
+    fn unpack(&self) -> Vec<UserRecord<'_>> {
         let itself = || {
             vec![UserRecord {
                 key: &self.partition_key,
@@ -81,7 +85,7 @@ impl PutRecord {
                 data: &self.data.0,
             }]
         };
-        unpacks.then(|| kpl::unpack(&self.data.0)).flatten().unwrap_or_else(itself)
+        kpl::unpack(&self.data.0).unwrap_or_else(itself)
     }
 }
 
@@ -106,7 +110,28 @@ impl UserRecord<'_> {
 #[derive(Debug, Deserialize)]
 #[serde(rename_all = "PascalCase")]
 pub(crate) struct PutRecords {
+    #[serde(deserialize_with = "not_too_many")]
     records: Vec<PutRecord>,
+}
+
+/// An empty record takes four times as much memory as it does of a request.
+fn not_too_many<'de, D: Deserializer<'de>>(deserializer: D) -> std::result::Result<Vec<PutRecord>, D::Error> {
+    struct Few;
+    impl<'de> Visitor<'de> for Few {
+        type Value = Vec<PutRecord>;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            f.write_str("1 to 500 records")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> std::result::Result<Self::Value, A::Error> {
+            let records = std::iter::from_fn(|| items.next_element().transpose()).take(MAX_RECORDS + 1);
+            let records: Vec<_> = records.collect::<std::result::Result<_, _>>()?;
+            let fit = (1..=MAX_RECORDS).contains(&records.len());
+            fit.then_some(records).ok_or_else(|| A::Error::custom("give 1 to 500 records"))
+        }
+    }
+    deserializer.deserialize_seq(Few)
 }
 
 #[derive(Serialize)]
@@ -125,7 +150,6 @@ enum Entry {
 
 impl PutRecords {
     pub(super) async fn run(self, context: &Context) -> Result<Results> {
-        Kind::Validation.unless((1..=MAX_RECORDS).contains(&self.records.len()), "give 1 to 500 records")?;
         let bytes: usize = self.records.iter().map(|it| it.partition_key.len() + it.data.0.len()).sum();
         Kind::InvalidArgument.unless(bytes <= MAX_TOTAL_BYTES, "a request's records are at most 5 MiB")?;
 
@@ -147,61 +171,94 @@ impl PutRecords {
 
 /// An aggregate has its first record's place, unless any has failed.
 async fn put(entries: &[PutRecord], grace_seconds: u16, context: &Context) -> Result<Vec<Result<Placed>>> {
-    let share = room_to_unpack(entries, context).await?;
-    let (mut records, mut counts) = (Vec::new(), Vec::new());
-    for unpacked in entries.iter().map(|entry| entry.unpack(share.is_some())) {
-        counts.push(unpacked.len());
-        records.extend(unpacked);
+    let (began, count) = (Instant::now(), entries.iter().map(|entry| kpl::count(&entry.data.0)).sum());
+    let mut share = room_to_unpack(count, entries.len(), context).await?;
+    let (mut records, mut ends) = (Vec::with_capacity(count + entries.len()), Vec::new());
+    for entry in entries {
+        records.extend(entry.unpack());
+        ends.push(records.len());
     }
-    let mut results = store(&records, (grace_seconds, share), context).await?.into_iter();
-    let answer = |(entry, count): (&PutRecord, usize)| {
-        let result =
-            results.by_ref().take(count).reduce(|first, next| match (first, next) {
-                (Ok(first), Ok(_)) => Ok(first),
-                (Err(one), Err(other)) if one.kind == other.kind => Err(one),
-                (Err(error), _) | (_, Err(error)) => Err(Kind::InternalFailure
-                    .because(format!("perhaps stored in part, and some {}", error.message))),
+    records.iter().try_for_each(UserRecord::check)?;
+    let has_explicit_hash = records.iter().any(|record| record.explicit_hash.is_some());
+    let mut results: Vec<Result<Placed>> = Vec::with_capacity(entries.len());
+    for (first, records) in (0..).step_by(PART_RECORDS).zip(records.chunks(PART_RECORDS)) {
+        let is_last = Some(&(first + records.len())) == ends.last();
+        let part = Part { records, first, has_explicit_hash, began };
+        let stored = match first > 0 && began.elapsed() >= PATIENCE {
+            true => Err(too_many("the records before it took too long", context)),
+            false => store(part, (grace_seconds, share.take_if(|_| is_last)), context).await,
+        };
+        let stored = match stored {
+            Err(error) if first > 0 => records.iter().map(|_| Err(error.clone())).collect(),
+            stored => stored?,
+        };
+        for (place, result) in (first..).zip(stored) {
+            let is_its_first = ends.partition_point(|end| *end <= place) == results.len();
+            let so_far = results.pop_if(|_| !is_its_first);
+            results.push(match (so_far, result) {
+                (None, result) => result,
+                (Some(Ok(first)), Ok(_)) => Ok(first),
+                (Some(Err(one)), Err(other)) if one.kind == other.kind => Err(one),
+                (Some(Err(error)), _) | (_, Err(error)) => Err(in_part(error)),
             });
-        let mut placed = result.expect("each entry has a record")?;
-        if context.is_from_kpl {
-            placed.shard_id = kpl::shard_of(&entry.partition_key, entry.explicit_hash_key);
         }
-        Ok(placed)
-    };
-    Ok(entries.iter().zip(counts).map(answer).collect())
+    }
+    for (entry, placed) in entries.iter().zip(&mut results).filter(|_| context.is_from_kpl) {
+        placed
+            .iter_mut()
+            .for_each(|it| it.shard_id = kpl::shard_of(&entry.partition_key, entry.explicit_hash_key));
+    }
+    Ok(results)
 }
 
-/// Waits for room to unpack the request's aggregates, unless it has none that are to be unpacked.
-async fn room_to_unpack(entries: &[PutRecord], context: &Context) -> Result<Option<Share<StreamId>>> {
-    let count: usize = entries.iter().map(|entry| kpl::count(&entry.data.0)).sum();
+fn in_part(error: Error) -> Error {
+    match error.kind {
+        Kind::InternalFailure => error,
+        _ => Kind::InternalFailure.because(format!("perhaps stored in part, and some {}", error.message)),
+    }
+}
+
+fn too_many(why: &str, context: &Context) -> Error {
+    let full = Kind::ProvisionedThroughputExceeded.because(format!("not stored: {why}"));
+    if context.attempt > 1 { full.in_doubt() } else { full }
+}
+
+/// Waits for room to unpack aggregates of `count` records in all, if there are any.
+async fn room_to_unpack(count: usize, entries: usize, context: &Context) -> Result<Option<Share<StreamId>>> {
     if count == 0 {
         return Ok(None);
     }
     let (name, Session { admin, unpacking, .. }) = (context.stream()?, &*context.session);
     let stream = context.session.writer(name).await?.stream(name, admin).await?;
-    // The KCL drops those of an aggregate's records whose MD5 is not in its shard.
-    if !context.is_from_kpl && stream.hash == HashFunction::Md5 {
-        return Ok(None);
-    }
-    let fits = count + entries.len() <= MAX_UNPACKED_RECORDS;
+    let fits = count + entries <= MAX_UNPACKED_RECORDS;
     Kind::Validation.unless(fits, "a request's aggregates hold too many records")?;
     if timeout(PATIENCE, unpacking.room_for(&stream.id, PATIENCE)).await != Ok(true) {
-        let full = Kind::ProvisionedThroughputExceeded.because("not stored: too many aggregates are waiting");
-        return Err(if context.attempt > 1 { full.in_doubt() } else { full });
+        return Err(too_many("too many aggregates are waiting", context));
     }
-    Ok(Some(unpacking.take(stream.id, count * UNPACKED_RECORD_BYTES)))
+    let bytes = count * UNPACKED_RECORD_BYTES + count.min(PART_RECORDS) * NEXT_RECORD_BYTES;
+    Ok(Some(unpacking.take(stream.id, bytes)))
+}
+
+/// Some of a request's records.
+#[derive(Clone, Copy)]
+struct Part<'a> {
+    records: &'a [UserRecord<'a>],
+    /// How many come before them.
+    first: usize,
+    /// In any part.
+    has_explicit_hash: bool,
+    began: Instant,
 }
 
 async fn store(
-    records: &[UserRecord<'_>],
+    part @ Part { records, began, .. }: Part<'_>,
     (grace_seconds, unpacked): (u16, Option<Share<StreamId>>),
     context: &Context,
 ) -> Result<Vec<Result<Placed>>> {
-    let began = Instant::now();
-    records.iter().try_for_each(UserRecord::check)?;
     let writer = context.session.writer(context.stream()?).await?;
-    let shared =
-        context.call.map_or_else(SharedCall::default, |id| context.session.calls.join(id, records.len()));
+    let shared = context.call.map_or_else(SharedCall::default, |id| {
+        context.session.calls.join(id.part(part.first), records.len())
+    });
     let _settler = Settler(shared.clone());
     let mut call = shared.lock().await;
     let has_missed_any = call.has_missed_any_before(context.attempt);
@@ -209,7 +266,7 @@ async fn store(
     // A call without an id still has its records found by their receipts.
     let receipts = context.has_receipts.then(|| context.call.unwrap_or_else(CallId::random));
     let is_retry = receipts.is_some() && call.must_retry(context.attempt);
-    let sending = Sending { records, grace_seconds, receipts, is_retry };
+    let sending = Sending { part, grace_seconds, receipts, is_retry };
     let (mut stream, mut outcomes) =
         send(sending, (&mut call, unpacked), &writer, context).await.map_err(doubted)?;
     // The producer outlives requests, so it may have been aiming at an earlier stream of this name.
@@ -243,7 +300,7 @@ async fn store(
 
 #[derive(Clone, Copy)]
 struct Sending<'a> {
-    records: &'a [UserRecord<'a>],
+    part: Part<'a>,
     grace_seconds: u16,
     receipts: Option<CallId>,
     is_retry: bool,
@@ -256,19 +313,19 @@ impl<'a> Sending<'a> {
             receipt: self.receipts.map(|call| receipt(call.receipt(place))),
             ..record.write(Layout::of(stream), self.grace_seconds)
         };
-        self.records.iter().enumerate().map(write).collect()
+        (self.part.first..).zip(self.part.records).map(write).collect()
     }
 }
 
 async fn send(
-    sending @ Sending { records, .. }: Sending<'_>,
+    sending @ Sending { part: Part { records, has_explicit_hash, .. }, .. }: Sending<'_>,
     (call, unpacked): (&mut Call, Option<Share<StreamId>>),
     writer: &Writer,
     context: &Context,
 ) -> Result<(Arc<Stream>, Vec<Outcome>)> {
     let (name, admin) = (context.stream()?, &context.session.admin);
     let mut stream = writer.stream(name, admin).await?;
-    if stream.hash != HashFunction::Md5 && records.iter().any(|record| record.explicit_hash.is_some()) {
+    if stream.hash != HashFunction::Md5 && has_explicit_hash {
         // A refusal stores nothing, so it would never show the producer that the stream has been made again.
         stream = admin.stream_afresh(name).await?.into();
         check_hashes_with_md5(&stream)?;

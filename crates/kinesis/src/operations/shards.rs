@@ -1,10 +1,14 @@
 //! Listing shards. Each page is of one moment, so it never shows an open parent beside its children.
+//!
+//! No shard is listed before one with a lower id, since consumers look for new ones only above the highest that they have seen.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::wire::{Description, PartitionStatus, Refusal};
+use tidelog_protocol::timing::RETRY;
+use tidelog_protocol::wire::{Description, Outline, PartitionStatus, Refusal};
 use tidelog_protocol::{HashRange, Partition, PartitionId, RangeMap, Timestamp};
 
 use super::{Context, LONG_ANSWER_BYTES, page, page_size};
@@ -13,6 +17,9 @@ use crate::error::{Kind, Result, made_again};
 use crate::layout::Layout;
 use crate::names::{HashKeyRange, SequenceNumber, ShardId};
 use crate::{kpl, token};
+
+/// How long a list waits for a reshard that a later one has overtaken. It outlasts a failover.
+const SETTLING_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Serialize)]
 #[serde(rename_all = "PascalCase")]
@@ -173,18 +180,84 @@ pub(super) async fn list(
     window: (PartitionId, usize),
     context: &Context,
 ) -> Result<(Description, bool)> {
-    let admin = &context.session.admin;
-    let (mut description, cut) =
-        describe(stream, wanted != Wanted::Open, window, |it| wanted.includes(it), context).await?;
+    let (mut description, cut) = describe_settled(stream, wanted, window, context).await?;
     let Some((last, refusal)) = cut else { return Ok((description, false)) };
     let is_past_pages = match wanted {
         Wanted::OpenAt(time) | Wanted::OpenAtOrAfter(time) => {
-            admin.are_pages_before(&description.stream, time).await.unwrap_or(false)
+            context.session.own_node.are_pages_before(&description.stream, time).await.unwrap_or(false)
         }
         Wanted::All | Wanted::Open => false,
     };
     let is_cut_short = wanted.cut(&mut description.partitions, last, is_past_pages).ok_or(refusal)?;
     Ok((description, is_cut_short))
+}
+
+/// The stream as it would be if its reshards had ended in the order of their ids. It has all that had ended before the call.
+async fn describe_settled(
+    stream: &str,
+    wanted: Wanted,
+    window: (PartitionId, usize),
+    context: &Context,
+) -> Result<(Description, Option<(PartitionId, Refusal)>)> {
+    let (lineage, is_resharding, highest) =
+        (wanted != Wanted::Open, AtomicBool::new(false), AtomicU64::new(0));
+    let watch = |it: &PartitionStatus| {
+        is_resharding.fetch_or(it.resharding, Relaxed);
+        highest.fetch_max(it.partition.id.0, Relaxed);
+        wanted.includes(it)
+    };
+    let first = describe(stream, lineage, window, watch, context).await?;
+    if !is_resharding.load(Relaxed) {
+        return Ok(first);
+    }
+    let Outline { stream: id, epoch, settled, .. } =
+        wait_until_settled(stream, PartitionId(highest.load(Relaxed)), context).await?;
+    if (id, epoch) == (first.0.stream.id, first.0.epoch) {
+        return Ok(first);
+    }
+    drop(first);
+    let is_wanted = |it: &PartitionStatus| {
+        !lineage || it.partition.id <= settled && wanted.includes(&as_of(settled, it.clone()))
+    };
+    let window = (window.0, if lineage { window.1 } else { usize::MAX });
+    let (mut description, cut) = describe(stream, lineage, window, is_wanted, context).await?;
+    let is_current = description.stream.id == id && description.epoch >= epoch;
+    Kind::ServiceUnavailable.unless(is_current, "the node that was asked for the shards is behind")?;
+    // Where only open ones were asked for, the ancestors of those that are too new are lacking.
+    let found = &mut description.partitions;
+    while let Some(newest) = found.pop_if(|it| it.partition.id > settled) {
+        for parent in newest.partition.parents.iter().filter(|it| **it > window.0) {
+            if let Err(place) = found.binary_search_by_key(parent, |it| it.partition.id) {
+                let partition = context.session.admin.partition(stream, *parent).await?.partition;
+                found.insert(place, PartitionStatus { partition, ..newest.clone() });
+            }
+        }
+    }
+    *found = std::mem::take(found).into_iter().map(|it| as_of(settled, it)).collect();
+    Ok((description, cut))
+}
+
+async fn wait_until_settled(stream: &str, highest: PartitionId, context: &Context) -> Result<Outline> {
+    let began = Instant::now();
+    loop {
+        if let Some(outline) =
+            context.session.own_node.outline(stream).await?.filter(|it| it.settled >= highest)
+        {
+            return Ok(outline);
+        }
+        let why =
+            "a reshard that began before the latest has not ended, so a list would leave its shards out";
+        Kind::ServiceUnavailable.unless(began.elapsed() < SETTLING_TIME, why)?;
+        tokio::time::sleep(RETRY).await;
+    }
+}
+
+/// A shard whose children are not to be listed yet is still open.
+fn as_of(settled: PartitionId, mut status: PartitionStatus) -> PartitionStatus {
+    if status.partition.children.iter().any(|child| *child > settled) {
+        (status.partition.children, status.partition.ending, status.sealed_at) = Default::default();
+    }
+    status
 }
 
 /// As [`describe_despite_bad_page`](tidelog_client::Admin::describe_despite_bad_page). A node's own view names no leaders. It

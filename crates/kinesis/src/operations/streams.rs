@@ -90,13 +90,13 @@ impl DeleteStream {
         let (name, admin) = (context.stream()?, &context.session.admin);
         let stream = match admin.stream_afresh(name).await {
             Err(ClientError::Refused(unknown @ Refusal::UnknownStream(_))) => {
-                return context.refuse(unknown.into()).await;
+                return context.refuse(0, unknown.into()).await;
             }
             found => found?,
         };
         if self.enforce_consumer_deletion != Some(true) && !stream.kinesis.consumers.is_empty() {
             let why = "the stream has consumers: deregister them, or set EnforceConsumerDeletion";
-            return context.refuse(Kind::ResourceInUse.because(why)).await;
+            return context.refuse(0, Kind::ResourceInUse.because(why)).await;
         }
         context.step(0).delete_this_stream(name, stream.id).await?;
         Ok(Done {})

@@ -99,6 +99,8 @@ impl Clients {
             Request::Lineage { .. }
             | Request::EarlierLineage(..)
             | Request::PastPages(..)
+            | Request::Outline(_)
+            | Request::Kin(..)
             | Request::History { .. }
             | Request::LeftOut { .. } => self.listings.enqueue(Listing::new(call, request)),
         }

@@ -129,6 +129,11 @@ pub enum Request {
     /// As [`PrepareStore`](Self::PrepareStore), for a restore that keeps what follows a sealed partition which the store lacks.
     /// From [`Version::SAFEGUARDS`](crate::Version::SAFEGUARDS) on.
     PrepareStoreWithGaps(StorePlan),
+    /// How far the lineage of the stream with this name is settled, from the node's own map alone. A node of release 0.2
+    /// could not read it.
+    Outline(String),
+    /// What an id is to the stream with this name, on the same terms.
+    Kin(String, PartitionId),
 }
 
 /// One node's view of some of the cluster's nodes.
@@ -190,6 +195,10 @@ pub enum Response {
     SlotJumps(SlotEnds, Vec<(u32, super::Jump)>),
     /// The place.
     PastPages(Checkpoint),
+    /// The outline, unless the node knows no such stream.
+    Outline(Option<super::Outline>),
+    /// The stream, and what the id is to it, on the same terms.
+    Kin(Option<(crate::StreamId, super::Kin)>),
 }
 
 /// Who a node is.
@@ -295,6 +304,11 @@ impl Refusal {
             *text = format!("{}...", &text[..text.floor_char_boundary(MAX_BYTES)]);
         }
         self
+    }
+
+    /// A change was planned for a node that had left by the time that it was made.
+    pub fn nodes_changed() -> Self {
+        Self::NotFound("a node left the cluster just as this was asked: try again".into())
     }
 
     /// What the holder of a revoked credential is told.

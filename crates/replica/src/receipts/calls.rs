@@ -79,6 +79,12 @@ impl Calls {
         filter.add(call);
     }
 
+    /// No row outlives a forced seal or a restore. So for one life, any call may have lost one.
+    pub fn on_all_rows_lost(&mut self) {
+        (self.time_left, self.counted_at) = (LIFE, None);
+        self.generations[1].pushed_out = Filter(vec![u64::MAX]);
+    }
+
     pub fn on_stored_by_a_retry(&mut self, call: Call) {
         self.newer().retried.insert(call);
     }

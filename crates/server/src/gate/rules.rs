@@ -131,6 +131,7 @@ impl<'a> Bearer<'a> {
             Request::LastKeySeq { stream, .. }
             | Request::Resolve(stream)
             | Request::ResolveAfresh(stream)
+            | Request::Outline(stream)
             | Request::History { stream, .. }
             | Request::LeftOut { stream, .. }
             | Request::Admin(AdminRequest::Describe { stream, .. }) => self
@@ -143,7 +144,9 @@ impl<'a> Bearer<'a> {
                 self.on_stream(Right::Consume, from.stream)
             }
             Request::PastPages(stream, ..) => self.on_stream(Right::Consume, *stream),
-            Request::Partition(stream, _) => self.on_name(Right::Consume, Some(stream)),
+            Request::Partition(stream, _) | Request::Kin(stream, _) => {
+                self.on_name(Right::Consume, Some(stream))
+            }
             Request::End(partition) | Request::SlotEnds(partition) | Request::SlotJumps(partition) => self
                 .on_partition(Right::Produce, *partition)
                 .or_else(|_| self.on_partition(Right::Consume, *partition)),

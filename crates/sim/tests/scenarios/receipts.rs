@@ -122,3 +122,19 @@ fn a_retry_whose_receipt_has_made_way_is_not_stored() {
         s.expect(Promise::Saved, is_in_doubt, format_args!("a retry was answered {outcomes:?}"));
     });
 }
+
+#[test]
+fn a_retry_whose_receipt_went_with_a_forced_seal_is_not_stored() {
+    Scenario::of(7, 1).losing_records().reaches("receipt may have made way").play(|s| {
+        let ([leader, follower, _], entry_node) = (crate::forced_seals::members(s), s.outsider(P1));
+        let (writes, second) = save_with_receipts(s, entry_node);
+        s.wait(secs(1));
+        [leader, follower].into_iter().for_each(|node| s.kill(node));
+        crate::forced_seals::force(s, P1);
+        s.try_again(second, writes[0], Receipt::Retry);
+        s.until("the second attempt is answered", |world| world.second_outcomes(second).is_some());
+        let outcomes = s.second_outcomes(second).unwrap();
+        let is_in_doubt = matches!(outcomes[..], [Outcome::Unknown(_) | Outcome::Saved { offset: None, .. }]);
+        s.expect(Promise::Saved, is_in_doubt, format_args!("a retry was answered {outcomes:?}"));
+    });
+}
