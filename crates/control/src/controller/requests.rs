@@ -18,6 +18,8 @@ use crate::{Change, Map};
 
 /// The longest that a status or a description is held.
 const LONGEST_HOLD: Duration = Duration::from_millis(800);
+/// The longest that the answer to a deletion waits for replicas that seem to be up.
+const LONGEST_DELETION: Duration = Duration::from_secs(3);
 const MAX_HELD: usize = 4096;
 const MAX_WAITING: usize = 16_384;
 /// A client that asks again has given up on its earlier calls, but duplicates may arrive in any order.
@@ -29,6 +31,8 @@ pub(super) struct Requests {
     recheck_at: Instant,
     /// The calls whose change has been proposed.
     waiting: BTreeMap<Nonce, Vec<Call>>,
+    /// Recent deletions of streams, each with when it was first proposed. Their calls are held once it is done.
+    deletions: BTreeMap<Nonce, (Instant, AdminRequest)>,
     /// Since the last look at the held calls.
     stops: stopping::Verdicts,
 }
@@ -45,7 +49,14 @@ impl Requests {
         for nonce in nonces {
             if let Some(Answer::Given(answer)) = map.answer(*nonce) {
                 let calls = self.waiting.remove(nonce).unwrap_or_default();
-                orders.extend(calls.into_iter().map(|call| reply(call, (**answer).clone())));
+                match self.deletions.get(nonce).filter(|_| answer.is_ok() && self.held.len() < MAX_HELD) {
+                    Some(&(asked_at, ref request)) => self.held.extend(calls.into_iter().map(|call| Held {
+                        asked_at,
+                        call,
+                        request: request.clone(),
+                    })),
+                    None => orders.extend(calls.into_iter().map(|call| reply(call, (**answer).clone()))),
+                }
             }
         }
     }
@@ -141,6 +152,18 @@ impl Controller {
                 Some(Ok(AdminResponse::Streams(map.unread_topics().cloned().collect())))
             }
             AdminRequest::Change(nonce, change, by) => match map.answer(*nonce) {
+                Some(Answer::Given(answer))
+                    if answer.is_ok()
+                        && self
+                            .requests
+                            .deletions
+                            .get(nonce)
+                            .is_some_and(|(at, _)| now.instant < *at + LONGEST_DELETION)
+                        && deleted_by(change)
+                            .is_some_and(|name| super::deletions::is_awaited(&survey, name)) =>
+                {
+                    None
+                }
                 Some(Answer::Given(answer)) => Some((**answer).clone()),
                 Some(Answer::Awaited) => return self.requests.wait(*nonce, held.call),
                 None if !is_ready_for(&survey, change, held.asked_at) => None,
@@ -152,6 +175,10 @@ impl Controller {
                     // A refusal stays in every node's map, with thousands of others.
                     let edit = edit.map_err(Refusal::shortened);
                     self.agenda.propose(now.instant, Change::Asked(*nonce, edit, *by), orders);
+                    if deleted_by(change).is_some() && map.has_safeguards() {
+                        self.requests.deletions.retain(|_, (at, _)| now.instant < *at + LONGEST_DELETION);
+                        self.requests.deletions.insert(*nonce, (now.instant, held.request.clone()));
+                    }
                     return self.requests.wait(*nonce, held.call);
                 }
             },
@@ -187,6 +214,13 @@ fn is_ready_for(
             liveness.is_warm(now, map) && heard.is_none_or(|it| it.at > asked_at && !it.report.stopping)
         }
         _ => true,
+    }
+}
+
+fn deleted_by(change: &AdminChange) -> Option<&str> {
+    match change {
+        AdminChange::DeleteStream(name) | AdminChange::DeleteThisStream(name, _) => Some(name),
+        _ => None,
     }
 }
 

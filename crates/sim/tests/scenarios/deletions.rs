@@ -65,6 +65,19 @@ fn replicas_that_have_not_heard_of_a_deletion_are_not_forgotten_until_they_are_r
 }
 
 #[test]
+fn a_deletion_is_not_answered_while_replicas_that_are_up_can_save_records() {
+    Scenario::of(9, 1).play(|s| {
+        let leader = s.leader(P1);
+        s.write_through(leader);
+        s.save(Van(1));
+        s.administer(AdminChange::DeleteStream(STREAM.into()));
+        let write = s.send(Van(1));
+        s.wait(secs(5));
+        s.expect(Promise::Saved, s.place(write).is_none(), "a deleted stream saved a record");
+    });
+}
+
+#[test]
 #[should_panic(expected = "a deleted stream saved a record")]
 fn known_issue_replicas_that_are_cut_off_save_records_after_a_deletion_has_succeeded() {
     Scenario::of(6, 1).play(|s| {

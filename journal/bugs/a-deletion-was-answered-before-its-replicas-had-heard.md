@@ -1,0 +1,14 @@
+# A deletion was answered before its replicas had heard
+
+**Found by** the audit. For a moment after `delete` had succeeded, with no fault, a node could still say "saved".
+
+**Cause.** The answer went out as soon as the metadata group had the change, and a partition needs no word from that to take writes.
+
+**Fix.** The controller holds the answer until most of each partition's replicas have said that they have heard, as far as they are up, and for 3 s at most.
+
+**Test.** `a_deletion_is_not_answered_while_replicas_that_are_up_can_save_records`, with a mutant.
+
+**Cost.** A deletion takes up to one more report interval, which is half a second in a small cluster.
+
+**What is left.** Replicas that are cut off look like dead ones, and ones with full disks may never say that they have heard. To fail then would deny a deletion that has been made, and that is how room is freed.
+To have replicas stop by themselves would stop all writes whenever the metadata group does. `known_issue_replicas_that_are_cut_off_save_records_after_a_deletion_has_succeeded` shows it.
