@@ -405,6 +405,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [The KCL dropped records of aggregates that were stored whole](bugs/the-kcl-dropped-records-of-whole-aggregates.md)
   - [Kinesis's readers stopped after a split that was not published](bugs/kinesis-readers-stopped-after-an-unpublished-split.md)
   - [A deletion was answered before its replicas had heard](bugs/a-deletion-was-answered-before-its-replicas-had-heard.md)
+  - [Kinesis did not name a missing object](bugs/kinesis-did-not-name-a-missing-object.md)
   - [Kinesis answered from an old map](bugs/kinesis-answered-from-an-old-map.md)
   - [A late attempt at a deletion deleted the next stream of that name](bugs/a-late-attempt-deleted-the-next-stream.md)
   - [A node that was starting or stopping doubled Kinesis's records](bugs/a-starting-or-stopping-node-doubled-kinesis-records.md)

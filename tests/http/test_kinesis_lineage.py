@@ -6,6 +6,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from botocore.exceptions import ClientError
 from nodes import Nodes
 from shards import Consumer, as_one_call, bounds, ids, iterator, listed, merge, open_shards, refused, split
 
@@ -132,3 +133,24 @@ def test_a_restore_stops_no_consumer_and_doubles_no_retry(tmp_path):
         roll_all(nodes, "s")
         assert [attempt(nodes, "unheard", 3), attempt(nodes, "new", 2)] == ["InternalFailure", None]
         assert [it["Data"] for it in Consumer(kinesis, "s").drain()] == [b"unheard", b"new"]
+
+
+def test_a_read_of_a_missing_object_names_it(tmp_path):
+    (tmp_path / "nodes").mkdir()
+    nodes = Nodes(tmp_path / "nodes")
+    nodes.up_flags = ["--object-store", f"file://{tmp_path}/store"]
+    with nodes:
+        nodes.tidelog("stream", "create", "s", "--partitions", 1, "--local-retention", "0s")
+        nodes.produce("s", [("k", "reading")])
+        roll_all(nodes, "s")
+        wait_until(lambda: not partitions(nodes, "s", "--lineage")[0]["replicas"], "it is released")
+        [file] = [it for it in (tmp_path / "store/data").rglob("*") if it.is_file()]
+        file.unlink()
+
+        def is_named():
+            try:
+                children(nodes.kinesis(), "s", "shardId-000000000000")
+            except ClientError as error:
+                return file.name in str(error)
+
+        wait_until(is_named, "the object is named")

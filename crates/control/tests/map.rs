@@ -251,31 +251,40 @@ fn true_sequel(
     }
 }
 
-proptest! {
-    #[test]
-    fn what_has_expired_leads_to_just_what_followed_it(steps in prop::collection::vec((12..100_u8, any::<[Index; 3]>()), 1..200)) {
-        let (mut map, pages, mut ever) = (bootstrapped_at(Version::SAFEGUARDS), &mut Pages::new(), BTreeMap::new());
-        let mut create = change(&map, 1, steps[0].1);
-        if let Change::Asked(_, Ok(Edit::CreateStream(new)), _) = &mut create {
-            (new.settings.retention.bytes, new.replicas) = (Some(1), vec![vec![NodeId(1), NodeId(2)]; 3]);
-        }
-        map.apply(2, &create);
-        let stream = map.streams().next().unwrap().id;
-        for (kind, choices) in steps {
-            map.apply(map.index() + 1, &change(&map, if (34..38).contains(&kind) { 41 } else { kind }, choices));
-            pages.extend(map.pending_page().zip(map.draft_page().map(Arc::new)));
-            let settled = map.outline(stream).unwrap().settled;
-            ever.extend(all(&map, pages).into_iter().map(|it| (it.id, it)));
-            let is_reserved = |id: &PartitionId| matches!(map.standing(*id), Standing::Reserved(..) | Standing::Unborn);
-            prop_assert_eq!((1..).map(PartitionId).find(is_reserved), Some(PartitionId(settled.0 + 1)));
-        }
-        let map: Map = codec::decode(&codec::encode(&map)).unwrap();
-        for gone in ever.values().filter(|it| map.standing(it.id) == Standing::Gone) {
-            let Kin::Gone(found) = map.kin(stream, gone.id) else { panic!("{} is forgotten", gone.id) };
-            prop_assert_eq!(Vec::from_iter(found.into_iter().map(|it| (it.id, it.parents))), true_sequel(gone, &map, &ever));
-        }
+fn check_what_has_expired(steps: Vec<(u8, [Index; 3])>) {
+    let (mut map, pages, mut ever) =
+        (bootstrapped_at(Version::SAFEGUARDS), &mut Pages::new(), BTreeMap::new());
+    let mut create = change(&map, 1, steps[0].1);
+    if let Change::Asked(_, Ok(Edit::CreateStream(new)), _) = &mut create {
+        (new.settings.retention.bytes, new.replicas) = (Some(1), vec![vec![NodeId(1), NodeId(2)]; 3]);
     }
+    map.apply(2, &create);
+    let stream = map.streams().next().unwrap().id;
+    for (kind, choices) in steps {
+        map.apply(map.index() + 1, &change(&map, if (34..38).contains(&kind) { 41 } else { kind }, choices));
+        pages.extend(map.pending_page().zip(map.draft_page().map(Arc::new)));
+        let settled = map.outline(stream).unwrap().settled;
+        ever.extend(all(&map, pages).into_iter().map(|it| (it.id, it)));
+        let is_reserved =
+            |id: &PartitionId| matches!(map.standing(*id), Standing::Reserved(..) | Standing::Unborn);
+        assert_eq!((1..).map(PartitionId).find(is_reserved), Some(PartitionId(settled.0 + 1)));
+    }
+    let map: Map = codec::decode(&codec::encode(&map)).unwrap();
+    for gone in ever.values().filter(|it| map.standing(it.id) == Standing::Gone) {
+        let Kin::Gone(found) = map.kin(stream, gone.id) else { panic!("{} is forgotten", gone.id) };
+        assert_eq!(
+            Vec::from_iter(found.into_iter().map(|it| (it.id, it.parents))),
+            true_sequel(gone, &map, &ever)
+        );
+    }
+}
 
+#[test]
+fn what_has_expired_leads_to_just_what_followed_it() {
+    proptest!(|(steps in prop::collection::vec((12..100_u8, any::<[Index; 3]>()), 1..200))| check_what_has_expired(steps));
+}
+
+proptest! {
     #[test]
     fn invariants_hold(steps in prop::collection::vec((0..100_u8, any::<[Index; 3]>()), 0..260)) {
         let (mut map, pages) = (bootstrapped(), &mut Pages::new());

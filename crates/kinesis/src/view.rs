@@ -57,12 +57,12 @@ impl<'a> View<'a> {
             loop {
                 let is_local = !self.located.partition.replicas.is_empty();
                 if is_local
-                    || !pages.fetch(&mut self.located, first.clone(), (1, Purpose::Probe)).await.is_empty()
+                    || !pages.fetch(&mut self.located, first.clone(), (1, Purpose::Probe)).await?.is_empty()
                 {
                     // The last record may be of any size.
                     let space = answers.reserve(max_bytes as usize + MAX_VALUE_BYTES).await?;
                     let pages =
-                        pages.fetch(&mut self.located, offsets.clone(), (max_bytes, Purpose::Read)).await;
+                        pages.fetch(&mut self.located, offsets.clone(), (max_bytes, Purpose::Read)).await?;
                     if !pages.is_empty() {
                         return Ok((pages, space));
                     }
@@ -76,8 +76,11 @@ impl<'a> View<'a> {
     async fn read_one(&mut self, offset: Offset) -> Result<Vec<Page>> {
         let reading = async {
             loop {
-                let pages =
-                    self.session.pages.fetch(&mut self.located, offset..offset + 1, (1, Purpose::Seek)).await;
+                let pages = self
+                    .session
+                    .pages
+                    .fetch(&mut self.located, offset..offset + 1, (1, Purpose::Seek))
+                    .await?;
                 if !pages.is_empty() {
                     return Ok(pages);
                 }

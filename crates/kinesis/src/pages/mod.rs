@@ -14,6 +14,8 @@ use tidelog_protocol::wire::{ClientFrame, NodeFrame, Push, Request, Subscription
 use tidelog_protocol::{Address, Instant, Located, Now, Offset, Page, Partition};
 use tokio::sync::oneshot;
 
+use crate::error::{Kind, Result};
+
 /// A holder that answers pings may yet be far behind, or have a stuck disk.
 const HOLDER_TIME: Duration = Duration::from_secs(2);
 /// One that serves from the object store may be waiting for room or for a chunk, and says so if the store fails. To ask the next
@@ -34,6 +36,8 @@ pub(crate) enum Purpose {
     Seek,
 }
 
+type Fetched = Result<Vec<Page>>;
+
 pub(crate) struct Pages(Driver<Fetcher>);
 
 impl Pages {
@@ -43,28 +47,33 @@ impl Pages {
 
     /// Pages that begin at the first of `offsets`, which must be saved already. They go on until they cover
     /// them all or have `max_bytes`. There are none if no holder serves the partition. One that does is put first.
+    /// It is an error if one has said that the partition's object is missing or damaged, and no other has served it.
     pub async fn fetch(
         &self,
         located: &mut Located,
         offsets: Range<Offset>,
         (max_bytes, purpose): (u32, Purpose),
-    ) -> Vec<Page> {
+    ) -> Fetched {
+        let mut nothing = Ok(Vec::new());
         for at in 0..located.holders.len() {
             let holder = &located.holders[at].address;
-            let pages =
-                self.fetch_from(holder, &located.partition, offsets.clone(), (max_bytes, purpose)).await;
-            if !pages.is_empty() {
-                located.holders.rotate_left(at);
-                return pages;
+            match self.fetch_from(holder, &located.partition, offsets.clone(), (max_bytes, purpose)).await {
+                Ok(pages) if pages.is_empty() => {}
+                Ok(pages) => {
+                    located.holders.rotate_left(at);
+                    return Ok(pages);
+                }
+                bad_object => nothing = bad_object,
             }
         }
-        Vec::new()
+        nothing
     }
 
     /// Returns once the partition may have a record at `offset`, or may have ended, and at the latest in a few seconds.
     pub async fn wait_for(&self, located: &Located, offset: Offset) {
         if let Some(holder) = located.holders.first() {
-            self.fetch_from(&holder.address, &located.partition, offset..offset + 1, (1, Purpose::Probe))
+            _ = self
+                .fetch_from(&holder.address, &located.partition, offset..offset + 1, (1, Purpose::Probe))
                 .await;
         }
     }
@@ -75,7 +84,7 @@ impl Pages {
         partition: &Partition,
         offsets: Range<Offset>,
         (credit, purpose): (u32, Purpose),
-    ) -> Vec<Page> {
+    ) -> Fetched {
         let terms = Terms { until: offsets.end, purpose, is_released: partition.replicas.is_empty() };
         let Partition { id: partition, stream, range, .. } = *partition;
         let wanted = |id: SubscriptionId| Subscription {
@@ -87,7 +96,7 @@ impl Pages {
         };
         let (id, pages) = self.0.with(|fetcher, now| fetcher.begin(now.instant, holder, wanted, terms));
         let _forget = Forget(&self.0, id);
-        pages.await.unwrap_or_default()
+        pages.await.unwrap_or(Ok(Vec::new()))
     }
 }
 
@@ -127,11 +136,12 @@ struct Fetch {
     /// Set once it has been asked for.
     conn: Option<ConnId>,
     pages: Vec<Page>,
+    bad_object: Option<String>,
     is_over: bool,
     /// It has been served, and its holder has been told that more will be wanted.
     lingers: bool,
     /// Thousands may be waiting, so each is woken only for its own pages.
-    waiter: Option<oneshot::Sender<Vec<Page>>>,
+    waiter: Option<oneshot::Sender<Fetched>>,
 }
 
 impl Fetcher {
@@ -148,17 +158,28 @@ impl Fetcher {
         holder: &Address,
         wanted: impl FnOnce(SubscriptionId) -> Subscription,
         terms: Terms,
-    ) -> (SubscriptionId, oneshot::Receiver<Vec<Page>>) {
+    ) -> (SubscriptionId, oneshot::Receiver<Fetched>) {
         self.last_id += 1;
         let patience = if terms.is_released { STORE_TIME } else { HOLDER_TIME };
         let subscription = wanted(SubscriptionId(self.last_id));
         let (id, holder, deadline) = (subscription.id, holder.clone(), now + patience);
-        let (conn, pages, is_over, lingers) = Default::default();
+        let (conn, pages, bad_object, is_over, lingers) = Default::default();
         let (waiter, answer) = oneshot::channel();
         let waiter = Some(waiter);
         self.fetches.insert(
             id,
-            Fetch { holder, subscription, terms, deadline, conn, pages, is_over, lingers, waiter },
+            Fetch {
+                holder,
+                subscription,
+                terms,
+                deadline,
+                conn,
+                pages,
+                bad_object,
+                is_over,
+                lingers,
+                waiter,
+            },
         );
         (id, answer)
     }
@@ -198,7 +219,8 @@ impl Fetch {
                 }
             }
             Push::Leader(_) | Push::KeySeqsMayRepeat => {}
-            Push::Finished(_) | Push::Elsewhere | Push::BadObject(_) => self.is_over = true,
+            Push::Finished(_) | Push::Elsewhere => self.is_over = true,
+            Push::BadObject(name) => (self.bad_object, self.is_over) = (Some(name), true),
         }
     }
 }
@@ -255,8 +277,14 @@ impl Endpoint for Fetcher {
                 None => {}
             }
             if let Some(waiter) = fetch.waiter.take() {
+                let fetched = match fetch.bad_object.take().filter(|_| fetch.pages.is_empty()) {
+                    Some(name) => Err(Kind::ServiceUnavailable.because(format!(
+                        "the object {name} is missing or damaged: put an earlier version back in the object store"
+                    ))),
+                    None => Ok(std::mem::take(&mut fetch.pages)),
+                };
                 // An error means only that its request has been cancelled.
-                let _ = waiter.send(std::mem::take(&mut fetch.pages));
+                let _ = waiter.send(fetched);
             }
         }
         due.min(self.endpoints.tend_reads(now, net))
