@@ -11,4 +11,4 @@ as far as that id. A parent whose children are above it is shown as open. So a l
 
 **Tests.** `test_no_shard_is_listed_before_one_with_a_lower_id` and `test_a_consumer_that_lists_above_its_highest_id_finds_every_shard`. Both fail at 4e9716c8.
 
-**Cost.** While a reshard is stuck and a later one has ended, `ListShards` and `DescribeStream` fail after 10 s. That takes a shard or a metadata group without a majority. There is a new request, `Outline`, which a node sends only to itself.
+**Cost.** While a reshard is stuck and a later one has ended, `ListShards` and `DescribeStream` fail after 10 s. That takes a shard or a metadata group without a majority, or a table of keys that is as slow to hand on. There is a new request, `Outline`, which a node sends only to itself.
