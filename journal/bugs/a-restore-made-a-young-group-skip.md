@@ -38,6 +38,14 @@ A second reader looked at the two other cases, and wrote their tests but no fix.
 The last needs a restore onto nodes of 0.2, since a restore switches on its nodes' version.
 Tests: `known_issue_a_member_that_sleeps_through_a_deletion_and_then_a_restore_undoes_the_deletion` and `known_issue_below_version_3_a_restored_shard_does_not_remember_a_deletion`.
 
+## A short jump was taken for no loss
+
+**Found by** a tester, from reading. Offsets now jump by the clock, so a cluster that goes back to a backup within 37 hours of a move or another loss jumps too little for the member's rule. It took its group for deleted, and skipped to the end.
+
+**Fix.** From version 3 the member need not judge. A shard that has gone on after a loss says of a missing group either that it has deleted it, or that it may be lost.
+
+**Test.** `a_member_skips_nothing_when_a_cluster_goes_back_to_a_backup_twice_in_a_day`.
+
 ## What has no fix
 
 A member that has been started again remembers nothing. To the restored cluster it is then, byte for byte, the first member of a new group, which must begin at the end. The store is the same in both cases too.

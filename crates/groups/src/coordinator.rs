@@ -182,6 +182,13 @@ impl Coordinator {
             }
             let answer =
                 effect.0.remove(&number).unwrap_or_else(|| shard.answer(number, request, self.shards));
+            let answer = answer.map_err(|refusal| match request {
+                // Only with the safeguards does it know what it has deleted.
+                GroupRequest::Describe(key) if self.has_safeguards && shard.may_have_lost(key) => {
+                    key.as_perhaps_lost()
+                }
+                _ => refusal,
+            });
             orders.push(Order::Reply(call, answer));
         }
         self.notify_heirs(shard, command, orders);

@@ -169,6 +169,10 @@ impl CoordinatorShard {
         (self.index, Commits { native: native.collect(), kafka: self.kafka.commits() })
     }
 
+    pub(crate) fn may_have_lost(&self, key: &GroupKey) -> bool {
+        self.first_fence > 0 && !self.groups.contains_key(key) && !self.deleted.contains(key)
+    }
+
     pub(crate) fn group(&self, key: &GroupKey) -> Option<&Group> {
         self.groups.get(key)
     }

@@ -61,6 +61,16 @@ impl GroupKey {
     pub fn as_deleted(&self) -> Refusal {
         Refusal::NotFound(format!("there is no group `{}`: it has been deleted", self.name))
     }
+
+    /// How a cluster that has gone on after a loss refuses to describe a group that it has not deleted since. These words must not
+    /// change either.
+    pub fn as_perhaps_lost(&self) -> Refusal {
+        Refusal::NotFound(format!(
+            "there is no group `{}`, unless it was newer than the restore or the backup that this cluster went on from: \
+             `tidelog group list` lists them all, apart from Kafka's",
+            self.name
+        ))
+    }
 }
 
 fn shard_of(key: &impl Serialize, shards: u32) -> u32 {

@@ -518,3 +518,51 @@ fn a_partition_whose_holder_has_just_died_is_given_up_or_restored_past() {
         );
     }
 }
+
+/// Offsets jump by the clock, so the second jump is a short one.
+#[test]
+fn a_member_skips_nothing_when_a_cluster_goes_back_to_a_backup_twice_in_a_day() {
+    let mut cluster = TestCluster::with_stream(3, 1);
+    let folders: Vec<_> = cluster.nodes().iter().map(|node| node.dir.clone()).collect();
+    let backups: Vec<_> = folders.iter().map(|folder| folder.with_extension("backup")).collect();
+    let copy = |from: &[PathBuf], to: &[PathBuf]| {
+        for (from, to) in from.iter().zip(to) {
+            _ = fs::remove_dir_all(to);
+            assert!(std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+        }
+    };
+    let back_up = |cluster: &mut TestCluster| {
+        cluster.kill_all().unwrap();
+        copy(&folders, &backups);
+        cluster.up().unwrap();
+    };
+    let go_back = |cluster: &mut TestCluster| {
+        cluster.kill_all().unwrap();
+        copy(&backups, &folders);
+        (0..3).for_each(|node| cluster.start(node).unwrap());
+        let give_up = format!("node give-up {} --accept-loss", cluster.nodes()[0].address());
+        eventually("it goes on", || (cluster.tidelog(&give_up).run().code == Some(0)).then_some(()));
+    };
+    back_up(&mut cluster);
+    cluster.save_numbers(0..10);
+    go_back(&mut cluster);
+    cluster.save_numbers(10..20);
+    cluster.expect_healthy();
+    back_up(&mut cluster);
+
+    let member = cluster.tidelog("consume s --json --group g --from latest").spawn();
+    let mut next = 100;
+    eventually("it reads", || {
+        cluster.save_numbers(next..next + 1);
+        next += 1;
+        member.printed().any(|(_, line)| line["value"].is_string()).then_some(())
+    });
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    member.signal(Signal::STOP);
+    go_back(&mut cluster);
+    cluster.save_numbers(100_000..100_001);
+    member.signal(Signal::CONT);
+    eventually("it reads what was saved while it was away", || {
+        member.printed().any(|(_, line)| line["value"] == "100000").then_some(())
+    });
+}

@@ -19,10 +19,12 @@ pub(super) struct Creation {
     call: Option<CallId>,
 }
 
-/// Asks whether a group that a restore may have lost has been deleted instead.
+/// Asks whether a group that has gone was lost or deleted.
 #[derive(Debug)]
 struct Inquiry {
     call: CallId,
+    /// For a cluster that cannot say.
+    seems_lost: bool,
     if_lost: RangeMap<Offset>,
     if_deleted: RangeMap<Offset>,
 }
@@ -57,7 +59,8 @@ impl Creation {
                 None => self.inquiry = Some(inquiry),
                 Some(Err(Error::Refused(missing @ Refusal::NotFound(_)))) => {
                     let is_deleted = missing == key.as_deleted();
-                    self.create(key, if is_deleted { inquiry.if_deleted } else { inquiry.if_lost }, endpoints)
+                    let is_lost = missing == key.as_perhaps_lost() || inquiry.seems_lost && !is_deleted;
+                    self.create(key, if is_lost { inquiry.if_lost } else { inquiry.if_deleted }, endpoints)
                 }
                 Some(other) => return other.map(|_| None),
             }
@@ -71,12 +74,17 @@ impl Creation {
             if bounds.stream.id != key.stream {
                 return Err(Error::StreamDeleted(self.stream.clone()));
             }
-            match self.former.take().filter(|former| former.is_lost(&bounds.end)) {
+            match self.former.take() {
                 None => self.create(key, bounds.start, endpoints),
                 Some(former) => {
                     let call = endpoints.call(Request::Group(GroupRequest::Describe(key.clone())));
-                    self.inquiry =
-                        Some(Inquiry { call, if_lost: former.committed, if_deleted: bounds.start });
+                    let seems_lost = former.seems_lost(&bounds.end);
+                    self.inquiry = Some(Inquiry {
+                        call,
+                        seems_lost,
+                        if_lost: former.committed,
+                        if_deleted: bounds.start,
+                    });
                 }
             }
         }

@@ -60,8 +60,8 @@ pub(super) struct Former {
 }
 
 impl Former {
-    /// Whether a stream that now ends at `end` may have been restored since then. Otherwise somebody has deleted the group.
-    pub fn is_lost(&self, end: &RangeMap<Offset>) -> bool {
+    /// Whether a stream that now ends at `end` may have been restored since then. Below version 3 nothing else tells.
+    pub fn seems_lost(&self, end: &RangeMap<Offset>) -> bool {
         end.lowest(HashRange::ALL).saturating_sub(self.reached) >= RESTORE_JUMP
     }
 }
