@@ -15,6 +15,8 @@ A kill in mid-write would tear the next writer's line as well. So a long line wa
 And the line that followed a killed member's half was joined to it, and committed. A long write now sets the sticky bit of its pipe or socket while it lasts, and whoever finds that set begins with a newline:
 `no_line_is_joined_to_the_half_that_a_killed_member_has_left`. Only the output's owner can set it. A kill just before or after the write leaves an empty line.
 
+Another tester saw, from reading, that an output which does not block ended `consume` in mid-line. It now waits: `a_long_line_is_written_whole_to_a_socket_that_does_not_block`.
+
 **Cost.** Five more system calls for each write, and seven for a long one.
 
 **Left.** A kill can still cut a line that its output cannot hold. A socket does not say whether a write will fit, and a pipe grows beyond 1 MB only for root:

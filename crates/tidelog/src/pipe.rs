@@ -100,19 +100,30 @@ impl Outlet {
     fn write_on_a_new_line(&self, bytes: &[u8], is_long: bool) -> io::Result<()> {
         const UNFINISHED: Mode = Mode::SVTX;
         if self.kind == Kind::Other {
-            return (&self.file).write_all(bytes);
+            return self.write_all(bytes);
         }
         let mode = Mode::from_raw_mode(fstat(&self.file)?.st_mode);
         // Only the output's owner may change that.
         if mode.contains(UNFINISHED) && fchmod(&self.file, mode - UNFINISHED).is_ok() {
-            (&self.file).write_all(b"\n")?;
+            self.write_all(b"\n")?;
         }
         let is_marked = is_long && fchmod(&self.file, mode | UNFINISHED).is_ok();
-        let outcome = (&self.file).write_all(bytes);
+        let outcome = self.write_all(bytes);
         if is_marked {
             fchmod(&self.file, mode - UNFINISHED)?;
         }
         outcome
+    }
+
+    /// Whoever shares the output may have made it non-blocking.
+    fn write_all(&self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            match retry_on_intr(|| rustix::io::write(&self.file, bytes)) {
+                Err(Errno::AGAIN) => _ = self.events(ROOM_CHECK),
+                written => bytes = &bytes[written?..],
+            }
+        }
+        Ok(())
     }
 
     /// At least as many bytes as wait for the reader, whoever wrote them. `None` if there is no telling.

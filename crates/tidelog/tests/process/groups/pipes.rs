@@ -312,6 +312,20 @@ fn known_issue_a_member_that_is_killed_leaves_half_of_a_line_that_its_socket_can
 }
 
 #[test]
+fn a_long_line_is_written_whole_to_a_socket_that_does_not_block() {
+    let (reader, writer) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    let cluster = TestCluster::with_stream(1, 1);
+    save_long_records(&cluster, 3, 1_000_000);
+    let args = ["consume", "s", "--json", "--group", "g", "--until-end"];
+    let mut member = cluster.command().args(args).stdout(OwnedFd::from(writer)).spawn().unwrap();
+    eventually("it prints", || (ioctl_fionread(&reader).unwrap() > 0).then_some(()));
+    std::thread::sleep(Duration::from_millis(200));
+    assert_eq!(BufReader::new(reader).lines().map(key_of).count(), 3);
+    assert!(member.wait().unwrap().success());
+}
+
+#[test]
 fn no_line_is_joined_to_the_half_that_a_killed_member_has_left() {
     let (reader, writer) = UnixStream::pair().unwrap();
     rustix::net::sockopt::set_socket_send_buffer_size(&writer, 100_000).unwrap();
