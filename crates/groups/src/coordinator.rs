@@ -230,6 +230,12 @@ impl Coordinator {
         }
         self.commit_from = now + BETWEEN_ENTRIES.mul_f64(cost as f64 / MAX_ENTRY_WEIGHT as f64);
         let first = [Some(Step::Safeguards), self.room_kib.map(Step::Room)].into_iter().flatten();
+        let first = first.chain(Vec::from_iter(entry.iter().filter_map(|(_, step)| match step {
+            Step::Request(GroupRequest::Kafka(name, rights, action)) => {
+                Some(Step::NoteRights(name.clone(), shard.kafka().rights_to_note(name, rights, action)?))
+            }
+            _ => None,
+        })));
         let has_nonce = entry.iter().any(|(_, step)| step.nonce().is_some());
         let last = (self.has_safeguards && has_nonce).then_some((None, Step::RefuseForGood));
         let (calls, steps) =

@@ -55,6 +55,8 @@ pub(crate) enum Step {
     ForgetKeepingRights(StreamId),
     /// The cluster has begun a new history, and its fences begin here. It needs the safeguards.
     RaiseFences(u64),
+    /// The maker or a member of the Kafka group of this name may consume these streams, so the group asks for no others.
+    NoteRights(String, Vec<String>),
 }
 
 /// How an entry is applied. Every build must apply an old entry as the first one did.
@@ -94,6 +96,7 @@ impl Step {
             | Self::Room(_)
             | Self::RefuseForGood
             | Self::RaiseFences(_)
+            | Self::NoteRights(..)
             | Self::TimeOut(..) => (None, None),
         }
     }
@@ -344,6 +347,7 @@ impl CoordinatorShard {
             Step::Request(GroupRequest::Change(key, change)) => return self.change(key, change, rules),
             Step::Request(_) | Step::Safeguards | Step::Room(_) | Step::RefuseForGood => {}
             Step::TimeOut(name, timeout) => self.kafka.time_out(name, timeout),
+            Step::NoteRights(name, streams) => self.kafka.note_rights(name, streams),
             Step::Expire(key, member) => drop(self.groups.get_mut(key).map(|group| group.dismiss(*member))),
             Step::Disconnect(key, lifeline) => {
                 let group = self.groups.get_mut(key).filter(|group| group.relies_on(*lifeline));

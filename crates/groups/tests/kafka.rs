@@ -324,6 +324,28 @@ fn members_keep_a_group_that_an_administrator_made_when_its_topic_is_deleted() {
 }
 
 #[test]
+fn a_group_from_before_the_safeguards_keeps_its_members_and_takes_their_like() {
+    let only = |streams: &str| Rights::Only(streams.split(' ').map(String::from).collect());
+    let mut shard = Shard::new();
+    for (member, streams) in [("a", "vans"), ("b", "vans alerts"), ("c", "vans trips")] {
+        shard.rights = only(streams);
+        shard.join(member).unwrap();
+    }
+    shard.coordinator.set_safeguards(true);
+    assert_eq!(shard.join("stranger"), Err(Error::Unauthorized));
+    for (member, streams) in [("b", "vans alerts"), ("c", "vans trips"), ("d", "vans fares"), ("a", "vans")] {
+        shard.rights = only(streams);
+        assert!(shard.join(member).is_ok(), "{member} is locked out");
+    }
+    assert_eq!(codec::decode(&codec::encode(&shard.shard)).as_ref(), Ok(&shard.shard));
+    shard.rights = only("alerts trips");
+    assert_eq!(
+        [shard.join("stranger"), shard.join("b")],
+        [Err(Error::Unauthorized), Err(Error::Unauthorized)]
+    );
+}
+
+#[test]
 fn a_full_shard_refuses_new_kafka_groups_and_serves_the_old() {
     let mut shard = Shard::new();
     shard.commit(None, 5).unwrap();

@@ -1,5 +1,6 @@
 //! One Kafka group, and who may use it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::de::{Error, SeqAccess, Visitor};
@@ -17,7 +18,7 @@ pub(super) struct Group {
     pub members: Membership,
     pub offsets: GroupOffsets,
     /// The streams that its maker could read, if those were few, and it was made by a join under the safeguards.
-    /// Or else the topics of its last offsets, if those have been deleted.
+    /// Or else the topics of its last offsets, if those have been deleted. Less any that a member has been found to lack.
     pub makers_streams: Option<Vec<String>>,
 }
 
@@ -30,6 +31,14 @@ impl Group {
         let rights: usize =
             self.makers_streams.iter().flatten().map(|it| size_of::<String>() + it.len()).sum();
         if self.is_empty() { 0 } else { ITEM_BYTES + rights + self.members.bytes() + self.offsets.bytes() }
+    }
+
+    /// What it asks for once it is known that its maker or a member has these `streams`, unless that is nothing.
+    pub fn narrowed_to(&self, streams: &[String]) -> Option<Vec<String>> {
+        let theirs = BTreeSet::from_iter(streams);
+        let asked = self.makers_streams.as_deref().unwrap_or(streams);
+        Some(Vec::from_iter(asked.iter().filter(|it| theirs.contains(it)).cloned()))
+            .filter(|it| !it.is_empty())
     }
 
     /// Until it has offsets, nothing says which topics it reads but its maker's rights. Whoever else got in could expel

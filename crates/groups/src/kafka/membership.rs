@@ -239,6 +239,10 @@ impl Membership {
 
 /// Questions.
 impl Membership {
+    pub fn has(&self, id: &str) -> bool {
+        self.members.contains_key(id)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.members.is_empty()
     }

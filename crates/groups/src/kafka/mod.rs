@@ -150,6 +150,12 @@ impl KafkaGroups {
         }
     }
 
+    pub fn note_rights(&mut self, name: &str, streams: &[String]) {
+        if let Some(narrowed) = self.groups.get(name).and_then(|group| group.narrowed_to(streams)) {
+            self.change(name, None, |group| group.makers_streams = Some(narrowed));
+        }
+    }
+
     /// Takes over a group of the cluster that this one was restored from.
     pub fn inherit(&mut self, name: &str, offsets: &Offsets) {
         let first = Stamp::default();
@@ -235,6 +241,17 @@ impl KafkaGroups {
                 Ok(Answer::Done)
             }
         }
+    }
+
+    /// A group from before the safeguards has only a checksum of its maker's rights. So it learns what to ask for from those
+    /// who are in it: a member's id is told to nobody whom the group was closed to.
+    pub fn rights_to_note(&self, name: &str, rights: &Rights, action: &Action) -> Option<Vec<String>> {
+        let (Rights::Only(streams), Some(group)) = (rights, self.groups.get(name)) else { return None };
+        let is_inside = || {
+            action.member().is_some_and(|it| group.members.has(&it.id)) || group.maker == tenant_of(rights)
+        };
+        let narrowed = (group.offsets.is_empty() && is_inside()).then(|| group.narrowed_to(streams))?;
+        narrowed.filter(|it| Some(it) != group.makers_streams.as_ref())
     }
 
     pub fn list(&self, rights: &Rights, shards: u32) -> Answer {
