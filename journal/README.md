@@ -121,6 +121,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Reading through lineage](reading-through-lineage.md)
 - [Consumer groups](consumer-groups.md)
 - [Kafka's groups: in the log, with tickets](kafka-groups.md)
+- [Every Kafka call: late, at a stale node, and in a topic that is made again](every-call-kafka.md)
 - [A dead member's keys move in half a second](lifelines.md)
 - [Nine million deliveries a second](nine-million-deliveries.md)
 - Bugs:
@@ -364,6 +365,9 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [No groups, a lost retention, and a group that locked its members out](bugs/three-wrong-answers-to-kafkas-administrators.md)
   - [A new idempotent producer needed the metadata group](bugs/a-new-producer-needed-the-metadata-group.md)
   - [A consumer read on from its old offset in a topic that was made again](bugs/a-consumer-read-on-in-a-topic-made-again.md)
+  - [The upgrade locked a member out of an older Kafka group](bugs/the-upgrade-locked-a-member-out-of-an-older-group.md)
+  - [A paused node carried out Kafka's calls that their clients had given up](bugs/late-kafka-calls-undid-later-ones.md)
+  - [Many connections held the Kafka port](bugs/many-connections-held-the-kafka-port.md)
   - [A coordinator that was often late expelled no Kafka member](bugs/a-late-coordinator-expelled-nobody.md)
   - [A consumer was taken across a jump of unknown start without a word](bugs/a-consumer-was-taken-across-a-jump-of-unknown-start.md)
   - [KafkaJS had records acknowledged and dropped](bugs/kafkajs-reused-its-numbers.md)

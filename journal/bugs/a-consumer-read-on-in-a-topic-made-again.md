@@ -21,3 +21,21 @@ Later versions of Fetch name a topic by its id, and were not tried. `test_a_cons
 
 librdkafka drops what it has fetched ahead at a pause, and resumes below where it is remembered. That is still served, and skips. To refuse every lower offset would also reset a consumer that has found one of the new topic on purpose.
 `test_a_consumer_that_fetches_its_last_records_anew_is_out_of_range_in_a_topic_that_was_made_again` is expected to fail.
+
+## Leader epochs
+
+**Found by** the same tester, and listed as open: a consumer that dials again, one that resumes below what it had fetched, and a commit of the old offset.
+
+**Fix.** Kafka's clients keep a leader epoch beside each offset, and we gave none. From version 3 each topic has [one of its own](../../crates/kafka/src/epochs.rs), which follows from its id.
+A fetch with another's is fenced. The client then asks where its epoch ended, is told zero, and reads from there. So `auto.offset.reset=latest` skips nothing either. A commit with another's epoch is refused.
+
+franz-go skipped in one run of that test. If it hears of a new topic id before it is fenced, it checks nothing (`migrateCursorTo`), and counts on a version of Fetch that we lack. So its first fetch of each slot on a connection is fenced too.
+
+A second reset could follow the first, if that led to the old offset. A slot that has been refused now counts as told once its consumer asks ListOffsets for it.
+
+**Tests.** All of `test_made_again.py`, with the real Java, librdkafka and franz-go. Each failed without it.
+
+**Cost.** One more request, OffsetForLeaderEpoch, which clients send whenever a slot moves. It is answered from the node's map. franz-go waits about a quarter of a second more on a new connection. An offset that is copied from another topic of tidelog's must be committed without its epoch.
+
+**Left.** KafkaJS has no epochs, and Sarama does not check them. Nor has any client one for an offset that it was only given. Their requests are the same bytes as those of one that means the new topic, so the two expected failures stay.
+Only offsets that go on from the old topic's would tell them. That was weighed, and not built: a new topic would begin with a gap, against the promise that offsets are dense, and tools take its end for its size.

@@ -10,4 +10,4 @@
 
 **Cost.** A producer that flushed its compressor after each of over 4,096 records would be refused. None is known to.
 
-**What is left.** A batch can still take over 10 ms, and the port's time is shared by connection, not by credential. 400 connections that kept sending batches of 4,000 empty blocks held another credential's write for 8 s. Each credential should take its turn to decompress, and only with the right to write.
+**What is left.** A batch can still take over 10 ms, and the port's time was shared by connection, not by credential. 400 connections that kept sending batches of 4,000 empty blocks held another credential's write for 8 s. [That is fixed](many-connections-held-the-kafka-port.md).

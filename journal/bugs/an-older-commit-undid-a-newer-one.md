@@ -25,3 +25,14 @@ So if a commit is held up, and the hang-up behind it is lost, it can undo a late
 **Test.** `test_commits_that_wait_unread_before_a_hang_up_do_not_undo_a_later_one`.
 
 **Cost.** Such a refusal takes 20 ms more, and a client with a backlog must dial again. A connection's first commit still takes a ticket without that wait.
+
+## The hang-up had librdkafka retry
+
+**Found by** a tester of that fix, with no fault. The client was alive, so after the hang-up it retried 1,500 commits behind its acknowledged 100,000, and the offset was 1,499.
+
+**Fix.** The node no longer hangs up. While requests wait unread it keeps the refused ticket, and answers. librdkafka gets `REBALANCE_IN_PROGRESS`, which it does not retry.
+That makes room to read on, so the node comes to the hang-up of a client that has gone, or its answer has the connection reset. Only then is a new ticket taken.
+
+**Test.** `test_librdkafkas_commit_behind_a_backlog_of_refused_ones_is_not_undone`.
+
+**Cost.** The older commits of such a backlog fail, and say so.

@@ -11,6 +11,8 @@ On a connection that has read or written, it answers with an error. The lister i
 The test is `test_a_client_that_has_not_heard_of_a_nodes_return_is_not_told_that_there_are_no_groups`.
 
 **Cost.** One listing can fail after that node has gone or come back. A client that has closed every connection on which it was told of the brokers, and has not asked again, can still get the empty list.
+That was tried with librdkafka, which asks again whenever it loses a connection: `test_librdkafka_is_not_told_that_there_are_no_groups_after_a_nodes_return`. The expected failure beside it is by hand.
+A node would have to know such a client by its address and `client.id`, which others share, and would then fail their listings. If every node listed the groups, clients would show each three times.
 
 ## Any change of a compact topic's configs dropped its retention
 

@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from by_hand import Connection, batch
+from by_hand import Connection, array, batch, pack, text
 from confluent_kafka import Producer
 from nodes import Nodes
 from programs import Site, read, wait_for
@@ -165,6 +165,50 @@ def test_a_write_that_has_waited_through_a_long_pause_is_refused(site):
     assert [it["value"] for it in site.nodes.json("consume", topic, "--until-end") if "key" in it] == [
         "before"
     ]
+
+
+def test_a_change_that_has_waited_through_a_long_pause_is_refused(site):
+    """Its client has given it up, and may have made it elsewhere, and then others that it would undo."""
+    topic = site.create("changed", 1)
+
+    def commit(group, offset):
+        offsets = array([text(topic) + array([pack("iq", 0, offset) + text("")])])
+        return 8, 2, text(group) + pack("i", -1) + text("") + pack("q", -1) + offsets
+
+    def committed(group):
+        answer = Connection(site.nodes, 1).ask(
+            9, 1, text(group) + array([text(topic) + array([pack("i", 0)])])
+        )
+        return struct.unpack(">q", answer[-12:-4])[0]
+
+    groups, first = ["late-commit", "late-deletion", "late-offsets"], Connection(site.nodes, 1)
+    for group in groups:
+        wait_for(lambda it=group: first.ask(*commit(it, 7)).endswith(b"\0\0"), lambda: "it cannot commit")
+    retention = text("retention.ms") + b"\0" + text("60000")
+    requests = [
+        commit(groups[0], 1),
+        (42, 0, array([text(groups[1])])),
+        (47, 0, text(groups[2]) + array([text(topic) + array([pack("i", 0)])])),
+        (19, 2, array([text("late-topic") + pack("ihii", 1, -1, 0, 0)]) + pack("ib", 30000, 0)),
+        (44, 0, array([b"\2" + text(topic) + array([retention])]) + b"\0"),
+    ]
+    connections = [Connection(site.nodes) for _ in requests]
+    assert all(it.count_brokers(topic) for it in connections)
+    configs = 32, 1, array([b"\2" + text(topic) + pack("i", -1)]) + b"\0"
+    before = first.ask(*configs)
+    with paused(site.nodes.nodes[0]):
+        time.sleep(1)
+        for connection, request in zip(connections, requests, strict=True):
+            connection.send(*request)
+        time.sleep(16)
+    for connection in connections:
+        with contextlib.suppress(ConnectionError):
+            connection.receive()
+    wait_for(lambda: site.nodes.json("status")[0]["healthy"], lambda: site.nodes.json("status"))
+    wait_for(lambda: -1 not in map(committed, groups), lambda: "a group's offset has gone", 30)
+    assert committed(groups[0]) == 7
+    assert "late-topic" not in str(site.nodes.json("stream", "list"))
+    assert Connection(site.nodes, 1).ask(*configs) == before
 
 
 def test_a_producer_without_an_id_is_not_made_to_hang_up_on_a_node(site):

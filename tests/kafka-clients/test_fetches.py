@@ -149,7 +149,7 @@ def test_a_consumer_that_heeds_one_error_in_an_answer_hears_of_every_slot_that_w
         assert fetch_until(connection, entries, is_news)[-1][topic, told].error == OFFSET_OUT_OF_RANGE
 
 
-@known_issue("the node sees the same when a consumer means that offset of the new topic")
+@known_issue("without an epoch, the node sees the same when a consumer means that offset of the new topic")
 def test_a_consumer_that_fetches_its_last_records_anew_is_out_of_range_in_a_topic_that_was_made_again(site):
     topic, connection = site.create("resumed", 1), Connection(site.nodes)
     write(site, topic, 0, batch(["old"] * 3))
@@ -165,7 +165,7 @@ def test_a_consumer_that_fetches_its_last_records_anew_is_out_of_range_in_a_topi
         raise WrongLog("it skips a record")
 
 
-@known_issue("the node sees the same when a consumer means that offset of the new topic")
+@known_issue("without an epoch, the node sees the same when a consumer means that offset of the new topic")
 def test_a_consumer_that_dials_again_is_out_of_range_in_a_topic_that_was_made_again(site):
     topic = site.create("redialled", 1)
     write(site, topic, 0, batch(["old"] * 2))

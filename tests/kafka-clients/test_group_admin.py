@@ -11,6 +11,7 @@ from by_hand import Connection, array, blob, pack, text
 from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaException, TopicPartition
 from confluent_kafka.admin import AdminClient
 from programs import wait_for
+from test_known_issues import WrongLog, known_issue
 
 
 @pytest.fixture
@@ -227,6 +228,65 @@ def test_commits_that_wait_unread_before_a_hang_up_do_not_undo_a_later_one(site,
         earlier.answers.read()
     time.sleep(1)
     assert committed(later, topic).offset == 100_000
+
+
+def test_librdkafkas_commit_behind_a_backlog_of_refused_ones_is_not_undone(site, consumer):
+    topic = site.create("backlog", 1)
+    for pause_ms in [20, 50, 80, 150]:
+        group, told = f"backlog-{pause_ms}", []
+        counted = {"on_commit": lambda error, _, told=told: told.append(error)}
+        first = Consumer(site.settings() | {"group.id": group, "enable.auto.commit": False} | counted)
+        commit(first, topic, 1)
+        commit(consumer(site, group), topic, 2)
+        for offset in range(3, 1503):
+            first.commit(offsets=[TopicPartition(topic, 0, offset)], asynchronous=True)
+        time.sleep(pause_ms / 1000)
+        commit(first, topic, 100_000)
+        wait_for(lambda it=first, told=told: it.poll(0) or len(told) >= 1500, lambda told=told: len(told))
+        assert committed(first, topic).offset == 100_000
+        first.close()
+
+
+@contextlib.contextmanager
+def without_the_lister(site, topic):
+    """Gives the other nodes. It is back at the end."""
+
+    def listers():
+        return [node for node in range(3) if Connection(site.nodes, node).count_groups()]
+
+    wait_for(lambda: len(listers()) == 1, listers)
+    lister = listers()[0]
+    others = [node for node in range(3) if node != lister]
+    site.nodes.kill(lister)
+    wait_for(
+        lambda: all(Connection(site.nodes, it).count_brokers(topic) == 2 for it in others),
+        lambda: "it is still listed",
+    )
+    yield others
+    site.nodes.up()
+    wait_for(lambda: listers() == [lister], listers)
+
+
+def test_librdkafka_is_not_told_that_there_are_no_groups_after_a_nodes_return(site, consumer):
+    """Whether it keeps the connections on which it heard of the brokers, or closes them."""
+    topic = site.create("idle", 1)
+    commit(consumer(site, "idle"), topic, 0)
+    with without_the_lister(site, topic):
+        admins = [AdminClient(site.settings() | {"connections.max.idle.ms": it}) for it in (0, 1000)]
+        assert all(topic in it.list_topics(timeout=60).topics for it in admins)
+    for admin in admins:
+        listing = admin.list_consumer_groups(request_timeout=10).result()
+        assert listing.valid or listing.errors
+
+
+@known_issue("the node sees the same from a client that asks the lister too")
+def test_a_client_that_lists_groups_by_old_brokers_on_new_connections_is_not_told_of_none(site, consumer):
+    topic = site.create("forgetful", 1)
+    commit(consumer(site, "forgetful"), topic, 0)
+    with without_the_lister(site, topic) as others:
+        pass
+    if not any(Connection(site.nodes, node).count_groups() for node in others):
+        raise WrongLog("it is told of none")
 
 
 def test_a_client_that_has_not_heard_of_a_nodes_return_is_not_told_that_there_are_no_groups(site, consumer):

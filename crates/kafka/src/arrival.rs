@@ -10,6 +10,7 @@ use kafka_protocol::protocol::Request;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
+use crate::TooLate;
 use crate::context::{Connection, Context};
 use crate::room::Space;
 use crate::session::Session;
@@ -40,6 +41,7 @@ pub(crate) type Pending = BoxFuture<'static, Result<Answer>>;
 impl Arrival {
     pub async fn decode<R: Request>(self) -> Result<(Context, R)> {
         let Self { label, frame, space, connection, session } = self;
+        let is_late = (connection.begin_write)().is_err_and(|why| why == TooLate::Stale);
         let mut decoded = label.decode::<R>(&frame)?;
         let bytes = decoded.fields * FIELD_BYTES;
         let more_space = match session.rooms.decoded.try_reserve_or(bytes, &connection.room) {
@@ -60,6 +62,7 @@ impl Arrival {
                 session,
                 frame: space,
                 spaces,
+                is_late,
                 write: None,
             },
             request,

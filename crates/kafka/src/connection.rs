@@ -30,7 +30,7 @@ pub(crate) async fn serve(
     session: Arc<Session>,
     input: impl AsyncBufRead + Unpin,
     output: impl AsyncWrite + Unpin,
-    Standing { until_stopping, is_cut_off }: Standing,
+    Standing { until_stopping, is_cut_off, .. }: Standing,
 ) -> Result<()> {
     let (connection, (begun, pending)) = (Arc::new(connection), mpsc::channel(MAX_REQUESTS_AT_ONCE));
     // Clients send their batches to another node, and perhaps another slot. Once the cut had healed, they would be stored again.

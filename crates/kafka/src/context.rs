@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::protocol::StrBytes;
+use tidelog_protocol::StreamId;
 use tidelog_protocol::timing::RETRY;
 
 use crate::brokers::Cluster;
@@ -28,13 +29,14 @@ use crate::searches::Searches;
 use crate::session::Session;
 use crate::software::Software;
 use crate::topic::Topic;
-use crate::{BeginWrite, FindBrokers, lock};
+use crate::{BeginWrite, FindBrokers, epochs, lock};
 
 /// What lasts from one of a connection's requests to the next.
 pub(crate) struct Connection {
     pub peer: IpAddr,
     pub find_brokers: FindBrokers,
     pub begin_write: BeginWrite,
+    pub has_safeguards: Arc<dyn Fn() -> bool + Send + Sync>,
     pub prompts: Mutex<Prompts>,
     pub contests: Mutex<Contests>,
     pub software: Mutex<Software>,
@@ -67,6 +69,9 @@ pub(crate) struct Context {
     pub frame: Space,
     /// For the decoded request, and for the answer.
     pub spaces: Mutex<Vec<Space>>,
+    /// It may have lain in a socket through a long pause. Kafka's calls have no id, so its client may have made it elsewhere
+    /// since, and then others that it would undo.
+    pub is_late: bool,
     /// A write keeps a stopping node running.
     pub write: Option<Box<dyn Send + Sync>>,
 }
@@ -74,6 +79,11 @@ pub(crate) struct Context {
 impl Context {
     pub async fn topic(&self, name: &str) -> Result<Topic, ResponseError> {
         self.session.topic(name).await.map_err(|error| error.kind)
+    }
+
+    /// The leader epoch to tell a client. Below version 3 other nodes may give none, which librdkafka would take for an older one.
+    pub fn epoch(&self, stream: StreamId) -> i32 {
+        if (self.connection.has_safeguards)() { epochs::of(stream) } else { epochs::NONE }
     }
 
     /// The cluster as this client is to see it. It waits for the node to join one.

@@ -17,6 +17,8 @@ pub(crate) struct GroupState {
     /// The member id that the client has been told to join with, until it has.
     pub new_member: Option<StrBytes>,
     pub stamps: Stamps,
+    /// Requests were waiting to be read when a commit was last refused.
+    pub had_backlog: bool,
     /// The broker that listed the groups when the client last asked here which there are, or for the groups.
     pub lister: Option<BrokerId>,
 }

@@ -21,9 +21,9 @@
 //! | `settings` | what Kafka calls a stream's settings |
 //! | `groups` | the same, for consumer groups |
 //! | `brokers`, `departures` | which nodes a client is sent to, and how it hears that one is lost |
-//! | `positions` | whether a consumer's offset is of a topic that has been made again |
+//! | `epochs`, `positions` | whether a consumer's offset is of a topic that has been made again |
 //! | `searches` | how offsets are looked for, through any number of requests |
-//! | `session`, `readers`, `room` | one caller's connections and memory |
+//! | `session`, `readers`, `room`, `share` | one caller's connections, memory and time |
 
 #![allow(clippy::disallowed_methods, reason = "this is a shell, and it waits by the real clock")]
 
@@ -35,6 +35,7 @@ mod contests;
 mod context;
 mod departures;
 mod doubts;
+mod epochs;
 mod error;
 mod gaps;
 mod group_state;
@@ -57,6 +58,7 @@ mod sasl;
 mod searches;
 mod session;
 mod settings;
+mod share;
 mod software;
 mod topic;
 mod transfer;
@@ -82,6 +84,7 @@ use probes::Probes;
 use readers::ReaderRooms;
 use room::Rooms;
 use session::Session;
+use share::Share;
 use software::Software;
 
 /// How long a request waits for the cluster. It outlasts a failover, and is within the clients' own timeouts.
@@ -101,6 +104,8 @@ pub struct Standing {
     pub until_stopping: BoxFuture<'static, ()>,
     /// Whether it is cut off from most other nodes, and so hangs up on its clients.
     pub is_cut_off: Box<dyn Fn() -> bool + Send + Sync>,
+    /// Whether its cluster is at version 3.
+    pub has_safeguards: Arc<dyn Fn() -> bool + Send + Sync>,
 }
 
 /// Why a write must not begin.
@@ -133,9 +138,16 @@ impl Service {
         let pool = PoolOptions { buffer_bytes: memory_bytes / 16, ..PoolOptions::default() };
         let options = ClientOptions { call_timeout: PATIENCE, pool, ..ClientOptions::default() };
         let (rooms, readers) = (Rooms::of_node(memory_bytes), Arc::new(ReaderRooms::of_node(memory_bytes)));
-        let probes = Arc::new(Probes::default());
-        let session =
-            move |client| Session::new(client, rooms.for_credential(), readers.clone(), probes.clone());
+        let (probes, is_secured) = (Arc::new(Probes::default()), identity.is_some());
+        let session = move |client| {
+            Session::new(
+                client,
+                rooms.for_credential(),
+                readers.clone(),
+                probes.clone(),
+                Share::new(is_secured),
+            )
+        };
         Self {
             // Clients are spread over the nodes already, so another entry node would only add a hop.
             deputy: Deputy::with(client.with(options).pinned(), identity.cloned(), session),
@@ -174,6 +186,7 @@ impl Service {
                 peer,
                 find_brokers,
                 begin_write,
+                has_safeguards: standing.has_safeguards.clone(),
                 groups,
                 readers,
                 searches,
@@ -194,10 +207,12 @@ impl Service {
                 room: session.rooms.for_connection(),
             };
             let refused = async { until_refused(caller?).map(Some).await };
+            let share = session.share.clone();
+            let serving = Box::pin(connection::serve(connection, session, input, output, standing));
             tokio::select! {
                 biased;
                 Some(()) = refused => anyhow::bail!("its credential is no longer valid, or has too many connections"),
-                ending = connection::serve(connection, session, input, output, standing) => ending,
+                ending = share.run(serving) => ending,
             }
         };
         if let Err(error) = serving.await {

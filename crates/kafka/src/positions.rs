@@ -1,7 +1,7 @@
 //! Where one connection's consumer has got to in each slot, and in which topic of that name.
 //!
 //! A fetch names a topic and an offset, and no more. If the topic is made again and soon passes that offset, the consumer
-//! would read on from there, and never hear of the records before it.
+//! would read on from there, and never hear of the records before it. This is for those that [epochs](crate::epochs) do not tell.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -12,7 +12,7 @@ use tidelog_protocol::StreamId;
 use crate::room::{Room, Space};
 
 const TOPIC_BYTES: usize = 1024;
-const SLOT_BYTES: usize = 80;
+const SLOT_BYTES: usize = 96;
 /// Room is taken for so many slots at a time.
 const SLOTS_AT_ONCE: usize = 16;
 
@@ -21,17 +21,46 @@ const SLOTS_AT_ONCE: usize = 16;
 pub(crate) struct Positions(BTreeMap<String, TopicPositions>);
 
 struct TopicPositions {
-    /// From the offset that was last asked for, to the one that follows the answer.
-    slots: BTreeMap<u32, (StreamId, RangeInclusive<u64>)>,
+    slots: BTreeMap<u32, Position>,
     /// One for the topic, and the others for its slots.
     spaces: Vec<Space>,
 }
 
+struct Position {
+    stream: StreamId,
+    /// From the offset that was last asked for, to the one that follows the answer.
+    offsets: RangeInclusive<u64>,
+    was_refused: bool,
+}
+
 impl Positions {
     /// Whether the fetch goes on from one of a deleted namesake.
-    pub fn is_stale(&self, name: &str, stream: StreamId, Fetch { slot, offset, .. }: &Fetch) -> bool {
-        let position = self.0.get(name).and_then(|topic| topic.slots.get(slot));
-        position.is_some_and(|(of, offsets)| *of < stream && *offset > 0 && offsets.contains(offset))
+    pub fn refuses(&mut self, name: &str, stream: StreamId, Fetch { slot, offset, .. }: &Fetch) -> bool {
+        let position = self.0.get_mut(name).and_then(|topic| topic.slots.get_mut(slot));
+        let stale = position.filter(|it| it.stream < stream && *offset > 0 && it.offsets.contains(offset));
+        stale.map(|it| it.was_refused = true).is_some()
+    }
+
+    /// The consumer asks where to go. If that is a reset, a second would skip what is written meanwhile.
+    pub fn on_search(&mut self, name: &str, slot: u32) {
+        if self.0.get(name).and_then(|topic| topic.slots.get(&slot)).is_some_and(|it| it.was_refused) {
+            self.on_told(name, slot);
+        }
+    }
+
+    /// Whether the connection has yet to fetch this slot of this very topic. That is said only once.
+    pub fn take_first(&mut self, name: &str, stream: StreamId, fetch: &Fetch, room: &Room) -> bool {
+        let is_known = |this: &Self| {
+            this.0
+                .get(name)
+                .and_then(|topic| topic.slots.get(&fetch.slot))
+                .is_some_and(|it| it.stream == stream)
+        };
+        if is_known(self) {
+            return false;
+        }
+        self.note(name, stream, fetch.slot, fetch.offset..=fetch.offset, room);
+        is_known(self)
     }
 
     /// The consumer is sure to hear that it is out of range. That is said no more, since a reset may lead to the same offset.
@@ -56,6 +85,6 @@ impl Positions {
             let Some(space) = room.try_reserve(SLOTS_AT_ONCE * SLOT_BYTES) else { return };
             spaces.push(space);
         }
-        slots.insert(slot, (stream, offsets));
+        slots.insert(slot, Position { stream, offsets, was_refused: false });
     }
 }

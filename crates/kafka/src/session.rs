@@ -19,6 +19,7 @@ use crate::probes::Probes;
 use crate::readers::{ReaderRooms, ReaderSupply};
 use crate::redials::Resets;
 use crate::room::Rooms;
+use crate::share::Share;
 use crate::topic::{Topic, check_name};
 
 /// With more topics than this in use, some are looked up again.
@@ -36,6 +37,7 @@ pub(crate) struct Session {
     pub resets: Resets,
     pub readers: ReaderSupply,
     pub rooms: Rooms,
+    pub share: Share,
     /// The topics for which the log has a warning about partitioners.
     warned: Mutex<BTreeSet<StreamId>>,
     /// And one about a consumer that may have missed records.
@@ -45,7 +47,13 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(client: Client, rooms: Rooms, readers: Arc<ReaderRooms>, probes: Arc<Probes>) -> Self {
+    pub fn new(
+        client: Client,
+        rooms: Rooms,
+        readers: Arc<ReaderRooms>,
+        probes: Arc<Probes>,
+        share: Share,
+    ) -> Self {
         let (warned, warned_of_jumps, topics) = Default::default();
         Self {
             admin: client.admin(),
@@ -58,6 +66,7 @@ impl Session {
             resets: Resets::default(),
             readers: ReaderSupply::new(client, readers),
             rooms,
+            share,
             warned,
             warned_of_jumps,
             topics,

@@ -54,6 +54,13 @@ counted_id! {
     /// A stream. One that is deleted and made again under the same name has a new id, which is higher.
     StreamId
 }
+
+impl StreamId {
+    /// From version 3 an id is a count, times this, and a mark of its cluster. Each bit more would lengthen every batch sooner.
+    /// No cluster of release 0.2 has made this many streams.
+    pub const MARKS: u64 = 1 << 24;
+}
+
 counted_id! {
     /// A partition, unique in the cluster. Ids start at 1, and a child's is above its parents'.
     PartitionId

@@ -74,6 +74,7 @@ impl NodeLoop {
             if let Some(port) = &self.kafka_port {
                 port.follow(self.is_stopping(), self.node().is_isolated());
                 port.follow_revocations(self.node().map().revocations());
+                port.follow_safeguards(self.node().map().has_safeguards());
             }
             if let Some(duplicate) = self.node().duplicate() {
                 return Err(duplicate.clone().into());

@@ -8,8 +8,7 @@ use tidelog_protocol::{StreamId, Version};
 
 use super::Map;
 
-/// Each bit more would lengthen every batch sooner. No cluster of release 0.2 has made this many streams.
-const MARKS: u64 = 1 << 24;
+const MARKS: u64 = StreamId::MARKS;
 
 impl Map {
     /// Ids only rise.

@@ -21,14 +21,16 @@ use tokio::task::JoinSet;
 use super::{Result, TRY_AGAIN, ask, code, speaker, take_ticket};
 use crate::arrival::{Answer, Arrival, Pending};
 use crate::context::Context;
-use crate::lock;
 use crate::software::Software;
 use crate::topic::Topic;
+use crate::{epochs, lock};
 
 /// Each takes a new ticket, so only a busy rival for the same slot could refuse them all.
 const MOST_RETRIES: usize = 4;
 /// For reading what a client has already sent, and any hang-up behind it.
 const TIME_TO_CATCH_UP: Duration = Duration::from_millis(20);
+/// It says that the slot has changed hands. librdkafka reports it, and neither retries nor joins again.
+const FOR_GOOD: ResponseError = ResponseError::RebalanceInProgress;
 
 pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     let label = arrival.label;
@@ -36,21 +38,27 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     let (ticket, seq) = lock(&cx.connection.groups).stamps.next(&request.group_id);
     // Dropping this ends its task. A client that has hung up may have committed more elsewhere, and must get no ticket.
     let mut task = JoinSet::new();
-    task.spawn(async move { (commit(&cx, &request, &ticket, seq).await, cx, request, ticket) });
+    let share = cx.session.share.clone();
+    task.spawn(
+        share.run(Box::pin(async move { (commit(&cx, &request, &ticket, seq).await, cx, request, ticket) })),
+    );
     Ok(Box::pin(async move {
         let (mut response, cx, request, ticket) = task.join_next().await.expect("it has one task")?;
-        discard_if_refused(&cx, &request, &response, &ticket).await?;
+        let mut may_retry = discard_if_refused(&cx, &request, &response, &ticket).await;
         if is_retried_here(&cx, &request) {
             // All before it have been answered by now. If one of those has taken a new ticket, it may have undone this.
             let current = || lock(&cx.connection.groups).stamps.ticket(&request.group_id);
             let mut is_behind = !Arc::ptr_eq(&ticket, &current());
             for _ in 0..MOST_RETRIES {
-                if std::mem::take(&mut is_behind) || is_refused(&response) {
+                if may_retry && (std::mem::take(&mut is_behind) || is_refused(&response)) {
                     let ticket = current();
                     response = commit(&cx, &request, &ticket, seq).await;
-                    discard_if_refused(&cx, &request, &response, &ticket).await?;
+                    may_retry = discard_if_refused(&cx, &request, &response, &ticket).await;
                 }
             }
+            let slots = response.topics.iter_mut().flat_map(|topic| &mut topic.partitions);
+            let refused = slots.filter(|it| !may_retry && it.error_code == TRY_AGAIN.code());
+            refused.for_each(|it| it.error_code = FOR_GOOD.code());
         }
         Ok(Answer { frame: label.encode(&response)?, context: Some(cx) })
     }))
@@ -58,26 +66,30 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
 
 /// Another connection has committed since. If the client is still here, then what it sends next is the newer after all.
 ///
-/// Requests that wait to be read may be older, and may hide a hang-up. So that ends the connection.
+/// Requests that wait to be read may be older, and may hide a hang-up. So until there are none the ticket stays, and this
+/// says `false`. A client that has gone resets the connection at the first answer.
 async fn discard_if_refused(
     cx: &Context,
     request: &OffsetCommitRequest,
     response: &OffsetCommitResponse,
     ticket: &Arc<OnceCell<Ticket>>,
-) -> anyhow::Result<()> {
+) -> bool {
     let (connection, group) = (&cx.connection, &request.group_id);
-    if is_refused(response)
-        && ticket.initialized()
-        && Arc::ptr_eq(ticket, &lock(&connection.groups).stamps.ticket(group))
+    if !is_refused(response)
+        || !ticket.initialized()
+        || !Arc::ptr_eq(ticket, &lock(&connection.groups).stamps.ticket(group))
     {
-        tokio::time::sleep(TIME_TO_CATCH_UP).await;
-        anyhow::ensure!(
-            !connection.stay.is_reading(),
-            "a commit was refused, with requests unread behind it"
-        );
-        lock(&connection.groups).stamps.discard(group, ticket);
+        return true;
     }
-    Ok(())
+    if !(lock(&connection.groups).had_backlog && connection.stay.is_reading()) {
+        tokio::time::sleep(TIME_TO_CATCH_UP).await;
+    }
+    let (mut state, has_backlog) = (lock(&connection.groups), connection.stay.is_reading());
+    state.had_backlog = has_backlog;
+    if !has_backlog {
+        state.stamps.discard(group, ticket);
+    }
+    !has_backlog
 }
 
 /// librdkafka would retry a commit behind its later ones, and so undo those. It hangs up on a commit that it has given up.
@@ -129,6 +141,9 @@ fn add(
         slot.ok_or(ResponseError::UnknownTopicOrPartition)?,
         partition.committed_metadata.as_deref().unwrap_or_default(),
     );
+    if epochs::is_of_another(partition.committed_leader_epoch, stream.id) && partition.committed_offset > 0 {
+        return Err(ResponseError::UnknownTopicOrPartition);
+    }
     if metadata.len() > MAX_METADATA_BYTES {
         return Err(ResponseError::OffsetMetadataTooLarge);
     }

@@ -84,6 +84,9 @@ pub(crate) async fn refuse_new_protocol(
 
 /// Asks the group's coordinator. A large answer for which there is no room is dropped, to be asked for again.
 async fn ask(cx: &Context, group: &str, action: Action) -> Result<Answer> {
+    if matches!(action, Action::TakeTicket | Action::Delete(_) | Action::DeleteOffsets(..)) && cx.is_late {
+        return Err(TRY_AGAIN);
+    }
     let answer = Box::pin(cx.session.admin.ask_kafka_group(group, action)).await.map_err(trouble)?;
     let answer = answer.map_err(kafka_error)?;
     let bytes = codec::encoded_bytes(&answer);

@@ -22,6 +22,7 @@ use tidelog_protocol::wire::{Nonce, Refusal};
 
 use super::{Result, ask, code, trouble};
 use crate::context::Context;
+use crate::epochs;
 
 /// Topics and their partitions, as a client names them. `None` asks for all that have offsets.
 type Wanted = Option<Vec<(TopicName, Vec<i32>)>>;
@@ -57,13 +58,15 @@ async fn fetch_group(cx: &Context, group: &str, wanted: Wanted) -> OffsetFetchRe
     let mut answered = BTreeSet::new();
     let topics = wanted.iter().map(|(name, partitions)| {
         let partitions = partitions.iter().filter(|index| answered.insert((name, **index))).map(|&index| {
-            let stored =
-                offsets.get(name.as_str()).and_then(|topic| topic.slots.get(&index.try_into().ok()?));
+            let topic = offsets.get(name.as_str());
+            let stored = topic.and_then(|topic| topic.slots.get(&index.try_into().ok()?));
+            let epoch = stored.and(topic).map_or(epochs::NONE, |topic| cx.epoch(topic.stream));
             let Committed { offset, metadata } =
                 stored.cloned().unwrap_or(Committed { offset: -1, metadata: String::new() });
             OffsetFetchResponsePartitions::default()
                 .with_partition_index(index)
                 .with_committed_offset(offset)
+                .with_committed_leader_epoch(epoch)
                 .with_metadata(Some(metadata.into()))
                 .with_error_code(error_code)
         });
@@ -106,6 +109,7 @@ fn older(topic: OffsetFetchResponseTopics) -> OffsetFetchResponseTopic {
         OffsetFetchResponsePartition::default()
             .with_partition_index(it.partition_index)
             .with_committed_offset(it.committed_offset)
+            .with_committed_leader_epoch(it.committed_leader_epoch)
             .with_metadata(it.metadata)
             .with_error_code(it.error_code)
     };

@@ -7,7 +7,11 @@ use tidelog_protocol::{Record, SavedRecord};
 use super::{CHECKSUM_END, HEADER_BYTES, LENGTH_END, MAGIC};
 
 /// One batch of records whose slot offsets are consecutive, or nothing if there are none.
-pub(crate) fn encode<'a>(records: impl Iterator<Item = SavedRecord<'a>>, capacity: usize) -> Vec<u8> {
+pub(crate) fn encode<'a>(
+    records: impl Iterator<Item = SavedRecord<'a>>,
+    capacity: usize,
+    epoch: i32,
+) -> Vec<u8> {
     let mut records = records.peekable();
     let Some(first) = records.peek() else { return Vec::new() };
     let base_offset = first.record.slot_offset.expect("a topic's records are stamped");
@@ -24,12 +28,12 @@ pub(crate) fn encode<'a>(records: impl Iterator<Item = SavedRecord<'a>>, capacit
         (count, max_timestamp) = (count + 1, max_timestamp.max(timestamp(&saved)));
     }
 
-    finish(batch, (base_offset, count), (base_timestamp, max_timestamp))
+    finish(batch, (base_offset, count), (base_timestamp, max_timestamp), epoch)
 }
 
 /// A batch without records, as compaction leaves them, which moves a consumer on to `next`.
-pub(crate) fn encode_gap(next: u64) -> Vec<u8> {
-    finish(vec![0; HEADER_BYTES], (next - 1, 0), (-1, -1))
+pub(crate) fn encode_gap(next: u64, epoch: i32) -> Vec<u8> {
+    finish(vec![0; HEADER_BYTES], (next - 1, 0), (-1, -1), epoch)
 }
 
 /// Fills in the header.
@@ -37,6 +41,7 @@ fn finish(
     mut batch: Vec<u8>,
     (base_offset, count): (u64, i32),
     (base_timestamp, max_timestamp): (i64, i64),
+    epoch: i32,
 ) -> Vec<u8> {
     let length = (batch.len() - LENGTH_END) as u32;
     let (mut unchecked, checked) = batch.split_at_mut(CHECKSUM_END);
@@ -49,7 +54,7 @@ fn finish(
     header.put_i32(count);
     unchecked.put_u64(base_offset);
     unchecked.put_u32(length);
-    unchecked.put_i32(-1); // No leader epoch.
+    unchecked.put_i32(epoch);
     unchecked.put_u8(MAGIC);
     unchecked.put_u32(crc_fast::crc32_iscsi(checked));
     batch

@@ -46,7 +46,7 @@ fn batch_of(samples: &[Sample]) -> Vec<u8> {
         };
         SavedRecord { offset: 0, saved_at: Timestamp(0), record }
     });
-    encode(records, 0)
+    encode(records, 0, -1)
 }
 
 fn samples_in(batch: &[u8]) -> Result<Vec<Sample>, ResponseError> {

@@ -1,6 +1,6 @@
 //! Reading and changing topics' configs. Brokers have none.
 
-use kafka_protocol::ResponseError::InvalidRequest;
+use kafka_protocol::ResponseError::{InvalidRequest, NotController};
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::describe_configs_response::{
     DescribeConfigsResourceResult, DescribeConfigsResult,
@@ -75,6 +75,9 @@ async fn alter_one(cx: &Context, resource: &AlterConfigsResource, is_trial: bool
             InvalidRequest,
             "only a topic's configs can be changed, and only set or deleted",
         ));
+    }
+    if cx.is_late {
+        return Err(NotController.into());
     }
     let Settings { stream, slots } = settings(cx, name).await?;
     let edit = |stream| {

@@ -22,7 +22,7 @@ use crate::error::Error;
 use crate::readers::OpenReader;
 use crate::room::SMALL_BYTES;
 use crate::topic::Topic;
-use crate::{PATIENCE, lock, records};
+use crate::{PATIENCE, epochs, lock, records};
 
 /// Clients ask for 50 MiB, and take less without complaint.
 const MAX_ANSWER_BYTES: usize = 4 << 20;
@@ -190,8 +190,8 @@ impl Wanted {
                 if !seen.insert(fetch.slot) {
                     return Err(ResponseError::InvalidRequest);
                 }
-                let is_stale = lock(&cx.connection.positions).is_stale(&name, topic.stream.id, &fetch);
-                if is_stale { Err(ResponseError::OffsetOutOfRange) } else { Ok(fetch) }
+                epochs::vet(cx, (&name, topic.stream.id), &fetch, partition.current_leader_epoch)
+                    .map(|()| fetch)
             });
             match fetch {
                 Ok(fetch) => fetches.push(fetch),
@@ -220,8 +220,12 @@ impl Wanted {
         if let Some(reader) = reader.filter(|_| found.iter().flatten().any(|it| !it.is_empty())) {
             reader.on_served();
         }
-        let slots =
-            fetches.iter().zip(found).zip(ends).map(|((fetch, found), end)| describe(fetch, found, end));
+        let epoch = stream.map_or(epochs::NONE, |stream| cx.epoch(stream));
+        let slots = fetches
+            .iter()
+            .zip(found)
+            .zip(ends)
+            .map(|((fetch, found), end)| describe(fetch, found, end, epoch));
         FetchableTopicResponse::default().with_topic(name).with_partitions(slots.chain(refused).collect())
     }
 }
@@ -237,15 +241,21 @@ fn check(partition: &FetchPartition, slots: Slots) -> Result<Fetch, ResponseErro
     })
 }
 
-fn describe(fetch: &Fetch, found: Result<Fetched, FetchError>, end: Option<u64>) -> PartitionData {
+fn describe(
+    fetch: &Fetch,
+    found: Result<Fetched, FetchError>,
+    end: Option<u64>,
+    epoch: i32,
+) -> PartitionData {
     let slot = fetch.slot as i32;
     match found {
         Ok(_) if end.is_some_and(|end| end < fetch.offset) => refusal(slot, ResponseError::OffsetOutOfRange),
         Ok(fetched) => {
             let end = end.map_or(-1, |end| end as i64);
-            let batch = fetched
-                .gap_end
-                .map_or_else(|| records::encode(fetched.iter(), fetched.bytes()), records::encode_gap);
+            let batch = fetched.gap_end.map_or_else(
+                || records::encode(fetched.iter(), fetched.bytes(), epoch),
+                |next| records::encode_gap(next, epoch),
+            );
             PartitionData::default()
                 .with_partition_index(slot)
                 .with_high_watermark(end)
@@ -264,7 +274,7 @@ fn refusal(slot: i32, error: ResponseError) -> PartitionData {
 }
 
 /// Java's consumer throws at any code that it does not expect here, even one that can be retried.
-pub(super) fn for_consumer(error: &Error) -> ResponseError {
+pub(crate) fn for_consumer(error: &Error) -> ResponseError {
     match error.kind {
         ResponseError::RequestTimedOut => ResponseError::NotLeaderOrFollower,
         ResponseError::InvalidTopicException => UnknownTopicOrPartition,

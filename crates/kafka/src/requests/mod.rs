@@ -21,7 +21,8 @@ use kafka_protocol::protocol::Request;
 
 use crate::arrival::{Answer, Arrival, Pending, at_once, despite_hang_up};
 use crate::wire::Label;
-use crate::{groups, lock};
+use crate::{epochs, groups, lock};
+pub(crate) use fetch::for_consumer;
 
 const PRODUCE: i16 = ApiKey::Produce as i16;
 const LIST_OFFSETS: i16 = ApiKey::ListOffsets as i16;
@@ -63,6 +64,7 @@ handlers! {
     DescribeClusterRequest 0..=2 => metadata::describe_cluster,
     FetchRequest 4..=12 => fetch::fetch,
     ListOffsetsRequest 1..=6 => offsets::list,
+    OffsetForLeaderEpochRequest 2..=4 => epochs::ends,
     InitProducerIdRequest 0..=5 => produce::init_producer_id,
     CreateTopicsRequest 2..=7 => topics::create,
     DeleteTopicsRequest 1..=6 => topics::delete,
@@ -110,11 +112,17 @@ pub(crate) async fn begin(arrival: Arrival) -> Result<Pending> {
         OFFSET_COMMIT if is_listed => Box::pin(groups::commits::begin(arrival)).await,
         LIST_GROUPS if is_listed => Box::pin(groups::admin::begin_list(arrival)).await,
         // librdkafka sends one for each slot, and those that are down must not be waited for one after another.
-        LIST_OFFSETS => Box::pin(in_turn(arrival)).await.map(at_once),
+        LIST_OFFSETS => Box::pin(in_a_task(arrival)).await.map(at_once),
         // Connect hangs up without waiting for the answer, and its tasks would stand still for a session timeout.
-        LEAVE_GROUP => Box::pin(in_turn(arrival)).await.map(despite_hang_up),
+        LEAVE_GROUP => Box::pin(in_a_task(arrival)).await.map(despite_hang_up),
         _ => Box::pin(in_turn(arrival)).await,
     }
+}
+
+/// For a request that its connection does not poll.
+async fn in_a_task(arrival: Arrival) -> Result<Pending> {
+    let share = arrival.session.share.clone();
+    Ok(Box::pin(share.run(in_turn(arrival).await?)))
 }
 
 /// The answer to ApiVersions. A client that is too new is answered in version 0, and asks again.

@@ -13,6 +13,7 @@ use tidelog_protocol::{Slots, Timestamp};
 use super::fetch::for_consumer;
 use crate::context::Context;
 use crate::error::Result;
+use crate::{epochs, lock};
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
@@ -25,26 +26,30 @@ pub(super) async fn list(cx: &Context, request: ListOffsetsRequest) -> ListOffse
 }
 
 async fn answer(cx: &Context, topic: ListOffsetsTopic) -> ListOffsetsTopicResponse {
-    let found = search(cx, &topic).await.unwrap_or_else(|error| vec![Err(error); topic.partitions.len()]);
-    let slots = topic.partitions.iter().zip(found).map(|(asked, found)| describe(asked, found)).collect();
+    let failed = |error| (epochs::NONE, vec![Err(error); topic.partitions.len()]);
+    let (epoch, found) = search(cx, &topic).await.unwrap_or_else(failed);
+    // Only later versions have a place for it.
+    let epoch = if cx.version >= 4 { epoch } else { epochs::NONE };
+    let slots =
+        topic.partitions.iter().zip(found).map(|(asked, found)| describe(asked, found, epoch)).collect();
     ListOffsetsTopicResponse::default().with_name(topic.name).with_partitions(slots)
 }
 
+/// With the topic's leader epoch.
 async fn search(
     cx: &Context,
     ListOffsetsTopic { name, partitions, .. }: &ListOffsetsTopic,
-) -> Result<Vec<Result<Found>>> {
+) -> Result<(i32, Vec<Result<Found>>)> {
     let topic = cx.session.topic(name).await?;
     if partitions.len() > topic.slots.count() as usize {
         return Err(UnknownTopicOrPartition.into());
     }
     let asked: Vec<_> = partitions.iter().map(|it| place(it, topic.slots)).collect();
     let places: Vec<_> = asked.iter().flatten().copied().collect();
+    places.iter().for_each(|(slot, _)| lock(&cx.connection.positions).on_search(name, *slot));
     let mut found = cx.connection.searches.find(&cx.session, &topic, &places).await?.into_iter();
-    Ok(asked
-        .into_iter()
-        .map(|it| it.and_then(|_| found.next().expect("each place has an outcome")))
-        .collect())
+    let found = asked.into_iter().map(|it| it.and_then(|_| found.next().expect("each place has an outcome")));
+    Ok((cx.epoch(topic.stream.id), found.collect()))
 }
 
 /// A time is one at which records were saved. Their producers' timestamps are in no order, and nothing indexes them.
@@ -60,14 +65,14 @@ fn place(asked: &ListOffsetsPartition, slots: Slots) -> Result<(u32, Mark)> {
     Ok((slot.ok_or(UnknownTopicOrPartition)?, mark))
 }
 
-fn describe(asked: &ListOffsetsPartition, found: Result<Found>) -> ListOffsetsPartitionResponse {
+fn describe(asked: &ListOffsetsPartition, found: Result<Found>, epoch: i32) -> ListOffsetsPartitionResponse {
     let nothing = ListOffsetsPartitionResponse::default().with_partition_index(asked.partition_index);
     match (asked.timestamp, found) {
         (_, Err(error)) => nothing.with_error_code(for_consumer(&error).code()),
         (0.., Ok(Found { saved_at: None, .. })) => nothing,
         (0.., Ok(Found { offset, saved_at: Some(time) })) => {
-            nothing.with_offset(offset as i64).with_timestamp(time.0 as i64)
+            nothing.with_offset(offset as i64).with_leader_epoch(epoch).with_timestamp(time.0 as i64)
         }
-        (_, Ok(Found { offset, .. })) => nothing.with_offset(offset as i64),
+        (_, Ok(Found { offset, .. })) => nothing.with_offset(offset as i64).with_leader_epoch(epoch),
     }
 }

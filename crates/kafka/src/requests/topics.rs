@@ -37,6 +37,9 @@ pub(super) async fn create(cx: &Context, request: CreateTopicsRequest) -> Create
 }
 
 async fn create_one(cx: &Context, topic: &CreatableTopic, is_trial: bool) -> Result<CreatableTopicResult> {
+    if cx.is_late {
+        return Err(ResponseError::NotController.into());
+    }
     check_name(&topic.name)?;
     if !topic.assignments.is_empty() {
         return Err(Error::new(ResponseError::InvalidReplicaAssignment, "tidelog places replicas itself"));
@@ -108,7 +111,9 @@ pub(super) async fn delete(cx: &Context, request: DeleteTopicsRequest) -> Delete
 
 /// A stream that is not a topic is out of reach.
 async fn delete_one(cx: &Context, name: Option<&TopicName>, id: Uuid) -> Result<Topic> {
-    // Kafka's calls have no id. One that lay in a socket through a pause has been made elsewhere, and its name may be in use again.
+    if cx.is_late {
+        return Err(ResponseError::NotController.into());
+    }
     let _write = (cx.connection.begin_write)().map_err(|_| ResponseError::NotController)?;
     let topic = if let Some(name) = name {
         cx.session.topic_afresh(name).await?

@@ -149,9 +149,13 @@ fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
             None if writing.is_stopping() => Err(TooLate::Stopping),
             None => Err(TooLate::Stale),
         });
-        let (gate, watched) = (node.clone(), node.clone());
+        let (gate, watched, upgraded) = (node.clone(), node.clone(), node.clone());
         let until_stopping = Box::pin(node.clone().until_stopping());
-        let standing = Standing { until_stopping, is_cut_off: Box::new(move || watched.is_cut_off()) };
+        let standing = Standing {
+            until_stopping,
+            is_cut_off: Box::new(move || watched.is_cut_off()),
+            has_safeguards: Arc::new(move || upgraded.has_safeguards()),
+        };
         let brokers = Box::new(move || Box::pin(node.clone().brokers()) as _);
         Box::pin(service.clone().serve(input, output, peer, (brokers, begin_write, standing), |id| {
             Box::pin(gate.until_refused(id))

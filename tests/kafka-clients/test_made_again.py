@@ -1,0 +1,111 @@
+"""Consumers of a topic that is made again, and passes their offsets before they next fetch."""
+
+import signal
+
+import pytest
+from by_hand import Connection, array, batch, pack, text
+from confluent_kafka import Consumer, KafkaException, TopicPartition
+from programs import wait_for
+from test_fetches import OFFSET_OUT_OF_RANGE, fetch_until, write
+
+FENCED_LEADER_EPOCH = 74
+
+
+def make_again(site, topic, slots, count):
+    site.nodes.tidelog("stream", "delete", topic)
+    site.create(topic, slots)
+    for slot in range(slots):
+        write(site, topic, slot, batch([f"new-{slot}-{n}" for n in range(count)], key="van"))
+
+
+@pytest.fixture
+def consumer(site):
+    made = []
+
+    def make(group, **settings):
+        made.append(Consumer(site.settings() | {"group.id": group, "enable.auto.commit": False} | settings))
+        return made[-1]
+
+    yield make
+    for it in made:
+        it.close()
+
+
+def test_consumers_that_dial_again_read_a_topic_that_was_made_again_from_its_start(site):
+    topic = site.create("redialled", 2)
+    for slot in range(2):
+        write(site, topic, slot, batch(["old"] * 2, key="van"))
+    readers = {
+        (client, bool(settings)): site.client(client, "read", topic, settings)
+        for client in ["java", "confluent", "franz"]
+        for settings in [{}, {"group.id": f"redialled-{client}"}]
+    }
+
+    def counts(prefix):
+        return {who: len({it for it in reader.lines() if prefix in it}) for who, reader in readers.items()}
+
+    wait_for(lambda: set(counts(" van old").values()) == {4}, lambda: counts(" van old"))
+    for reader in readers.values():
+        reader.process.send_signal(signal.SIGSTOP)
+    site.nodes.tidelog("cluster", "down", "--dir", site.nodes.folder / "data")
+    site.nodes.up()
+    make_again(site, topic, 2, 3)
+    for reader in readers.values():
+        reader.process.send_signal(signal.SIGCONT)
+    wait_for(lambda: set(counts(" van new").values()) == {6}, lambda: counts(" van new"), 60)
+
+
+def test_franz_go_is_made_to_check_its_offset_on_a_new_connection(site):
+    """Otherwise it does so only if a fetch is the first to tell it of the new topic."""
+    topic = site.create("checked", 1)
+    write(site, topic, 0, batch(["old"] * 2))
+    for library, errors in [("kgo", [FENCED_LEADER_EPOCH, 0]), ("sarama", [0, 0])]:
+        connection = Connection(site.nodes).name_library(library)
+        epoch = connection.ask(3, 7, array([text(topic)]) + b"\0")[-24:-20]
+        slots = array([pack("i", 0) + epoch + pack("qqi", 1, -1, 1 << 20)])
+        request = pack("iiiibii", -1, 500, 1, 1 << 20, 0, 0, -1) + array([text(topic) + slots]) + array([])
+        answers = [connection.ask(1, 9, request)[24 + len(topic) :][:2] for _ in errors]
+        assert answers == [pack("h", it) for it in errors]
+
+
+@pytest.mark.parametrize("policy", ["earliest", "latest"])
+def test_librdkafka_resumes_at_the_start_of_a_topic_that_was_made_again(site, consumer, policy):
+    topic, reader = site.create(f"paused-{policy}", 1), consumer("paused", **{"auto.offset.reset": policy})
+    slots = [TopicPartition(topic, 0, 0)]
+    write(site, topic, 0, batch(["old"] * 4))
+    reader.assign(slots)
+    assert len(reader.consume(2, 60)) == 2
+    # It fetches ahead meanwhile, and drops that at the pause.
+    assert reader.get_watermark_offsets(slots[0], 60) == (0, 4)
+    reader.pause(slots)
+    make_again(site, topic, 1, 5)
+    reader.resume(slots)
+    assert reader.poll(60).value() == b"new-0-0"
+
+
+def test_an_offset_of_a_deleted_topic_is_not_committed_to_its_namesake(site, consumer):
+    topic, reader = site.create("committed", 1), consumer("committed")
+    write(site, topic, 0, batch("old"))
+    reader.assign([TopicPartition(topic, 0, 0)])
+    record = reader.poll(60)
+    reader.commit(record, asynchronous=False)
+    reader.unassign()
+    make_again(site, topic, 1, 3)
+    for node in range(3):
+        wait_for(lambda n=node: Connection(site.nodes, n).offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
+    with pytest.raises(KafkaException, match="UNKNOWN_TOPIC_OR_PART"):
+        reader.commit(record, asynchronous=False)
+    assert reader.committed([TopicPartition(topic, 0)], 60)[0].offset < 0
+
+
+def test_a_consumer_that_has_reset_to_its_old_offset_is_not_reset_again(site):
+    topic, connection = site.create("reset", 2), Connection(site.nodes)
+    for slot in range(2):
+        write(site, topic, slot, batch(["old"] * 2))
+        fetch_until(connection, [(topic, slot, 0)], lambda it, n=slot: it[topic, n].has_records)
+    make_again(site, topic, 2, 2)
+    entries = [(topic, 0, 2), (topic, 1, 2)]
+    fetch_until(connection, entries, lambda it: {slot.error for slot in it.values()} == {OFFSET_OUT_OF_RANGE})
+    assert connection.offsets(topic, range(2), -1) == [(0, 2), (0, 2)]
+    answers = fetch_until(connection, entries, lambda it: {slot.end for slot in it.values()} == {2})
+    assert {slot.error for answer in answers for slot in answer.values()} == {0}
