@@ -239,3 +239,8 @@ The billing example's test failed once more after its lock was changed, on a bus
 - `test_anyones_aggregate_is_unpacked` expected one to stay whole on a stream that hashes with MD5. [That lost records to the KCL](bugs/the-kcl-dropped-records-of-whole-aggregates.md), so it now expects the records on both kinds.
 - `a_time_is_past_the_pages_only_once_their_last_partition_has_closed` now leaves its second page empty, which is the harder case. Its assertions are the same.
 - The script of a shard that is listed below an earlier one is replaced by two plain tests, one of which holds the reshard up and so needs no luck.
+
+## Credentials that were never issued, on the Kafka port
+
+`credentials_that_were_never_issued_make_way_on_the_kafka_port` failed once on a busy machine, and does beside sixteen busy loops on one core. Its 10 s included 210 handshakes of TLS in a debug build.
+It now fails if they take that long *and* one of them has waited 3 s. A node that lets strangers keep their places holds one until the first runs out, so that still shows wherever the handshakes take under 7 s.

@@ -36,7 +36,7 @@ pub fn body(key: i16, version: i16, random: &mut Random) -> Vec<u8> {
     }
     decode_one_of! {
         ApiVersionsRequest MetadataRequest DescribeClusterRequest SaslHandshakeRequest SaslAuthenticateRequest
-        ProduceRequest InitProducerIdRequest FetchRequest ListOffsetsRequest
+        ProduceRequest InitProducerIdRequest FetchRequest ListOffsetsRequest OffsetForLeaderEpochRequest
         CreateTopicsRequest DeleteTopicsRequest CreatePartitionsRequest DescribeConfigsRequest IncrementalAlterConfigsRequest
         FindCoordinatorRequest JoinGroupRequest SyncGroupRequest HeartbeatRequest LeaveGroupRequest ConsumerGroupHeartbeatRequest
         OffsetCommitRequest OffsetFetchRequest OffsetDeleteRequest ListGroupsRequest DescribeGroupsRequest DeleteGroupsRequest
