@@ -67,10 +67,17 @@ fn replicas_that_have_not_heard_of_a_deletion_are_not_forgotten_until_they_are_r
 #[test]
 fn a_deletion_is_not_answered_while_replicas_that_are_up_can_save_records() {
     Scenario::of(9, 1).play(|s| {
-        let leader = s.leader(P1);
-        s.write_through(leader);
+        let (voters, replicas) = (s.nodes_of(s.map().voters()), s.members::<3>(P1));
+        s.assume(replicas.iter().all(|node| !voters.contains(node)));
+        s.write_through(replicas[0]);
         s.save(Van(1));
-        s.administer(AdminChange::DeleteStream(STREAM.into()));
+        let news = replicas.map(|node| s.hold(map_news().to(node)));
+        let deletion = s.change(AdminChange::DeleteStream(STREAM.into()));
+        s.wait(ms(400));
+        if s.reply(deletion).is_none() {
+            news.into_iter().for_each(|trap| s.release(trap));
+            s.until("the deletion is answered", |world| world.reply(deletion).is_some());
+        }
         let write = s.send(Van(1));
         s.wait(secs(5));
         s.expect(Promise::Saved, s.place(write).is_none(), "a deleted stream saved a record");
