@@ -244,3 +244,7 @@ The billing example's test failed once more after its lock was changed, on a bus
 
 `credentials_that_were_never_issued_make_way_on_the_kafka_port` failed once on a busy machine, and does beside sixteen busy loops on one core. Its 10 s included 210 handshakes of TLS in a debug build.
 It now fails if they take that long *and* one of them has waited 3 s. A node that lets strangers keep their places holds one until the first runs out, so that still shows wherever the handshakes take under 7 s.
+
+## A restore that must be told
+
+A restore is now refused if it would drop records that follow a lost partition. The audit's restores under load say `--drop-after-gaps`, which is what they did before. The simulator's operator says it once refused. No check has changed.

@@ -3,7 +3,7 @@
 //! Each of these may be done again. That changes nothing, but finishes the job if it was cut short.
 
 use tidelog_protocol::wire::{
-    AdminChange, Bootstrap, Identity, Refusal, Request, Response, Restored, StorePlan,
+    AdminChange, AfterGaps, Bootstrap, Identity, Refusal, Request, Response, Restored, StorePlan,
 };
 use tidelog_protocol::{ClusterId, Version};
 
@@ -47,26 +47,34 @@ impl Admin {
     /// Makes a new cluster of empty nodes, with the streams, history, credentials and groups that the object store
     /// at `url` has. The cluster that wrote them can then change nothing there. It says what was lost, unless it
     /// is repeated after an older build has written to the store.
+    ///
+    /// It is refused, with nothing changed, if the store has records that follow a sealed partition which it lacks.
     pub async fn restore(&self, url: &str) -> Result<(Bootstrap, Option<Restored>), Error> {
-        self.restore_by(url, false).await
+        self.restore_by(url, AfterGaps::Refuse).await
     }
 
     /// The same, but it keeps what follows a sealed partition that the store lacks. Its keys then have a gap, and not a prefix.
     pub async fn restore_with_gaps(&self, url: &str) -> Result<(Bootstrap, Option<Restored>), Error> {
-        self.restore_by(url, true).await
+        self.restore_by(url, AfterGaps::Keep).await
+    }
+
+    /// The same, but it drops all that follows such a partition, so that each key has a prefix.
+    pub async fn restore_prefixes(&self, url: &str) -> Result<(Bootstrap, Option<Restored>), Error> {
+        self.restore_by(url, AfterGaps::Drop).await
     }
 
     async fn restore_by(
         &self,
         url: &str,
-        accepts_gaps: bool,
+        after_gaps: AfterGaps,
     ) -> Result<(Bootstrap, Option<Restored>), Error> {
         let nodes = Nodes::of(self).await?;
         let mut bootstrap = nodes.plan()?;
-        if accepts_gaps && bootstrap.version < Version::SAFEGUARDS {
+        let are_old = bootstrap.version < Version::SAFEGUARDS;
+        if after_gaps == AfterGaps::Keep && are_old {
             return Err(Refusal::Invalid("these nodes' builds are too old to accept gaps".into()).into());
         }
-        let request = if accepts_gaps { Request::PrepareStoreWithGaps } else { Request::PrepareStore };
+        let request = if are_old { Request::PrepareStore } else { after_gaps.request() };
         let restored = if nodes.0.iter().all(|(_, identity)| identity.bootstrap.is_none()) {
             bootstrap.restore_from = Some(url.into());
             let is_empty = || {

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
 use tidelog_control::{Folder, Map};
-use tidelog_protocol::wire::{Bootstrap, Restored, StorePlan};
-use tidelog_protocol::{ClusterId, CredentialId, NodeId, Timestamp, marks};
+use tidelog_protocol::wire::{AfterGaps, Bootstrap, Restored, StorePlan};
+use tidelog_protocol::{ClusterId, CredentialId, NodeId, Timestamp, Version, marks};
 
 use crate::catalogue::{self, Shards};
 use crate::horizon::Horizon;
@@ -21,6 +21,7 @@ use crate::{Bucket, Catalogue, Error, Name, Stored, salvage, unlisted};
 const RACERS: usize = 8;
 /// A cluster that is still running adds a catalogue every few seconds, so a claim seldom loses twice.
 const CLAIM_TRIES: usize = 4;
+const STREAMS_NAMED: usize = 16;
 
 /// `racer` must differ from one call to the next. A cluster that is `running`, with that map, may begin again in an emptied store.
 pub(crate) async fn prepare(
@@ -29,7 +30,7 @@ pub(crate) async fn prepare(
     racer: (NodeId, Timestamp),
     running: Option<&Map>,
     allows_restore: bool,
-    accepts_gaps: bool,
+    after_gaps: AfterGaps,
 ) -> Result<Option<Restored>, Error> {
     let is_restore = bootstrap.restore_from.as_ref() == Some(url);
     let mut lost = LostObjects::new(*claim);
@@ -47,7 +48,7 @@ pub(crate) async fn prepare(
             Some((_, ours)) if ours.cluster == bootstrap.cluster => return Ok(ours.restored),
             Some((number, old)) if is_restore => {
                 let (draft, ended_at) =
-                    restore(bucket, old, bootstrap, racer.1, accepts_gaps, &mut lost).await?;
+                    restore(bucket, old, bootstrap, racer.1, after_gaps, &mut lost).await?;
                 horizons = ended_at;
                 (number, draft)
             }
@@ -103,7 +104,7 @@ async fn restore(
     old: Catalogue,
     bootstrap: &Bootstrap,
     now: Timestamp,
-    accepts_gaps: bool,
+    after_gaps: AfterGaps,
     lost: &mut LostObjects,
 ) -> Result<(Catalogue, Vec<Horizon>), Error> {
     let (mut lists, catalogued) = (salvage::lists(bucket, old.cluster).await?, old.map()?);
@@ -126,9 +127,13 @@ async fn restore(
 
     // The new cluster's shards start their logs afresh, and their first word must replace these.
     let shards: Shards = old.shards.into_iter().map(|(shard, (_, commits))| (shard, (0, commits))).collect();
+    // Older nodes could not be told of either choice.
+    if after_gaps == AfterGaps::Refuse && bootstrap.version >= Version::SAFEGUARDS {
+        refuse_to_choose(&map, bootstrap, &folders, now)?;
+    }
     let commits = shards.values().map(|(_, commits)| &**commits).collect();
     let horizons = Horizon::of(&map);
-    let (map, mut losses) = map.restored(bootstrap, (commits, &folders), now, accepts_gaps);
+    let (map, mut losses) = map.restored(bootstrap, (commits, &folders), now, after_gaps == AfterGaps::Keep);
     losses.extend(lost.find(bucket, &map).await?);
     // What earlier restores lost is lost still.
     let earlier = old.restored.into_iter().flat_map(|restored| restored.losses);
@@ -136,6 +141,28 @@ async fn restore(
     let restored = Restored { cluster: old.cluster, catalogued_at: old.written_at, salvaged_nodes, losses };
     let claim = Catalogue::new(bootstrap.cluster, now, &map, shards);
     Ok((Catalogue { restored: Some(restored), ..claim }, horizons(&map)))
+}
+
+/// Fails if the store has records that only a restore with gaps would keep. Neither kind can be taken back.
+fn refuse_to_choose(
+    map: &Map,
+    bootstrap: &Bootstrap,
+    folders: &[Folder],
+    now: Timestamp,
+) -> Result<(), Error> {
+    let restored = |gaps| map.clone().restored(bootstrap, (Default::default(), folders), now, gaps).0;
+    let at_stake = restored(true).records_beyond(&restored(false));
+    let named =
+        at_stake.iter().take(STREAMS_NAMED).map(|(stream, records)| format!("{records} of `{stream}`"));
+    let others = (at_stake.len() > STREAMS_NAMED).then(|| "some of other streams".into());
+    let listed = Vec::from_iter(named.chain(others)).join(", ");
+    if listed.is_empty() {
+        return Ok(());
+    }
+    Err(Error::Failed(format!(
+        "it has records that follow a sealed partition which it lacks: {listed}. Nothing has been changed. Salvage a folder \
+         that has that partition, or keep them after a gap with --accept-gaps, or lose them too with --drop-after-gaps"
+    )))
 }
 
 /// Whether the store has any object but those that the running cluster's own uploads may have left. One that was under way

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_control::{Archival, Attempt, Change, Map, MapPage, OUTVOTED_ON_THE_STORE, Object};
-use tidelog_protocol::wire::{Bootstrap, Call, Commits, Refusal, Response, Restored, StorePlan};
+use tidelog_protocol::wire::{AfterGaps, Bootstrap, Call, Commits, Refusal, Response, Restored, StorePlan};
 use tidelog_protocol::{ClusterId, HashRange, Instant, NodeId, Now, Page, PartitionId};
 use tidelog_storage::{Part, Store};
 
@@ -154,7 +154,7 @@ impl Tiering {
         (me, map): (NodeId, &Map),
         call: Call,
         plan: StorePlan,
-        accepts_gaps: bool,
+        after_gaps: AfterGaps,
     ) {
         if !std::mem::replace(&mut self.is_preparing, true) {
             let (url, running) = (plan.url.clone(), (*self.jobs.url == *plan.url).then(|| map.clone()));
@@ -166,7 +166,7 @@ impl Tiering {
                     (me, now.wall),
                     running.as_ref(),
                     allows_restore,
-                    accepts_gaps,
+                    after_gaps,
                 );
                 Outcome::Prepared(call, preparing.await)
             });

@@ -4,8 +4,8 @@
 //! the lineage and loses its records, and so does all that follows it, so that each key keeps a prefix. Fresh
 //! partitions then open over the same hashes.
 //!
-//! The old cluster may have gone on for days past a sealed partition that had lost every copy. So an operator may accept
-//! gaps: each sealed partition that the store lacks is then given up alone.
+//! The old cluster may have gone on for days past a sealed partition that had lost every copy. So an operator must choose, and may
+//! accept gaps: each sealed partition that the store lacks is then given up alone.
 //!
 //! The old cluster went on after its last catalogue, and may be running still. So offsets, ids, attempts and
 //! groups' fences all jump by at least [`JUMP`]: none is used twice, and old checkpoints stay valid.
@@ -96,6 +96,21 @@ impl Map {
             *rolled_back = dropped;
         }
         (self, losses)
+    }
+
+    /// How many more records each stream has than in another restore of the same map, if it has any.
+    pub fn records_beyond(&self, other: &Self) -> BTreeMap<String, u64> {
+        let mut streams = BTreeMap::new();
+        for partition in self.partitions.values().map(|it| &it.partition) {
+            let theirs = other.entry(partition.id).and_then(|it| it.partition.ending);
+            if let Some((ours, theirs)) = partition.ending.zip(theirs)
+                && ours.offset > theirs.offset
+                && let Some(stream) = self.stream(partition.stream)
+            {
+                *streams.entry(stream.name.clone()).or_default() += ours.offset - theirs.offset;
+            }
+        }
+        streams
     }
 
     /// What the cluster's consumer groups start with, if it was restored.

@@ -6,7 +6,7 @@ use tidelog_control::{Attempt, Map, MapPage, Unloaded};
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::{
-    AdminChange, AdminRequest, Call, GroupResponse, Identity, Refusal, Request, Response,
+    AdminChange, AdminRequest, AfterGaps, Call, GroupResponse, Identity, Refusal, Request, Response,
 };
 use tidelog_replica::{PartitionRequest, Question, Task};
 use tidelog_tiering::Error;
@@ -34,8 +34,15 @@ impl Clients {
                 let reply = bootstrap::on_request(bootstrap, map, cx);
                 cx.reply(call, reply);
             }
-            Request::PrepareStore(plan) => cx.tiering.prepare(cx.now, (cx.me, map), call, plan, false),
-            Request::PrepareStoreWithGaps(plan) => cx.tiering.prepare(cx.now, (cx.me, map), call, plan, true),
+            Request::PrepareStore(plan) => {
+                cx.tiering.prepare(cx.now, (cx.me, map), call, plan, AfterGaps::Refuse)
+            }
+            Request::PrepareStoreWithGaps(plan) => {
+                cx.tiering.prepare(cx.now, (cx.me, map), call, plan, AfterGaps::Keep)
+            }
+            Request::PrepareStoreWithPrefixes(plan) => {
+                cx.tiering.prepare(cx.now, (cx.me, map), call, plan, AfterGaps::Drop)
+            }
             _ if cx.peers.transport().bootstrap.is_none() => cx.reply(call, Err(Refusal::NoCluster)),
             // The node has answered these itself.
             Request::Waits | Request::GiveUp(_) => {}

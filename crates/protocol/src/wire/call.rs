@@ -134,6 +134,8 @@ pub enum Request {
     Outline(String),
     /// What an id is to the stream with this name, on the same terms.
     Kin(String, PartitionId),
+    /// The same, for one that drops it. From that version on, a restore that says neither is refused if it would matter.
+    PrepareStoreWithPrefixes(StorePlan),
 }
 
 /// One node's view of some of the cluster's nodes.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Bootstrap;
+use super::{Bootstrap, Request};
 use crate::{ClusterId, HashRange, Offset, Timestamp};
 
 /// Asks a node whether a cluster could use an object store. Only nodes have the store's credentials.
@@ -52,4 +52,26 @@ pub struct StoreStatus {
     pub url: String,
     /// How many sealed partitions a restore would not include yet.
     pub unarchived: usize,
+}
+
+/// What a restore does with the records that follow a sealed partition which the store lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AfterGaps {
+    /// It is refused if there are any.
+    Refuse,
+    /// Their keys have a gap.
+    Keep,
+    /// Their keys have a prefix.
+    Drop,
+}
+
+impl AfterGaps {
+    /// The request that says so.
+    pub fn request(self) -> fn(StorePlan) -> Request {
+        match self {
+            Self::Refuse => Request::PrepareStore,
+            Self::Keep => Request::PrepareStoreWithGaps,
+            Self::Drop => Request::PrepareStoreWithPrefixes,
+        }
+    }
 }

@@ -98,7 +98,8 @@ impl Gate {
         if let Some(ClientFrame::Call(call, request)) = &allowed
             && let Request::Bootstrap(bootstrap)
             | Request::PrepareStore(StorePlan { bootstrap, .. })
-            | Request::PrepareStoreWithGaps(StorePlan { bootstrap, .. }) = request
+            | Request::PrepareStoreWithGaps(StorePlan { bootstrap, .. })
+            | Request::PrepareStoreWithPrefixes(StorePlan { bootstrap, .. }) = request
             && self.node.map().bootstrap().is_none()
             && let Err(why) = self.node.may_found(now.instant, bootstrap, net)
         {

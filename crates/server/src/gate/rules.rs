@@ -191,7 +191,10 @@ impl<'a> Bearer<'a> {
                 if may_write { Ok(()) } else { self.on_name(Right::Produce, None) }
             }
             // There is no map to go by. The gate asks the node whether there could be one.
-            Request::Bootstrap(_) | Request::PrepareStore(_) | Request::PrepareStoreWithGaps(_)
+            Request::Bootstrap(_)
+            | Request::PrepareStore(_)
+            | Request::PrepareStoreWithGaps(_)
+            | Request::PrepareStoreWithPrefixes(_)
                 if self.map.bootstrap().is_none() && self.id == CredentialId::FIRST =>
             {
                 Ok(())
@@ -200,7 +203,8 @@ impl<'a> Bearer<'a> {
             Request::Admin(_)
             | Request::Bootstrap(_)
             | Request::PrepareStore(_)
-            | Request::PrepareStoreWithGaps(_) => self.on_name(Right::Admin, None),
+            | Request::PrepareStoreWithGaps(_)
+            | Request::PrepareStoreWithPrefixes(_) => self.on_name(Right::Admin, None),
         }
     }
 

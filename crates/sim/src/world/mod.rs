@@ -54,7 +54,7 @@ pub struct World {
     /// The cluster that this one was restored from, which goes on running beside it.
     pub(crate) predecessor: Option<Box<World>>,
     /// Whether the restore from that one may leave gaps.
-    accepts_gaps: bool,
+    after_gaps: tidelog_protocol::wire::AfterGaps,
     /// Some machine has been given a disk from a backup.
     has_old_disk: bool,
     /// The nodes whose folders have been put back file by file.
@@ -91,7 +91,7 @@ impl World {
             net,
             objects,
             predecessor: None,
-            accepts_gaps: false,
+            after_gaps: tidelog_protocol::wire::AfterGaps::Refuse,
             has_old_disk: false,
             copied_folders: BTreeSet::new(),
             given_up: Vec::new(),

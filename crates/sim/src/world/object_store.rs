@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidelog_control::{Map, Standing};
 use tidelog_node::Node;
-use tidelog_protocol::wire::{Bootstrap, Request, Response, StorePlan};
+use tidelog_protocol::wire::{AfterGaps, Bootstrap, Refusal, Response, StorePlan};
 use tidelog_protocol::{Instant, PartitionId};
 use tidelog_tiering::{Catalogue, Done, Name};
 
@@ -169,10 +169,15 @@ impl World {
     /// Has the node that the operator is connected to claim the store.
     pub(super) fn claim_store(&mut self, bootstrap: &Bootstrap) -> Checked {
         let plan = StorePlan { url: URL.into(), bootstrap: bootstrap.clone(), claim: true };
-        let request = if self.accepts_gaps { Request::PrepareStoreWithGaps } else { Request::PrepareStore };
         for _ in 0..CLAIM_TRIES {
-            if let Ok(Response::PrepareStore(restored)) = self.ask(request(plan.clone()))? {
-                return restored.map_or(Ok(()), |restored| self.on_restored(restored));
+            match self.ask(self.after_gaps.request()(plan.clone()))? {
+                Ok(Response::PrepareStore(restored)) => {
+                    return restored.map_or(Ok(()), |restored| self.on_restored(restored));
+                }
+                Err(Refusal::Invalid(why)) if why.contains("--drop-after-gaps") => {
+                    self.after_gaps = AfterGaps::Drop
+                }
+                _ => {}
             }
         }
         broken!(Recovery, "the store is never claimed")

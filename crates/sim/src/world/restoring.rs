@@ -11,7 +11,7 @@ use rand::Rng;
 use tidelog_client::machine::PoolOptions;
 use tidelog_node::{Salvage, SalvageError, SalvageReport};
 use tidelog_protocol::net::Network;
-use tidelog_protocol::wire::{AdminChange, Request, Restored, StorePlan};
+use tidelog_protocol::wire::{AdminChange, AfterGaps, Request, Restored, StorePlan};
 use tidelog_protocol::{Checkpoint, HashRange, Instant, PartitionId, Stream, Versions};
 use tidelog_storage::MemoryDisk;
 use tidelog_tiering::{Bucket, Catalogue};
@@ -127,7 +127,12 @@ impl World {
 
     /// The operator who restores this cluster says `--accept-gaps`.
     pub fn accept_gaps(&mut self) {
-        self.accepts_gaps = true;
+        self.after_gaps = AfterGaps::Keep;
+    }
+
+    /// Whether its restore was refused until the operator said `--drop-after-gaps`.
+    pub fn had_to_choose(&self) -> bool {
+        self.after_gaps == AfterGaps::Drop
     }
 
     /// What the last restore said.
@@ -215,8 +220,9 @@ impl World {
             checker.history.start(Instant(0), producer, write.reading, None);
         }
         checker.topic = self.predecessor.as_ref().map(|old| old.checker.topic.restored()).unwrap_or_default();
-        let may_be_a_gap =
-            |id: &PartitionId| self.accepts_gaps || old_lineage.is_some_and(|old| old.was_forced(*id));
+        let may_be_a_gap = |id: &PartitionId| {
+            self.after_gaps == AfterGaps::Keep || old_lineage.is_some_and(|old| old.was_forced(*id))
+        };
         let sealed = checker.lineage.iter().map(|it| &it.partition).filter(|it| it.ending.is_some());
         checker.topic.without_gaps = sealed.map(|it| it.id).filter(|id| !may_be_a_gap(id)).collect();
         checker.inherited = Some((checker.history.next_id(), restored));
@@ -296,7 +302,8 @@ impl World {
             let was_sealed =
                 old.checker.lineage.get(place.partition).is_some_and(|it| it.partition.ending.is_some());
             let is_emptied = self.checker.lineage.is_emptied(place.partition);
-            broken_off.extend((!(self.accepts_gaps && was_sealed && is_emptied)).then_some(van));
+            broken_off
+                .extend((!(self.after_gaps == AfterGaps::Keep && was_sealed && is_emptied)).then_some(van));
             let has_expired = old.checker.lineage.has_expired(place.partition);
             require!(Saved, has_expired || !due(place.partition), "{id} was at {place}, and is not restored");
             let losses = restored.losses.iter().filter(|loss| loss.stream == stream.name);

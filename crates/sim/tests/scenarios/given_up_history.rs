@@ -201,6 +201,7 @@ fn a_restore_keeps_a_prefix_though_a_partition_seems_to_have_lost_every_copy() {
             let (holder, child) = lose_p1_and_go_on(s);
             let object = s.object_of(child).unwrap();
             restore_without(s, holder, is_salvaged, false);
+            s.expect(Promise::Saved, s.had_to_choose(), "it has dropped the child unasked");
             s.review_restore(|_| false);
             s.expect(Promise::Order, s.object_of(child).is_none(), "it follows a gap");
             s.expect(Promise::Saved, s.objects_in("data/").contains(&object), "its object is deleted");
@@ -273,6 +274,7 @@ fn a_restore_keeps_what_follows_a_partition_that_has_just_been_given_up() {
         s.assume(s.object_of(P1).is_none());
         s.set_store(Service::GOOD);
         restore_without(s, holder, false, false);
+        s.expect(Promise::Recovery, !s.had_to_choose(), "it is refused, with nothing at stake");
         s.expect(Promise::Saved, s.object_of(child).is_some(), "the child is emptied");
     });
 }

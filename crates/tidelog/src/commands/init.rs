@@ -36,6 +36,9 @@ pub struct Store {
     /// Keep what follows a sealed partition that the store lacks. Its keys get a gap, which readers pass without a word
     #[arg(long, requires = "restore")]
     accept_gaps: bool,
+    /// Lose all that follows such a partition too, so that each key has a prefix of its records
+    #[arg(long, requires = "restore", conflicts_with = "accept_gaps")]
+    drop_after_gaps: bool,
 }
 
 impl Store {
@@ -43,7 +46,8 @@ impl Store {
     pub fn flags(self) -> Vec<String> {
         let flags = [("--object-store", self.object_store), ("--restore", self.restore)];
         let flags = flags.into_iter().filter_map(|(flag, url)| Some([flag.into(), url?])).flatten();
-        flags.chain(self.accept_gaps.then(|| "--accept-gaps".into())).collect()
+        let choices = [("--accept-gaps", self.accept_gaps), ("--drop-after-gaps", self.drop_after_gaps)];
+        flags.chain(choices.into_iter().filter(|it| it.1).map(|it| it.0.into())).collect()
     }
 }
 
@@ -57,6 +61,7 @@ pub async fn run(Args { store, take_over_store, session }: Args) -> Result<()> {
     let (bootstrap, restored) = match (&store.object_store, &store.restore) {
         (Some(url), _) => (admin.init_with_store(url).await?, None),
         (_, Some(url)) if store.accept_gaps => admin.restore_with_gaps(url).await?,
+        (_, Some(url)) if store.drop_after_gaps => admin.restore_prefixes(url).await?,
         (_, Some(url)) => admin.restore(url).await?,
         (None, None) => (admin.init().await?, None),
     };
