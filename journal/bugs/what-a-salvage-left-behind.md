@@ -10,8 +10,7 @@
 
 **Cost.** A salvage downloads as much as the folder has of archived history. After a withdrawal, `status` warns of the unchecked lines until their partition is sealed.
 
-**What is left.** A restore does not list a damaged object of which no folder had a file. And copies of folders count towards no majority: the documents now say so, and it is a known issue.
-To let an operator vouch for them, the store would have to keep a copy's demotion apart from damage.
+**What is left.** A restore does not list a damaged object of which no folder had a file. Copies of folders [were mended later](a-salvage-of-copies-left-out-saved-records.md).
 
 ## A second attack
 

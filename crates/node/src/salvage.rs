@@ -10,7 +10,7 @@ use rand::Rng;
 use tidelog_control::{Attempt, Folder, Map, Remains, Salvaged, Standing};
 use tidelog_protocol::{ClusterId, LogId, Partition, PartitionId, Random};
 use tidelog_replica::{Spec, SurvivingLog};
-use tidelog_storage::{Disk, Export, FileName, OpenError, Store, WriteError};
+use tidelog_storage::{Accepted, Disk, Export, FileName, OpenError, Store, WriteError};
 use tidelog_tiering::{Bucket, Catalogue, salvage, verify};
 
 use crate::map_copy::MapCopy;
@@ -22,6 +22,7 @@ use crate::{Config, groups, suspicion};
 pub struct Salvage {
     disk: Arc<dyn Disk>,
     store: Store,
+    accepted: Accepted,
     map: Map,
     cluster: ClusterId,
     attempt: Attempt,
@@ -66,7 +67,7 @@ impl Salvage {
                 "it is not a node's folder: give the --dir that the node ran with",
             ));
         }
-        let mut store = Store::open(disk.clone(), config.storage, random)?;
+        let (mut store, accepted) = Store::open_to_salvage(disk.clone(), config.storage, random)?;
         let map = MapCopy::load(&mut store, u64::MAX).map().clone();
         let Some(cluster) = map.bootstrap().map(|it| it.cluster) else {
             return Err(SalvageError::Unfit("its node knew of no cluster"));
@@ -76,6 +77,7 @@ impl Salvage {
         Ok(Self {
             disk,
             store,
+            accepted,
             map,
             cluster,
             attempt,
@@ -277,6 +279,7 @@ impl Salvage {
                 parents_endings,
                 is_intact: true,
                 object,
+                accepted: None,
             };
             return Some((file, export().ok()));
         }
@@ -302,6 +305,10 @@ impl Salvage {
         let kept =
             if survivor.ending() == ending { survivor } else { SurvivingLog::read(&spec, last_index, store) };
         let export = export.map(|export| export.with_keys(kept.into_tables()));
-        Some((Salvaged { remains, committed, stopped_for, parents_endings, is_intact, object: None }, export))
+        let accepted = self.accepted.get(&id).copied();
+        Some((
+            Salvaged { remains, committed, stopped_for, parents_endings, is_intact, object: None, accepted },
+            export,
+        ))
     }
 }

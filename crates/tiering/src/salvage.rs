@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_control::{Attempt, Folder, JUMP, Kinship, Map, Object};
 use tidelog_protocol::wire::Commits;
 use tidelog_protocol::{ClusterId, Ending, PartitionId, Timestamp};
-use tidelog_storage::Export;
+use tidelog_storage::{Accepted, Export};
 
 use crate::catalogue::{self, Shards};
 use crate::name::SALVAGE;
@@ -62,7 +62,23 @@ pub async fn publish(
     (cluster, attempt): (ClusterId, Attempt),
     list: &List,
 ) -> Result<(), Error> {
-    record::write(bucket, Name::Salvage(cluster, list.folder.node, attempt), list).await
+    let name = Name::Salvage(cluster, list.folder.node, attempt);
+    let accepted =
+        Accepted::from_iter(list.folder.logs.iter().filter_map(|(id, it)| Some((*id, it.accepted?))));
+    match list.map.has_safeguards() && !accepted.is_empty() {
+        true => record::write(bucket, name, &(list, accepted)).await,
+        false => record::write(bucket, name, list).await,
+    }
+}
+
+/// From cluster version 3 on, a list may be followed by what its logs have [`Accepted`].
+pub(crate) async fn read(bucket: &dyn Bucket, name: Name) -> Result<List, Error> {
+    let bytes = bucket.get(&name.to_string(), None).await?;
+    let Ok((mut list, accepted)) = record::decode::<(List, Accepted)>(name, &bytes) else {
+        return record::decode(name, &bytes);
+    };
+    list.folder.logs.iter_mut().for_each(|(id, log)| log.accepted = accepted.get(id).copied());
+    Ok(list)
 }
 
 /// Whether any cluster has claimed the store.
@@ -137,7 +153,7 @@ pub(crate) async fn lists(bucket: &dyn Bucket, cluster: ClusterId) -> Result<Vec
     let mut lists = Vec::new();
     for name in bucket.list_all(SALVAGE).await?.iter().filter_map(|name| Name::parse_finished(name)) {
         if matches!(name, Name::Salvage(of, ..) if of == cluster) {
-            lists.push(record::read(bucket, name).await?);
+            lists.push(read(bucket, name).await?);
         }
     }
     Ok(lists)

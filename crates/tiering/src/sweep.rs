@@ -134,7 +134,7 @@ impl Sweep<'_> {
 
     /// Whether a salvage list is of a cluster that came before this one, and not of one that has replaced it.
     async fn is_older(&self, name: Name) -> Result<bool, Error> {
-        match record::read::<salvage::List>(self.bucket, name).await {
+        match salvage::read(self.bucket, name).await {
             Err(Error::Missing(_) | Error::Damaged(_)) => Ok(false),
             list => Ok(list?.map.last_attempt() < self.map.last_attempt()),
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{BootId, Ending, Intent, IntentId, NodeId, Offset, PartitionId};
+use tidelog_protocol::{BootId, Ending, Intent, IntentId, LogPosition, NodeId, Offset, PartitionId};
 
 use super::{Map, Object};
 use crate::Remains;
@@ -37,6 +37,9 @@ pub struct Salvaged {
     pub is_intact: bool,
     /// The records, unless the partition never opened there.
     pub object: Option<Object>,
+    /// An entry that it has had while it was sound, and its node knew of no later term. A list keeps this apart.
+    #[serde(skip)]
+    pub accepted: Option<LogPosition>,
 }
 
 /// Whether what is kept of a partition has every record that its keys saved, up to its children in the map.
@@ -56,6 +59,8 @@ pub(super) struct Salvage<'a> {
     in_doubt: BTreeSet<PartitionId>,
     /// How parents really ended, by the word of their children.
     real_endings: BTreeMap<PartitionId, Ending>,
+    /// Of those in doubt, the last entry that a majority has had in its own term. No later leader can lack it.
+    committed: BTreeMap<PartitionId, LogPosition>,
 }
 
 impl Salvaged {
@@ -86,7 +91,8 @@ impl Folder {
 impl<'a> Salvage<'a> {
     pub fn new(map: &Map, all: &'a [Folder]) -> Self {
         let current = all.iter().filter(|folder| !folder.is_outdated(map, all)).collect();
-        let mut salvage = Self { all, current, in_doubt: BTreeSet::new(), real_endings: BTreeMap::new() };
+        let (in_doubt, real_endings, committed) = Default::default();
+        let mut salvage = Self { all, current, in_doubt, real_endings, committed };
         let parents = map.intents().flat_map(|intent| intent.parents().map(move |id| (id, intent)));
         salvage.real_endings =
             parents.filter_map(|(id, intent)| Some((id, salvage.ending_by_a_child(id, intent)?))).collect();
@@ -95,7 +101,11 @@ impl<'a> Salvage<'a> {
         let is_in_doubt = |(id, replicas): &(_, &Vec<_>)| {
             !meet_every_majority(salvage.intact(*id, replicas), replicas.len())
         };
-        salvage.in_doubt = open.chain(reserved).filter(is_in_doubt).map(|(id, _)| id).collect();
+        let in_doubt = Vec::from_iter(open.chain(reserved).filter(is_in_doubt));
+        let committed =
+            |(id, replicas): &(_, &Vec<_>)| Some((*id, salvage.accepted_by_a_majority(*id, replicas)?));
+        salvage.committed = in_doubt.iter().filter_map(committed).collect();
+        salvage.in_doubt = in_doubt.into_iter().map(|(id, _)| id).collect();
         salvage
     }
 
@@ -107,8 +117,15 @@ impl<'a> Salvage<'a> {
         logs.sort_by_key(|log| log.remains.ending.position);
         let real = self.real_endings.get(&id);
         if real.is_some() || self.in_doubt.contains(&id) {
-            let is_sure =
-                |log: &Salvaged| !log.has_tail() || real.is_some_and(|real| leads_to(&log.remains, real));
+            let is_committed = |last: LogPosition| {
+                self.committed.get(&id).is_some_and(|it| it.term == last.term && last <= *it)
+            };
+            let is_sure = |log: &Salvaged| {
+                !log.has_tail()
+                    || real.map_or(is_committed(log.remains.ending.position), |real| {
+                        leads_to(&log.remains, real)
+                    })
+            };
             let sure_to = logs.iter().filter(|log| is_sure(log)).map(|log| log.remains.ending.offset).max();
             // A salvage lists such a log twice, once without its tail. That of an earlier build did not.
             logs.retain(|log| is_sure(log) || Some(log.sure_offset()) > sure_to);
@@ -142,6 +159,19 @@ impl<'a> Salvage<'a> {
         let place = intent.parents().position(|parent| parent == id)?;
         let mut logs = intent.children.iter().flat_map(|child| self.logs(child.id));
         logs.find_map(|log| log.parents_endings.get(place).copied())
+    }
+
+    /// It does not matter how old the folders are.
+    fn accepted_by_a_majority(&self, id: PartitionId, replicas: &[NodeId]) -> Option<LogPosition> {
+        let accepted =
+            Vec::from_iter(self.all.iter().filter_map(|it| Some((it.node, it.logs.get(&id)?.accepted?))));
+        let has_had = |node: NodeId, entry: LogPosition| {
+            accepted.iter().any(|(its, last)| *its == node && last.term == entry.term && entry <= *last)
+        };
+        let has_majority = |entry: &LogPosition| {
+            2 * replicas.iter().filter(|node| has_had(**node, *entry)).count() > replicas.len()
+        };
+        accepted.iter().map(|it| it.1).filter(has_majority).max()
     }
 
     /// How many replicas seem to have all that they acknowledged. A node's copies count once.

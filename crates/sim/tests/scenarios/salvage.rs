@@ -362,20 +362,66 @@ fn a_salvage_mends_a_damaged_object_from_its_file() {
     });
 }
 
-/// Nothing shows when the copies were made, so they count towards no majority.
+/// Nothing shows when the copies were made, so the restore must still say that records may be lost.
 #[test]
-#[should_panic(expected = "the restore lists a loss")]
-fn known_issue_a_salvage_of_copies_of_every_folder_leaves_the_last_records_out() {
+fn a_salvage_of_copies_of_every_folder_keeps_the_last_records() {
+    for failed_tries in [0, 1] {
+        disaster(3, 1).variant(format!("failed tries: {failed_tries}")).play(|s| {
+            s.save_everywhere();
+            cut_all_power(s);
+            for node in s.nodes() {
+                let copy = s.back_up(node);
+                s.restore(node, &copy, Restoration::Files);
+                (0..failed_tries).for_each(|_| s.fail_to_withdraw(node));
+                s.salvage(node).unwrap();
+            }
+            restore_everything(s);
+            let is_told = s.restored().is_some_and(|it| it.losses.iter().any(|it| !it.has_majority));
+            s.expect(Promise::Saved, is_told, "it takes the copies for current");
+        });
+    }
+}
+
+/// The deposed leader's last record is in no other copy, and a later leader has saved another at that offset.
+#[test]
+fn a_tail_that_only_one_of_three_old_copies_has_is_not_kept() {
     disaster(3, 1).play(|s| {
-        s.save_everywhere();
+        s.save(Van(1));
+        let leader = s.leader(P1);
+        s.hold(appends(P1).from(leader));
+        s.send(Van(1));
+        s.wait(ms(100));
+        let copies = Vec::from_iter(s.nodes().map(|node| s.back_up(node)));
+        s.cut_power(leader);
+        let (gateway, nodes): (_, Vec<_>) = (s.gateway(), s.nodes().map(Host::Node).collect());
+        s.cut(&[gateway], &nodes);
+        let successor = s.successor(P1, leader);
+        let producer = s.write_through(successor);
+        let other = s.write(producer, Van(2), None).unwrap();
+        s.saved(other);
         cut_all_power(s);
         for node in s.nodes() {
+            s.restore(node, &copies[node], Restoration::Files);
+            s.salvage(node).unwrap();
+        }
+        restore_a_prefix(s);
+    });
+}
+
+/// The two that had the last record are a majority, but one of them is missing.
+#[test]
+#[should_panic(expected = "is not restored")]
+fn known_issue_copies_of_two_folders_of_which_one_is_behind_leave_the_last_record_out() {
+    disaster(3, 1).play(|s| {
+        let [_, follower, behind] = s.members(P1);
+        s.cut_power(behind);
+        s.save(Van(1));
+        cut_all_power(s);
+        for node in [follower, behind] {
             let copy = s.back_up(node);
             s.restore(node, &copy, Restoration::Files);
             s.salvage(node).unwrap();
         }
-        s.restore_beside(3);
-        let is_whole = s.restored().is_some_and(|it| it.losses.is_empty());
-        s.expect(Promise::Saved, is_whole, "the restore lists a loss");
+        restore_everything(s);
     });
 }

@@ -51,6 +51,7 @@ pub(crate) use self::reads::count_in;
 use self::recent::Recent;
 pub use self::repairs::Upkeep;
 use self::room::Room;
+pub use self::salvage::Accepted;
 pub use self::scrub::{Depth, Glance, Scrubbed};
 pub use self::setting_aside::Kept;
 use self::sharing::Sharing;

@@ -13,7 +13,7 @@ use super::Store;
 use super::missing::Watch;
 use super::reads::Shelf;
 use super::room::with_spare_room;
-use super::salvage::Salvage;
+use super::salvage::{Accepted, Salvage};
 use super::sharing::Sharing;
 use crate::basics::{Basics, Boot};
 use crate::error::WriteError;
@@ -23,12 +23,46 @@ use crate::{Disk, Fatal, FileName, Log, OpenError, Options, Proof, Recalled, Tal
 
 /// A note that a start sets to `true` if the folder's files are copies. Only that start can tell.
 pub const COPIED_NOTE: &str = "copied";
+/// What a copy's logs had [`Accepted`] before a salvage demoted them. That may be tried again.
+const ACCEPTED_NOTE: &str = "accepted";
 
 impl Store {
     /// Reads the folder and durably records a new boot. It blocks. An empty folder becomes a new node, and
     /// so does one that no longer says whose it is.
     pub fn open(disk: Arc<dyn Disk>, options: Options, random: &mut Random) -> Result<Self, OpenError> {
+        let salvage = Salvage::read(&disk, &options, NodeId::random(random))?;
+        Self::start(salvage, disk, options, random)
+    }
+
+    /// The same, and it gives entries that the node has had in the terms of their leaders. One that a majority has had so is
+    /// committed, however long ago that was. So this much can be learnt from a copy of a folder too.
+    pub fn open_to_salvage(
+        disk: Arc<dyn Disk>,
+        options: Options,
+        random: &mut Random,
+    ) -> Result<(Self, Accepted), OpenError> {
         let mut salvage = Salvage::read(&disk, &options, NodeId::random(random))?;
+        let mut accepted = std::mem::take(&mut salvage.accepted);
+        if let Some(basics) = &mut salvage.replay.basics {
+            let noted = basics.notes.get(ACCEPTED_NOTE).and_then(|it| codec::decode::<Accepted>(it).ok());
+            for (id, position) in
+                noted.into_iter().flatten().filter(|it| salvage.replay.logs.contains_key(&it.0.into()))
+            {
+                accepted.entry(id).or_insert(position);
+            }
+            if salvage.is_broken {
+                basics.notes.insert(ACCEPTED_NOTE.into(), codec::encode(&accepted).into());
+            }
+        }
+        Ok((Self::start(salvage, disk, options, random)?, accepted))
+    }
+
+    fn start(
+        mut salvage: Salvage,
+        disk: Arc<dyn Disk>,
+        options: Options,
+        random: &mut Random,
+    ) -> Result<Self, OpenError> {
         let (proof, lost_ends, ends) = (salvage.proof(), salvage.lost_ends(&*disk), salvage.ends());
         let (basics, boot) = begin_boot(&mut salvage, BootId::random(random));
         let (writer, wal) =

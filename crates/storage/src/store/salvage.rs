@@ -35,7 +35,12 @@ pub struct Salvage {
     pub superseded: Vec<LogId>,
     /// The snapshots that stand in for entries.
     pub snapshots: BTreeMap<LogId, Snapshot>,
+    /// See [`Store::open_to_salvage`](super::Store::open_to_salvage).
+    pub accepted: Accepted,
 }
+
+/// For some partitions, the last entry of a sound log, at a time when its node had heard of no later term.
+pub type Accepted = BTreeMap<PartitionId, LogPosition>;
 
 impl Salvage {
     pub fn read(disk: &Arc<dyn Disk>, options: &Options, new_node: NodeId) -> Result<Self, OpenError> {
@@ -87,6 +92,7 @@ impl Salvage {
         let lost_entries = refill_logs(disk, &mut replay)?;
         let recalled = disk.recall(replay.basics.as_ref().map_or(manifest.node, |basics| basics.node));
         let is_suspect = scan.is_suspect() || has_gone_back(recalled, replay.basics.as_ref(), scan.found());
+        let accepted = accepted(&replay);
         demote(&mut replay, is_suspect);
         let lost_a_write = is_suspect || replay.last_lost.is_some();
         let is_broken = lost_a_write || replay.basics.is_none() || lost_snapshot || lost_entries;
@@ -107,6 +113,7 @@ impl Salvage {
             shared,
             superseded,
             snapshots,
+            accepted,
         })
     }
 
@@ -255,6 +262,18 @@ fn refill_logs(disk: &Arc<dyn Disk>, replay: &mut Replay) -> Result<bool, Fatal>
         }
     }
     Ok(lost)
+}
+
+/// A folder that is a copy, or has lost its end, is still as it once was. One that has lost a write in the middle is not.
+fn accepted(replay: &Replay) -> Accepted {
+    let of_log = |(id, content): (&LogId, &Content)| {
+        let LogId::Partition(partition) = id else { return None };
+        let index = content.tail.last_index();
+        let term = content.term(index).filter(|term| *term == content.outline.hard_state.term)?;
+        let is_sound = !content.outline.demoted && !replay.is_touched(*id);
+        is_sound.then_some((*partition, LogPosition { term, index }))
+    };
+    replay.logs.iter().filter_map(of_log).collect()
 }
 
 fn demote(replay: &mut Replay, all: bool) {
