@@ -22,5 +22,5 @@ A tester of those fixes found three more. The first two came with them.
 | An old node started after a restore, and the file with what the restore had left out was renamed, and later deleted. | A withdrawal did not ask whose the store now is. | The file stays if the newest catalogue is another cluster's. | `what_a_restore_has_left_out_stays_set_aside_when_the_old_node_starts_again` |
 | A salvage that was cut short left a replay that doubled records. | It set tails aside first, and marked the folder last. | It sets them aside after the mark. | `a_salvage_that_is_cut_short_leaves_nothing_to_replay` |
 
-If `salvaged` is deleted by hand, the files stay. Nothing else tells them from those that a restored cluster needs, so that is a known issue.
+Deleting `salvaged` by hand [was mended later](replays-that-doubled.md).
 And a withdrawal that cannot read the newest catalogue, or comes before the restore has written one, still moves them.

@@ -149,7 +149,11 @@ impl Salvage {
             .await?;
         self.marker.boots.push(self.store.boot());
         self.marker.write(&*self.disk)?;
-        // Not before the marker, or a start would leave these for a replay.
+        // The marker may be deleted by hand, and a start must not then leave these for a replay.
+        if !tails.is_empty() {
+            self.disk.write(FileName::TailsOfSalvage, 0, &[]).map_err(OpenError::from)?;
+            self.disk.sync_folder().map_err(OpenError::from)?;
+        }
         let (mut set_aside, mut without_room) = (BTreeMap::new(), BTreeMap::new());
         for (id, committed, records) in tails {
             match self.store.plan_setting_aside(id, &committed.into()).map_or(Ok(0), |write| write()) {
@@ -179,20 +183,10 @@ impl Salvage {
         self.publish(bucket, folder).await?;
         // A cluster that has been restored may lack them, and they are there for that one.
         if !matches!(Catalogue::newest(bucket).await, Ok(Some((_, it))) if it.cluster != self.cluster) {
-            self.doubt_tails()?;
+            doubt_tails(&*self.disk, &self.store, &self.map)?;
         }
+        self.disk.remove(FileName::TailsOfSalvage).map_err(OpenError::from)?;
         Ok(Marker::remove(&*self.disk)?)
-    }
-
-    /// What the salvage set aside is still in its log, which now goes on. So a replay would double it.
-    fn doubt_tails(&self) -> Result<(), OpenError> {
-        for file in self.disk.list()? {
-            let FileName::SetAside(id) = file else { continue };
-            if self.store.has_log(LogId::Partition(id)) && !self.map.is_condemned(id) {
-                self.store.doubt_set_aside(id)?;
-            }
-        }
-        Ok(())
     }
 
     /// The map takes these for archived, so each goes under the name that it has there. The files may be wiped after this,
@@ -311,4 +305,25 @@ impl Salvage {
             export,
         ))
     }
+}
+
+/// For a node that starts on a folder whose salvage has not been withdrawn, since an operator has deleted the marker.
+pub(crate) fn at_start(disk: &dyn Disk, store: &Store, map: &Map) -> Result<(), OpenError> {
+    if disk.list()?.contains(&FileName::TailsOfSalvage) {
+        doubt_tails(disk, store, map)?;
+        disk.remove(FileName::TailsOfSalvage)?;
+        disk.sync_folder()?;
+    }
+    Ok(())
+}
+
+/// What the salvage set aside is still in its log, which now goes on. So a replay would double it.
+fn doubt_tails(disk: &dyn Disk, store: &Store, map: &Map) -> Result<(), OpenError> {
+    for file in disk.list()? {
+        let FileName::SetAside(id) = file else { continue };
+        if store.has_log(LogId::Partition(id)) && !map.is_condemned(id) {
+            store.doubt_set_aside(id)?;
+        }
+    }
+    Ok(disk.sync_folder()?)
 }

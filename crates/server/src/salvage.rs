@@ -25,8 +25,7 @@ pub(crate) fn withdraw(dir: &Path, disk: Arc<dyn Disk>) -> Result<()> {
         let (url, ()) = run(disk, None, false, async |salvage, bucket| salvage.withdraw(bucket).await).map_err(|error| {
             anyhow!(
                 "this folder has been salvaged, and a restore must not trust that once the node has run again. \
-                 Withdrawing it failed: {error}. Correct that, or if nothing will be restored from the store, delete {} \
-                 and the set-aside files that the salvage made",
+                 Withdrawing it failed: {error}. Correct that, or if nothing will be restored from the store, delete {}",
                 dir.join(FileName::Salvaged.to_string()).display()
             )
         })?;

@@ -6,16 +6,34 @@ use tidelog_protocol::{Block, Header, Offset, PartitionId};
 
 /// Adds a line for each of the block's records, and says how many.
 pub fn append_lines(partition: PartitionId, block: &[u8], out: &mut Vec<u8>) -> u64 {
-    append(partition, block, false, out)
+    append(partition, block, Use::Copy, out)
 }
 
 /// The same for records that have left a stream, and may be put back in it. Their keys have gone on meanwhile, so the
 /// key table would turn them away. And one that a producer of Kafka's placed must go to the slot that it was in.
 pub fn append_lines_to_replay(partition: PartitionId, block: &[u8], out: &mut Vec<u8>) -> u64 {
-    append(partition, block, true, out)
+    append(partition, block, Use::Replay, out)
 }
 
-fn append(partition: PartitionId, block: &[u8], is_to_replay: bool, out: &mut Vec<u8>) -> u64 {
+/// The same for records that were most likely sent again and saved. No key has jumped over them, so the key table can tell.
+pub(crate) fn append_lines_to_resend(partition: PartitionId, block: &[u8], out: &mut Vec<u8>) -> u64 {
+    append(partition, block, Use::Resend, out)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Use {
+    Copy,
+    Replay,
+    Resend,
+}
+
+/// Whether two lines are of one record, and only the second has what a replay needs. Earlier builds wrote the first kind.
+pub(crate) fn is_earlier_form(earlier: &[u8], later: &[u8]) -> bool {
+    let added = earlier.strip_suffix(b"}\n").and_then(|start| later.strip_prefix(start));
+    added.is_some_and(|it| it.starts_with(br#","key_seq_may_repeat":"#) || it.starts_with(br#","hash":"#))
+}
+
+fn append(partition: PartitionId, block: &[u8], usage: Use, out: &mut Vec<u8>) -> u64 {
     let Ok(block) = Block::parse(block) else { return 0 };
     for (offset, record, _) in block.iter() {
         let origin =
@@ -24,9 +42,10 @@ fn append(partition: PartitionId, block: &[u8], is_to_replay: bool, out: &mut Ve
         fields.extend(record.key_seq.map(|number| format!(r#""key_seq":{number}"#)));
         let headers = Vec::from_iter(record.headers.iter().map(header));
         fields.extend((!headers.is_empty()).then(|| format!(r#""headers":[{}]"#, headers.join(","))));
-        if is_to_replay && record.key_seq.is_some() {
+        let is_placed = record.explicit_hash || record.null_key || record.created_at.is_some();
+        if usage == Use::Replay && record.key_seq.is_some() {
             fields.push(r#""key_seq_may_repeat":true"#.into());
-        } else if is_to_replay && (record.explicit_hash || record.null_key || record.created_at.is_some()) {
+        } else if usage != Use::Copy && record.key_seq.is_none() && is_placed {
             fields.push(format!(r#""hash":"{:016x}""#, record.hash.0));
         }
         out.extend_from_slice(format!("{{{}}}\n", fields.join(",")).as_bytes());

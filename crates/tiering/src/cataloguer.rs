@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tidelog_control::{Archival, Attempt, Change, Map, Superseded};
 use tidelog_protocol::wire::{Bootstrap, Restored};
-use tidelog_protocol::{BootId, ClusterId, Digest, Instant, NodeId, Now, codec, marks};
+use tidelog_protocol::{BootId, ClusterId, Digest, Instant, NodeId, Now, PartitionId, codec, marks};
 
 use crate::catalogue::{self, Shards, merge};
 use crate::job::Jobs;
@@ -150,7 +150,7 @@ impl Cataloguer {
         merge(&mut self.shards, shards);
     }
 
-    pub fn vet(&mut self, archival: Archival) {
+    pub fn vet(&mut self, archival: Archival, without_files: &[PartitionId]) {
         match archival {
             Archival::Uploads { end, mut begin } => {
                 // It would find each of them missing.
@@ -159,7 +159,10 @@ impl Cataloguer {
             }
             // It would use an attempt that may be another history's, and that no takeover would then jump over.
             Archival::BeginPage(..) if self.written.is_none() => {}
-            Archival::Release(ids) => self.releases.wanted = ids,
+            Archival::Release(ids) => {
+                self.releases.wanted = ids;
+                self.releases.without_files = without_files.iter().copied().collect();
+            }
             _ => self.proposals.push(Change::Archive(archival)),
         }
     }
@@ -373,8 +376,11 @@ impl Cataloguer {
                 self.is_refilling |= !presence.as_ref().is_ok_and(Presence::has_all);
                 return self.on_checked(&written.map, presence).missing;
             }
-            Outcome::Reread(written, batch, presence) => {
+            Outcome::Reread(written, batch, mut presence) => {
                 self.questions.push(self.releases.finish(&batch, presence.as_ref().ok(), now + self.period));
+                if let Ok(presence) = &mut presence {
+                    presence.missing.retain(|it| !self.releases.without_files.contains(&it.id));
+                }
                 return self.on_checked(&written.map, presence).missing;
             }
             Outcome::Swept(cursor) => {

@@ -244,6 +244,9 @@ fn releases(survey: &Survey) -> Option<Archival> {
     // Objects that cannot be read free nothing, and may be the first.
     let unreadable = report_of(survey, survey.liveness.me).map_or(0, |it| it.bad_objects.len());
     for node in map.nodes() {
+        let lacking = report_of(survey, node.member.id).into_iter().flat_map(|it| &it.lacking);
+        let unserved = lacking.filter_map(|id| map.entry(*id)).filter(|it| is_only_in_the_store(survey, it));
+        ids.extend(unserved.filter(|it| is_older(it, policy.linger)).map(|it| it.partition.id));
         let mut wanted_bytes = match report_of(survey, node.member.id) {
             _ if survey.is_leaving(node) => u64::MAX,
             Some(report) if report.disk_filling => policy.max_copy_bytes,
@@ -263,6 +266,16 @@ fn releases(survey: &Survey) -> Option<Archival> {
     }
     ids.retain(|id| map.entry(*id).is_some_and(|entry| holders_see_the_store(survey, entry)));
     (!ids.is_empty()).then_some(Archival::Release(ids))
+}
+
+/// Readers are sent to a holder for as long as one is up, and a holder is repaired only from another.
+pub(super) fn is_only_in_the_store(survey: &Survey, entry: &Entry) -> bool {
+    let Partition { id, replicas, .. } = &entry.partition;
+    let lacks =
+        |node: &NodeId| report_of(survey, *node).is_some_and(|it| it.lacking.binary_search(id).is_ok());
+    entry.is_archived
+        && replicas.iter().any(lacks)
+        && replicas.iter().all(|node| lacks(node) || !survey.is_up(*node))
 }
 
 fn page(survey: &Survey) -> Option<Archival> {

@@ -268,6 +268,19 @@ impl Controller {
         status::problems(&survey, &self.census).len()
     }
 
+    /// Those of the partitions that `wish` would release which no holder could upload again.
+    pub fn without_files(
+        &self,
+        now: Now,
+        map: &Map,
+        wish: &crate::Archival,
+    ) -> Vec<tidelog_protocol::PartitionId> {
+        let crate::Archival::Release(ids) = wish else { return Vec::new() };
+        let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
+        let entries = ids.iter().filter_map(|id| map.entry(*id));
+        entries.filter(|it| archiving::is_only_in_the_store(&survey, it)).map(|it| it.partition.id).collect()
+    }
+
     /// Another node that says that it can use the object store. Voters come first, as their maps are the newest.
     pub fn other_user_of_the_store(&self, now: Now, map: &Map) -> Option<NodeId> {
         let nodes = map.voters().iter().copied().chain(map.nodes().map(|node| node.member.id));

@@ -163,7 +163,11 @@ impl MetadataHost {
         for order in self.orders.drain(..) {
             match order {
                 Order::Propose(_) | Order::DemandDecision(_) if self.halted_since.is_some() => {}
-                Order::Propose(Change::Archive(archival)) => cx.tiering.vet(archival),
+                Order::Propose(Change::Archive(archival)) => {
+                    let without_files =
+                        self.controller.as_ref().map(|it| it.without_files(cx.now, map, &archival));
+                    cx.tiering.vet(archival, &without_files.unwrap_or_default())
+                }
                 Order::Propose(change) => self.membership.propose(change),
                 Order::Reply(call, mut reply) => {
                     cx.notices.add_to(cx.now.instant, &mut reply);

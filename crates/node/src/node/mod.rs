@@ -86,12 +86,13 @@ impl Node {
         now: Now,
     ) -> Result<Self, OpenError> {
         let budget = Budget::new(config.memory_bytes);
-        let mut store = Store::open(disk, budget.fit(config.storage), &mut random)?;
+        let mut store = Store::open(disk.clone(), budget.fit(config.storage), &mut random)?;
         let me = Member { id: store.node(), address: config.advertise.clone() };
         let suspicion = Suspicion::at_start(&config, &mut store);
         let snapshot_after_bytes = config.tuning.snapshot_after_bytes / SMALL_SNAPSHOT_SHARE;
         crate::backups::at_start(&config, &mut store);
         let map = MapCopy::load(&mut store, snapshot_after_bytes);
+        crate::salvage::at_start(&*disk, &store, map.map())?;
         let bootstrap = bootstrap::load(&store).or_else(|| map.map().bootstrap().cloned());
         let archive = Archive::new(&mut store, config.archive, Random::from_rng(&mut random));
         let seeds = config.seeds.iter().filter(|seed| **seed != config.advertise).cloned().collect();

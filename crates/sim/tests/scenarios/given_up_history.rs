@@ -96,8 +96,7 @@ fn an_object_that_was_never_reported_outlasts_the_giving_up_of_its_partition() {
 }
 
 #[test]
-#[should_panic(expected = "is not given")]
-fn known_issue_readers_wait_for_an_only_holder_that_has_lost_a_file_which_the_store_has() {
+fn readers_get_from_the_store_what_its_only_holder_has_lost() {
     archiving(4, 1).with_stream(|it| (it.replicas, it.local_retention) = (1, secs(3600))).play(|s| {
         let ([holder], first) = (s.members(P1), s.send(Van(1)));
         s.saved(first);

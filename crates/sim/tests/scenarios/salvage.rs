@@ -307,8 +307,7 @@ fn a_salvage_that_is_cut_short_leaves_nothing_to_replay() {
 }
 
 #[test]
-#[should_panic(expected = "the log has those")]
-fn known_issue_a_salvage_whose_marker_is_deleted_leaves_its_tail_for_a_replay() {
+fn a_salvage_whose_marker_is_deleted_leaves_nothing_to_replay() {
     disaster(3, 1).play(|s| {
         let node = stop_with_a_tail(s);
         s.salvage_and_keep(node).unwrap();

@@ -39,6 +39,8 @@ pub enum FileName {
     Spare,
     /// Empty. It says that the object store may have a list of what the folder held.
     Salvaged,
+    /// Empty. It says that a salvage has set aside records which are still in their logs.
+    TailsOfSalvage,
 }
 
 /// What an orphan was.
@@ -60,6 +62,7 @@ impl FileName {
         match text {
             "spare" => return Some(Self::Spare),
             "salvaged" => return Some(Self::Salvaged),
+            "tails-of-salvage" => return Some(Self::TailsOfSalvage),
             _ => {}
         }
         let (kind, number) = text.rsplit_once('-')?;
@@ -112,6 +115,7 @@ impl fmt::Display for FileName {
             Self::Dropped(age) => write!(f, "dropped-{age}"),
             Self::Spare => write!(f, "spare"),
             Self::Salvaged => write!(f, "salvaged"),
+            Self::TailsOfSalvage => write!(f, "tails-of-salvage"),
         }
     }
 }

@@ -9,7 +9,7 @@ use tidelog_protocol::{LogId, LogPosition, PartitionId, marks};
 
 use super::Store;
 use super::setting_aside::last_shared_index;
-use crate::lines::append_lines_to_replay;
+use crate::lines::append_lines_to_resend;
 use crate::{Disk, FileName, Lane, WriteError};
 
 const NEWER: FileName = FileName::Dropped(0);
@@ -71,7 +71,7 @@ fn write(
     let is_torn = start > 0 && disk.read(NEWER, start - 1, 1)? != b"\n";
     let (mut at, mut records, mut lines) = (start, 0, Vec::from_iter(is_torn.then_some(b'\n')));
     for (partition, block) in blocks {
-        append_lines_to_replay(*partition, block, &mut lines);
+        append_lines_to_resend(*partition, block, &mut lines);
         let left = (room_bytes - (at - start)).min(lines.len() as u64) as usize;
         let fitting =
             &lines[..lines[..left].iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1)];
@@ -105,4 +105,16 @@ fn the_files_stay_small_and_keep_the_latest_tails() {
         assert!([id, (id - 1).max(1)].iter().all(|id| both.contains(&format!(r#""partition":{id},"#))));
         assert!(both.len() < 2200);
     }
+}
+
+/// Its producer has nearly always sent it again.
+#[test]
+fn a_dropped_record_keeps_its_number() {
+    use tidelog_protocol::{BlockWriter, KeyHash, Record, Timestamp};
+
+    let (disk, mut record, mut block) = (crate::MemoryDisk::new(), Vec::new(), BlockWriter::new(0, 0));
+    Record { key_seq: Some(7), ..Record::new(KeyHash(1), b"van", b"reading") }.encode_into(&mut record);
+    block.push(&record);
+    write(&disk, &[(PartitionId(1), block.finish(Timestamp(1)))], 1000, u64::MAX).unwrap();
+    assert!(disk.read(NEWER, 0, usize::MAX).unwrap().ends_with(b"\"key_seq\":7}\n"));
 }

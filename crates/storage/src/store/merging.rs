@@ -1,13 +1,13 @@
 //! Adding lines to a `set-aside` or `unchecked` file, which may have some or all of them from an earlier try.
 //!
-//! The lines are kept in the order of their offsets, each once, and none is ever taken out. The file is replaced whole,
+//! The lines are kept in the order of their offsets, each once, and no record is ever taken out. The file is replaced whole,
 //! so a crash leaves the old one or the new. Nothing is written unless a line is new.
 
 use std::sync::Arc;
 
 use tidelog_protocol::{Offset, PartitionId};
 
-use crate::lines::offset_of;
+use crate::lines::{is_earlier_form, offset_of};
 use crate::{Disk, Fatal, FileName, WriteError};
 
 pub(super) const READ_BYTES: usize = 1 << 20;
@@ -74,7 +74,7 @@ impl Merging {
 
     /// Says how many lines it was given.
     pub fn finish(mut self) -> Result<u64, WriteError> {
-        if self.written > 0 {
+        if self.written + self.copied > 0 {
             self.copy_up_to(self.file_bytes)?;
             self.disk.sync(self.draft)?;
             self.disk.rename(self.draft, self.file).or_else(|error| self.give_up(error))?;
@@ -86,12 +86,17 @@ impl Merging {
         Ok(self.records)
     }
 
-    /// Passes the file's lines up to and at `offset`, and says whether `line` is one of them.
-    fn pass(&mut self, offset: Option<Offset>, line: &[u8]) -> Result<bool, Fatal> {
+    /// Passes the file's lines up to and at `offset`, and says whether `line` is one of them. It replaces an earlier form of itself.
+    fn pass(&mut self, offset: Option<Offset>, line: &[u8]) -> Result<bool, WriteError> {
         let mut is_there = false;
         while let Some(next) = self.next_line()?.filter(|next| offset_of(next) <= offset) {
-            is_there |= next == line;
-            self.passed += next.len() as u64;
+            is_there |= next == line || is_earlier_form(line, next);
+            let (is_replaced, bytes) = (is_earlier_form(next, line), next.len() as u64);
+            if is_replaced {
+                self.copy_up_to(self.passed)?;
+                self.copied += bytes;
+            }
+            self.passed += bytes;
         }
         Ok(is_there)
     }
@@ -139,4 +144,19 @@ impl Merging {
     fn give_up(&self, error: WriteError) -> Result<(), WriteError> {
         self.disk.remove(self.draft).and(Err(error))
     }
+}
+
+#[test]
+fn a_record_is_there_once_whichever_builds_have_set_it_aside() {
+    let (disk, id) = (Arc::new(crate::MemoryDisk::new()), PartitionId(1));
+    let line = |offset, more| format!("{{\"partition\":1,\"offset\":{offset},\"key_seq\":7{more}}}\n");
+    let lines = |offsets: std::ops::Range<u64>, more| offsets.map(|it| line(it, more)).collect::<String>();
+    let mark = r#","key_seq_may_repeat":true"#;
+    for added in [lines(0..4, ""), lines(0..1, mark), lines(2..3, mark), lines(0..4, "")] {
+        let mut merging = Merging::set_aside(disk.clone(), id).unwrap();
+        merging.add(added.as_bytes()).unwrap();
+        merging.finish().unwrap();
+    }
+    let file = String::from_utf8(disk.read(FileName::SetAside(id), 0, usize::MAX).unwrap()).unwrap();
+    assert_eq!(file, line(0, mark) + &line(1, "") + &line(2, mark) + &line(3, ""));
 }

@@ -143,7 +143,8 @@ impl Store {
                 | FileName::Unchecked(_)
                 | FileName::Dropped(_)
                 | FileName::Spare
-                | FileName::Salvaged => true,
+                | FileName::Salvaged
+                | FileName::TailsOfSalvage => true,
                 // Those that are not go once the store is running.
                 FileName::Shared(_) => true,
                 FileName::Wal(_) => self.writer.as_ref().is_some_and(|writer| writer.files.has(file)),

@@ -26,6 +26,12 @@ pub async fn run(Args { session }: Args) -> Result<()> {
     if session.json { output::line(for_scripts(&status)) } else { print_for_people(&status) }
 }
 
+/// The warning that a node's folder has records outside its logs. They may be the last copies.
+pub(super) fn folder_warning<'a>(status: &'a ClusterStatus, node: &NodeStatus) -> Option<&'a String> {
+    let start = format!("{} has ", node.member.address);
+    status.warnings.iter().find(|it| it.starts_with(&start) && it.contains("in its folder"))
+}
+
 fn for_scripts(status: &ClusterStatus) -> Value {
     let node = |node: &NodeStatus| {
         json!({
@@ -35,7 +41,7 @@ fn for_scripts(status: &ClusterStatus) -> Value {
             "zone": node.zone,
             "versions": node.versions,
             "draining": node.draining,
-            "drained": node.drained,
+            "drained": node.drained && folder_warning(status, node).is_none(),
             "surplus": node.surplus,
             "leads": node.leads,
             "open_replicas": node.open_replicas,
@@ -82,6 +88,7 @@ fn row(status: &ClusterStatus, node: &NodeStatus) -> String {
     let address = &member.address;
     let state = match node {
         NodeStatus { up: false, .. } => "down",
+        NodeStatus { drained: true, .. } if folder_warning(status, node).is_some() => "keep its folder",
         NodeStatus { drained: true, .. } => "drained",
         NodeStatus { draining: true, .. } => "draining",
         NodeStatus { surplus: true, .. } => "up, surplus",

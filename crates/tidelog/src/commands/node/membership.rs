@@ -121,9 +121,7 @@ async fn wait_until_drained(admin: &Admin, address: &Address) -> Result<()> {
             anyhow::bail!("{address} is no longer part of the cluster");
         };
         if node.drained {
-            let is_of_its_folder =
-                |it: &&String| it.starts_with(&format!("{address} has ")) && it.contains("in its folder");
-            return match status.warnings.iter().find(is_of_its_folder) {
+            return match crate::commands::status::folder_warning(&status, node) {
                 Some(warning) => {
                     Err(anyhow::anyhow!("it is drained, but its folder must be kept: {warning}"))
                 }
