@@ -250,3 +250,5 @@ It now fails if they take that long *and* one of them has waited 3 s. A node tha
 A restore is now refused if it would drop records that follow a lost partition. The audit's restores under load say `--drop-after-gaps`, which is what they did before. The simulator's operator says it once refused. No check has changed.
 
 The expected failure about copies of every folder asked that the restore list no loss. No honest fix can give that, since copies may be old. Its successor asks for every saved record, which the old one did not, and for the listing.
+
+The expected failure about a reader that passes a gap asked that it stop. Reads are to go on, so its successor asks that it be told of exactly that gap. The client's model cluster now answers a reader's question about a parent.

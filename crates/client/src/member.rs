@@ -6,6 +6,7 @@ use tidelog_protocol::{Checkpoint, Now, Offset, RangeMap, Stream};
 
 use crate::driver::now;
 use crate::machine::{GroupEvent, GroupOptions, Member, Waiting};
+use crate::reader::warn_of;
 use crate::{Client, Driver, Error};
 
 /// One member of a consumer group. It reads the hashes that the group deals to it.
@@ -53,16 +54,23 @@ impl GroupMember {
     /// # Errors
     /// Chiefly [`Error::Expired`] and [`Error::StreamDeleted`]. Any error is final.
     pub async fn next(&mut self) -> Result<Option<GroupEvent>, Error> {
-        self.driver
-            .poll(|member, now| member.poll(now.instant), |member, now| member.wants_turn(now.instant))
-            .await
+        let poll = |member: &mut Member, now: Now| {
+            let polled = member.poll(now.instant);
+            warn_of(&self.stream, member.take_gaps());
+            polled
+        };
+        self.driver.poll(poll, |member, now| member.wants_turn(now.instant)).await
     }
 
     /// As [`next`](Self::next), but the event is not handed out until [`advance`](Self::advance): no commit
     /// or checkpoint covers it, and records come again at the next call. This is for a caller that may be
     /// interrupted while it passes the event on.
     pub async fn peek(&mut self) -> Result<Option<GroupEvent>, Error> {
-        let peek = |member: &mut Member, now: Now| member.peek(now.instant).map_ok(|event| event.cloned());
+        let peek = |member: &mut Member, now: Now| {
+            let polled = member.peek(now.instant).map_ok(|event| event.cloned());
+            warn_of(&self.stream, member.take_gaps());
+            polled
+        };
         self.driver.poll(peek, |member, now| member.wants_turn(now.instant)).await
     }
 

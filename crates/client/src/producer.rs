@@ -204,7 +204,7 @@ impl Drop for Shared {
 }
 
 /// A first program is the likeliest to need a warning, and the least likely to have a log.
-fn warn(warning: &str) {
+pub(crate) fn warn(warning: &str) {
     if tracing::dispatcher::get_default(|log| log.is::<NoSubscriber>()) {
         _ = writeln!(io::stderr(), "tidelog: warning: {warning}");
     } else {

@@ -2,12 +2,13 @@
 
 use tidelog_protocol::{Checkpoint, Stream};
 
-use crate::machine::{self, ReaderOptions, Records, Waiting};
+use crate::machine::{self, Gap, ReaderOptions, Records, Waiting};
 use crate::{Client, Driver, Error};
 
 /// Reads a hash range of a stream, each key's records once and in order, through any resharding.
 ///
-/// It fetches in the background, as far as its buffer allows, and waits out any outage.
+/// It fetches in the background, as far as its buffer allows, and waits out any outage. It reads on past a gap that a forced
+/// seal or a restore has left, and logs a warning, or prints one to standard error if the program has no `tracing` subscriber.
 ///
 /// ```no_run
 /// # async fn example(stored: Option<String>) -> Result<(), Box<dyn std::error::Error>> {
@@ -52,7 +53,12 @@ impl Reader {
     /// # Errors
     /// Chiefly [`Error::Expired`] and [`Error::StreamDeleted`]. Any error is final.
     pub async fn next(&mut self) -> Result<Option<Records>, Error> {
-        self.driver.poll(|reader, _| reader.poll(), |reader, _| reader.wants_turn()).await
+        let poll = |reader: &mut machine::Reader, _| {
+            let polled = reader.poll();
+            warn_of(&self.stream, reader.take_gaps());
+            polled
+        };
+        self.driver.poll(poll, |reader, _| reader.wants_turn()).await
     }
 
     /// Covers exactly the records that have been handed out so far.
@@ -69,4 +75,8 @@ impl Reader {
     pub fn stream(&self) -> &Stream {
         &self.stream
     }
+}
+
+pub(crate) fn warn_of(stream: &Stream, gaps: Vec<Gap>) {
+    gaps.iter().for_each(|gap| crate::producer::warn(&format!("in stream `{}`, {gap}", stream.name)));
 }

@@ -75,7 +75,7 @@ pub async fn publish(
 pub(crate) async fn read(bucket: &dyn Bucket, name: Name) -> Result<List, Error> {
     let bytes = bucket.get(&name.to_string(), None).await?;
     let Ok((mut list, accepted)) = record::decode::<(List, Accepted)>(name, &bytes) else {
-        return record::decode(name, &bytes);
+        return record::decode::<List>(name, &bytes);
     };
     list.folder.logs.iter_mut().for_each(|(id, log)| log.accepted = accepted.get(id).copied());
     Ok(list)

@@ -16,7 +16,7 @@ pub use bootstrap::bootstrap_for;
 pub use endpoints::{Answer, Endpoints, Score};
 pub use member::{GroupEvent, GroupOptions, Member};
 pub use pool::{Full, Pool, PoolOptions, PoolStats, ProducerHandle};
-pub use read::{Reader, ReaderOptions, Records, Start, Waiting};
+pub use read::{Gap, Reader, ReaderOptions, Records, Start, Waiting};
 pub(crate) use read::{Resolver, Search, Seeker};
 pub use slots::{
     AppendError, EndsTicket, Fetch, FetchError, Fetched, Found, Mark, SearchId, SlotBatch, SlotReader,

@@ -230,6 +230,7 @@ impl Cluster {
                 Response::Lineage(self.lineage.page(&from, after, epoch))
             }
             Request::End(partition) => Response::End(self.lineage.end(partition)?),
+            Request::Partition(..) => return Err(Refusal::NotFound("expired".into())),
             other => panic!("a reader has no business with {other:?}"),
         })
     }

@@ -117,14 +117,12 @@ impl<'a> Salvage<'a> {
         logs.sort_by_key(|log| log.remains.ending.position);
         let real = self.real_endings.get(&id);
         if real.is_some() || self.in_doubt.contains(&id) {
-            let is_committed = |last: LogPosition| {
+            let is_committed = |remains: Remains| {
+                let last = remains.ending.position;
                 self.committed.get(&id).is_some_and(|it| it.term == last.term && last <= *it)
             };
             let is_sure = |log: &Salvaged| {
-                !log.has_tail()
-                    || real.map_or(is_committed(log.remains.ending.position), |real| {
-                        leads_to(&log.remains, real)
-                    })
+                !log.has_tail() || real.map_or(is_committed(log.remains), |real| leads_to(&log.remains, real))
             };
             let sure_to = logs.iter().filter(|log| is_sure(log)).map(|log| log.remains.ending.offset).max();
             // A salvage lists such a log twice, once without its tail. That of an earlier build did not.

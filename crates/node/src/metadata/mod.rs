@@ -164,8 +164,10 @@ impl MetadataHost {
             match order {
                 Order::Propose(_) | Order::DemandDecision(_) if self.halted_since.is_some() => {}
                 Order::Propose(Change::Archive(archival)) => {
-                    let without_files =
-                        self.controller.as_ref().map(|it| it.without_files(cx.now, map, &archival));
+                    let without_files = self
+                        .membership
+                        .office_mut()
+                        .map(|(it, _)| it.controller.without_files(cx.now, map, &archival));
                     cx.tiering.vet(archival, &without_files.unwrap_or_default())
                 }
                 Order::Propose(change) => self.membership.propose(change),

@@ -217,6 +217,10 @@ impl Lineage {
         self.is_force_allowed && (self.map.is_condemned(id) || self.condemned.contains(&id))
     }
 
+    pub fn has_forced_any(&self) -> bool {
+        self.partitions.keys().any(|id| self.was_forced(*id))
+    }
+
     /// Whether it has been ended by force, or by a restore, with no records.
     pub fn is_emptied(&self, id: PartitionId) -> bool {
         let is_empty = |it: &Known| it.partition.ending.is_some_and(|end| end.offset == it.partition.start);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::task::Poll;
 use std::time::Duration;
 
-use tidelog_client::machine::{Endpoints, Reader};
+use tidelog_client::machine::{Endpoints, Gap, Reader};
 use tidelog_client::{Error, ReaderOptions, Start};
 use tidelog_protocol::net::{Endpoint, Network};
 use tidelog_protocol::wire::Refusal;
@@ -34,6 +34,8 @@ pub(crate) struct Consumer {
     options: ReaderOptions,
     reader: Reader,
     pub progress: Progress,
+    /// Those that it has been told of.
+    pub gaps: Vec<Gap>,
     /// Present once the reader has first opened.
     pub sink: Option<Sink>,
     stored: VecDeque<Sink>,
@@ -58,6 +60,7 @@ impl Consumer {
             reader: Reader::new(endpoints, stream, options.clone()),
             options,
             progress: Progress::Reading,
+            gaps: Vec::new(),
             sink: None,
             stored: VecDeque::new(),
             born_at: now,
@@ -117,6 +120,15 @@ impl Consumer {
                 (Poll::Ready(Err(error)), _) => self.on_error(error, checker)?,
                 (Poll::Pending, _) => break,
             }
+        }
+        for gap in self.reader.take_gaps() {
+            require!(
+                Checkpoints,
+                checker.lineage.has_forced_any(),
+                "{} is told without cause that {gap}",
+                self.host
+            );
+            self.gaps.push(gap);
         }
         self.store()
     }

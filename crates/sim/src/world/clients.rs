@@ -158,6 +158,11 @@ impl World {
         Ok(())
     }
 
+    /// The gaps that a consumer has been told of, through all its restarts.
+    pub fn gaps_passed_by(&self, consumer: usize) -> &[tidelog_client::machine::Gap] {
+        &self.consumers[consumer].gaps
+    }
+
     /// How far a consumer has got.
     pub fn progress(&self, consumer: usize) -> &Progress {
         &self.consumers[consumer].progress

@@ -323,18 +323,53 @@ fn a_restored_topic_goes_on_past_a_partition_that_had_lost_every_copy() {
     }
 }
 
+#[track_caller]
+fn expect_gap(s: &mut Stage, reader: usize, offsets: std::ops::Range<u64>) {
+    s.comes_true(secs(1), |world| !world.gaps_passed_by(reader).is_empty());
+    let told = Vec::from_iter(s.gaps_passed_by(reader).iter().map(|gap| gap.offsets.clone()));
+    s.expect(Promise::Checkpoints, told == [offsets], format_args!("the reader is told of {told:?}"));
+}
+
 #[test]
-#[should_panic(expected = "reads on")]
-fn known_issue_a_reader_passes_a_partition_that_was_given_up_without_a_word() {
+fn a_reader_is_told_that_it_passes_a_partition_that_was_given_up() {
     Scenario::of(5, 1).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
         s.save(Van(1));
         let (holder, _) = seal_and_lose(s, P1);
-        let reader = s.read(Default::default());
+        let waiting = s.read(Default::default());
         s.wait(secs(15));
         force(s, P1);
         write_anew(s, holder);
         let later = s.send(Van(1));
         s.saved(later);
+        let fresh = s.read(ReaderOptions { until_end: true, ..Default::default() });
+        for reader in [waiting, fresh] {
+            s.delivered(reader, later);
+            expect_gap(s, reader, 0..1);
+        }
+    });
+}
+
+/// The other parent is longer, so the child starts where it would have anyway.
+#[test]
+fn a_reader_is_told_of_a_merges_shorter_parent_only_once_that_is_given_up() {
+    Scenario::of(7, 2).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
+        let (short, long, [holder]) = (s.van_in(P1), s.van_in(P2), s.members(P1));
+        [short, long, long, long].into_iter().for_each(|van| _ = s.save(van));
+        let other = s.members(P2);
+        let merge = s.merge(P1, P2);
+        s.until("it is published", |world| world.map().intent_of(P1).is_none());
+        s.finalized(P1);
+        let others = [other, s.members(merge.child())];
+        s.assume(!others.contains(&[holder]));
+        let early = s.read(ReaderOptions { until_end: true, ..Default::default() });
+        s.stopped(early);
+        s.expect(Promise::Checkpoints, s.gaps_passed_by(early).is_empty(), "nothing is lost");
+        s.cut_power(holder);
+        s.wait(secs(15));
+        force(s, P1);
+        s.wait(secs(1));
+        let reader = s.read(ReaderOptions { until_end: true, ..Default::default() });
         s.stopped(reader);
+        expect_gap(s, reader, 0..3);
     });
 }

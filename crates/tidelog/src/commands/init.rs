@@ -33,7 +33,7 @@ pub struct Store {
     /// Take over the streams and history in this object store. Switch the old cluster off first
     #[arg(long, value_name = "URL", value_parser = units::store_url, conflicts_with = "object_store")]
     restore: Option<String>,
-    /// Keep what follows a sealed partition that the store lacks. Its keys get a gap, which readers pass without a word
+    /// Keep what follows a sealed partition that the store lacks. Its keys get a gap, which readers pass
     #[arg(long, requires = "restore")]
     accept_gaps: bool,
     /// Lose all that follows such a partition too, so that each key has a prefix of its records

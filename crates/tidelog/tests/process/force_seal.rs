@@ -66,6 +66,10 @@ fn a_survivor_that_lagged_is_all_that_is_kept() {
     assert_eq!(producer.next_json()["outcome"], "saved");
     cluster.save_numbers(301..400);
     assert_eq!(cluster.read_numbers(Some(&beyond_the_end)).0, Vec::from_iter(300..400));
+    for how in ["", "--group g", &format!("--checkpoint {beyond_the_end}")] {
+        let said = cluster.tidelog(&format!("consume s --until-end {how}")).run().succeeded().stderr;
+        assert_eq!(said.matches("has left a gap").count(), 1, "{how}: {said}");
+    }
     let (kept, _) = cluster.read_numbers(None);
     assert_eq!(kept, Vec::from_iter((0..100).chain(300..400)));
 
@@ -140,6 +144,8 @@ async fn what_is_set_aside_is_replayed_though_its_keys_have_gone_on() {
     let warning = format!("{address} has 2 record(s)");
     eventually("it is warned of", || cluster.tidelog("status").succeeds().contains(&warning).then_some(()));
     cluster.tidelog(&format!("node drain {address}")).fails(1, "its folder must be kept");
+    let status = cluster.tidelog("status").succeeds();
+    assert!(status.contains("keep its folder") && !status.contains("drained"), "{status}");
 }
 
 #[test]

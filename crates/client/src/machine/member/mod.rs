@@ -21,7 +21,7 @@ pub use options::{GroupEvent, GroupOptions};
 use session::Session;
 
 use super::read::Opening;
-use super::{Endpoints, Waiting};
+use super::{Endpoints, Gap, Waiting};
 use crate::Error;
 
 /// The state machine of a [`GroupMember`](crate::GroupMember). Poll it after each turn, and give it a
@@ -136,6 +136,11 @@ impl Member {
     /// Whether it reads just the share that is meant for it, as far as it has heard.
     pub fn is_settled(&self) -> bool {
         self.session.as_ref().is_some_and(Session::is_settled)
+    }
+
+    /// The gaps that it has passed since this was last asked.
+    pub fn take_gaps(&mut self) -> Vec<Gap> {
+        self.session.as_mut().map(|session| session.walk.take_gaps()).unwrap_or_default()
     }
 
     /// What is holding it up, if anything but a lack of new records is.

@@ -64,7 +64,9 @@ impl Session {
         endpoints: &mut Endpoints,
     ) -> Self {
         Self {
-            walk: Walk::new(&bounds.stream, options.eager, options.buffer_bytes).checking_ends(),
+            walk: Walk::new(&bounds.stream, options.eager, options.buffer_bytes)
+                .checking_ends()
+                .noting_gaps(),
             membership: Membership::new(&options.label, endpoints),
             confirmed: RangeMap::default(),
             key: GroupKey { stream: bounds.stream.id, name: group.into() },

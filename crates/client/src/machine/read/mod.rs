@@ -1,13 +1,14 @@
 //! Reads a hash range of a stream, in each key's order, through any resharding.
 //!
 //! - [`opening`] finds the stream and the bounds of the read. [`proof`] shows that the name is current.
-//! - [`position`] knows where each hash is in the lineage, and so what may be delivered.
+//! - [`position`] knows where each hash is in the lineage, and so what may be delivered. [`gaps`] says what it has passed.
 //! - [`feed`] gets one partition's pages, through [`subscriptions`]. [`quiet`] finds those that are given none.
 //! - [`walk`] keeps the right feeds going, within one buffer. A group's member has one too.
 
 #![allow(rustdoc::private_intra_doc_links, reason = "the module is private, and this is its map")]
 
 mod feed;
+mod gaps;
 mod lookups;
 mod opening;
 mod options;
@@ -25,6 +26,7 @@ use std::task::Poll;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::{Checkpoint, Instant, Now, Stream};
 
+pub use gaps::Gap;
 pub(crate) use opening::{Bounds, Opening};
 pub use options::{ReaderOptions, Start, Waiting};
 pub(crate) use proof::Resolver;
@@ -93,6 +95,11 @@ impl Reader {
         Some(Checkpoint::in_stream(&bounds.stream, self.options.range, walk.next()))
     }
 
+    /// The gaps that it has passed since this was last asked.
+    pub fn take_gaps(&mut self) -> Vec<Gap> {
+        self.open.as_mut().map(|(_, walk)| walk.take_gaps()).unwrap_or_default()
+    }
+
     /// What is holding it up, if anything but a lack of new records is.
     pub fn waiting_for(&self) -> Option<Waiting> {
         match &self.open {
@@ -110,8 +117,9 @@ impl Reader {
         if self.open.is_none()
             && let Some(bounds) = self.opening.advance(now, &mut self.endpoints)?
         {
-            let mut walk =
-                Walk::new(&bounds.stream, self.options.eager, self.options.buffer_bytes).checking_ends();
+            let mut walk = Walk::new(&bounds.stream, self.options.eager, self.options.buffer_bytes)
+                .checking_ends()
+                .noting_gaps();
             walk.adopt(self.options.range, &bounds.start, &mut self.endpoints);
             if self.options.start == Start::Earliest {
                 walk.follow_floor(bounds.open.clone());

@@ -15,6 +15,7 @@ use tidelog_protocol::{
 };
 
 use super::Records;
+use super::gaps::{Gap, Gaps};
 use crate::Error;
 
 /// Below every partition, so a hash that is still to be placed holds up any that it could be in.
@@ -36,6 +37,9 @@ pub(super) struct Known {
     range: HashRange,
     start: Offset,
     end: Option<Offset>,
+    /// It has been listed with that end, and a log that ends there.
+    has_log: bool,
+    parents: Vec<PartitionId>,
     children: Vec<PartitionId>,
     pub holders: Vec<Member>,
     /// Its holders read it from the object store, and the first is the likeliest to have it in memory.
@@ -71,6 +75,8 @@ pub(super) struct Position {
     pub follows_floor: Option<RangeMap<PartitionId>>,
     /// Its reader has no use for records once they have expired.
     pub skips_expired: bool,
+    /// Present if its reader is to be told of them.
+    pub gaps: Option<Gaps>,
 }
 
 impl Position {
@@ -85,6 +91,7 @@ impl Position {
             eager,
             follows_floor: None,
             skips_expired: false,
+            gaps: None,
         }
     }
 
@@ -209,6 +216,7 @@ impl Position {
     /// Notes how a partition has ended. That moves nothing, since its last pages may be undelivered.
     pub fn on_succession(&mut self, partition: PartitionId, succession: Succession) {
         let Some(known) = self.known.get_mut(&partition) else { return };
+        known.has_log &= known.end == Some(succession.end);
         known.end = Some(succession.end);
         known.children = succession.children.iter().map(|child| child.partition.id).collect();
         for child in succession.children {
@@ -221,7 +229,7 @@ impl Position {
     /// Moves the hashes of a leg that has been delivered to its end on into the children.
     pub fn finish(&mut self, leg: Leg) {
         let Some(children) = self.known(leg.partition).map(|known| known.children.clone()) else { return };
-        children.into_iter().for_each(|child| self.enter(leg.range, child));
+        children.into_iter().for_each(|child| self.enter(leg.range, child, Some(leg.partition)));
         if self.known(leg.partition).is_some_and(|known| self.at.lowest(known.range) > leg.partition) {
             self.known.remove(&leg.partition);
         }
@@ -254,7 +262,7 @@ impl Position {
         self.heed_floor(&page.floor, &oldest, places)?;
         page.partitions.into_iter().rev().for_each(|located| self.learn(located));
         for (run, partition) in places.into_iter().flat_map(|range| oldest.within(range)) {
-            self.enter(run, *partition);
+            self.enter(run, *partition, None);
         }
         self.forget_finished();
         Ok(())
@@ -287,10 +295,22 @@ impl Position {
         Ok(())
     }
 
-    /// Moves the hashes of `range` that `partition` takes up to its start.
-    fn enter(&mut self, range: HashRange, partition: PartitionId) {
+    /// Moves the hashes of `range` that `partition` takes up to its start. They have `finished` a parent, or are being placed.
+    fn enter(&mut self, range: HashRange, partition: PartitionId, finished: Option<PartitionId>) {
         let Some(known) = self.known.get(&partition) else { return };
         let Some(range) = known.range.intersection(range) else { return };
+        let parent = finished.and_then(|id| self.known.get(&id));
+        let from = self.next.lowest(range).max(parent.and_then(|it| it.end).unwrap_or(0));
+        if let Some(gaps) = self.gaps.as_mut().filter(|_| from < known.start) {
+            let (over, has_one_parent) =
+                (Gap { range, offsets: from..known.start }, known.parents.len() == 1);
+            match finished.zip(parent) {
+                Some(_) if has_one_parent => gaps.note(over),
+                Some((_, parent)) if parent.has_log || parent.end > Some(parent.start) => {}
+                Some((id, _)) => gaps.suspect(id, false, over),
+                None => known.parents.iter().for_each(|id| gaps.suspect(*id, has_one_parent, over.clone())),
+            }
+        }
         self.at.raise(range, partition);
         self.next.raise(range, known.start);
     }
@@ -302,9 +322,12 @@ impl Position {
         if is_wanted && !is_stale && partition.id < NOT_READ {
             let is_released = partition.replicas.is_empty();
             let (range, start, children) = (partition.range, partition.start, partition.children);
-            let stream = partition.stream;
-            self.known
-                .insert(partition.id, Known { stream, range, start, end, children, holders, is_released });
+            let (stream, parents) = (partition.stream, partition.parents);
+            let has_log = partition.ending.is_some_and(|it| it.position.index > 0);
+            self.known.insert(
+                partition.id,
+                Known { stream, range, start, end, has_log, parents, children, holders, is_released },
+            );
         }
     }
 

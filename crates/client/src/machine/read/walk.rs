@@ -12,6 +12,7 @@ use tidelog_protocol::wire::{NodeFrame, Push, Refusal, Response, SubscriptionId}
 use tidelog_protocol::{HashRange, Instant, Offset, PartitionId, RangeMap, Stream, marks};
 
 use super::feed::{Feed, Supplies};
+use super::gaps::{Gap, Gaps};
 use super::lookups::Lookups;
 use super::position::{Leg, Position};
 use super::quiet::QuietTails;
@@ -95,6 +96,16 @@ impl Walk {
         self
     }
 
+    /// For a walk whose reader is to [hear](Self::take_gaps) of the gaps that it passes.
+    pub fn noting_gaps(mut self) -> Self {
+        self.position.gaps = Some(Gaps::default());
+        self
+    }
+
+    pub fn take_gaps(&mut self) -> Vec<Gap> {
+        self.position.gaps.as_mut().map(Gaps::take).unwrap_or_default()
+    }
+
     /// Starts reading `range` from `next`.
     pub fn adopt(&mut self, range: HashRange, next: &RangeMap<Offset>, endpoints: &mut Endpoints) {
         self.position.adopt(range, next);
@@ -127,7 +138,7 @@ impl Walk {
     }
 
     pub fn has_reached(&self, end: &RangeMap<Offset>) -> bool {
-        self.position.has_reached(end)
+        self.position.has_reached(end) && !self.position.gaps.as_ref().is_some_and(Gaps::holds_the_end)
     }
 
     pub fn buffered_bytes(&self) -> usize {
@@ -265,11 +276,10 @@ impl Walk {
             self.sweep_at = self.sweep(now, endpoints, net);
         }
         self.subscriptions.flush(now, endpoints, net);
-        Ok(if self.feeds.is_empty() && !self.quiet.is_asking() {
-            self.sweep_at
-        } else {
-            self.sweep_at.min(self.quiet.due())
-        })
+        let gaps = self.position.gaps.as_mut();
+        let due =
+            gaps.map_or(Instant::NEVER, |it| it.turn(now, &self.stream_name, endpoints)).min(self.sweep_at);
+        Ok(if self.feeds.is_empty() && !self.quiet.is_asking() { due } else { due.min(self.quiet.due()) })
     }
 
     fn on_push(
