@@ -252,3 +252,8 @@ A restore is now refused if it would drop records that follow a lost partition. 
 The expected failure about copies of every folder asked that the restore list no loss. No honest fix can give that, since copies may be old. Its successor asks for every saved record, which the old one did not, and for the listing.
 
 The expected failure about a reader that passes a gap asked that it stop. Reads are to go on, so its successor asks that it be told of exactly that gap. The client's model cluster now answers a reader's question about a parent.
+
+## What a partition that was given up may leave in the store
+
+A second reader found that `check/objects.rs` excused every object of a partition that was emptied by force, where the argument covered only a last copy. It now excuses only an attempt that it saw begun while that partition had records.
+A failed upload of the empty object must go, as before, so the sweep now deletes one that is no larger than that.

@@ -42,6 +42,8 @@ pub struct SalvageReport {
     pub set_aside: BTreeMap<PartitionId, u64>,
     /// How many it had no room for. They are still in their logs.
     pub without_room: BTreeMap<PartitionId, u64>,
+    /// The partitions whose objects are missing or damaged, and that its files could not mend.
+    pub unmended: Vec<PartitionId>,
 }
 
 /// Why a folder cannot be salvaged.
@@ -144,7 +146,7 @@ impl Salvage {
             log.is_intact &= log.object.is_some() || log.remains.start.is_none();
             folder.logs.insert(id, log);
         }
-        self.put_back_bad_objects(bucket).await?;
+        let unmended = self.put_back_bad_objects(bucket).await?;
         salvage::add_commits(bucket, self.cluster, &groups::surviving_commits(&mut self.store, &self.map))
             .await?;
         self.marker.boots.push(self.store.boot());
@@ -166,7 +168,7 @@ impl Salvage {
             let list = salvage::List { map: self.map.clone(), folder: without_tails };
             salvage::publish(bucket, (self.cluster, second_attempt), &list).await?;
         }
-        Ok(SalvageReport { folder: self.publish(bucket, folder).await?, set_aside, without_room })
+        Ok(SalvageReport { folder: self.publish(bucket, folder).await?, set_aside, without_room, unmended })
     }
 
     /// Tells the store that the node may save more than was salvaged. It publishes a later list with nothing in it,
@@ -190,8 +192,9 @@ impl Salvage {
     }
 
     /// The map takes these for archived, so each goes under the name that it has there. The files may be wiped after this,
-    /// so each object is read back first, as before any release.
-    async fn put_back_bad_objects(&mut self, bucket: &dyn Bucket) -> Result<(), SalvageError> {
+    /// so each object is read back first, as before any release. Gives those that are still bad.
+    async fn put_back_bad_objects(&mut self, bucket: &dyn Bucket) -> Result<Vec<PartitionId>, SalvageError> {
+        let mut unmended = Vec::new();
         for id in self.map.placed_on(self.store.node()).collect::<Vec<_>>() {
             let (Standing::Sealed(&Partition { ending: Some(ending), .. }), Some(object)) =
                 (self.map.standing(id), self.map.object(id))
@@ -201,15 +204,15 @@ impl Salvage {
             match verify(bucket, id, object, ending).await {
                 Ok(()) => continue,
                 Err(error) if error.bad_object().is_none() => return Err(error.into()),
-                Err(_) => {}
+                Err(_) => unmended.push(id),
             }
-            // The object had no key table if it was made before the cluster had its safeguards, and longer chunks if an
+            // The object had no key table and no ties if it was made before the cluster had its safeguards, and longer chunks if an
             // earlier build made it.
-            for (has_keys, is_earlier) in [(true, false), (false, false), (true, true), (false, true)] {
+            for (has_safeguards, is_earlier) in [(true, false), (false, false), (true, true), (false, true)] {
                 let export = || {
                     let export = self.store.export(id, self.chunk_bytes)?().ok()?;
                     let export = if is_earlier { export.cut_by_bytes_alone() } else { export };
-                    Some(if has_keys { export } else { export.with_keys(Default::default()) })
+                    Some(if has_safeguards { export } else { export.without_safeguards() })
                 };
                 // Only the very same object may have its name.
                 let fits = |mut it: Export| {
@@ -219,11 +222,12 @@ impl Salvage {
                     && let Some(export) = export()
                     && salvage::upload(bucket, (id, object.attempt), ending, export).await? == Some(object)
                 {
+                    unmended.pop();
                     break;
                 }
             }
         }
-        Ok(())
+        Ok(unmended)
     }
 
     async fn check_store(&self, bucket: &dyn Bucket) -> Result<(), SalvageError> {

@@ -15,12 +15,14 @@ use crate::catalogue::{self, Shards};
 use crate::horizon::Horizon;
 use crate::lost_objects::LostObjects;
 use crate::name::DATA;
-use crate::{Bucket, Catalogue, Error, Name, Stored, salvage, unlisted};
+use crate::{Bucket, Catalogue, Error, Name, Options, Stored, salvage, unlisted};
 
 /// How many writes race for one name. Some stores honour the condition only when they are not busy.
 const RACERS: usize = 8;
 /// A cluster that is still running adds a catalogue every few seconds, so a claim seldom loses twice.
 const CLAIM_TRIES: usize = 4;
+/// That is 128 MiB.
+const CHUNKS_READ_BACK: u64 = 8;
 const STREAMS_NAMED: usize = 16;
 
 /// `racer` must differ from one call to the next. A cluster that is `running`, with that map, may begin again in an emptied store.
@@ -29,11 +31,12 @@ pub(crate) async fn prepare(
     StorePlan { url, bootstrap, claim }: &StorePlan,
     racer: (NodeId, Timestamp),
     running: Option<&Map>,
-    allows_restore: bool,
+    options: &Options,
     after_gaps: AfterGaps,
 ) -> Result<Option<Restored>, Error> {
     let is_restore = bootstrap.restore_from.as_ref() == Some(url);
-    let mut lost = LostObjects::new(*claim);
+    let bytes_to_read = CHUNKS_READ_BACK * options.chunk_bytes as u64;
+    let mut lost = LostObjects::new(*claim, bytes_to_read);
     for _ in 0..CLAIM_TRIES {
         let mut horizons = Vec::new();
         let (number, draft) = match Catalogue::newest(bucket).await? {
@@ -67,7 +70,7 @@ pub(crate) async fn prepare(
             return race(bucket, &format!("probe-{}-{}", racer.0, racer.1.0)).await.map(|()| None);
         }
         // An empty node honours `admin.toml`, and only here can it learn that it should not.
-        if !allows_restore && draft.map()?.is_revoked(CredentialId::FIRST) {
+        if !options.allows_restore && draft.map()?.is_revoked(CredentialId::FIRST) {
             let why = "its cluster has revoked admin.toml: to restore that cluster, start this node with --allow-restore";
             return Err(Error::Failed(why.into()));
         }

@@ -1,4 +1,5 @@
 //! The records that a restored map has, and the store has not: an object is gone or has the wrong size, or a page is bad.
+//! The latest objects are read back too, since the old folders may still have their files.
 //!
 //! They stay in the map, so they can be put back.
 
@@ -10,18 +11,48 @@ use tidelog_protocol::wire::Loss;
 use tidelog_protocol::{Partition, PartitionId};
 
 use crate::presence::{AT_ONCE, Listing};
-use crate::{Bucket, Error, Name, read_page};
+use crate::{Bucket, Error, Name, read_page, verify};
+
+/// The cluster serves nothing until its restore is over.
+const MAX_OBJECTS_READ: usize = 512;
 
 pub(crate) struct LostObjects {
     /// A long history takes a while, so a node that only tries the store leaves it out.
     looks_in_pages: bool,
     /// What each page has lost. A claim that has lost a race must be quicker the next time.
     in_pages: BTreeMap<Attempt, Vec<Loss>>,
+    /// How much it may yet read back.
+    bytes_to_read: u64,
+    damaged: BTreeSet<Name>,
 }
 
 impl LostObjects {
-    pub fn new(looks_in_pages: bool) -> Self {
-        Self { looks_in_pages, in_pages: BTreeMap::new() }
+    pub fn new(looks_in_pages: bool, bytes_to_read: u64) -> Self {
+        let bytes_to_read = if looks_in_pages { bytes_to_read } else { 0 };
+        Self { looks_in_pages, in_pages: BTreeMap::new(), bytes_to_read, damaged: BTreeSet::new() }
+    }
+
+    /// It does so once, and gives up if the store fails.
+    async fn read_the_latest(&mut self, bucket: &dyn Bucket, partitions: &[Paged]) {
+        let mut left = std::mem::take(&mut self.bytes_to_read);
+        let stored = partitions
+            .iter()
+            .rev()
+            .filter_map(|it| Some((it.partition.id, it.object?, it.partition.ending?)));
+        let latest = stored
+            .filter(|it| it.2.bytes > 0)
+            .take(MAX_OBJECTS_READ)
+            .filter(|(_, object, _)| left.checked_sub(object.bytes).map(|rest| left = rest).is_some());
+        for batch in Vec::from_iter(latest).chunks(AT_ONCE) {
+            let results =
+                join_all(batch.iter().map(|(id, object, ending)| verify(bucket, *id, *object, *ending)))
+                    .await;
+            let bad = batch.iter().zip(&results).filter(|it| matches!(it.1, Err(Error::Damaged(_))));
+            self.damaged.extend(bad.map(|((id, object, _), _)| Name::Data(*id, object.attempt)));
+            if results.iter().any(|it| matches!(it, Err(Error::Failed(_)))) {
+                return;
+            }
+        }
     }
 
     pub async fn find(&mut self, bucket: &dyn Bucket, map: &Map) -> Result<Vec<Loss>, Error> {
@@ -41,15 +72,16 @@ impl LostObjects {
             |(partition, life): (Partition, _)| Paged { object: map.object(partition.id), partition, life };
         let mut rest = Vec::from_iter(history.flat_map(|it| it.sealed).map(dated));
         rest.sort_unstable_by_key(|it| it.partition.id);
+        self.read_the_latest(bucket, &rest).await;
         let paged = map.pages().filter_map(|it| self.in_pages.get(&it)).flatten().cloned();
-        let rest = among(bucket, map, rest.iter()).await?;
+        let rest = among(bucket, map, rest.iter(), &self.damaged).await?;
         Ok(firsts(paged.chain(rest)))
     }
 }
 
 async fn in_page(bucket: &dyn Bucket, map: &Map, attempt: Attempt) -> Result<Vec<Loss>, Error> {
     match read_page(bucket, attempt).await {
-        Ok(page) => among(bucket, map, page.above(PartitionId(0))).await,
+        Ok(page) => among(bucket, map, page.above(PartitionId(0)), &BTreeSet::new()).await,
         Err(Error::Missing(_) | Error::Damaged(_)) => Ok(map.losses_without_page(attempt)),
         Err(error) => Err(error),
     }
@@ -60,12 +92,14 @@ async fn among(
     bucket: &dyn Bucket,
     map: &Map,
     partitions: impl Iterator<Item = &Paged>,
+    damaged: &BTreeSet<Name>,
 ) -> Result<Vec<Loss>, Error> {
     let (mut listing, mut losses) = (Listing::default(), Vec::new());
     for Paged { partition: it, life, object } in partitions {
         if let Some((object, stream)) = object.zip(map.stream(it.stream))
             && it.ending.is_some_and(|ending| ending.offset > it.start)
-            && listing.size(bucket, Name::Data(it.id, object.attempt)).await? != Some(object.bytes)
+            && let name = Name::Data(it.id, object.attempt)
+            && (listing.size(bucket, name).await? != Some(object.bytes) || damaged.contains(&name))
         {
             let (stream, since) = (stream.name.clone(), life.start);
             losses.push(Loss { stream, range: it.range, from: it.start, since, has_majority: false });

@@ -5,18 +5,20 @@
 //! is safe however late a request lands. An object that is written late is found by the next sweep.
 //!
 //! While a sealed partition is kept, no object of it goes until another has been archived in its place, and is still there.
-//! None goes at all if it was sealed by force with no records: an upload that was never reported may have the last copy of them.
+//! If it was sealed by force with no records, an upload that was never reported may have the last copy of them. So only an
+//! object that is as small as its empty one goes.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use tidelog_control::{Attempt, Map, MapPage, Standing};
+use tidelog_control::{Attempt, Map, MapPage, Object, Standing};
 use tidelog_protocol::{Partition, marks};
 
 use crate::bucket::LISTING_LENGTH;
 use crate::catalogue::has;
 use crate::horizon::Horizon;
 use crate::name::{CATALOGUE_COPIES, CATALOGUES, DATA, PAGES, SALVAGE};
+use crate::presence::Listing;
 use crate::{Bucket, Error, Name, record, salvage};
 
 /// A listing that is not atomic must not miss the newest catalogue because that was replaced as it went.
@@ -104,13 +106,15 @@ impl Sweep<'_> {
                 // The object that it is known to be safe in, if the partition is still kept.
                 let named = match map.page_of(id) {
                     None => match map.standing(id) {
-                        Standing::Sealed(it) => {
-                            Some(map.object(id).filter(|_| map.is_archived(id) && !is_emptied(it)))
-                        }
+                        Standing::Sealed(it) => Some(
+                            map.object(id).filter(|_| map.is_archived(id)).map(|own| (own, is_emptied(it))),
+                        ),
                         _ => None,
                     },
                     Some(page) => match self.page(page).await? {
-                        Some(page) => page.get(id).map(|it| it.object.filter(|_| !is_emptied(&it.partition))),
+                        Some(page) => {
+                            page.get(id).map(|it| it.object.map(|own| (own, is_emptied(&it.partition))))
+                        }
                         None => return Ok(false),
                     },
                 };
@@ -120,8 +124,10 @@ impl Sweep<'_> {
                 let is_garbage = match named {
                     None => true,
                     Some(None) => false,
-                    Some(Some(own)) => {
-                        own.attempt != attempt && has(self.bucket, Name::Data(id, own.attempt)).await?
+                    Some(Some((own, is_emptied))) => {
+                        own.attempt != attempt
+                            && !(is_emptied && self.may_have_records(name, own).await?)
+                            && has(self.bucket, Name::Data(id, own.attempt)).await?
                     }
                 };
                 if is_garbage && named.is_some() {
@@ -130,6 +136,10 @@ impl Sweep<'_> {
                 is_garbage
             }
         })
+    }
+
+    async fn may_have_records(&self, name: Name, empty: Object) -> Result<bool, Error> {
+        Ok(Listing::default().size(self.bucket, name).await?.is_none_or(|bytes| bytes > empty.bytes))
     }
 
     /// Whether a salvage list is of a cluster that came before this one, and not of one that has replaced it.

@@ -158,16 +158,10 @@ impl Tiering {
     ) {
         if !std::mem::replace(&mut self.is_preparing, true) {
             let (url, running) = (plan.url.clone(), (*self.jobs.url == *plan.url).then(|| map.clone()));
-            let allows_restore = self.options.allows_restore;
+            let options = self.options;
             let job = self.jobs.spawn_blocking(async move |bucket| {
-                let preparing = claim::prepare(
-                    &*bucket,
-                    &plan,
-                    (me, now.wall),
-                    running.as_ref(),
-                    allows_restore,
-                    after_gaps,
-                );
+                let preparing =
+                    claim::prepare(&*bucket, &plan, (me, now.wall), running.as_ref(), &options, after_gaps);
                 Outcome::Prepared(call, preparing.await)
             });
             job.aim_at(&url);

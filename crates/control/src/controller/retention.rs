@@ -37,6 +37,8 @@ fn newest_expired(survey: &Survey, lineage: &Lineage) -> Option<PartitionId> {
     let open_bytes = lineage.open().filter_map(|id| survey.loads.get(id)).map(|load| load.total_bytes);
     let mut bytes = open_bytes.fold(lineage.sealed_bytes, u64::saturating_add);
     let (mut newest, mut half_merges) = (None, BTreeSet::new());
+    // Of those after the newest.
+    let (mut has_records, mut awaits_records) = (false, false);
     // A page or a partition goes whole, and so only if the stream would still be at its limit without it.
     let pages = lineage.pages.iter().map(|page| (page.last, page.last_sealed_at, page.bytes));
     let entries = lineage.sealed().filter_map(|id| survey.map.entry(id));
@@ -54,13 +56,39 @@ fn newest_expired(survey: &Survey, lineage: &Lineage) -> Option<PartitionId> {
         {
             half_merges.insert(child);
         }
+        has_records |= size > 0;
+        awaits_records |= size == 0 && has_the_last_keys(survey, lineage, id);
         if is_surplus && age >= survey.policy.linger {
-            newest = if half_merges.is_empty() { Some(id) } else { newest };
+            if half_merges.is_empty() && (has_records || !awaits_records) {
+                (newest, has_records, awaits_records) = (Some(id), false, false);
+            }
         } else if !is_misdated {
             break;
         }
     }
     newest
+}
+
+/// Whether a restore would take some partition's keys from `id`, or from its page. If that has no records, nothing is gained by its going.
+fn has_the_last_keys(survey: &Survey, lineage: &Lineage, id: PartitionId) -> bool {
+    let map = survey.map;
+    // A controller that has just taken office may have had no report.
+    let has_keys =
+        |child| survey.loads.get(child).is_none_or(|it| it.leader.is_none() || it.key_table_fullness > 0.0);
+    let needs_them = |child| map.entry(child).is_some_and(|it| !it.is_archived) && has_keys(child);
+    if map.store_url().is_none() || !map.has_safeguards() {
+        return false;
+    }
+    if let Some(entry) = map.entry(id) {
+        return entry.partition.children.iter().copied().any(needs_them);
+    }
+    let page = lineage.pages.iter().find(|page| page.last == id);
+    let has_parent_there = |child: &PartitionId| {
+        map.entry(*child)
+            .zip(page)
+            .is_some_and(|(it, page)| it.partition.parents.iter().any(|id| page.has(*id)))
+    };
+    lineage.open().filter(has_parent_there).any(needs_them)
 }
 
 /// Below the version that counts it, the time of day has to do.

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::Reshard;
-use tidelog_protocol::{NodeId, Partition, StreamSettings};
+use tidelog_protocol::{NodeId, Partition, StreamSettings, Timestamp};
 
 use super::liveness::Fitness;
 use super::placement::Placer;
 use super::spread::Candidates;
 use super::survey::{Survey, Wish};
-use crate::map::Entry;
+use crate::map::{Entry, Lineage};
 
 /// Retention deletes whole partitions, so it overshoots its limits by one part in this many.
 pub(super) const RETENTION_STEPS: u32 = 4;
@@ -17,6 +17,8 @@ pub(super) const RETENTION_STEPS: u32 = 4;
 const SMALLEST_CUT_BYTES: u64 = 16 << 10;
 /// A roll sheds only the producers that have gone. If all are alive it gains nothing, so it must not come often.
 const RESTS_BETWEEN_SHEDDINGS: u32 = 3;
+/// No more of a stream's oldest partitions than this are looked at in a tick.
+const MAX_OLDEST: usize = 1024;
 /// In each tick, the partitions that begin to roll off lost nodes carry this share of what the rest are meant for.
 const REPAIR_SHARE: f64 = 1.0 / 32.0;
 
@@ -52,13 +54,18 @@ pub(super) fn wishes(survey: &Survey, placer: &Placer, is_frugal: bool) -> Vec<W
         let frugal = is_frugal.then(|| frugal(settings));
         let (wanted, settings) = (settings.replicas.into(), frugal.as_ref().unwrap_or(settings));
         let supply = if survey.has_machines_for(wanted) { &machines } else { &nodes };
+        let next_to_expire = next_to_expire(survey, lineage);
         let open = lineage.open().filter_map(|id| survey.map.entry(id));
         for entry in open.filter(|entry| survey.may_roll(&entry.partition)) {
             let wish = |reason| Wish { stream, reshard: Reshard::Roll(entry.partition.id), reason };
             match misplaced(survey, &entry.partition, wanted, supply) {
                 Some(_) if !is_affordable(survey, &entry.partition, &mut allowance_per_s) => {}
                 Some(reason) => repairs.push(wish(reason)),
-                None => cuts.extend(outgrown(survey, entry, settings, lineage.open().len()).map(wish)),
+                None => cuts.extend(
+                    outgrown(survey, entry, settings, lineage.open().len())
+                        .or_else(|| outlives_its_keys(survey, entry, next_to_expire))
+                        .map(wish),
+                ),
             }
         }
     }
@@ -152,4 +159,39 @@ fn outgrown(survey: &Survey, entry: &Entry, settings: &StreamSettings, siblings:
     } else {
         None
     }
+}
+
+/// With a store, what was sealed up to this time is the next that retention will take.
+fn next_to_expire(survey: &Survey, lineage: &Lineage) -> Option<Timestamp> {
+    let (map, retention) = (survey.map, lineage.stream.settings.retention);
+    let by_size = |limit: u64| {
+        let pages = lineage.pages.iter().map(|page| (page.last_sealed_at, page.bytes));
+        let entries = lineage.sealed().filter_map(|id| map.entry(id)).map(|it| (it.sealed_at, it.bytes()));
+        let (mut bytes, mut oldest) = (0, None);
+        for (sealed_at, size) in pages.chain(entries).take(MAX_OLDEST) {
+            (bytes, oldest) = (bytes + size, Some(sealed_at).filter(|it| *it <= survey.time.earliest));
+            if bytes > limit / u64::from(RETENTION_STEPS) {
+                break;
+            }
+        }
+        oldest
+    };
+    map.store_url().filter(|_| map.has_safeguards())?;
+    let by_size = retention.bytes.filter(|limit| lineage.sealed_bytes > limit / 2).and_then(by_size);
+    let due = by_size.max(retention.age.map(|age| survey.time.earliest - age / 2))?;
+    // One that has only keys stays until later records expire, so a stream that is all quiet does not roll again.
+    let mut latest = lineage.sealed().rev().take(MAX_OLDEST).filter_map(|id| map.entry(id));
+    let last_records = latest.find(|it| it.bytes() > 0).map(|it| it.sealed_at);
+    Some(due.min(
+        last_records.or(lineage.pages.iter().rfind(|page| page.bytes > 0).map(|page| page.last_sealed_at))?,
+    ))
+}
+
+/// A restore takes the keys of an open partition from its parents' objects. So a quiet one must store them anew before those go.
+fn outlives_its_keys(survey: &Survey, entry: &Entry, next_to_expire: Option<Timestamp>) -> Option<String> {
+    let has_keys = survey.fresh_load(entry.partition.id)?.key_table_fullness > 0.0
+        && !entry.partition.parents.is_empty();
+    let is_due =
+        entry.opened_at <= next_to_expire? && survey.time.earliest - entry.opened_at >= survey.policy.rest;
+    (has_keys && is_due).then(|| "retention is about to delete the last object that has its keys".into())
 }

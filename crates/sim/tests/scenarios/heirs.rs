@@ -421,3 +421,27 @@ fn a_new_key_goes_on_after_a_forced_seal_though_the_heirs_first_answer_is_lost()
         expect_outcome(s, numbered(99, 2), "stored");
     });
 }
+
+#[test]
+fn a_restore_has_the_keys_of_a_range_that_has_been_quiet_for_longer_than_its_retention() {
+    for is_by_size in [false, true] {
+        let scenario = archiving(3, 2).with_stream(|it| match is_by_size {
+            true => it.retention.bytes = Some(4000),
+            false => it.retention.age = Some(secs(30)),
+        });
+        scenario.losing_records().variant(format!("by size: {is_by_size}")).play(|s| {
+            let (quiet, busy) = (s.van_in(P1).0, s.van_in(P2));
+            (0..3).for_each(|key_seq| _ = s.save(numbered(quiet, key_seq)));
+            s.rolled(P1);
+            let mut open = P2;
+            while s.map().standing(P1) != tidelog_control::Standing::Gone {
+                (0..4).for_each(|_| _ = s.save(busy));
+                open = s.rolled(open);
+                s.wait(secs(4));
+            }
+            s.wait(secs(60));
+            restore(s, 0);
+            expect_outcome(s, numbered(quiet, 2), "repeat");
+        });
+    }
+}

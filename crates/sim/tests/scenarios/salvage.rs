@@ -424,3 +424,27 @@ fn known_issue_copies_of_two_folders_of_which_one_is_behind_leave_the_last_recor
         restore_everything(s);
     });
 }
+
+#[test]
+fn an_object_from_before_the_upgrade_is_made_again_by_a_salvage() {
+    crate::other_stores::of_the_last_release(disaster(3, 1))
+        .with_stream(|it| it.local_retention = secs(3600))
+        .play(|s| {
+            s.save_everywhere();
+            s.rolled(P1);
+            s.wait(secs(5));
+            s.nodes().for_each(|node| {
+                crate::upgrades::restart_with(s, node, tidelog_protocol::Versions::OF_THIS_BUILD)
+            });
+            s.until_healthy();
+            s.administer(AdminChange::Upgrade(tidelog_protocol::Version::SAFEGUARDS));
+            s.wait(secs(5));
+            cut_all_power(s);
+            let name = s.object_of(P1).unwrap();
+            let whole = s.replace_object(&name, None);
+            s.salvage(0).unwrap();
+            let is_mended = s.replace_object(&name, Some(whole.clone())) == whole;
+            s.expect(Promise::Saved, is_mended, "the object is still missing");
+            s.restore_beside_with(3, |new| new.install(tidelog_protocol::Versions::OF_THIS_BUILD));
+        });
+}

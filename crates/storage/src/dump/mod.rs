@@ -8,7 +8,7 @@ use tidelog_protocol::{Block, Offset, PartitionId};
 
 use self::gaps::Gaps;
 use crate::disk::SECTOR_BYTES;
-use crate::lines::append_lines;
+use crate::lines::append_lines_to_replay;
 use crate::segment::{Footer, Found, Region, STUB_BYTES, Stub, scan};
 use crate::{Entry, FileName, Orphaned};
 
@@ -159,7 +159,7 @@ impl Dumped {
     fn add(&mut self, partition: PartitionId, bytes: &[u8], lines: &mut Vec<u8>) {
         let Some(block) = Block::parse(bytes).ok().filter(|it| it.first_offset >= self.next) else { return };
         self.missing_records += if self.records == 0 { 0 } else { block.first_offset - self.next };
-        self.records += append_lines(partition, bytes, lines);
+        self.records += append_lines_to_replay(partition, bytes, lines);
         self.next = block.end_offset();
     }
 }

@@ -110,6 +110,11 @@ impl Export {
         Self { chunk_records: u64::MAX, ..self }
     }
 
+    /// Leaves out what objects have had since cluster version 3, to make an earlier one again.
+    pub fn without_safeguards(self) -> Self {
+        Self { has_ties: false, ..self.with_keys(Bytes::new()) }
+    }
+
     /// The size of the object, and of the footer that it ends with, once all of it has been made.
     pub fn sizes(&self) -> (u64, u32) {
         (self.footer.at() + u64::from(self.footer_bytes), self.footer_bytes)

@@ -129,6 +129,9 @@ fn print_for_people(Restored { cluster, catalogued_at, salvaged_nodes, losses }:
     output::line(
         "A stream that was made later than all of that is lost with its records, and cannot be listed here.",
     )?;
+    output::line(
+        "Only the latest objects have been read back. Read each stream through before you wipe the old folders.",
+    )?;
     if losses.is_empty() {
         return output::line("The streams that are restored have all their saved records.");
     }

@@ -46,6 +46,14 @@ pub fn run(Args { dirs, object_store, restored, json }: Args) -> Result<()> {
             ));
             lacks_room = true;
         }
+        if !report.unmended.is_empty() {
+            output::note(format_args!(
+                "The objects of these partitions are missing or damaged, and {} could not mend them. Keep it, and salvage their \
+                 other holders before the restore: {}",
+                dir.display(),
+                output::list(&report.unmended)
+            ));
+        }
         if json {
             let set_aside =
                 Vec::from_iter(tails.iter().map(|(file, records)| json!({"file": file, "records": records})));

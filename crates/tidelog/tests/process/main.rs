@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "real processes live in real time")]
 
+mod after_a_loss;
 mod bad_input;
 mod bench;
 mod callers;

@@ -1,0 +1,44 @@
+//! Putting records back once a restore has lost some of a key's.
+
+use std::ops::Range;
+use std::path::PathBuf;
+
+use crate::object_store::archiving;
+use crate::support::TestCluster;
+
+fn readings(numbers: Range<u32>) -> String {
+    numbers.map(|n| format!(r#"{{"key": "van-7", "key_seq": {n}, "value": "{n}"}}"#) + "\n").collect()
+}
+
+fn values(cluster: &TestCluster, stream: &str) -> Vec<u32> {
+    let lines = cluster.tidelog(&format!("consume {stream} --json --until-end")).lines();
+    lines.iter().filter_map(|it| it["value"].as_str()?.parse().ok()).collect()
+}
+
+fn objects(store: &std::path::Path) -> Vec<PathBuf> {
+    std::fs::read_dir(store.join("data")).unwrap().map(|it| it.unwrap().path()).collect()
+}
+
+/// The old cluster's store has readings 0 to 2, and the restored one goes on with 5. Gives both, and that store.
+fn with_a_jump() -> (TestCluster, TestCluster, PathBuf) {
+    let (mut old, store) = archiving(1, "--replicas 1");
+    old.tidelog("produce s").input(readings(0..3)).succeeds();
+    old.roll_all();
+    old.until_archived();
+    old.tidelog("produce s").input(readings(3..5)).succeeds();
+    old.kill(0).unwrap();
+    let mut new = TestCluster::planned(1);
+    new.up_with(&["--restore".into(), format!("file://{}", store.display())]).unwrap();
+    new.tidelog("produce s").input(readings(5..6)).succeeds();
+    (old, new, store)
+}
+
+#[test]
+fn what_dump_prints_is_stored_whatever_its_keys_have_done_since() {
+    let (_old, new, store) = with_a_jump();
+    let files = Vec::from_iter(objects(&store).iter().map(|it| it.display().to_string()));
+    let lines = new.tidelog(&format!("dump {}", files.join(" "))).succeeds();
+    new.tidelog("produce s").input(lines).succeeds();
+    new.tidelog("produce s").input(readings(6..7)).succeeds();
+    assert_eq!(values(&new, "s"), [0, 1, 2, 5, 0, 1, 2, 6]);
+}
