@@ -74,12 +74,28 @@ pub(crate) struct Envelope {
     pub stamp: u32,
 }
 
+/// Tells apart the builds that have spoken [`Version::SAFEGUARDS`] before its release. Raise it when their messages change.
+/// It is mixed into the low bits of each envelope's `to`, so that no other edition takes what that holds to be meant for it.
+const EDITION: u64 = 1;
+const EDITIONS: u64 = 64;
+
 impl Envelope {
     /// Decodes the one at the front of a frame, and steps past it.
     pub fn take(body: &mut &[u8]) -> Result<Self, codec::Malformed> {
         let envelope: Self = codec::take(body)?;
         let stamp = if envelope.version >= Version::SAFEGUARDS { codec::take(body)? } else { [0; 4] };
-        Ok(Self { stamp: u32::from_le_bytes(stamp), ..envelope })
+        Ok(Self { stamp: u32::from_le_bytes(stamp), ..envelope }.mixed())
+    }
+
+    /// Mixes the edition in, or out again.
+    pub fn mixed(self) -> Self {
+        let edition = if self.version >= Version::SAFEGUARDS { EDITION } else { 0 };
+        Self { to: BootId(self.to.0 ^ edition), ..self }
+    }
+
+    /// Whether it is meant for `boot`, by a build of another edition.
+    pub fn is_of_another_edition(&self, boot: BootId) -> bool {
+        (1..EDITIONS).contains(&(self.to.0 ^ boot.0))
     }
 
     pub fn point(&self) -> Point {

@@ -206,6 +206,11 @@ impl Peers {
         self
     }
 
+    /// Links no more with this run of `node`, whose envelopes are those of another build.
+    pub fn refuse_build(&mut self, node: NodeId) {
+        self.transport.refuse_build(node);
+    }
+
     /// From now on no group's message is sent.
     pub fn leave_all_groups(&mut self) {
         self.has_left_groups = true;

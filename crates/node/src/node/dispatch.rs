@@ -171,6 +171,10 @@ impl Node {
         }
         self.cx.peers.on_frame_ended(from, body.len());
         let envelope = Envelope::take(&mut body)?;
+        if envelope.is_of_another_edition(self.cx.store.boot()) {
+            self.cx.peers.refuse_build(from);
+            return Err(codec::Malformed);
+        }
         if self.cx.peers.on_envelope(from, &envelope) {
             self.greet_if_witness(from);
             let kinship = self.judge_history(from, envelope.point());

@@ -90,7 +90,7 @@ impl Transport {
         let is_expected = match self.conns.get(&conn) {
             // It would take an answer for a link, and dial again as soon as that was closed.
             Some(Conn::Accepted)
-                if hello.is_of_an_earlier_build() && hello.version >= Version::SAFEGUARDS =>
+                if self.is_of_an_earlier_build(hello) && hello.version >= Version::SAFEGUARDS =>
             {
                 false
             }
@@ -133,9 +133,18 @@ impl Transport {
         }
     }
 
+    fn is_of_an_earlier_build(&self, hello: &Hello) -> bool {
+        hello.is_of_an_earlier_build() || self.earlier_runs.get(&hello.member.id) == Some(&hello.boot)
+    }
+
+    /// The run that `node` is connected as is refused at its next hello.
+    pub fn refuse_build(&mut self, node: NodeId) {
+        self.earlier_runs.extend(self.boot_of(node).map(|boot| (node, boot)));
+    }
+
     fn speaks_as_we_do(&mut self, hello: &Hello) -> bool {
         let address = &hello.member.address;
-        if !hello.is_of_an_earlier_build() || self.version.max(hello.version) < Version::SAFEGUARDS {
+        if !self.is_of_an_earlier_build(hello) || self.version.max(hello.version) < Version::SAFEGUARDS {
             self.earlier_builds.remove(address);
             return true;
         }

@@ -65,6 +65,8 @@ pub(crate) struct Transport {
     pub version: Version,
     /// When each node was last refused for its build.
     earlier_builds: BTreeMap<Address, Instant>,
+    /// The runs that only their envelopes have shown to be of one.
+    earlier_runs: BTreeMap<NodeId, BootId>,
     links: FastMap<NodeId, Link>,
     conns: FastMap<ConnId, Conn>,
     seed_dial: Option<ConnId>,
@@ -93,6 +95,7 @@ impl Transport {
             stamp: 0,
             version: Version::NONE,
             earlier_builds: BTreeMap::new(),
+            earlier_runs: BTreeMap::new(),
             links,
             conns,
             seed_dial,
@@ -204,7 +207,7 @@ impl Transport {
         let (Some(&conn), Some(to)) = (link.conns.last(), link.boot) else { return };
         self.waiting_bytes -= link.waiting_bytes();
         let Self { version, watermark, map_index, stamp, .. } = *self;
-        link.outbox.send(Envelope { version, watermark, to, map_index, heartbeat, stamp }, conn, net);
+        link.outbox.send(Envelope { version, watermark, to, map_index, heartbeat, stamp }.mixed(), conn, net);
         (link.backlog, link.told) = (net.backlog(conn), Some((self.watermark, self.now)));
         link.owes_envelope = false;
         self.waiting_bytes += link.waiting_bytes();

@@ -147,3 +147,24 @@ fn a_node_of_an_earlier_build_is_refused_from_version_3_on() {
         net.is_open(conn) && !transport.has_outgrown(PEER) && transport.refusals_of_builds().count() == 0
     );
 }
+
+#[test]
+fn a_run_whose_envelopes_are_of_another_edition_is_refused() {
+    let (mut transport, mut net) = transport();
+    transport.version = Version::SAFEGUARDS;
+    let mut greet = |transport: &mut Transport, boot| {
+        let (conn, hello) = (net.accept(), Hello { member: member(PEER), boot, ..transport.hello(None) });
+        transport.on_greeted(conn);
+        transport.on_hello(conn, &hello, &mut net);
+        transport.send(PEER, QUIET, &mut net);
+        net.take_frames(conn).pop().filter(|_| net.is_open(conn))
+    };
+    let frame = greet(&mut transport, BootId(7)).unwrap();
+    let (ours, unmixed) = (Envelope::take(&mut &frame[..]), codec::take::<Envelope>(&mut &frame[..]));
+    assert!(ours.is_ok_and(|it| it.to == BootId(7) && !it.is_of_another_edition(BootId(7))));
+    assert!(unmixed.is_ok_and(|it| it.to != BootId(7) && it.is_of_another_edition(BootId(7))));
+
+    transport.refuse_build(PEER);
+    assert!(greet(&mut transport, BootId(7)).is_none() && transport.refusals_of_builds().count() == 1);
+    assert!(greet(&mut transport, BootId(8)).is_some() && transport.refusals_of_builds().count() == 0);
+}
