@@ -538,3 +538,5 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A survivor kept nothing of a log with one damaged chunk](bugs/a-survivor-kept-nothing-of-a-damaged-log.md)
   - [A thin link held more than it carried](bugs/a-thin-link-held-more-than-it-carried.md)
   - [Old copies overruled a live cluster, or stopped it](bugs/old-copies-overruled-a-live-cluster.md)
+  - [Nodes saved records in a history that would not last](bugs/two-histories-both-saved-records.md)
+  - [A backup lost the partitions that other nodes had ended since](bugs/a-backup-lost-what-later-nodes-had-ended.md)

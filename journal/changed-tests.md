@@ -257,3 +257,13 @@ The expected failure about a reader that passes a gap asked that it stop. Reads 
 
 A second reader found that `check/objects.rs` excused every object of a partition that was emptied by force, where the argument covered only a last copy. It now excuses only an attempt that it saw begun while that partition had records.
 A failed upload of the empty object must go, as before, so the sweep now deletes one that is no larger than that.
+
+## Backups beside later nodes
+
+| test | what was done |
+|---|---|
+| the simulator's check of forced seals | After two copied folders or a takeover it had allowed any forced seal for the rest of the run. Now a seal that nobody has asked for is a violation in itself, unless most of that partition's replicas are copies that have not been healthy since, or it is from before a takeover's branch. Only that partition is excused, and only its stream may have a gap in its offsets. |
+| `a_late_node_sets_aside_a_file_that_only_the_lost_history_had_sealed` | It demanded the setting aside that [lost records](bugs/a-backup-lost-what-later-nodes-had-ended.md). As `a_late_node_keeps_a_file_…` it demands that nothing is set aside, and that the record is read through every node. |
+| `a_kept_file_that_is_cut_short_leaves_nothing_set_aside_or_unchecked_once_it_is_repaired` | Its mark depends on where the file is cut, and one seed in five missed it before the change that moved its first. The mark is now one of chance. Three seeds must still reach it, and all must keep every promise. |
+| `known_issue_the_first_node_goes_on_alone_from_an_old_disk_if_the_others_start_late` | Only renamed, since its first node has no other seed. |
+| `random/going_back.rs` | Stricter: it no longer waits two seconds before a loss of power. |

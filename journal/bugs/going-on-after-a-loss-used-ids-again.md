@@ -22,7 +22,7 @@ Where most of a group's folders are copies, nothing says whether they were moved
 So the branch and the seals come unasked, wait for every replica, and keep the longest log whole. If a node comes forward with a later map, that is a fork instead (`copies_wait_for_an_operator_…`).
 
 **The search.** `tidelog-sim --going-back` has such disasters follow each other. It found that a fixed gap outran the floor, so that going on twice from a backup of a cluster that had gone on before used offsets again.
-Only a topic keeps that gap now. It also found that a loss of power within a second of an old node's return can make `give-up` set saved records aside, since peers then show the backup up as old again. That is still so.
+Only a topic keeps that gap now. It also found that a loss of power within a second of an old node's return can make `give-up` set saved records aside, since peers then show the backup up as old again. That has [been fixed since](two-histories-both-saved-records.md).
 
 **Cost.** Four bytes in each envelope, and an entry at each election. Ids and offsets have 15 digits after a loss. A move of most folders at once makes offsets jump, and records in flight are `unknown`.
 A map gains a part, which a flag announces, so those of bfbccf96 load as they are. Below version 3 nothing has changed.

@@ -26,6 +26,9 @@ A partition's members never change, so it is left as it was.
 A tester showed that the harm is not kept to that node. Before the map had a history, the sound nodes took its map once that had got further than theirs, and deleted their only sealed files as gone.
 Since then they have kept those in four runs of four. Version 2 has no such history, and was not tried.
 
-**Open:** the fork itself. Reads to the end succeed without saved records, and the metadata group can stay without a leader.
-A sole voter without proof could wait for its other seeds. That was not tried.
-`known_issue_the_first_node_goes_on_alone_from_an_old_disk_if_the_others_start_late` demands the files first, and is expected to fail after that.
+**Fix.** A sole voter that is in doubt now [hears each of its seeds, and each node of its map](../../crates/node/src/roll_call.rs), however long that takes. None of its groups goes on meanwhile, not even a partition of one replica.
+It does without a node that has been drained or given up, and remembers that of a seed after the node is removed. The tests are `the_first_node_waits_for_its_seeds_…` and the two of `a_sole_voter_…`.
+
+**Cost.** After a boot of its machine, a cluster of one node waits for seeds that were never started, and a cluster of two for its second node. `status` says for which.
+
+**No fix** is possible if it has no other seed. Its disk, its settings and its inputs are then those of a cluster that never grew: `known_issue_a_first_node_without_other_seeds_goes_on_alone_from_an_old_disk`.

@@ -21,6 +21,9 @@ pub struct Misgivings {
     /// no other voter here may have grown in that run. This has a note of its own too.
     #[serde(skip)]
     pub is_exposed: bool,
+    /// The node has yet to hear those that may know of a later map, so no inquiry ends.
+    #[serde(skip)]
+    pub awaits_roll_call: bool,
     /// From the map: the nodes that have been given up, each with the last partition that it can have taken part in.
     #[serde(skip)]
     pub last_partitions: Vec<(NodeId, tidelog_protocol::PartitionId)>,

@@ -168,6 +168,11 @@ pub struct Survivor {
 }
 
 impl Remains {
+    /// Whether it has no entry, and does not even say that the partition opened.
+    pub fn is_nothing(&self) -> bool {
+        self.start.is_none() && self.ending.position.index == 0
+    }
+
     /// The same log, cut where it reached `prefix`. Committed or not, an entry that opens it shows that its parents are sealed.
     #[must_use]
     pub fn cut_to(self, prefix: Self) -> Self {

@@ -34,6 +34,8 @@ fn golden_formats_of_metadata() {
         .layout::<tidelog_control::History>("what may follow a map's stamps")
         .layout::<Vec<tidelog_control::Cause>>("the note of causes for a branch")
         .layout::<Vec<tidelog_protocol::PartitionId>>("the note of partitions that are left behind")
+        .layout::<crate::partitions::ReopenedFiles>("the note of partitions that are open again")
+        .layout::<Vec<tidelog_protocol::Address>>("the note of retired seeds")
         .layout::<Command>("an entry of a coordinator shard")
         .layout::<CoordinatorShard>("a coordinator shard's snapshot")
         .layout::<DeletedGroups>("what may follow a coordinator shard's snapshot")

@@ -46,6 +46,7 @@ mod notices;
 mod partitions;
 mod peers;
 mod reporting;
+mod roll_call;
 mod routing;
 mod salvage;
 mod salvage_marker;

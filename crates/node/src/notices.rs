@@ -55,6 +55,16 @@ impl Notices {
             ..Self::default()
         }
     }
+
+    /// A sole voter has yet to hear from these, which its map does not know.
+    pub fn add_silent_seeds(&mut self, me: &Address, seeds: &[Address]) {
+        self.problems.extend(seeds.iter().map(|seed| {
+            format!(
+                "{me} waits to hear from its seed {seed}, since its disk may be from before the cluster grew. Start that. If \
+                 it has never been in the cluster, take it out of --seeds"
+            )
+        }));
+    }
 }
 
 fn set_aside(me: &Address, store: &Store) -> impl Iterator<Item = String> {

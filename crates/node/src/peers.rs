@@ -206,6 +206,12 @@ impl Peers {
         self
     }
 
+    /// `node` has not been given up after all.
+    pub fn take_back(&mut self, node: NodeId) {
+        self.transport.shut_out.remove(&node);
+        self.causes.remove(&Cause::GivenUp(node));
+    }
+
     /// Links no more with this run of `node`, whose envelopes are those of another build.
     pub fn refuse_build(&mut self, node: NodeId) {
         self.transport.refuse_build(node);

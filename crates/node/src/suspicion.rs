@@ -25,6 +25,8 @@ const LOST_BOOTS_NOTE: &str = "lost boots";
 const MAX_LOST_BOOTS: usize = 16;
 const MISGIVINGS_NOTE: &str = "misgivings";
 const EXPOSED_NOTE: &str = "exposed";
+/// The index of the map's last branch that this disk has been through while it was known to be old.
+const WENT_ON_NOTE: &str = "went on";
 /// Whether the loss among those is that of a copy.
 const COPY_NOTE: &str = "loss of a copy";
 
@@ -104,7 +106,8 @@ impl Suspicion {
     /// Checks a watermark of this node that is held by a peer whose map has got to `map_index`. Demote the groups that
     /// it exposes, and then call [`on_demoted`](Self::on_demoted).
     pub fn on_shown(&mut self, watermark: Watermark, map_index: u64, store: &mut Store) -> Option<Exposed> {
-        if store.has_written(watermark) {
+        // That peer remembers the history which the cluster has left, and every log has been demoted for that.
+        if store.has_written(watermark) || map_index < went_on_at(store) {
             return None;
         }
         self.contested_through = self.contested_through.max(map_index);
@@ -119,6 +122,11 @@ impl Suspicion {
     /// The map remembers boots too. Only it can tell of a group that another copy began without hearing every member.
     /// Returns whether it has demoted every log.
     pub fn on_map(&mut self, map: &Map, store: &mut Store) -> bool {
+        if (self.has_demoted_all || self.misgivings.loss.is_some())
+            && map.has_branched_since(went_on_at(store))
+        {
+            store.set_note(WENT_ON_NOTE, codec::encode(&map.branched_at()).into());
+        }
         let Some(me) = map.node(store.node()) else { return false };
         let lost: Vec<_> =
             me.boots().filter(|&boot| !store.has_written(Watermark { boot, write: 0 })).collect();
@@ -263,10 +271,20 @@ impl Suspicion {
         }
     }
 
+    /// Whether nothing is to be deleted by `map` yet. If the metadata group has gone back in time with this disk, that may be
+    /// of a history which the cluster is about to leave.
+    pub fn spares_files(&self, map: &Map, store: &Store) -> bool {
+        (!self.doubt.is_over() || is_suspect(store)) && registered_at(map, store).is_none()
+    }
+
     /// Whether `map` names every group that an earlier run can have been part of.
     pub fn has_every_log(&self, map: &Map, store: &Store) -> bool {
         registered_at(map, store).is_some() && map.index() >= self.contested_through
     }
+}
+
+fn went_on_at(store: &Store) -> u64 {
+    store.note(WENT_ON_NOTE).and_then(|note| codec::decode(&note).ok()).unwrap_or(0)
 }
 
 fn is_noted(name: &str, store: &Store) -> bool {

@@ -91,7 +91,8 @@ impl Stakes {
         if metadata.is_some_and(|last| nodes.iter().any(|node| node.map_index > last)) {
             return Err(Refusal::Invalid(
                 "the metadata group has lost changes that other nodes have acted on, so it cannot go on. \
-                 Salvage the folders, and restore a new cluster from them"
+                 Salvage the folders, and restore a new cluster from them. Or, to go back to a backup, stop every \
+                 node, put that back again, and start the others only after this command"
                     .into(),
             ));
         }

@@ -42,6 +42,11 @@ impl Group {
         }
     }
 
+    /// Whether only a disk that is in doubt says that the group has no other voter.
+    pub fn is_alone(&self) -> bool {
+        self.inquiry.as_ref().is_some_and(Inquiry::is_alone)
+    }
+
     /// Whether its log is an old one that names no other voter, though the group has some. It would win any election.
     pub(super) fn is_outgrown(&self, inquiry: &Inquiry) -> bool {
         self.log.is_demoted()
@@ -159,7 +164,9 @@ impl Group {
     pub(super) fn mind_inquiry(&mut self, around: &mut Surroundings<'_>) {
         let Some(mut inquiry) = self.inquiry.take() else { return };
         self.heed_misgivings(&mut inquiry, around.misgivings);
-        if let Some(conclusion) = inquiry.conclude(around.now.instant, around.random) {
+        if !around.misgivings.awaits_roll_call
+            && let Some(conclusion) = inquiry.conclude(around.now.instant, around.random)
+        {
             let (Conclusion::Complete(term) | Conclusion::Partial(term)) = conclusion;
             self.count_as_voted_in(term);
             if let Conclusion::Partial(_) = conclusion {

@@ -35,6 +35,11 @@ impl Consents {
         first
     }
 
+    /// Whether an operator has agreed to the seal that `nonce` began.
+    pub fn has(&self, nonce: Nonce) -> bool {
+        self.0.contains_key(&nonce)
+    }
+
     /// Whether the seal that `nonce` began may do without `node`.
     pub fn name(&self, nonce: Nonce, node: NodeId, map: &Map) -> bool {
         self.0.get(&nonce).zip(map.member(node)).is_some_and(|(lost, it)| lost.contains(&it.address))

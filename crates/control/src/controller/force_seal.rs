@@ -161,8 +161,9 @@ fn awaits_what_was_given_up(survey: &Survey, id: PartitionId) -> bool {
 
 fn risk(survey: &Survey, id: PartitionId) -> Option<Risk> {
     let (range, replicas) = group_of(survey.map, id)?;
+    let has_no_log = |node| super::jumps::has_no_log(survey, node, id);
     let addresses = |lost: bool| {
-        let nodes = replicas.iter().filter(|node| is_lost(survey, **node) == lost);
+        let nodes = replicas.iter().filter(|node| (is_lost(survey, **node) || has_no_log(**node)) == lost);
         nodes.filter_map(|node| Some(survey.map.member(*node)?.address.clone())).collect()
     };
     let load = survey.loads.get(id).filter(|load| load.leader.is_some());
@@ -197,7 +198,14 @@ fn best_remains(
         let replicas = group_of(survey.map, id)?.1;
         let nodes = replicas.iter().filter(|node| !is_left_out(**node));
         let logs: Vec<_> = nodes.map(|node| survivors.get(survey, *node, id)).collect::<Option<_>>()?;
-        let is_whole = super::jumps::is_unasked(survey.map, partition) && logs.len() == replicas.len();
+        let is_unasked = super::jumps::is_unasked(survey.map, partition);
+        // Only an operator may have it end empty for want of any log.
+        let is_logless =
+            matches!(map.standing(id), Standing::Open(_)) && logs.iter().all(|it| it.whole.is_nothing());
+        if is_unasked && is_logless && !consents.has(nonce) {
+            return None;
+        }
+        let is_whole = is_unasked && logs.len() == replicas.len();
         let logs =
             Vec::from_iter(logs.into_iter().map(|it| Survivor { is_sound: it.is_sound || is_whole, ..it }));
         groups.push((id, replicas.len(), logs));

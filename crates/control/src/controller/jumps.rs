@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::Nonce;
-use tidelog_protocol::{Digest, PartitionId};
+use tidelog_protocol::{Digest, NodeId, PartitionId};
 
 use super::Controller;
 use super::force_seal::{group_of, is_replaced};
@@ -36,6 +36,11 @@ pub(super) fn changes(survey: &Survey, copied: &mut BTreeSet<PartitionId>) -> Ve
 /// Whether the forced seal of `id` is one of those.
 pub(super) fn is_unasked(map: &Map, id: PartitionId) -> bool {
     map.answer(nonce_for(id)).is_some_and(|answer| *answer == crate::map::Answer::Awaited)
+}
+
+/// Whether `node` says that it has nothing for such a seal, since a history that is left has deleted its log.
+pub(super) fn has_no_log(&Survey { now, map, liveness, .. }: &Survey, node: NodeId, id: PartitionId) -> bool {
+    is_unasked(map, id) && liveness.latest(now, map, node).is_some_and(|it| it.report.lacking.contains(&id))
 }
 
 pub(super) fn problem(map: &Map) -> Option<String> {

@@ -118,7 +118,7 @@ impl Map {
     }
 
     /// The partitions that stand or fall with `id`, itself included.
-    pub(crate) fn entangled(&self, id: PartitionId) -> Vec<PartitionId> {
+    pub fn entangled(&self, id: PartitionId) -> Vec<PartitionId> {
         self.intent_of(id).map_or(vec![id], |intent| participants(intent).collect())
     }
 

@@ -147,12 +147,12 @@ impl Map {
                 Kinship::Ahead
             };
         }
-        let later = || history.branches.iter().filter(|(_, first, _)| *first > other.index);
-        let is_ours = later().next().is_none_or(|(parent, ..)| other.index <= *parent)
+        let next_branch = history.branches.iter().find(|(_, first, _)| *first > other.index);
+        let is_ours = next_branch.is_none_or(|(parent, ..)| other.index <= *parent)
             && history.stamp_at(other.index).is_none_or(|ours| ours == other.stamp);
         match is_ours {
             true => Kinship::Past,
-            false if later().any(|(.., is_agreed)| *is_agreed) => Kinship::Superseded,
+            false if self.has_chosen_since(other.index) => Kinship::Superseded,
             false => Kinship::Forked,
         }
     }
@@ -173,10 +173,14 @@ impl Map {
         ids.filter(move |id| self.planned_at(*id) > index)
     }
 
-    /// The partitions that are open or reserved here, and had ended in `other`.
+    /// The partitions that are open or reserved here, and had ended in `other`, or were in a reshard that only that has.
     pub fn reopened_since(&self, other: &Self) -> impl Iterator<Item = PartitionId> {
         let ids = self.all_open().map(|entry| entry.partition.id).chain(self.engaged.keys().copied());
-        ids.filter(|id| matches!(other.standing(*id), Standing::Sealed(_) | Standing::Paged | Standing::Gone))
+        ids.filter(|id| {
+            matches!(other.standing(*id), Standing::Sealed(_) | Standing::Paged | Standing::Gone)
+                || other.intent_of(*id).is_some_and(|theirs| self.intent_of(*id) != Some(theirs))
+                || other.is_condemned(*id)
+        })
     }
 
     /// The index that the entry at `log_index` of the metadata group's log has in the map, if no branch comes first.
@@ -191,7 +195,17 @@ impl Map {
 
     /// Whether it has had a branch since a map had `index`.
     pub fn has_branched_since(&self, index: u64) -> bool {
-        self.past().branches.last().is_some_and(|(_, first, _)| *first > index)
+        self.branched_at() > index
+    }
+
+    /// Whether it has had a branch that an operator agreed to since then.
+    pub fn has_chosen_since(&self, index: u64) -> bool {
+        self.past().branches.iter().any(|(_, first, is_agreed)| *first > index && *is_agreed)
+    }
+
+    /// The index of its latest branch, or zero.
+    pub fn branched_at(&self) -> u64 {
+        self.past().branches.last().map_or(0, |(_, first, _)| *first)
     }
 
     /// Whether it has had the branch that `cause` calls for.

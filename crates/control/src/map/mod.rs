@@ -187,7 +187,7 @@ impl Map {
     }
 
     /// The node that advertises `address`.
-    pub(crate) fn node_at(&self, address: &Address) -> Option<&NodeInfo> {
+    pub fn node_at(&self, address: &Address) -> Option<&NodeInfo> {
         self.nodes().find(|node| node.member.address == *address && !node.superseded)
     }
 
@@ -371,7 +371,7 @@ impl Map {
     }
 
     /// Whether `node` is draining, and nothing names it any more.
-    pub(crate) fn is_drained(&self, node: NodeId) -> bool {
+    pub fn is_drained(&self, node: NodeId) -> bool {
         self.node(node).is_some_and(|it| it.draining) && !self.needs(node)
     }
 

@@ -48,6 +48,10 @@ impl Clients {
         self.greeted.len()
     }
 
+    pub fn connections(&self) -> Vec<ConnId> {
+        self.greeted.iter().copied().collect()
+    }
+
     /// A connection has been accepted. It may turn out to be a node's.
     pub fn on_accepted(&mut self, now: Instant, conn: ConnId) {
         self.newcomers.push_back((now + GREETING_TIME, conn));

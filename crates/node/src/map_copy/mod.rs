@@ -13,6 +13,7 @@ use tidelog_storage::{Entry, Log, Snapshot, Store};
 
 use self::spreading::Spreading;
 use crate::message::MapUpdate;
+use crate::partitions::{ReopenedFiles, survivor_by};
 
 /// How many changes are kept for nodes that are behind. Anyone further back is sent the whole map.
 const RECENT_CHANGES: usize = 2048;
@@ -26,8 +27,10 @@ const TERM: u64 = 1;
 pub(crate) struct Touched {
     pub everything: bool,
     pub partitions: Vec<PartitionId>,
-    /// Present if the map has left its history for another: the partitions of the first that the second never had, or has open again.
+    /// Present if the map has left its history for another: the partitions of the first that the second never had.
     pub left_behind: Option<Vec<PartitionId>>,
+    /// And those that both had, and that the second has open again.
+    pub reopened: ReopenedFiles,
 }
 
 /// A peer's map is further on than this node's, and of another history.
@@ -149,10 +152,13 @@ impl MapCopy {
                 parted_at,
                 "the cluster has gone on without this node's latest changes of the map"
             );
+            let (same, others): (Vec<_>, Vec<_>) =
+                map.reopened_since(&self.map).partition(|id| map.planned_at(*id) <= parted_at);
             touched
                 .left_behind
                 .get_or_insert_default()
-                .extend(self.map.planned_after(parted_at).chain(map.reopened_since(&self.map)));
+                .extend(self.map.planned_after(parted_at).chain(others));
+            touched.reopened.extend(same.into_iter().map(|id| (id, survivor_by(&self.map, id))));
         }
         (self.recent_after, self.spreading.relayed) = (map.index(), map.index());
         (self.map, self.recent, self.recent_bytes) = (map, VecDeque::new(), 0);

@@ -11,8 +11,8 @@ use tidelog_protocol::{LogId, NodeId, Timestamp, codec, marks};
 use tidelog_replica::{Answer, PartitionRequest, Task};
 use tidelog_tiering::Event;
 
-use super::Node;
 use super::scouting::is_scout;
+use super::{Node, histories};
 use crate::admission::Payer;
 use crate::batching::{Leg, MAX_BACKLOG_BYTES, Traffic};
 use crate::context::Effect;
@@ -39,9 +39,12 @@ impl Node {
 
     pub(super) fn on_client_frame(&mut self, payer @ (_, conn): Payer, body: &[u8], net: &mut dyn Network) {
         let (now, caller) = (self.cx.now.instant, clients::caller_on(conn, &self.cx));
-        let feeds = self.partitions.feeds_mut();
+        let (is_held, feeds) = (self.is_held(), self.partitions.feeds_mut());
         self.batcher.on_client_frame(conn);
         match codec::decode(body) {
+            Ok(frame) if is_held && !histories::is_for_an_operator(&frame) => {
+                self.dismiss(conn, histories::HELD, net)
+            }
             Ok(ClientFrame::Produce(batches)) => {
                 if self.on_batches(conn, &batches).is_err() {
                     self.dismiss(conn, "that frame holds a malformed batch", net)
@@ -113,6 +116,7 @@ impl Node {
 
     fn on_hello(&mut self, conn: ConnId, hello: &Hello, net: &mut dyn Network) {
         let cx = &mut self.cx;
+        self.roll_call.on_hello(conn, hello, self.map.map(), cx);
         if hello.member.id == cx.me && !cx.peers.transport().was_dialled(conn) {
             let is_checking_identity = !self.identity.has_passed();
             net.send(conn, &Hello { is_checking_identity, ..cx.peers.transport().hello(None) });
@@ -129,7 +133,8 @@ impl Node {
                 net.send(conn, &cx.peers.transport().hello(Some(hello.member.id)));
             }
             let map = self.map.map();
-            match map.has_safeguards() {
+            // One that was dialled as a seed has not been told, and would take what follows for an envelope.
+            match map.has_safeguards() && !cx.peers.transport().is_seed_dial(conn) {
                 true => self.send_offs.begin(cx.now.instant, conn, map, net),
                 false => net.close(conn),
             }
@@ -139,6 +144,10 @@ impl Node {
         if seen.is_some_and(|seen| seen.watermark == GIVEN_UP) {
             if !cx.peers.transport().was_dialled(conn) {
                 net.send(conn, &cx.peers.transport().hello(Some(hello.member.id)));
+            }
+            // Only a history that has been left may have given it up.
+            if self.map.map().has_chosen_since(hello.map_index) {
+                return cx.peers.close(conn, net);
             }
             self.departure = Some(Departure::begin(conn, cx.now.instant));
             return;
@@ -177,6 +186,7 @@ impl Node {
         }
         if self.cx.peers.on_envelope(from, &envelope) {
             self.greet_if_witness(from);
+            self.roll_call.on_envelope(from, envelope.map_index);
             let kinship = self.judge_history(from, envelope.point());
             while !body.is_empty() {
                 let message = self.cx.peers.transport().expand(from, &envelope, codec::take(&mut body)?)?;

@@ -6,7 +6,7 @@ use tidelog_consensus::{Group, Peers};
 use tidelog_control::{Cause, Map, Standing};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::{AdminResponse, GiveUp, Refusal, Response, WaitingGroup, Waits};
-use tidelog_protocol::{LogId, Member, NodeId, PartitionId, Version};
+use tidelog_protocol::{Address, LogId, Member, NodeId, PartitionId, Version};
 
 use super::Node;
 use crate::message::{ControllerRequest, PeerMessage};
@@ -29,6 +29,34 @@ impl Node {
         for (witness, claim) in self.claims.ask(now, |log| self.cx.suspicion.doubt.covers(log)) {
             self.cx.peers.post(witness, PeerMessage::Witness(claim));
         }
+    }
+
+    pub(super) fn begin_roll_call(&mut self) {
+        let is_alone = self.groups().any(Group::is_alone);
+        self.roll_call.begin(is_alone, self.map.map(), self.cx.me);
+        self.cx.suspicion.misgivings.awaits_roll_call = !self.roll_call.is_over();
+    }
+
+    pub(super) fn mind_roll_call(&mut self, net: &mut dyn Network) {
+        if !self.cx.suspicion.misgivings.awaits_roll_call {
+            return;
+        }
+        let is_alone = self.groups().any(Group::is_alone);
+        let (cx, map) = (&mut self.cx, self.map.map());
+        self.roll_call.call_voters(|voter| self.histories.forked_peers().any(|it| it == voter), map, cx);
+        self.roll_call.call_others(is_alone, &self.config, map, cx, net);
+        if self.roll_call.is_over() {
+            cx.suspicion.misgivings.awaits_roll_call = false;
+            self.for_each_group(Group::is_recovering, |_| {});
+        }
+    }
+
+    /// What a sole voter waits for: the nodes that can be given up, and the seeds that are not in its map.
+    fn unheard(&self) -> (Vec<Member>, Vec<Address>) {
+        let (map, unheard) = (self.map(), self.roll_call.unheard(&self.config, self.map(), &self.cx));
+        let nodes = unheard.iter().filter_map(|address| Some(map.node_at(address)?.member.clone()));
+        let silent = nodes.filter(|node| !self.cx.peers.health().is_connected(node.id)).collect();
+        (silent, unheard.into_iter().filter(|address| map.node_at(address).is_none()).collect())
     }
 
     /// Whether a restart of the process would find any log in doubt for lack of proof.
@@ -118,6 +146,7 @@ impl Node {
         self.cx.suspicion.review_loss(has_demoted_groups, &mut self.cx.store);
         let untold = self.cx.peers.untold_of_copies(self.map.map());
         let mut notices = Notices::of(&self.config.advertise, &self.waits().groups, &untold, &self.cx.store);
+        notices.add_silent_seeds(&self.config.advertise, &self.unheard().1);
         notices.faults.extend(self.cx.peers.transport().refusals_of_builds().chain(self.faults_of_history()));
         let (map, store) = (self.map.map(), &self.cx.store);
         notices.has_searched_folder = map.node(self.cx.me).is_some_and(|me| me.draining)
@@ -152,7 +181,14 @@ impl Node {
             cut_short: members(vec![cx.me]),
             last_index: u64::MAX,
         });
-        let groups: Vec<_> = self.groups().filter_map(waiting).chain(halted).collect();
+        let alone = Some(self.unheard().0).filter(|it| !it.is_empty()).map(|silent| WaitingGroup {
+            log: LogId::Metadata,
+            to_seal: None,
+            silent,
+            cut_short: Vec::new(),
+            last_index: self.metadata.group().map_or(0, |it| it.applied().index + it.entries_in_flight()),
+        });
+        let groups: Vec<_> = self.groups().filter_map(waiting).chain(halted).chain(alone).collect();
         let silent: BTreeSet<_> = groups.iter().flat_map(|group| &group.silent).map(|it| it.id).collect();
         let is_only_copy = |id: &PartitionId| matches!(map.standing(*id), Standing::Open(it) | Standing::Sealed(it) if it.replicas.len() == 1);
         let count = |node| (node, map.placed_on(node).filter(is_only_copy).count() as u64);
@@ -218,6 +254,7 @@ impl Node {
         tracing::warn!(%node, "an operator has given this node up");
         self.cx.suspicion.misgivings.given_up.insert(node);
         self.cx.peers.shut_out(node, net);
+        self.roll_call.review_seeds(&self.config.seeds, self.map.map(), &mut self.cx);
         self.on_met(node);
     }
 

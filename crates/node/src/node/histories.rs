@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_consensus::Group;
 use tidelog_control::{Archival, Cause, Change, Kinship, Point};
+use tidelog_protocol::net::Network;
 use tidelog_protocol::timing::{RECENT, REQUEST_TIMEOUT};
+use tidelog_protocol::wire::{AdminRequest, ClientFrame, Request};
 use tidelog_protocol::{Instant, LogId, NodeId, Version, codec, marks};
 use tidelog_storage::Store;
 
@@ -13,6 +15,8 @@ use super::doubts::to_seal;
 use crate::message::{ControllerRequest, MapUpdate, PeerMessage};
 
 const CAUSES_NOTE: &str = "causes";
+pub(super) const HELD: &str =
+    "this node's map may be of a history that the cluster does not follow: see `tidelog status`";
 
 /// What the node knows of other histories than its map's.
 #[derive(Default)]
@@ -23,6 +27,8 @@ pub(super) struct Histories {
     copies: BTreeSet<NodeId>,
     /// When a controller of this node's own history last answered a report.
     led_at: Option<Instant>,
+    /// It was held at its last turn.
+    was_held: bool,
 }
 
 impl Histories {
@@ -40,7 +46,41 @@ pub(super) fn load_causes(store: &Store) -> BTreeSet<Cause> {
     store.note(CAUSES_NOTE).and_then(|note| codec::decode(&note).ok()).unwrap_or_default()
 }
 
+/// Whether it takes this to find out what is wrong, or to choose a history.
+pub(super) fn is_for_an_operator(frame: &ClientFrame) -> bool {
+    use Request::{Admin, GiveUp, Identify, Members, Waits};
+    matches!(
+        frame,
+        ClientFrame::Ping
+            | ClientFrame::Call(_, Identify | Members | Waits | GiveUp(_) | Admin(AdminRequest::Status))
+    )
+}
+
+/// Whether it is a client's request, or would have this node acknowledge records.
+fn is_for_clients(message: &PeerMessage) -> bool {
+    match message {
+        PeerMessage::Raft(_, message) => message.carries_records(),
+        message => matches!(message, PeerMessage::PartitionRequest(_) | PeerMessage::GroupCall(..)),
+    }
+}
+
 impl Node {
+    /// Whether it must serve no client and acknowledge no record, since another history may be the one that lasts.
+    /// Old copies do not hold a node that has a controller.
+    pub(super) fn is_held(&self) -> bool {
+        !self.histories.forks.is_empty()
+            && (self.histories.is_disputed() || !self.reporter.is_heard(self.cx.now.instant, self.map()))
+    }
+
+    /// Readers that wait for records would never ask again.
+    pub(super) fn send_clients_away(&mut self, net: &mut dyn Network) {
+        let is_held = self.is_held();
+        if !std::mem::replace(&mut self.histories.was_held, is_held) && is_held {
+            marks::reached("a node was held at a fork");
+            self.clients.connections().into_iter().for_each(|conn| self.dismiss(conn, HELD, net));
+        }
+    }
+
     /// Adds to the causes for a branch, and drops those that the map has had one for.
     pub(super) fn review_causes(&mut self, more: impl IntoIterator<Item = Cause>) {
         let (cx, map) = (&mut self.cx, self.map.map());
@@ -58,8 +98,12 @@ impl Node {
 
     /// Call this when the map has changed, before anything else acts on it.
     pub(super) fn follow_history(&mut self, has_left_another: bool) {
+        if has_left_another {
+            self.take_back_the_given_up();
+        }
         self.review_causes([]);
         let (cx, map) = (&mut self.cx, self.map.map());
+        self.roll_call.review_seeds(&self.config.seeds, map, cx);
         cx.suspicion.misgivings.last_partitions = map.given_up().collect();
         // Later partitions count on its never hearing of them.
         for (node, _) in map.given_up().filter(|(node, _)| !cx.suspicion.misgivings.given_up.contains(node)) {
@@ -70,6 +114,17 @@ impl Node {
             self.metadata.leave_other_history(map, cx);
             self.shards.leave_other_history(map, cx);
         }
+    }
+
+    /// A node that only the history which is left had given up may be running from its backup.
+    fn take_back_the_given_up(&mut self) {
+        let (cx, map) = (&mut self.cx, self.map.map());
+        let given_up = &mut cx.suspicion.misgivings.given_up;
+        for node in given_up.extract_if(.., |node| !map.has_settled(Cause::GivenUp(*node))) {
+            cx.peers.take_back(node);
+        }
+        cx.suspicion.save_misgivings(&mut cx.store);
+        cx.store.set_note(CAUSES_NOTE, codec::encode(cx.peers.causes()).into());
     }
 
     /// A partition that only a lost history had sealed has gone back in time, and only this node may know that.
@@ -146,6 +201,7 @@ impl Node {
     /// Takes a message, unless it may mean something else in its sender's history.
     pub(super) fn on_message_of(&mut self, from: NodeId, kinship: Kinship, message: PeerMessage) {
         let is_understood = match (kinship, &message) {
+            _ if self.is_held() && is_for_clients(&message) => false,
             (Kinship::Past, PeerMessage::Leader(LogId::Metadata, _)) => {
                 self.histories.led_at = Some(self.cx.now.instant);
                 true
@@ -208,6 +264,12 @@ impl Node {
                  without those changes, see `tidelog node give-up {me}`"
             )
         });
-        halt.into_iter().chain(self.histories.forked_peers().map(fork)).collect()
+        let held = self.is_held().then(|| {
+            format!(
+                "no client is served at {me} while it is in touch with a node of another history. Switch off the nodes whose disks are \
+                 old, unless the cluster is to go on from those"
+            )
+        });
+        halt.into_iter().chain(held).chain(self.histories.forked_peers().map(fork)).collect()
     }
 }

@@ -61,9 +61,9 @@ impl Node {
         brokers::list(self.map(), &self.cx)
     }
 
-    /// Whether it is cut off from most other nodes. Kafka's clients leave such a node only if it hangs up on them.
+    /// Whether it is cut off from most other nodes, or serves nobody. Kafka's clients leave such a node only if it hangs up on them.
     pub fn is_isolated(&self) -> bool {
-        brokers::is_isolated(self.map(), &self.cx)
+        brokers::is_isolated(self.map(), &self.cx) || self.is_held()
     }
 
     /// Whether it has been asked to stop, and that would now cost no election and leave nothing unsaid.

@@ -35,6 +35,7 @@ use crate::metadata::MetadataHost;
 use crate::partitions::{Files, Partitions};
 use crate::peers::Peers;
 use crate::reporting::Reporter;
+use crate::roll_call::RollCall;
 use crate::routing::{Cells, Parking, Router};
 use crate::send_off::SendOffs;
 use crate::suspicion::Suspicion;
@@ -69,6 +70,7 @@ pub struct Node {
     reporter: Reporter,
     laggards: Laggards,
     seed_check: SeedCheck,
+    roll_call: RollCall,
     /// When a peer was last heard to have no newer map, or else when this node started.
     map_compared_at: Instant,
     was_reluctant: bool,
@@ -124,6 +126,7 @@ impl Node {
             reporter: Reporter::new(now.instant, seeds),
             laggards: Laggards::default(),
             seed_check: SeedCheck::default(),
+            roll_call: RollCall::load(&store),
             map_compared_at: now.instant,
             cx: Context {
                 me: me.id,
@@ -153,6 +156,7 @@ impl Node {
         };
         node.cx.peers.set_causes(histories::load_causes(&node.cx.store));
         node.follow_map();
+        node.begin_roll_call();
         Ok(node)
     }
 
@@ -442,6 +446,8 @@ impl Endpoint for Node {
         }
         self.batcher.count_clients(self.partitions.feeds().connections());
         self.partitions.keep_pace(&mut self.cx);
+        self.mind_roll_call(net);
+        self.send_clients_away(net);
         self.catch_up(net);
         let hosts_at = self.advance_hosts(net);
         self.mind_doubt();

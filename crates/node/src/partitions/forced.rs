@@ -25,9 +25,15 @@ impl Partitions {
             if all.ending().position.index < log.last_index() && store.search_for_lost_stubs(id) {
                 return;
             }
+            // With a log that the other history has deleted, it cannot say that the partition was empty.
+            let is_deleted = self.reopened.contains(id) && log.last_index() == 0;
+            let remains = |log: &SurvivingLog| Remains {
+                start: log.start().filter(|_| !is_deleted),
+                ..remains_of(id, log)
+            };
             let survivor = Survivor {
-                whole: remains_of(id, &all),
-                committed: remains_of(id, &committed),
+                whole: remains(&all),
+                committed: remains(&committed),
                 parents_endings: all.parents_endings().to_vec(),
                 is_sound: all.ending().position.index == log.last_index(),
                 terms: log.terms(),

@@ -12,6 +12,7 @@ mod left_behind;
 mod reconcile;
 mod redirects;
 mod released;
+mod reopened;
 mod replicas;
 mod supply;
 mod tables;
@@ -37,6 +38,8 @@ use self::heirs::Heirs;
 pub(crate) use self::heirs::TableMessage;
 use self::left_behind::LeftBehind;
 use self::redirects::Redirects;
+use self::reopened::Reopened;
+pub(crate) use self::reopened::{ReopenedFiles, survivor_by};
 use self::replicas::Replicas;
 use self::tables::Tables;
 use crate::admission::Budget;
@@ -52,6 +55,7 @@ pub(crate) struct Partitions {
     forks: Forks,
     heirs: Heirs,
     left_behind: LeftBehind,
+    reopened: Reopened,
     tables: Tables,
     commit_waits: CommitWaits,
     /// What the replicas have asked for. It is kept only for its memory.
@@ -61,7 +65,7 @@ pub(crate) struct Partitions {
     /// The partitions whose records are being set aside, and those for which that has been done, with the ending that was kept.
     setting_aside: BTreeSet<PartitionId>,
     have_been_set_aside: BTreeMap<PartitionId, Ending>,
-    /// Sealed files that the map has no place for here, kept until the map is known to be recent.
+    /// Files and logs that the map has no place for here, kept until the map is known to be recent.
     spared: Vec<PartitionId>,
     /// The last write that the store was seen to have synced.
     synced: u64,
@@ -83,6 +87,7 @@ impl Partitions {
             forks: Forks::default(),
             heirs: Heirs::default(),
             left_behind: LeftBehind::load(store),
+            reopened: Reopened::load(store),
             tables,
             commit_waits,
             effects,
@@ -235,7 +240,9 @@ impl Partitions {
     /// The partitions whose records this node should hold and does not. The controller takes any other to be safe here,
     /// and may let another holder delete it.
     pub fn lacking(&self) -> impl Iterator<Item = PartitionId> {
-        self.files.archive.lacking().chain(self.replicas.short_of_their_seals())
+        let is_empty = |id: &PartitionId| self.remains.get(id).is_some_and(|(_, it)| it.whole.is_nothing());
+        let deleted = self.reopened.iter().filter(is_empty);
+        self.files.archive.lacking().chain(self.replicas.short_of_their_seals()).chain(deleted)
     }
 
     /// How many those are, with the ones whose tails it is setting aside. It may have all that is kept of these, so it must

@@ -23,10 +23,17 @@ impl Partitions {
             let is_here =
                 |id: &PartitionId| cx.store.has_log(LogId::Partition(*id)) || cx.store.has_sealed(*id);
             ids.retain(|id| is_here(id) || map.should_hold(cx.me, *id));
+            touched.reopened.retain(|id, _| is_here(id) || map.should_hold(cx.me, *id));
+            for (id, file) in &touched.reopened {
+                self.files.archive.forget(*id);
+                // Nothing says any more where that file ends.
+                ids.extend((file.is_none() && cx.store.has_sealed(*id)).then_some(*id));
+            }
             self.left_behind.add(ids, &mut cx.store);
+            self.reopened.add(touched.reopened, &mut cx.store);
         }
         if touched.everything {
-            touched.partitions.extend(self.left_behind.iter());
+            touched.partitions.extend(self.left_behind());
             let logs = cx.store.logs().into_iter();
             touched
                 .partitions
@@ -49,8 +56,20 @@ impl Partitions {
         if is_placed_here || has_file {
             self.forks.forget(id);
         }
+        let has_ended = matches!(map.standing(id), Standing::Sealed(_) | Standing::Paged | Standing::Gone);
+        if has_ended {
+            self.reopened.remove(id, &mut cx.store);
+        }
         match map.standing(id) {
             Standing::Unborn => {}
+            _ if has_ended
+                && !is_placed_here
+                && !self.left_behind.contains(id)
+                && cx.suspicion.spares_files(map, &cx.store) =>
+            {
+                self.let_go(id, cx);
+                return self.spared.push(id);
+            }
             _ if self.sets_aside_first(id, map, cx) => {}
             // With an empty log here, its group would go on at offsets that the other history has used.
             Standing::Open(_) | Standing::Reserved(..)
@@ -62,6 +81,12 @@ impl Partitions {
                 self.discard(id, cx);
                 self.have_been_set_aside.remove(&id);
                 return self.on_disowned(id, map, cx);
+            }
+            _ if self.reopened.contains(id) && (has_file || !is_placed_here || !map.is_condemned(id)) => {
+                self.unhost(id, cx);
+                let file =
+                    self.reopened.file(id).filter(|_| has_file && is_placed_here && map.is_condemned(id));
+                self.remains.extend(file.map(|it| (id, (cx.store.written(), it.clone()))));
             }
             _ if is_placed_here && !has_file && map.is_condemned(id) => self.reconcile_condemned(id, map, cx),
             Standing::Open(_) | Standing::Reserved(..) if is_placed_here && !has_file => {
@@ -102,9 +127,9 @@ impl Partitions {
         }
     }
 
-    /// The partitions that it has from a history which the cluster has left, and has yet to let go of.
-    pub fn left_behind(&self) -> impl Iterator<Item = PartitionId> {
-        self.left_behind.iter()
+    /// The partitions that it has from a history which the cluster has left, and has yet to let go of or to seal.
+    pub fn left_behind(&self) -> impl Iterator<Item = PartitionId> + use<> {
+        Vec::from_iter(self.left_behind.iter().chain(self.reopened.iter())).into_iter()
     }
 
     /// A start takes a sealed file to have replaced its partition's log. So if that was not ours, a log may be lost.

@@ -34,6 +34,10 @@ impl Transport {
         self.seed_dial.is_some_and(|conn| self.was_dialled(conn))
     }
 
+    pub fn is_seed_dial(&self, conn: ConnId) -> bool {
+        self.seed_dial == Some(conn)
+    }
+
     pub fn was_dialled(&self, conn: ConnId) -> bool {
         matches!(self.conns.get(&conn), Some(Conn::Dialled(_)))
     }

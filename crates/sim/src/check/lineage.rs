@@ -41,6 +41,9 @@ pub(crate) struct Lineage {
     pub have_voters_changed: bool,
     /// The operator has asked for a forced seal.
     pub is_force_allowed: bool,
+    pub jumps: super::jumps::Jumps,
+    /// The partitions that were condemned unasked, and with cause.
+    jumped: BTreeSet<PartitionId>,
     /// The partitions that the map has condemned. It forgets that when it pages or deletes them.
     condemned: BTreeSet<PartitionId>,
     /// Those that a restore condemned, though it told of no loss among their hashes.
@@ -74,7 +77,16 @@ impl Lineage {
                 .take_while(|id| map.standing(*id) != Standing::Unborn);
             let ids: Vec<_> = self.partitions.keys().copied().chain(newer).collect();
             self.last_id = ids.iter().copied().fold(self.last_id, PartitionId::max);
-            self.condemned.extend(ids.iter().filter(|id| map.is_condemned(**id)));
+            for id in ids.iter().filter(|id| map.is_condemned(**id)) {
+                if self.condemned.insert(*id) && !self.is_force_allowed {
+                    require!(
+                        Saved,
+                        self.jumps.allow(*id, map),
+                        "p{id} is sealed by force, unasked and without cause"
+                    );
+                    self.jumped.insert(*id);
+                }
+            }
             let was_kept: Vec<_> = ids.iter().copied().filter(|id| !self.has_expired(*id)).collect();
             ids.into_iter().try_for_each(|id| self.update(now, id, map, pages))?;
             was_kept
@@ -99,7 +111,7 @@ impl Lineage {
         let kept: u64 = kept.filter_map(|known| size(&known.partition)).sum();
         require!(
             Saved,
-            kept >= limit || self.is_force_allowed,
+            kept >= limit || self.may_be_forced(stream.id),
             "p{expired} was deleted, which left {kept} bytes of a stream that keeps {limit}"
         );
         Ok(())
@@ -215,6 +227,12 @@ impl Lineage {
     /// The map's word is not enough, or a map that condemned at will would excuse itself.
     pub fn was_forced(&self, id: PartitionId) -> bool {
         self.is_force_allowed && (self.map.is_condemned(id) || self.condemned.contains(&id))
+            || self.jumped.contains(&id)
+    }
+
+    /// Whether an operator has asked for any forced seal, or one of this stream's partitions has had to jump.
+    pub fn may_be_forced(&self, stream: StreamId) -> bool {
+        self.is_force_allowed || self.jumped.iter().any(|id| self.stream_of(*id) == Some(stream))
     }
 
     pub fn has_forced_any(&self) -> bool {

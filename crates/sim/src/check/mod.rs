@@ -17,6 +17,7 @@ mod ages;
 mod agreement;
 mod checkpoints;
 mod groups;
+mod jumps;
 mod kafka_groups;
 mod lineage;
 mod majority;

@@ -37,7 +37,7 @@ impl Checker {
             write if write.reading.key_seq.is_none() => lineage.has_expired(partition),
             write => self.has_copy_of(stream, write) || lineage.has_lost_history(stream),
         })?;
-        if lineage.has_lost_history(stream) || lineage.is_force_allowed {
+        if lineage.has_lost_history(stream) || lineage.may_be_forced(stream) {
             return Ok(());
         }
         let opened = lineage.iter().filter(|it| it.partition.stream == stream && it.fate == Fate::Opened);

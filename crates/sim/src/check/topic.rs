@@ -282,6 +282,10 @@ impl Checker {
         Ok(())
     }
 
+    pub fn may_have_forced_the_topic(&self) -> bool {
+        self.topic.stream.as_ref().is_some_and(|topic| self.lineage.may_be_forced(topic.id))
+    }
+
     /// A consumer has been stopped. That takes a jump over its offset, and the deletion of what came before.
     pub fn on_may_have_missed(&self, slot: u32, offset: u64) -> Checked {
         let is_in_a_jump = self.was_cut_short(slot)

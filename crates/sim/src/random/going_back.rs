@@ -230,8 +230,6 @@ impl Run {
     /// Its disk is replaced, so the backups that have the old one are of no more use.
     fn lose_a_machine(&mut self) -> Checked {
         self.until_healthy()?;
-        // A peer that has yet to save what it has heard of a node would show its backup up as old again.
-        self.world.run_for(secs(2))?;
         let lost = self.random.one_of(self.world.nodes());
         self.world.nodes().for_each(|node| self.world.cut_power(node));
         self.world.wipe(lost);

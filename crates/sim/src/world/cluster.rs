@@ -104,10 +104,12 @@ impl World {
     /// Has the operator ask for a change, without waiting. One who forces a partition that the map shows sealed, and not
     /// archived, means to give it up, and says so.
     pub fn change(&mut self, mut change: AdminChange) -> CallId {
-        self.checker.lineage.is_force_allowed |= matches!(
-            change,
-            AdminChange::ForceSeal(..) | AdminChange::ForceSealAsAgreed(..) | AdminChange::TakeOverStore
-        );
+        let lineage = &mut self.checker.lineage;
+        lineage.is_force_allowed |=
+            matches!(change, AdminChange::ForceSeal(..) | AdminChange::ForceSealAsAgreed(..));
+        if matches!(change, AdminChange::TakeOverStore) {
+            lineage.jumps.on_takeover(&lineage.map);
+        }
         if let AdminChange::ForceSeal(stream, id) = &change
             && let Standing::Sealed(sealed) = self.map().standing(*id)
             && self.map().has_safeguards()
@@ -317,6 +319,10 @@ impl World {
         let is_of_lines = |warning: &str| warning.contains("set-aside-") || warning.contains("unchecked-");
         let warnings = status.warnings.into_iter().filter(|warning| !is_of_lines(warning));
         let all: Vec<_> = status.problems.into_iter().chain(warnings).collect();
+        for node in self.nodes().filter(|node| all.is_empty() && self.is_running(*node)).collect::<Vec<_>>() {
+            let address = self.address_of(node);
+            self.checker.lineage.jumps.copies.remove(&address);
+        }
         // The operator finishes the upgrade. No key here is written by both kinds of producer, so it has none to claim.
         if let Some(topic) = self.checker.topic.stream.as_ref().filter(|_| self.checker.topic.is_old)
             && all.iter().any(|it| it.ends_with("has been run to its end"))

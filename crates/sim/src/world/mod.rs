@@ -18,7 +18,6 @@ mod topic;
 mod traps;
 mod workers;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::SeedableRng;
@@ -57,8 +56,6 @@ pub struct World {
     after_gaps: tidelog_protocol::wire::AfterGaps,
     /// Some machine has been given a disk from a backup.
     has_old_disk: bool,
-    /// The nodes whose folders have been put back file by file.
-    copied_folders: BTreeSet<usize>,
     /// The incarnations that the operator has given up.
     given_up: Vec<NodeId>,
     turns: Agenda<Host>,
@@ -93,7 +90,6 @@ impl World {
             predecessor: None,
             after_gaps: tidelog_protocol::wire::AfterGaps::Refuse,
             has_old_disk: false,
-            copied_folders: BTreeSet::new(),
             given_up: Vec::new(),
             turns,
             cpus,

@@ -76,10 +76,95 @@ fn the_first_node_catches_up_after_it_has_waited_alone() {
     });
 }
 
+/// Gives the first node all three as its seeds, and starts it alone.
+fn start_first_from(s: &mut Stage, disk: &MemoryDisk) {
+    s.nodes().for_each(|node| s.cut_power(node));
+    s.restore(0, disk, Restoration::Rebooted);
+    s.reconfigure(0, |config| config.seeds = (0..3).map(|node| Host::Node(node).address()).collect());
+    s.start(0);
+}
+
+#[test]
+fn the_first_node_waits_for_its_seeds_however_late_they_start() {
+    of_one_node().reaches("a sole voter waited for others").play(|s| {
+        s.save(Van(1));
+        s.wait(secs(2));
+        let alone = s.back_up(0);
+        (0..2).for_each(|_| s.add_node(1).map(drop).unwrap());
+        s.until("there are three voters", |world| world.map().voters().len() == 3);
+        let settings =
+            StreamSettings { replicas: 3, ..s.map().stream_named(STREAM).unwrap().settings.clone() };
+        s.administer(AdminChange::ConfigureStream(STREAM.into(), settings));
+        s.wait(secs(5));
+        s.until_healthy();
+        s.save(Van(1));
+        start_first_from(s, &alone);
+        s.write_through(0);
+        let write = s.send(Van(2));
+        s.wait(secs(20));
+        s.expect(Promise::Saved, s.answer(write).is_none(), "it goes on alone");
+        let says_why = s.problems().unwrap().iter().any(|it| it.contains("waits to hear from its seed"));
+        s.expect(Promise::Recovery, says_why, "the status does not say why it waits");
+        // Its old replica may still elect itself, in a partition that its map shows to be sealed.
+        s.allow_forks();
+        (1..3).for_each(|node| s.start(node));
+        let saved_in = s.saved(write);
+        s.expect(Promise::Saved, saved_in != P1, "a sealed partition takes a record");
+        does_without_another(s);
+    });
+}
+
+#[test]
+fn a_sole_voter_waits_for_the_other_node_of_its_map_until_that_is_back_or_given_up() {
+    for returns in [true, false] {
+        of_one_node().play(|s| {
+            s.add_node(1).unwrap();
+            s.wait(secs(5));
+            let [holder] = s.members(P1);
+            s.assume(s.map().voters().len() == 1 && holder == 0);
+            s.nodes().for_each(|node| s.cut_power(node));
+            s.start(0);
+            s.write_through(0);
+            let write = s.send(Van(1));
+            s.wait(secs(10));
+            s.expect(Promise::Saved, s.answer(write).is_none(), "it goes on alone");
+            if returns {
+                s.start(1);
+            } else {
+                s.give_up(1).unwrap().unwrap();
+                s.wipe(1);
+            }
+            s.saved(write);
+        });
+    }
+}
+
+#[test]
+fn a_sole_voter_does_not_wait_for_a_seed_that_has_been_drained_and_removed() {
+    of_one_node().play(|s| {
+        let seeds = [0, 1].map(|node| Host::Node(node).address());
+        s.reconfigure(0, |config| config.seeds = seeds.to_vec());
+        s.kill(0);
+        s.start(0);
+        s.add_node(1).unwrap();
+        s.wait(secs(5));
+        s.administer(AdminChange::Drain(seeds[1].clone()));
+        s.wait(secs(5));
+        s.scrap(1);
+        s.wait(secs(5));
+        s.administer(AdminChange::RemoveNode(seeds[1].clone()));
+        s.wait(secs(1));
+        s.cut_power(0);
+        s.start(0);
+        s.write_through(0);
+        s.save(Van(1));
+    });
+}
+
 /// Its map gets further than the others', and calls their partition's id gone. They must keep its file all the same.
 #[test]
 #[should_panic(expected = "the metadata group is out of reach")]
-fn known_issue_the_first_node_goes_on_alone_from_an_old_disk_if_the_others_start_late() {
+fn known_issue_a_first_node_without_other_seeds_goes_on_alone_from_an_old_disk() {
     of_one_node().play(|s| {
         let alone = grow(s);
         let id = s.save(Van(1));

@@ -452,7 +452,7 @@ fn a_log_that_had_forked_before_the_seal_was_forced_is_set_aside() {
 #[test]
 fn a_kept_file_that_is_cut_short_leaves_nothing_set_aside_or_unchecked_once_it_is_repaired() {
     let scenario = Scenario::of(7, 1).with_nodes(|node| node.storage.chunk_entries = 1).losing_records();
-    scenario.reaches("storage: unchecked records were checked").play(|s| {
+    scenario.reaches_by_chance("storage: unchecked records were checked").play(|s| {
         let [a, b, c] = members(s);
         s.write_through(a);
         (0..30).for_each(|_| _ = s.save(Van(1)));

@@ -11,13 +11,13 @@ use crate::forced_seals::expect_set_aside;
 use crate::object_store::{archiving, expect_problem};
 use crate::script::*;
 
-fn back_up(s: &mut Stage) -> Vec<MemoryDisk> {
+pub fn back_up(s: &mut Stage) -> Vec<MemoryDisk> {
     s.wait(secs(2));
     s.nodes().map(|node| s.back_up(node)).collect()
 }
 
 /// Switches every machine off, and starts the first ones from their backups.
-fn put_back(s: &mut Stage, backups: &[MemoryDisk], how: Restoration) {
+pub fn put_back(s: &mut Stage, backups: &[MemoryDisk], how: Restoration) {
     s.write_off_since(tidelog_protocol::Instant(0));
     s.wait(secs(1));
     s.nodes().for_each(|node| s.cut_power(node));
@@ -31,7 +31,7 @@ fn put_back(s: &mut Stage, backups: &[MemoryDisk], how: Restoration) {
 
 /// Saves a record through a new producer.
 #[track_caller]
-fn next_place(s: &mut Stage) -> (PartitionId, Offset) {
+pub fn next_place(s: &mut Stage) -> (PartitionId, Offset) {
     s.write_through(0);
     let write = s.send(Van(1));
     match s.answer_to(write) {
@@ -144,7 +144,7 @@ fn outlive_a_backup(s: &mut Stage) -> (Vec<MemoryDisk>, PartitionId) {
 }
 
 #[track_caller]
-fn expect_readable(s: &mut Stage, write: tidelog_sim::WriteId) {
+pub fn expect_readable(s: &mut Stage, write: tidelog_sim::WriteId) {
     for node in s.nodes() {
         let reader = s.read_to_end_through(node, HashRange::ALL);
         let has_it = s.stopped(reader) == Progress::Finished && s.output(reader).contains(&write);
@@ -274,11 +274,12 @@ fn old_copies_of_drained_nodes_neither_overrule_nor_halt_the_cluster() {
 
 /// The late node has a sealed file of a partition that is open again.
 #[test]
-fn a_late_node_sets_aside_a_file_that_only_the_lost_history_had_sealed() {
+fn a_late_node_keeps_a_file_that_only_the_lost_history_had_sealed() {
     Scenario::of(4, 1).losing_records().play(|s| {
         let replicas: [_; 3] = s.members(P1);
         s.assume(replicas.contains(&3));
-        s.save(Van(1));
+        let write = s.send(Van(1));
+        s.saved(write);
         let backups = back_up(s);
         s.rolled(P1);
         s.wait(secs(3));
@@ -286,7 +287,8 @@ fn a_late_node_sets_aside_a_file_that_only_the_lost_history_had_sealed() {
         s.give_up(0).unwrap().unwrap();
         s.start(3);
         s.wait(secs(6));
-        expect_set_aside(s, 3, P1, 1);
+        expect_set_aside(s, 3, P1, 0);
+        expect_readable(s, write);
         s.expect(Promise::Checkpoints, s.map().is_condemned(P1), "its offsets do not jump");
         next_place(s);
     });

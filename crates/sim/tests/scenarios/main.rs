@@ -49,6 +49,7 @@ mod key_tables;
 mod large;
 mod large_map;
 mod last_copies;
+mod late_nodes;
 mod late_signals;
 mod lifelines;
 mod links;

@@ -103,7 +103,7 @@ impl Client for NativeProducer {
                 Outcome::Saved { .. } => checker.on_batch_saved(id, None)?,
                 // The key's later numbers may then be refused.
                 Outcome::Unknown(Reason::Expired) | Outcome::Refused(Reason::OutOfSequence { .. })
-                    if checker.lineage.has_expired_any() || checker.lineage.is_force_allowed =>
+                    if checker.lineage.has_expired_any() || checker.may_have_forced_the_topic() =>
                 {
                     _ = self.failed.insert(slot)
                 }

@@ -234,7 +234,7 @@ impl SlotProducer {
                 checker.on_batch_saved(id, None).map(|()| true)?
             }
             // A slot forgets where batches are only at a jump in its offsets.
-            (Err(AppendError::AlreadyStored), None) if checker.lineage.is_force_allowed => {
+            (Err(AppendError::AlreadyStored), None) if checker.may_have_forced_the_topic() => {
                 checker.on_batch_saved(id, None).map(|()| true)?
             }
             (Err(AppendError::TimedOut), sequence)

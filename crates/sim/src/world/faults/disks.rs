@@ -120,8 +120,8 @@ impl World {
     /// Kills a node and puts an old disk in.
     pub fn restore(&mut self, node: usize, backup: &MemoryDisk, how: Restoration) {
         // Where most folders are copies, the controller forces seals by itself.
-        self.copied_folders.extend((how == Restoration::Files).then_some(node));
-        self.checker.lineage.is_force_allowed |= self.copied_folders.len() > 1;
+        let address = self.address_of(node);
+        self.checker.lineage.jumps.copies.extend((how == Restoration::Files).then_some(address));
         self.put_disk_in(node, backup, how);
     }
 

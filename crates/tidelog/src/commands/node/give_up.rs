@@ -68,7 +68,8 @@ fn explain(address: &Address, stakes: &Stakes) -> Vec<String> {
     }
     if stakes.has_metadata {
         lines.push(
-            "The latest changes to streams and credentials, and groups' latest commits, may be undone."
+            "The latest changes to streams and credentials, and groups' latest commits, may be undone. If the metadata group \
+             has lost changes, the records of every partition that has opened since are set aside."
                 .into(),
         );
     }

@@ -1,0 +1,259 @@
+//! A backup is put back while other nodes keep their later folders, or is started beside the live cluster.
+
+use tidelog_control::Standing;
+use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Request, Response};
+use tidelog_protocol::{Instant, PartitionId};
+use tidelog_sim::{Progress, WriteId};
+
+use crate::forced_seals::{expect_end, expect_set_aside};
+use crate::histories::{back_up, expect_readable, next_place, put_back};
+use crate::script::*;
+
+fn saved_write(s: &mut Stage) -> WriteId {
+    let write = s.send(Van(1));
+    s.saved(write);
+    write
+}
+
+/// Rolls the stream's one partition until its replicas are `wanted`.
+fn roll_until(s: &mut Stage, mut open: PartitionId, wanted: impl Fn(&[usize]) -> bool) -> PartitionId {
+    let suits = |s: &Stage, id| matches!(s.map().standing(id), Standing::Open(it) if wanted(&s.nodes_of(&it.replicas)));
+    for _ in 0..12 {
+        if !suits(s, open) {
+            open = s.rolled(open);
+        }
+    }
+    s.assume(suits(s, open));
+    open
+}
+
+/// The copies take its map, in which their partitions have ended.
+#[test]
+fn a_node_that_runs_on_beside_a_backup_takes_none_of_its_records() {
+    for deletes in [false, true] {
+        Scenario::of(4, 1).losing_records().reaches("the controller halted at a fork").play(|s| {
+            let sealed = saved_write(s);
+            let id = s.rolled(P1);
+            let open = saved_write(s);
+            let backups = back_up(s);
+            s.save(Van(1));
+            match deletes {
+                true => s.administer(AdminChange::DeleteStream(STREAM.into())),
+                false => _ = s.rolled(id),
+            }
+            s.wait(secs(3));
+            s.write_off_since(Instant(0));
+            (0..3).for_each(|node| s.restore(node, &backups[node], Restoration::Files));
+            (0..3).for_each(|node| s.start(node));
+            s.wait(secs(5));
+            let leader = s.leader(METADATA);
+            s.give_up(leader).unwrap().unwrap();
+            s.wait(secs(5));
+            s.until_healthy();
+            [sealed, open].into_iter().for_each(|write| expect_readable(s, write));
+            next_place(s);
+        });
+    }
+}
+
+#[test]
+fn late_nodes_save_nothing_in_the_history_that_was_given_up() {
+    for nodes in [5, 6] {
+        Scenario::of(nodes, 1).losing_records().reaches("a node was held at a fork").play(|s| {
+            let backups = back_up(s);
+            let child = s.rolled(P1);
+            let lost = roll_until(s, child, |on| (3..nodes).all(|node| on.contains(&node)));
+            s.wait(secs(2));
+            s.write_off_since(Instant(0));
+            (3..nodes).for_each(|node| s.kill(node));
+            (0..3).for_each(|node| s.restore(node, &backups[node], Restoration::DeclaredBlocks));
+            (0..3).for_each(|node| s.start(node));
+            s.wait(secs(3));
+            s.give_up(0).unwrap().unwrap();
+            // They reach each other before they have the voters' map.
+            let news = s.hold(map_news());
+            (3..nodes).for_each(|node| s.start(node));
+            s.write_through(3);
+            let write = s.send(Van(1));
+            s.wait(ms(900));
+            s.release(news);
+            s.comes_true(secs(15), |world| world.answer(write).is_some());
+            let is_lost = matches!(s.answer(write), Some(Answer::Saved(id, _)) if *id == lost);
+            s.expect(Promise::Saved, !is_lost, "a record is saved in the history that was given up");
+            s.until_healthy();
+            s.write_through(3);
+            let write = saved_write(s);
+            expect_readable(s, write);
+        });
+    }
+}
+
+#[test]
+fn old_copies_serve_nobody_once_they_reach_the_live_cluster() {
+    Scenario::of(6, 1).losing_records().reaches("a node was held at a fork").play(|s| {
+        let old_one = roll_until(s, P1, |on| on.iter().all(|node| *node < 3));
+        s.wait(secs(1));
+        let backups = back_up(s);
+        for node in 0..3 {
+            s.administer(AdminChange::Drain(Host::Node(node).address()));
+            s.wait(secs(10));
+        }
+        s.write_off_since(Instant(0));
+        let [old, live] = [0, 3].map(|first| Vec::from_iter((first..first + 3).map(Host::Node)));
+        s.cut(&old, &live);
+        (0..3).for_each(|node| s.restore(node, &backups[node], Restoration::Files));
+        (0..3).for_each(|node| s.start(node));
+        s.wait(secs(5));
+        s.expect(
+            Promise::Scenario,
+            s.map_on(0).unwrap().is_condemned(old_one),
+            "the copies have not gone on",
+        );
+        s.calm();
+        s.wait(secs(5));
+        s.write_through(0);
+        let (write, reader) = (s.send(Van(1)), s.read_to_end_through(0, HashRange::ALL));
+        s.wait(secs(5));
+        s.expect(Promise::Saved, s.answer(write).is_none(), "the copies answer a write");
+        s.expect(Promise::Saved, *s.progress(reader) == Progress::Reading, "the copies answer a read");
+        s.write_through(3);
+        let write = s.send(Van(2));
+        s.answer_to(write);
+    });
+}
+
+#[test]
+fn a_partition_whose_replicas_were_all_left_out_of_the_backup_ends_with_their_file() {
+    Scenario::of(6, 1).losing_records().play(|s| {
+        let id = roll_until(s, P1, |on| on.iter().all(|node| *node >= 3));
+        let first = saved_write(s);
+        let backups = back_up(s);
+        let second = saved_write(s);
+        s.rolled(id);
+        s.finalized(id);
+        let (_, used) = next_place(s);
+        put_back(s, &backups[..3], Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        (3..6).for_each(|node| s.start(node));
+        s.wait(secs(6));
+        s.until_healthy();
+        [first, second].into_iter().for_each(|write| expect_readable(s, write));
+        (3..6).for_each(|node| expect_set_aside(s, node, id, 0));
+        let (_, offset) = next_place(s);
+        s.expect(Promise::Checkpoints, offset > used, format_args!("offset {offset} follows {used}"));
+    });
+}
+
+#[test]
+fn only_an_operator_seals_a_partition_whose_logs_the_lost_history_has_all_deleted() {
+    Scenario::of(6, 1).losing_records().play(|s| {
+        let id = roll_until(s, P1, |on| on.iter().all(|node| *node >= 3));
+        s.save(Van(1));
+        let backups = back_up(s);
+        s.administer(AdminChange::DeleteStream(STREAM.into()));
+        s.wait(secs(3));
+        put_back(s, &backups[..3], Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        (3..6).for_each(|node| s.start(node));
+        s.wait(secs(10));
+        s.expect(Promise::Saved, matches!(s.map().standing(id), Standing::Open(_)), "it is sealed empty");
+        let says_so = s.problems().unwrap().iter().any(|it| it.contains("partition force-seal"));
+        s.expect(Promise::Recovery, says_so, "the status does not say what to do");
+        let risks = s.ask(Request::Admin(AdminRequest::AssessForceSeal(STREAM.into(), id)));
+        let is_frank =
+            matches!(&risks, Ok(Ok(Response::Admin(AdminResponse::Risks(it)))) if it[0].survivors.is_empty());
+        s.expect(Promise::Saved, is_frank, format_args!("the operator is told {risks:?}"));
+        s.administer(AdminChange::ForceSeal(STREAM.into(), id));
+        expect_end(s, id, 0);
+        next_place(s);
+    });
+}
+
+/// Their logs hold a seal for children that the cluster has never heard of.
+#[test]
+fn a_partition_that_only_the_lost_history_was_resharding_goes_on() {
+    Scenario::of(6, 1).losing_records().play(|s| {
+        let id = roll_until(s, P1, |on| on.iter().all(|node| *node >= 3));
+        let backups = back_up(s);
+        let write = saved_write(s);
+        let unpublished = s.hold(outcomes());
+        let roll = s.roll(id);
+        s.reach(&roll, Step::Opened);
+        put_back(s, &backups[..3], Restoration::DeclaredBlocks);
+        s.lift(unpublished);
+        s.give_up(0).unwrap().unwrap();
+        (3..6).for_each(|node| s.start(node));
+        s.wait(secs(6));
+        next_place(s);
+        expect_readable(s, write);
+    });
+}
+
+/// It remembers the others' runs of the lost history, which are no sign against the disks that they have now.
+#[test]
+fn a_late_node_does_not_make_a_loss_of_power_look_like_old_disks() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        let backups = back_up(s);
+        s.join();
+        s.wait(secs(2));
+        let child = s.rolled(P1);
+        roll_until(s, child, |on| on.contains(&3));
+        s.save(Van(1));
+        s.wait(secs(2));
+        put_back(s, &backups, Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        next_place(s);
+        s.wait(secs(2));
+        let write = saved_write(s);
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.wipe(0);
+        s.nodes().for_each(|node| s.start(node));
+        s.wait(secs(3));
+        s.give_up(0).unwrap().unwrap();
+        s.wait(secs(6));
+        s.until_healthy();
+        expect_readable(s, write);
+    });
+}
+
+#[test]
+fn a_late_node_does_not_shut_out_a_node_that_only_the_lost_history_gave_up() {
+    Scenario::of(4, 1).losing_records().play(|s| {
+        roll_until(s, P1, |on| !on.contains(&3));
+        let backups = back_up(s);
+        s.nodes().for_each(|node| s.cut_power(node));
+        (1..4).for_each(|node| s.start(node));
+        s.wait(secs(3));
+        s.give_up(0).unwrap().unwrap();
+        s.wait(secs(2));
+        put_back(s, &backups[..3], Restoration::DeclaredBlocks);
+        s.give_up(1).unwrap().unwrap();
+        s.start(3);
+        s.wait(secs(15));
+        let is_kept = s.is_running(0) && s.map().given_up().next().is_none();
+        s.expect(Promise::Recovery, is_kept, "the node is given up again");
+        s.until_healthy();
+    });
+}
+
+/// To them, the metadata group is merely out of reach, and writes must go on then.
+#[test]
+#[should_panic(expected = "a record is saved in the history that was given up")]
+fn known_issue_late_nodes_that_are_cut_off_save_in_the_history_that_was_given_up() {
+    Scenario::of(5, 1).losing_records().play(|s| {
+        let backups = back_up(s);
+        let child = s.rolled(P1);
+        let lost = roll_until(s, child, |on| on.contains(&3) && on.contains(&4));
+        s.write_through(3);
+        s.save(Van(1));
+        s.write_off_since(Instant(0));
+        s.cut(&[0, 1, 2].map(Host::Node), &[3, 4].map(Host::Node));
+        (0..3).for_each(|node| s.restore(node, &backups[node], Restoration::DeclaredBlocks));
+        (0..3).for_each(|node| s.start(node));
+        s.wait(secs(3));
+        let write = s.send(Van(1));
+        s.wait(secs(5));
+        let is_lost = matches!(s.answer(write), Some(Answer::Saved(id, _)) if *id == lost);
+        s.expect(Promise::Saved, !is_lost, "a record is saved in the history that was given up");
+    });
+}
