@@ -44,7 +44,7 @@ and its home slot lists it by its 64-bit hash. The limits and tests that are nam
 To claim every key at its home would have been simpler, but brings back the wait for dead partitions in a topic that only librdkafka writes. Two kinds that begin together no longer divide a topic.
 For keys from before version 3, `tidelog upgrade` [reads each topic](../../crates/client/src/old_keys.rs) once it has switched, and claims them for their writers.
 
-**Tests.** `slot_claims.rs`, `test_partitioners.py` and the placer's own.
+**Tests.** `slot_claims`, `test_partitioners.py` and the placer's own.
 
 **Cost.** A lookup for each native record of a topic. Up to 2 MB for each topic and replica, which a reshard's last piece carries at 10 bytes a key. In a shared topic, two rounds for a new key, and one for a key that is only new to its gateway.
 Those come on top of a failover: with one node on a thin link, and a load average near 200 on 32 cores, two runs of five waited 5.4 and 7.6 s while both still took two.
