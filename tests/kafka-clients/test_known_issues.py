@@ -25,6 +25,16 @@ def expect(site, topic, right):
         raise WrongLog(stored)
 
 
+@known_issue("the node sees the same when the answer was read, and the record is sent again on purpose")
+def test_a_kafkajs_retry_without_a_key_is_stored_once_if_a_proxy_has_held_only_the_answer(site):
+    topic, connection = site.create("held", 2), Connection(site.nodes)
+    producer = connection.producer_id()
+    for slot in range(2):
+        connection.produce(topic, batch("once", producer, 0), slot)
+        time.sleep(1)
+    expect(site, topic, ["once"])
+
+
 @known_issue("a slot knows Sarama's batches by their first records")
 def test_a_record_from_the_middle_of_a_batch_that_sarama_sends_as_number_zero_is_stored_once(site):
     topic = site.create("middle", 1)

@@ -171,6 +171,36 @@ def test_a_retry_without_a_key_is_known_behind_other_tasks_sends_and_connections
     assert connections[2].produce(topic, batch("lost", producer, 0), 2)[0] == UNKNOWN_SERVER_ERROR
 
 
+def stalled(connection, topic, tries):
+    """KafkaJS has given up all but the last, and a stall has held them all. Gives the last one's error."""
+    time.sleep(1)
+    for slot, records in tries:
+        began = time.monotonic()
+        connection.begin_produce(topic, records, slot)
+        time.sleep(0.02)
+        if time.monotonic() - began > 0.15:
+            pytest.skip("this machine is too busy to send them close together")
+    return [connection.produced()[0] for _ in tries][-1]
+
+
+def test_a_retry_without_a_key_is_known_behind_a_request_that_kafkajs_gave_up_on_the_same_connection(site):
+    topic, connection = site.create("stalled", 3), Connection(site.nodes)
+    producer = connection.producer_id()
+    assert connection.produce(topic, batch("before", producer, 0), 2)[0] == 0
+    tries = [(slot, batch("once", producer, 0, timestamp=1000 + 30_000 * slot)) for slot in range(2)]
+    assert stalled(connection, topic, tries) == UNKNOWN_SERVER_ERROR
+    assert sorted(values(site, topic)) == ["before", "once"]
+
+
+def test_an_error_is_not_taken_for_heard_if_kafkajs_had_given_its_request_up(site):
+    topic, connection = site.create("unheeded", 1), Connection(site.nodes)
+    producer = connection.producer_id()
+    assert connection.produce(topic, batch("before", producer, 0, key="van"))[0] == 0
+    tries = [(0, batch("once", producer, 1, timestamp=1000 + 30_000 * n, key="van")) for n in range(4)]
+    assert stalled(connection, topic, tries) == UNKNOWN_SERVER_ERROR
+    assert values(site, topic) == ["before", "once"]
+
+
 def test_a_send_to_several_slots_is_not_stored_in_part_for_anothers_lost_answer(site):
     """Its retry would have new times, and so would fail."""
     topic, old, new = site.create("in-part", 2), Connection(site.nodes, 0), Connection(site.nodes, 1)

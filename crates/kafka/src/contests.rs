@@ -108,6 +108,11 @@ impl Contests {
         }
     }
 
+    /// It has [given a request up](crate::stalls), and so may not have heard what it was told.
+    pub fn on_given_up(&mut self) {
+        (self.is_listening, self.failed, self.taken_back, self.settled) = Default::default();
+    }
+
     /// Whether a batch here might be contested for one that came through an earlier connection.
     pub fn may_be_contested(&self, counter: Counter) -> bool {
         !self.settled.contains(&counter) && !self.taken_back.contains_key(&counter)

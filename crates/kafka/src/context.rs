@@ -28,6 +28,7 @@ use crate::sarama::Sarama;
 use crate::searches::Searches;
 use crate::session::Session;
 use crate::software::Software;
+use crate::stalls::Stalls;
 use crate::topic::Topic;
 use crate::{BeginWrite, FindBrokers, epochs, lock};
 
@@ -45,6 +46,7 @@ pub(crate) struct Connection {
     pub gap_ages: Mutex<GapAges>,
     pub implied: Mutex<Implied>,
     pub sarama: Mutex<Sarama>,
+    pub stalls: Stalls,
     pub stay: Stay,
     /// When a request last waited in vain to know that its keys were taken.
     pub stalled_at: Mutex<Option<Instant>>,

@@ -39,6 +39,11 @@ impl Keyless {
         self.new_producer != Some(writer.1) && !self.asked.contains(&writer)
     }
 
+    /// It has [given a request up](crate::stalls), so the slots must be asked as on a new connection.
+    pub fn on_given_up(&mut self) {
+        (self.new_producer, self.asked) = Default::default();
+    }
+
     /// The slots have told of the batches of earlier connections.
     pub fn on_told(&mut self, now: Instant, writer: Writer, batches: &[(u32, Unheard)]) {
         if self.asked.len() >= MAX_TOPICS {

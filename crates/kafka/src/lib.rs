@@ -60,12 +60,13 @@ mod session;
 mod settings;
 mod share;
 mod software;
+mod stalls;
 mod topic;
 mod transfer;
 mod wire;
 
 use std::net::IpAddr;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
@@ -102,6 +103,8 @@ pub type BeginWrite = Box<dyn Fn() -> Result<Box<dyn Send + Sync>, TooLate> + Se
 pub struct Standing {
     /// It ends when the node has been told to stop.
     pub until_stopping: BoxFuture<'static, ()>,
+    /// Once this is set, the connection fails if an answer does not get through for so long.
+    pub patience: Arc<OnceLock<Duration>>,
     /// Whether it is cut off from most other nodes, and so hangs up on its clients.
     pub is_cut_off: Box<dyn Fn() -> bool + Send + Sync>,
     /// Whether its cluster is at version 3.
@@ -198,6 +201,7 @@ impl Service {
                 gap_ages,
                 implied: Default::default(),
                 sarama: Default::default(),
+                stalls: stalls::Stalls::new(standing.patience.clone()),
                 stay: Default::default(),
                 stalled_at: Default::default(),
                 contests: greeting.0.into(),

@@ -28,7 +28,7 @@ pub(crate) async fn accept(tls: TlsAcceptor, socket: TcpStream) -> io::Result<Tl
 }
 
 pub(crate) struct Counted {
-    socket: TcpStream,
+    pub socket: TcpStream,
     /// Until it is complete.
     handshake_bytes: Option<usize>,
     /// At the limit, which it does once.

@@ -6,8 +6,9 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use anyhow::Result;
 use tidelog_node::Node;
@@ -22,6 +23,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use crate::impatient::Impatient;
 use crate::kafka_writes::Writes;
 use crate::places::{Place, Places};
 use crate::{NodeHandle, net, spare_descriptors};
@@ -44,6 +46,8 @@ pub struct KafkaConnection {
     pub output: Box<dyn AsyncWrite + Send + Unpin>,
     /// Where it is.
     pub peer: IpAddr,
+    /// Once this is set, it fails if anything that it is sent goes unacknowledged for so long.
+    pub patience: Arc<OnceLock<Duration>>,
     /// The node that it has come to.
     pub node: KafkaNode,
 }
@@ -301,13 +305,17 @@ impl Greeter {
     async fn serve(self, socket: TcpStream, peer: IpAddr) -> Result<()> {
         let Self { identity, service, node } = self;
         socket.set_nodelay(true)?;
+        let patience = Arc::default();
         let connection = if let Some(identity) = identity {
             let tls = TlsAcceptor::from(identity.kafka_acceptor());
-            let (input, output) = tokio::io::split(crate::handshake::accept(tls, socket).await?);
-            KafkaConnection { input: Box::new(input), output: Box::new(output), peer, node }
+            let stream = crate::handshake::accept(tls, socket).await?;
+            let (input, output) =
+                tokio::io::split(Impatient::new(stream, |it| &it.get_ref().0.socket, &patience));
+            KafkaConnection { input: Box::new(input), output: Box::new(output), peer, patience, node }
         } else {
             let (input, output) = socket.into_split();
-            KafkaConnection { input: Box::new(input), output: Box::new(output), peer, node }
+            let output = Impatient::new(output, AsRef::as_ref, &patience);
+            KafkaConnection { input: Box::new(input), output: Box::new(output), peer, patience, node }
         };
         service(connection).await;
         Ok(())

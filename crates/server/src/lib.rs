@@ -23,6 +23,7 @@ mod handshake;
 mod heap;
 mod http;
 mod identity_file;
+mod impatient;
 mod kafka;
 mod kafka_writes;
 mod lanes;

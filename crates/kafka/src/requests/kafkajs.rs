@@ -10,10 +10,12 @@ use tidelog_client::{AppendError, Sequence};
 use tidelog_protocol::wire::{Caution, Look, Unheard};
 use tidelog_protocol::{Fingerprint, Fingerprints, Record};
 
-use crate::contests::{Ending, Fate, Print};
+use super::numbered;
+use crate::contests::{Counter, Ending, Fate, Print};
 use crate::context::Context;
 use crate::error::{Error, Result};
 use crate::records::Batch;
+use crate::stalls::Turn;
 use crate::topic::Topic;
 use crate::{PATIENCE, lock};
 
@@ -27,25 +29,71 @@ struct Share {
     request: Option<u32>,
     /// Some of its batches differ only in their times, so a slot could be given the wrong one.
     has_twins: bool,
+    /// Each batch's first number, and the one after its last.
+    numbers: Vec<(Counter, u32, u32)>,
+    is_young: bool,
 }
 
-/// Gives each topic's [request](Caution::request). If this fails, nothing may be queued.
-pub(super) async fn judge(
-    cx: &Context,
-    written: &[TopicProduceData],
-    is_listening: bool,
-) -> Result<Vec<Option<u32>>> {
-    if !lock(&cx.connection.contests).may_be_kafkajs(cx.version, true) {
-        return Ok(Vec::new());
+/// What has been made of a request.
+pub(super) struct Judged {
+    /// Each topic's [request](Caution::request). With an error, nothing may be queued.
+    pub requests: Result<Vec<Option<u32>>>,
+    /// Its producer is known to have sent it after a contest.
+    pub is_listening: bool,
+    turn: Option<Turn>,
+    is_keyless: bool,
+}
+
+impl Judged {
+    /// Its answer is ready. The next request waits until this is dropped.
+    pub async fn before_answer(&self, cx: &Context, has_failed: bool) {
+        if let Some(turn) = self.turn.as_ref().filter(|_| has_failed || self.is_keyless) {
+            if self.is_keyless {
+                cx.connection.stalls.insist();
+            }
+            cx.connection.stalls.before_answer(turn).await;
+        }
+    }
+}
+
+pub(super) async fn judge(cx: &Context, written: &[TopicProduceData]) -> Judged {
+    let connection = &cx.connection;
+    let mut judged = Judged { requests: Ok(Vec::new()), is_listening: false, turn: None, is_keyless: false };
+    if cx.write.is_none() || !lock(&connection.contests).may_be_kafkajs(cx.version, true) {
+        return judged;
     }
     let mut shares = Vec::new();
     for data in written {
-        shares.push(Share::of(cx, data).await?);
+        match Share::of(cx, data).await {
+            Ok(share) => shares.push(share),
+            Err(error) => return Judged { requests: Err(error), ..judged },
+        }
     }
+    let numbers = Vec::from_iter(shares.iter().flatten().flat_map(|it| it.numbers.iter().copied()));
+    if !numbers.is_empty() {
+        judged.turn =
+            connection.stalls.take_turn(&numbers, shares.iter().flatten().all(|it| it.is_young)).await;
+    }
+    if judged.turn.as_ref().is_some_and(|it| it.has_overtaken) {
+        lock(&connection.contests).on_given_up();
+        lock(&connection.keyless).on_given_up();
+        lock(&connection.doubts).on_unanswered();
+    }
+    judged.is_keyless = shares.iter().flatten().any(|it| it.request.is_some());
+    judged.is_listening = lock(&connection.contests).on_request();
+    judged.requests = judge_shares(cx, shares, judged.is_listening).await;
+    judged
+}
+
+async fn judge_shares(
+    cx: &Context,
+    shares: Vec<Option<Share>>,
+    is_listening: bool,
+) -> Result<Vec<Option<u32>>> {
     let count: usize = shares.iter().flatten().map(|it| it.batches.len()).sum();
     let verdict = async {
         for share in shares.iter().flatten() {
-            share.refuse_if_moved(cx, written.len() > 1).await?;
+            share.refuse_if_moved(cx, shares.len() > 1).await?;
         }
         for share in shares.iter().flatten().filter(|_| count > 1 && !is_listening) {
             share.refuse_if_contested(cx).await?;
@@ -60,7 +108,7 @@ pub(super) async fn judge(
             .for_each(|(slot, ..)| _ = contests.on_taken_back(((topic.stream.id, *slot), *producer)));
     }
     verdict?;
-    let connection = match written.len() {
+    let connection = match shares.len() {
         1 => None,
         _ => Some(lock(&cx.connection.doubts).connection() & Caution::CONNECTION_IN_REQUEST),
     };
@@ -72,24 +120,27 @@ impl Share {
     /// Unless it is not an idempotent KafkaJS's.
     async fn of(cx: &Context, data: &TopicProduceData) -> Result<Option<Self>> {
         let (mut request, mut lacks_a_key, mut batches, mut id) = (0u32, false, Vec::new(), None);
-        let mut prints = BTreeSet::new();
+        let (mut prints, mut numbers, mut is_young) = (BTreeSet::new(), Vec::new(), true);
         for slot in &data.partition_data {
             let Ok(batch) = Batch::decode(slot.records.as_deref().unwrap_or_default()) else { continue };
-            let Some(Sequence { producer, epoch: 0, first }) =
+            let Some(sequence @ Sequence { producer, epoch: 0, first }) =
                 batch.sequence.filter(|_| batch.has_latest_time)
             else {
                 return Ok(None);
             };
-            let mut all = Fingerprints::default();
+            let (mut all, mut made_at) = (Fingerprints::default(), None);
             // A bad batch is refused when it is queued.
             _ = batch.for_each::<ResponseError>(|record| {
                 all.add(&record);
+                made_at = made_at.max(record.created_at);
                 let timeless = Fingerprints::of_one(&Record { created_at: None, ..record });
                 (request, lacks_a_key) =
                     (request.wrapping_add(timeless.short() as u32), lacks_a_key || record.null_key);
                 Ok(())
             });
             id = Some(producer);
+            is_young &= numbered::is_young(made_at);
+            numbers.push((slot.index as u32, first, sequence.after(batch.count as u32).first));
             let (records, times) = all.finish();
             prints.insert((records, times));
             batches.push((slot.index as u32, first, records));
@@ -103,7 +154,11 @@ impl Share {
         batches.retain(|(slot, ..)| *slot < topic.slots.count());
         let request = (lacks_a_key && topic.slots.count() > 1).then_some(request);
         let has_twins = BTreeSet::from_iter(prints.iter().map(|it| it.0)).len() < prints.len();
-        Ok(Some(Self { topic, producer, batches, request, has_twins }))
+        let numbers = numbers
+            .into_iter()
+            .map(|(slot, first, next)| (((topic.stream.id, slot), producer), first, next))
+            .collect();
+        Ok(Some(Self { topic, producer, batches, request, has_twins, numbers, is_young }))
     }
 
     /// Fails if its records may be stored in other slots.

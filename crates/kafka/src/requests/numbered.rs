@@ -6,9 +6,9 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::ProduceResponse;
 use kafka_protocol::messages::produce_request::TopicProduceData;
 use tidelog_client::{AppendError, Appending, Sequence, SlotBatch};
-use tidelog_protocol::Fingerprints;
 use tidelog_protocol::timing::ACK_TIMEOUT;
 use tidelog_protocol::wire::{Caution, Library, Unheard};
+use tidelog_protocol::{Fingerprints, Timestamp};
 
 use crate::contests::{Ending, Fate, Print};
 use crate::context::Context;
@@ -72,7 +72,9 @@ pub(super) fn append(
         let doubts = lock(&connection.doubts);
         (doubts.connection(), doubts.may_be_retry(slot_id, sequence))
     };
-    caution.may_ignore_answers = library == Library::Librdkafka && sequence.first == 0 && !is_young(&ours);
+    caution.may_ignore_answers = library == Library::Librdkafka
+        && sequence.first == 0
+        && !is_young(ours.records().next().and_then(|it| it.created_at));
     ours.caution = caution;
     let appending = session.writer.append(&topic.stream, ours, Some(sequence), PATIENCE);
     Ok(Numbered { appending, slot, sequence, library, since: Instant::now(), print, caution })
@@ -100,9 +102,8 @@ pub(super) fn withhold_acks(cx: &Context, response: &mut ProduceResponse, sequen
     }
 }
 
-fn is_young(batch: &SlotBatch) -> bool {
+pub(super) fn is_young(made_at: Option<Timestamp>) -> bool {
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    let made_at = batch.records().next().and_then(|it| it.created_at);
     made_at.is_some_and(|at| Duration::from_millis(at.0).abs_diff(now) < YOUNG)
 }
 
@@ -136,6 +137,9 @@ impl Outcomes {
             lock(&connection.sarama).on_failed(slot_id, sequence);
         }
         self.contested += usize::from(outcome == Err(AppendError::Contested));
+        if fate == Fate::Doubted && print.is_some() {
+            connection.stalls.insist();
+        }
         if caution.may_be_sent_twice && lock(&connection.keyless).new_producer != Some(producer) {
             lock(&connection.doubts).on_copy_answered(since);
         }

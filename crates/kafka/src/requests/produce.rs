@@ -62,25 +62,22 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         write => write.ok(),
     };
     moves::on_write(&mut cx, &request);
-    let is_listening = lock(&cx.connection.contests).on_request();
+    let written = std::mem::take(&mut request.topic_data);
+    let judged = Box::pin(kafkajs::judge(&cx, &written)).await;
     let will_retry_unchanged = request.acks != 0 && lock(&cx.connection.software).retries_unchanged();
     let sender = Sender {
-        is_listening,
+        is_listening: judged.is_listening,
         will_retry_unchanged,
         overtime: overtime(request.timeout_ms),
         keyless: None,
-        has_several_topics: request.topic_data.len() > 1,
+        has_several_topics: written.len() > 1,
     };
-    let written = std::mem::take(&mut request.topic_data);
     let mut topics = Vec::with_capacity(written.len());
-    let judged = match cx.write {
-        Some(_) => Box::pin(kafkajs::judge(&cx, &written, is_listening)).await,
-        None => Ok(Vec::new()),
-    };
     for (place, data) in written.iter().enumerate() {
-        let sender = Sender { keyless: judged.as_ref().ok().and_then(|it| *it.get(place)?), ..sender };
+        let sender =
+            Sender { keyless: judged.requests.as_ref().ok().and_then(|it| *it.get(place)?), ..sender };
         let topic = match (&request.transactional_id, request.acks) {
-            _ if let Err(refusal) = &judged => Err(refusal.clone()),
+            _ if let Err(refusal) = &judged.requests => Err(refusal.clone()),
             (Some(_), _) => Err(ResponseError::TransactionalIdAuthorizationFailed.into()),
             (None, _) if cx.write.is_none() => Err(ResponseError::NotLeaderOrFollower.into()),
             (None, -1..=1) => cx.session.topic(&data.name).await,
@@ -121,15 +118,13 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
                 .for_each(|it| *it = describe(it.index, Err(ResponseError::NotLeaderOrFollower.into())));
             verdicts.numbered.withdraw_refusals();
         }
-        let slots = response.responses.iter_mut().flat_map(|topic| &mut topic.partition_responses);
-        let mut failed = slots.filter(|it| it.error_code != 0).peekable();
-        if failed.peek().is_some() && !verdicts.numbered.may_be_retried(&cx) {
-            failed.for_each(|it| *it = describe(it.index, Err(AppendError::MayBeStored.into())));
-        }
+        let has_failed = verdicts.limit_retries(&cx, &mut response);
+        judged.before_answer(&cx, has_failed).await;
         numbered::withhold_acks(&cx, &mut response, sequences);
         let slots = response.responses.iter().flat_map(|topic| &topic.partition_responses);
         verdicts
             .report(&cx, &Vec::from_iter(slots.filter_map(|it| ResponseError::try_from_code(it.error_code))));
+        drop(judged);
         response.throttle_time_ms = cx.connection.stay.throttle_ms();
         if request.acks != 0 {
             return Ok(Answer { frame: label.encode(&response)?, context: Some(cx) });
@@ -510,6 +505,16 @@ impl Verdicts {
             session.forget(&topic.stream.name);
         }
         Ok(outcome?)
+    }
+
+    /// Makes its errors final if KafkaJS must not send it again. Says whether it has any.
+    fn limit_retries(&self, cx: &Context, response: &mut ProduceResponse) -> bool {
+        let slots = response.responses.iter_mut().flat_map(|topic| &mut topic.partition_responses);
+        let mut failed = Vec::from_iter(slots.filter(|it| it.error_code != 0));
+        if !failed.is_empty() && !self.numbered.may_be_retried(cx) {
+            failed.iter_mut().for_each(|it| **it = describe(it.index, Err(AppendError::MayBeStored.into())));
+        }
+        !failed.is_empty()
     }
 
     fn report(self, cx: &Context, errors: &[ResponseError]) {

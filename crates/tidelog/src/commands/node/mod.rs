@@ -142,7 +142,7 @@ pub fn run(mut args: Args) -> Result<()> {
 }
 
 fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
-    Arc::new(move |KafkaConnection { input, output, peer, node }| {
+    Arc::new(move |KafkaConnection { input, output, peer, patience, node }| {
         let writing = node.clone();
         let begin_write = Box::new(move || match writing.begin_write() {
             Some(write) => Ok(Box::new(write) as _),
@@ -153,6 +153,7 @@ fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
         let until_stopping = Box::pin(node.clone().until_stopping());
         let standing = Standing {
             until_stopping,
+            patience,
             is_cut_off: Box::new(move || watched.is_cut_off()),
             has_safeguards: Arc::new(move || upgraded.has_safeguards()),
         };

@@ -1,4 +1,3 @@
-
 use rand::SeedableRng;
 use tidelog_protocol::timing::RETRY;
 use tidelog_protocol::{Partitioner, Slots};
