@@ -43,6 +43,7 @@ Tests: `known_issue_a_member_that_sleeps_through_a_deletion_and_then_a_restore_u
 **Found by** a tester, from reading. Offsets now jump by the clock, so a cluster that goes back to a backup within 37 hours of a move or another loss jumps too little for the member's rule. It took its group for deleted, and skipped to the end.
 
 **Fix.** From version 3 the member need not judge. A shard that has gone on after a loss says of a missing group either that it has deleted it, or that it may be lost.
+A second tester showed that only a deletion since the latest loss may count, since the lost history may have made the group again.
 
 **Test.** `a_member_skips_nothing_when_a_cluster_goes_back_to_a_backup_twice_in_a_day`.
 

@@ -21,8 +21,9 @@ impl DeletedGroups {
         self.0.is_empty()
     }
 
-    pub(crate) fn contains(&self, key: &GroupKey) -> bool {
-        self.0.contains_key(key)
+    /// Whether it was deleted at this index or later.
+    pub(crate) fn has_since(&self, key: &GroupKey, index: u64) -> bool {
+        self.0.get(key).is_some_and(|at| *at >= index)
     }
 
     pub(crate) fn insert(&mut self, key: &GroupKey, index: u64) {
@@ -56,12 +57,14 @@ mod tests {
     #[test]
     fn the_latest_deletions_are_kept_and_no_more() {
         let deleted = after_one_too_many();
-        assert!(deleted.0.len() == MOST && (1..=MOST as u64).all(|number| deleted.contains(&key(number))));
+        assert!(
+            deleted.0.len() == MOST && (1..=MOST as u64).all(|number| deleted.has_since(&key(number), 0))
+        );
     }
 
     #[test]
     #[should_panic(expected = "a deletion is forgotten")]
     fn known_issue_a_member_can_sleep_through_more_deletions_than_a_shard_remembers() {
-        assert!(after_one_too_many().contains(&key(0)), "a deletion is forgotten");
+        assert!(after_one_too_many().has_since(&key(0), 0), "a deletion is forgotten");
     }
 }

@@ -173,7 +173,12 @@ impl CoordinatorShard {
     }
 
     pub(crate) fn may_have_lost(&self, key: &GroupKey) -> bool {
-        self.first_fence > 0 && !self.groups.contains_key(key) && !self.deleted.contains(key)
+        self.first_fence > 0 && !self.groups.contains_key(key) && !self.has_deleted(key)
+    }
+
+    /// An earlier deletion says nothing, since the history that was lost may have made the group again.
+    fn has_deleted(&self, key: &GroupKey) -> bool {
+        self.deleted.has_since(key, self.first_fence)
     }
 
     pub(crate) fn group(&self, key: &GroupKey) -> Option<&Group> {
@@ -235,7 +240,7 @@ impl CoordinatorShard {
                 shards,
             ),
             GroupRequest::Describe(key) => {
-                let missing = || if self.deleted.contains(key) { key.as_deleted() } else { no_such(key) };
+                let missing = || if self.has_deleted(key) { key.as_deleted() } else { no_such(key) };
                 GroupResponse::Description(self.groups.get(key).ok_or_else(missing)?.describe())
             }
             GroupRequest::Change(key, GroupChange::Heartbeat(heartbeat)) => {

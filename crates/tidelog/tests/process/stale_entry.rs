@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use tidelog_client::Client;
 use tidelog_protocol::wire::{
-    AdminResponse, ClientFrame, Greeting, GroupChange, GroupRequest, NodeFrame, Request, Response, Role,
+    AdminResponse, ClientFrame, Greeting, GroupChange, GroupRequest, NodeFrame, Push, Request, Response, Role,
 };
 use tidelog_protocol::{HashRange, Timestamp, codec, frame};
 
@@ -134,13 +134,35 @@ fn a_producer_that_was_first_told_of_a_deleted_stream_writes_to_the_live_one() {
 /// Its entry node has not heard of it, as if it were cut off. The records come from the leader.
 #[test]
 fn a_running_copy_hears_of_a_key_expiry_though_its_entry_node_has_not() {
-    let cluster = TestCluster::with_stream(1, 1);
-    let address = proxy(cluster.addresses(), |answer| match answer {
-        NodeFrame::Reply(_, Ok(Response::Members(_))) => *answer = NodeFrame::Pong,
-        NodeFrame::Reply(_, Ok(Response::Resolve(stream, _))) => {
+    expect_a_repeat_to_be_marked(|answer| {
+        if let NodeFrame::Reply(_, Ok(Response::Resolve(stream, _))) = answer {
             (stream.had_key_expiry, stream.settings.key_expiry) = (false, None)
         }
-        _ => {}
+    });
+}
+
+/// As a node of release 0.2 does not.
+#[test]
+fn a_running_copy_hears_of_a_key_expiry_though_the_holder_does_not_tell_it() {
+    expect_a_repeat_to_be_marked(|answer| {
+        if let NodeFrame::Reply(_, Ok(Response::Lineage(page))) = answer {
+            let holders = page.partitions.iter_mut().flat_map(|it| &mut it.holders);
+            holders.for_each(|it| it.address = (&*proxy(it.address.to_string(), hide_the_hint)).into())
+        }
+    });
+}
+
+fn hide_the_hint(answer: &mut NodeFrame) {
+    if let NodeFrame::Push(_, Push::KeySeqsMayRepeat) = answer {
+        *answer = NodeFrame::Pong;
+    }
+}
+
+fn expect_a_repeat_to_be_marked(edit: fn(&mut NodeFrame)) {
+    let cluster = TestCluster::with_stream(1, 1);
+    let address = proxy(cluster.addresses(), move |answer| {
+        hide_members(answer);
+        edit(answer);
     });
     let reader = tidelog(&format!("consume s --json --cluster {address}")).spawn();
     let save_and_read = || {

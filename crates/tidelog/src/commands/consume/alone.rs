@@ -69,6 +69,9 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
             _ = wait_notes.tick() => reader.waiting_for().into_iter().for_each(output::note),
             records = reader.next() => match records? {
                 Some(records) => {
+                    if !lines.follow_settings(&records, (client, reader.stream()), interrupt).await? {
+                        return Ok(lines.finish(before).await?);
+                    }
                     let place_of = |offset| before.towards(&reader.checkpoint(), offset);
                     // Another key may have the same hash.
                     let wanted = records.iter().filter(|it| args.key.as_ref().is_none_or(|key| it.record.key == key.as_bytes()));

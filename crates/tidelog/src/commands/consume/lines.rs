@@ -3,14 +3,17 @@
 use std::borrow::Cow;
 use std::fmt::{self, Write};
 use std::io;
+use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::Serialize;
 use serde_json::json;
-use tidelog_client::Records;
-use tidelog_protocol::{Checkpoint, Header, Offset, PartitionId, SavedRecord, Timestamp};
+use tidelog_client::{Admin, Client, Records};
+use tidelog_protocol::{Checkpoint, Header, Offset, PartitionId, SavedRecord, Stream, Timestamp};
+use tokio::time::Instant;
 
+use super::open;
 use crate::interrupt::Interrupt;
 use crate::printer::Printer;
 
@@ -19,11 +22,17 @@ use crate::printer::Printer;
 const MOST_UNCOVERED_BYTES: usize = 128 << 10;
 /// About what a line has beside its key and value.
 const LINE_OVERHEAD_BYTES: usize = 80;
+/// No key is forgotten until a second after its leader has heard of an expiry.
+const SETTINGS_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub struct Lines {
     printer: Printer,
     json: bool,
+    /// By the stream's settings, as they were at `asked_at`.
+    keys_may_expire: bool,
+    asked_at: Instant,
+    admin: Option<Admin>,
     last_checkpoint: Option<Checkpoint>,
     uncovered_bytes: usize,
     /// Where each record that has yet to be written begins in the output, and its offset.
@@ -35,10 +44,34 @@ impl Lines {
         Ok(Self {
             printer: Printer::new()?,
             json,
+            keys_may_expire: false,
+            asked_at: Instant::now(),
+            admin: None,
             last_checkpoint: None,
             uncovered_bytes: 0,
             unwritten: Vec::new(),
         })
+    }
+
+    /// Call this before records are printed, since a node of release 0.2 does not say that their stream has been given a key
+    /// expiry. It waits out an outage, and gives false if it is interrupted first.
+    pub async fn follow_settings(
+        &mut self,
+        records: &Records,
+        (client, stream): (&Client, &Stream),
+        interrupt: &Interrupt,
+    ) -> anyhow::Result<bool> {
+        let is_known = self.keys_may_expire || records.key_seqs_may_repeat();
+        let is_due = self.json && !is_known && self.asked_at.elapsed() >= SETTINGS_INTERVAL;
+        if is_due && records.iter().any(|saved| saved.record.key_seq.is_some()) {
+            let admin = self.admin.get_or_insert_with(|| client.admin());
+            let (asked_at, ask) = (Instant::now(), async || Ok(admin.stream(&stream.name).await?));
+            let Some(latest) = open(ask, client, interrupt).await? else { return Ok(false) };
+            if latest.id == stream.id {
+                (self.asked_at, self.keys_may_expire) = (asked_at, latest.may_forget_keys());
+            }
+        }
+        Ok(true)
     }
 
     pub fn printer(&mut self) -> &mut Printer {
@@ -71,7 +104,8 @@ impl Lines {
     fn record(&mut self, among: &Records, saved: SavedRecord<'_>) {
         self.unwritten.push((self.printer.position(), saved.offset));
         if self.json {
-            self.printer.json(&RecordLine::new(among, saved));
+            let may_repeat = self.keys_may_expire || among.key_seqs_may_repeat();
+            self.printer.json(&RecordLine::new(among.partition(), saved, may_repeat));
         } else {
             self.printer.text(format_args!("{}\t{}", Legible(saved.record.key), Legible(saved.record.value)));
         }
@@ -139,16 +173,20 @@ struct HeaderFields<'a> {
 }
 
 impl<'a> RecordLine<'a> {
-    fn new(among: &Records, SavedRecord { offset, saved_at, record }: SavedRecord<'a>) -> Self {
+    fn new(
+        partition: PartitionId,
+        SavedRecord { offset, saved_at, record }: SavedRecord<'a>,
+        may_repeat: bool,
+    ) -> Self {
         let ((key, key_base64), (value, value_base64)) = (spell(record.key), spell(record.value));
         Self {
             key,
             value,
-            partition: among.partition(),
+            partition,
             offset,
             saved_at_ms: saved_at,
             key_seq: record.key_seq,
-            key_seq_may_repeat: among.key_seqs_may_repeat() && record.key_seq.is_some(),
+            key_seq_may_repeat: may_repeat && record.key_seq.is_some(),
             slot_offset: record.slot_offset,
             key_base64,
             value_base64,
