@@ -11,5 +11,9 @@ Its operator moves it to the earliest offset, which is then 0. It gets all that 
 
 **Cost.** A consumer that had missed nothing must be moved by hand too. So must one that had read a slot whose every record was then lost, if it comes back after retention has passed the jump.
 
+[Most of those no longer are](a-restore-stopped-a-group-that-had-missed-nothing.md).
+
 **Left.** A consumer at offset 0 cannot be told from one that begins at the earliest. And a jump does not say whether its start is exact, so one that begins at an older ancestor's end is trusted.
 Both would need a flag in each stored jump. `known_issue_a_consumer_at_zero_is_not_told_of_records_that_expired_before_a_restore_from_version_2` shows the first.
+A flag would not be enough. Zero is the earliest offset there, so to stop a consumer at it would stop every new one. To raise the earliest would send Sarama to the end without a word, since it checks its commit against that.
+Such a consumer gets all that is kept, and misses only what no longer exists.

@@ -73,8 +73,10 @@ fn newest_expired(survey: &Survey, lineage: &Lineage) -> Option<PartitionId> {
 fn has_the_last_keys(survey: &Survey, lineage: &Lineage, id: PartitionId) -> bool {
     let map = survey.map;
     // A controller that has just taken office may have had no report.
-    let has_keys =
-        |child| survey.loads.get(child).is_none_or(|it| it.leader.is_none() || it.key_table_fullness > 0.0);
+    let has_keys = |child| {
+        survey.loads.get(child).is_none_or(|it| it.leader.is_none() || it.key_table_fullness > 0.0)
+            || has_slot_ends(map, child)
+    };
     let needs_them = |child| map.entry(child).is_some_and(|it| !it.is_archived) && has_keys(child);
     if map.store_url().is_none() || !map.has_safeguards() {
         return false;
@@ -89,6 +91,13 @@ fn has_the_last_keys(survey: &Survey, lineage: &Lineage, id: PartitionId) -> boo
             .is_some_and(|(it, page)| it.partition.parents.iter().any(|id| page.has(*id)))
     };
     lineage.open().filter(has_parent_there).any(needs_them)
+}
+
+/// Whether a partition's table says where a topic's slots have got to. A restore needs that as it does keys.
+pub(super) fn has_slot_ends(map: &Map, id: PartitionId) -> bool {
+    let stream =
+        map.entry(id).filter(|it| it.partition.start > 0).and_then(|it| map.stream(it.partition.stream));
+    stream.is_some_and(|it| it.hash.slots().is_some())
 }
 
 /// Below the version that counts it, the time of day has to do.

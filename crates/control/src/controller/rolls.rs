@@ -7,6 +7,7 @@ use tidelog_protocol::{NodeId, Partition, StreamSettings, Timestamp};
 
 use super::liveness::Fitness;
 use super::placement::Placer;
+use super::retention::has_slot_ends;
 use super::spread::Candidates;
 use super::survey::{Survey, Wish};
 use crate::map::{Entry, Lineage};
@@ -189,7 +190,8 @@ fn next_to_expire(survey: &Survey, lineage: &Lineage) -> Option<Timestamp> {
 
 /// A restore takes the keys of an open partition from its parents' objects. So a quiet one must store them anew before those go.
 fn outlives_its_keys(survey: &Survey, entry: &Entry, next_to_expire: Option<Timestamp>) -> Option<String> {
-    let has_keys = survey.fresh_load(entry.partition.id)?.key_table_fullness > 0.0
+    let id = entry.partition.id;
+    let has_keys = (survey.fresh_load(id)?.key_table_fullness > 0.0 || has_slot_ends(survey.map, id))
         && !entry.partition.parents.is_empty();
     let is_due =
         entry.opened_at <= next_to_expire? && survey.time.earliest - entry.opened_at >= survey.policy.rest;

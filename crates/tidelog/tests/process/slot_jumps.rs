@@ -80,6 +80,29 @@ async fn only_a_consumer_that_has_missed_records_is_out_of_range_after_a_restore
 }
 
 #[tokio::test]
+async fn a_restore_knows_where_a_slot_ended_though_all_its_records_had_expired() {
+    let (mut old, mut new) = (TestCluster::planned(1), TestCluster::planned(1));
+    let url = format!("file://{}", old.folder().join("store").display());
+    old.up_with(&["--object-store".into(), url.clone()]).unwrap();
+    old.tidelog("stream create s --slots 2 --partitions 1 --replicas 1 --retention 1s").succeeds();
+    save(&old, 10);
+    let lineage = || old.tidelog("stream describe s --lineage --json").json()["partitions"].clone();
+    eventually("they expire", || (lineage()[0]["start_offset"] == 20).then_some(()));
+    old.until_archived();
+    // What is kept has passed the retention by then, and no more has rolled.
+    let kept = lineage()[0]["id"].clone();
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_eq!((&lineage()[0]["id"], lineage().as_array().unwrap().len()), (&kept, 2));
+    old.tidelog("stream configure s --retention 1d").succeeds();
+    old.kill_all().unwrap();
+
+    new.up_with(&["--restore".into(), url]).unwrap();
+    save(&new, 1);
+    assert!(fetch(&new, 10).await.unwrap() > 10);
+    assert_eq!(fetch(&new, 9).await, Err(FetchError::OutOfRange));
+}
+
+#[tokio::test]
 async fn only_a_consumer_that_has_missed_records_is_out_of_range_after_a_forced_seal() {
     let cluster = TestCluster::running(3);
     cluster.tidelog("stream create s --slots 2 --partitions 1").succeeds();
@@ -320,6 +343,14 @@ async fn a_consumer_is_stopped_if_records_may_have_expired_before_a_restore_from
     for offset in [9, 10] {
         assert_eq!(fetch(&new, offset).await, Err(FetchError::MayHaveMissed));
     }
+}
+
+/// The store is the same if the slot had eleven records, and its neighbour nine.
+#[tokio::test]
+#[should_panic(expected = "it is stopped")]
+async fn known_issue_a_consumer_that_has_missed_nothing_is_stopped_after_a_restore_from_version_2() {
+    let (_old, new) = restore_of_expired_records().await;
+    assert!(fetch(&new, 10).await.is_ok(), "it is stopped");
 }
 
 /// It cannot be told from one that begins at the earliest offset.
