@@ -13,4 +13,4 @@ A random id was rejected: slots tell whom they may have forgotten by ids that on
 **Cost.** An entry in the metadata log for each such node and credential, each hour. A producer that starts in an outage waits 3 s.
 
 **Left.** A node has no spares if it has started since the outage began, or has had no client of that credential for twelve hours, or has given them all.
-The producer then waits, with an error that it retries, until it asks a node that has some or the group is back.
+The producer then waits, with an error that it retries, until it asks a node that has some or the group is back. `known_issue_a_producer_gets_no_id_without_the_metadata_group_or_spares` shows it.

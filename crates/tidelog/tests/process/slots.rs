@@ -147,3 +147,15 @@ async fn a_producer_gets_an_id_of_its_own_without_the_metadata_group() {
         given.push(id);
     }
 }
+
+/// Its node has had no such client, and so has no spares.
+#[tokio::test]
+#[should_panic(expected = "it waits for the metadata group")]
+async fn known_issue_a_producer_gets_no_id_without_the_metadata_group_or_spares() {
+    let mut cluster = TestCluster::running(3);
+    (1..3).for_each(|node| cluster.kill(node).unwrap());
+    let writer = Client::new(&cluster.addresses()).unwrap().slot_writer();
+    writer.keep_spare_ids();
+    let id = tokio::time::timeout(std::time::Duration::from_secs(5), writer.producer_id()).await;
+    assert!(id.is_ok_and(|it| it.is_ok()), "it waits for the metadata group");
+}
