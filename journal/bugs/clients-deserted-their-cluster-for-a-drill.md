@@ -4,11 +4,12 @@
 
 **Cause.** A client took any restored cluster that had one of its streams for its own cluster's successor, at once.
 
-**Fix.** It does so only when every other address that it knows, or sixteen of them, has failed a new try since a node last named its own cluster.
+**Fix.** It does so only when every other address that it knows, or sixteen of them, has failed a new try since it saw that cluster.
+The first fix counted earlier failures too, and a second tester showed that a few seconds without any network were then enough.
 
-**Test.** `a_producer_leaves_no_live_cluster_for_one_that_was_restored_from_it`.
+**Tests.** `a_producer_leaves_no_live_cluster_for_one_that_was_restored_from_it` and `a_producer_that_had_no_network_does_not_take_a_drill_for_its_cluster`.
 
-**Cost.** A client that was idle through a restore tries each address once more before it goes on.
+**Cost.** After a restore, a client tries each address once more before it goes on.
 
 ## What is left
 

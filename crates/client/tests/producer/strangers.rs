@@ -64,6 +64,29 @@ fn a_producer_leaves_no_live_cluster_for_one_that_was_restored_from_it() {
     }
 }
 
+/// It reaches both clusters or neither. The outage's length decides which node it tries first afterwards.
+#[test]
+fn a_producer_that_had_no_network_does_not_take_a_drill_for_its_cluster() {
+    for outage_ms in (4000..12_000).step_by(500) {
+        let mut world = World::new(1, 1, PoolOptions::default());
+        let producer = world.pool.open(STREAM);
+        world.run_ms(10);
+        world.strangers.insert(NODES[0].into());
+        world.strangers_are_restored = true;
+        world.paused.extend(NODES.map(Into::into));
+        world.tell(&NodeFrame::Goodbye("no network".into()));
+        world.run_ms(5);
+        world.submit(producer, Write::new("van", "x"));
+        world.run_ms(outage_ms);
+        world.heard.clear();
+        world.paused.clear();
+        world.run_ms(5000);
+        let is_astray =
+            |(node, it): &(_, _)| NODES[0] == format!("{node}") && matches!(it, ClientFrame::Produce(..));
+        assert!(world.outcomes[&0].is_saved() && !world.heard.iter().any(is_astray), "after {outage_ms} ms");
+    }
+}
+
 /// Its own cluster is only out of reach. A cluster that is restored from a copy of the store says just what a successor would.
 #[test]
 #[should_panic(expected = "it has joined the drill")]

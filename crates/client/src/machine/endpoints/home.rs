@@ -5,7 +5,7 @@
 //! are not used, until it has named that one.
 //!
 //! A restored cluster has a new name, and does not say whose place it took. It may be a drill, beside the real one. It is
-//! taken for the client's only once the other nodes have all been tried in vain, and it has shown a stream that the client
+//! taken for the client's only once the other nodes have all been tried in vain since it was seen, and it has shown a stream that the client
 //! knows, with the same id and time of birth.
 
 use tidelog_protocol::net::ConnId;
@@ -41,8 +41,24 @@ pub(super) struct Home {
     /// Some streams that the client has looked up. The first is the next to be asked for.
     landmarks: Vec<(String, StreamId, Timestamp)>,
     trial: Option<Trial>,
-    /// The entry nodes that have failed to name the client's cluster since a node last did.
+    /// Where a restored cluster has been seen, since a node last named the client's.
+    sighting: Option<Sighting>,
+}
+
+/// Earlier failures say nothing, since the client may have had no network at all.
+#[derive(Debug)]
+struct Sighting {
+    address: Address,
+    /// The entry nodes that have failed to name the client's cluster since then.
     missed: Vec<Address>,
+}
+
+impl Sighting {
+    fn note(&mut self, address: &Address) {
+        if self.missed.len() < MAX_MISSED && !self.missed.contains(address) {
+            self.missed.push(address.clone());
+        }
+    }
 }
 
 /// A restored cluster that has been asked for a landmark.
@@ -68,23 +84,26 @@ impl Home {
         }
     }
 
-    pub fn on_missed(&mut self, address: &Address) {
-        if self.missed.len() < MAX_MISSED && !self.missed.contains(address) {
-            self.missed.push(address.clone());
-        }
+    /// An entry node is left, and has not named the client's cluster.
+    pub fn on_missed(&mut self, address: &Address, has_named_another: bool) {
+        self.sighting.take_if(|it| it.address == *address && !has_named_another);
+        self.sighting.iter_mut().for_each(|it| it.note(address));
     }
 
     /// Whether the node at `address` is of a restored cluster, while another in the `directory` may still be of the client's.
     pub fn is_too_soon_for(
-        &self,
+        &mut self,
         theirs: Option<&Bootstrap>,
         address: &Address,
         directory: &Directory,
     ) -> bool {
-        let is_untried = |other: &Address| other != address && !self.missed.contains(other);
-        self.rival(theirs).is_some()
-            && self.missed.len() < MAX_MISSED
-            && directory.addresses().any(is_untried)
+        if self.rival(theirs).is_none() {
+            return false;
+        }
+        let sighting =
+            self.sighting.get_or_insert_with(|| Sighting { address: address.clone(), missed: Vec::new() });
+        sighting.note(address);
+        sighting.missed.len() < MAX_MISSED && directory.addresses().any(|it| !sighting.missed.contains(it))
     }
 
     fn rival(&self, theirs: Option<&Bootstrap>) -> Option<ClusterId> {
@@ -116,7 +135,7 @@ impl Home {
                  if it has taken the old one's place, start the client again"
             ));
         }
-        (self.cluster, self.missed) = (Some(cluster), Vec::new());
+        (self.cluster, self.sighting) = (Some(cluster), None);
         Ok(())
     }
 
@@ -135,7 +154,7 @@ impl Home {
             }
             (Some(_), None) => return Err("is not part of a cluster yet".into()),
         }
-        (self.cluster, self.missed) = (theirs.map(|bootstrap| bootstrap.cluster), Vec::new());
+        (self.cluster, self.sighting) = (theirs.map(|bootstrap| bootstrap.cluster), None);
         Ok(())
     }
 }

@@ -34,6 +34,8 @@ pub(super) struct Link {
     pub opened_at: Instant,
     /// Its node has said which cluster it is of.
     pub is_identified: bool,
+    /// As an entry node, and whether or not that is the client's.
+    pub has_named_a_cluster: bool,
     /// Its node has said anything else.
     pub has_spoken: bool,
     /// How many wait on it.
@@ -119,6 +121,7 @@ impl Links {
             purpose,
             opened_at: now,
             is_identified: false,
+            has_named_a_cluster: false,
             has_spoken: false,
             users: 0,
             close_at: Instant::NEVER,

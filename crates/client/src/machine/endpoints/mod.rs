@@ -217,6 +217,7 @@ impl Endpoints {
             Purpose::Timing => return self.close(conn, net),
         };
         if let (Say::Entry, Ok(Response::Identify(identity))) = (say, &answer) {
+            link.has_named_a_cluster = identity.bootstrap.is_some();
             if self.home.is_too_soon_for(identity.bootstrap.as_ref(), &link.address, &self.directory) {
                 return self.fail(
                     now,
@@ -331,7 +332,7 @@ impl Endpoints {
         if self.entry.conn == Some(conn) {
             self.trouble = Some(format!("{} {why}", link.address));
             if !link.is_identified {
-                self.home.on_missed(&link.address);
+                self.home.on_missed(&link.address, link.has_named_a_cluster);
             }
             self.entry.on_failure(now, &mut self.random);
         }
