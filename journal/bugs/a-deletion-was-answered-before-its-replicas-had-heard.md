@@ -10,5 +10,8 @@
 
 **Cost.** A deletion takes up to one more report interval, which is half a second in a small cluster.
 
+**A tester** found that Kafka's `DeleteTopics` paid that for each topic in turn. It timed out at 150, and a request that had been given up went on to delete a topic that had been made again.
+It now looks every name up first, and deletes those ids side by side: `test_many_topics_are_deleted_at_once`.
+
 **What is left.** Replicas that are cut off look like dead ones, and ones with full disks may never say that they have heard. To fail then would deny a deletion that has been made, and that is how room is freed.
 To have replicas stop by themselves would stop all writes whenever the metadata group does. `known_issue_replicas_that_are_cut_off_save_records_after_a_deletion_has_succeeded` shows it.

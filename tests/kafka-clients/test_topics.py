@@ -1,5 +1,8 @@
 """Administration, and what is refused."""
 
+import concurrent.futures
+import contextlib
+
 import pytest
 from confluent_kafka import KafkaException, Producer
 from confluent_kafka.admin import (
@@ -112,3 +115,24 @@ def test_other_calls_are_refused_at_once(site):
         "java", "read", site.create("next", 1), {"group.id": "g", "group.protocol": "consumer"}
     )
     assert "UnsupportedVersionException" in java.finish().complaint()
+
+
+def test_many_topics_are_deleted_at_once(site):
+    """So one that is made again meanwhile is not taken for the one that was meant."""
+    names = [f"many-{number}" for number in range(30)]
+    for name in names:
+        site.nodes.tidelog("stream", "create", name, "--slots", 1)
+    admin = AdminClient(site.settings())
+
+    def listed():
+        return {it["name"] for it in site.nodes.json("stream", "list")}
+
+    deletions = admin.delete_topics(names)
+    while names[0] in listed():
+        assert not deletions[names[0]].done() or deletions[names[0]].result() is None
+    with contextlib.suppress(KafkaException):
+        other = AdminClient(site.settings())
+        other.delete_topics(names[-1:])[names[-1]].result(60)
+    site.nodes.tidelog("stream", "create", names[-1], "--slots", 1)
+    concurrent.futures.wait(deletions.values(), 120)
+    assert listed() & set(names) == {names[-1]}

@@ -1,5 +1,6 @@
 //! Making and deleting topics.
 
+use futures_util::future::join_all;
 use kafka_protocol::ResponseError::{self, InvalidPartitions, InvalidReplicationFactor};
 use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
@@ -9,18 +10,20 @@ use kafka_protocol::messages::{
     CreatePartitionsRequest, CreatePartitionsResponse, CreateTopicsRequest, CreateTopicsResponse,
     DeleteTopicsRequest, DeleteTopicsResponse, TopicName,
 };
-use tidelog_protocol::{Autoscale, HashFunction, Partitioner, Slots, StreamSettings};
+use tidelog_protocol::{Autoscale, HashFunction, Partitioner, Slots, StreamId, StreamSettings};
 use uuid::Uuid;
 
 use crate::context::Context;
 use crate::error::{Error, Result};
 use crate::settings::{self, Settings};
-use crate::topic::{Topic, check_name};
+use crate::topic::check_name;
 
 /// Kafka's default is one, but there a topic can be given more later.
 const DEFAULT_SLOTS: u32 = 64;
 /// A topic begins with this many partitions, and splits them as its load grows.
 const FIRST_PARTITIONS: u32 = 6;
+/// Each waits for its replicas to hear of it.
+const DELETIONS_AT_ONCE: usize = 128;
 
 pub(super) async fn create(cx: &Context, request: CreateTopicsRequest) -> CreateTopicsResponse {
     cx.reserve(&cx.session.rooms.answers, request.topics.len() * settings::DESCRIPTION_BYTES).await;
@@ -94,27 +97,36 @@ async fn replicas(cx: &Context, asked: i16) -> Result<u8> {
     replicas.ok_or_else(|| Error::new(InvalidReplicationFactor, format!("it must be from 1 to {nodes}")))
 }
 
+/// All are looked up before any is deleted. That takes a while, and the caller may give up and make one of them again.
 pub(super) async fn delete(cx: &Context, request: DeleteTopicsRequest) -> DeleteTopicsResponse {
     let by_name = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
-    let mut response = DeleteTopicsResponse::default();
-    for (name, id) in by_name.chain(request.topics.into_iter().map(|it| (it.name, it.topic_id))) {
+    let asked: Vec<_> = by_name.chain(request.topics.into_iter().map(|it| (it.name, it.topic_id))).collect();
+    let mut found = Vec::new();
+    for (name, id) in &asked {
+        found.push(look_up(cx, name.as_ref(), *id).await);
+    }
+    let mut outcomes = Vec::new();
+    let mut found = found.into_iter().peekable();
+    while found.peek().is_some() {
+        outcomes.extend(join_all(found.by_ref().take(DELETIONS_AT_ONCE).map(|it| delete_one(cx, it))).await);
+    }
+    let answer = |((name, id), outcome): ((Option<TopicName>, Uuid), Result<String>)| {
         let result = DeletableTopicResult::default().with_topic_id(id);
-        response.responses.push(match delete_one(cx, name.as_ref(), id).await {
-            Ok(topic) => result.with_name(Some(TopicName(topic.stream.name.clone().into()))),
+        match outcome {
+            Ok(name) => result.with_name(Some(TopicName(name.into()))),
             Err(error) => {
                 result.with_name(name).with_error_code(error.kind.code()).with_error_message(error.message)
             }
-        });
-    }
-    response
+        }
+    };
+    DeleteTopicsResponse::default().with_responses(asked.into_iter().zip(outcomes).map(answer).collect())
 }
 
 /// A stream that is not a topic is out of reach.
-async fn delete_one(cx: &Context, name: Option<&TopicName>, id: Uuid) -> Result<Topic> {
+async fn look_up(cx: &Context, name: Option<&TopicName>, id: Uuid) -> Result<(String, StreamId)> {
     if cx.is_late {
         return Err(ResponseError::NotController.into());
     }
-    let _write = (cx.connection.begin_write)().map_err(|_| ResponseError::NotController)?;
     let topic = if let Some(name) = name {
         cx.session.topic_afresh(name).await?
     } else {
@@ -123,9 +135,15 @@ async fn delete_one(cx: &Context, name: Option<&TopicName>, id: Uuid) -> Result<
             .find(|it| cluster.topic_id(it.stream.id) == id)
             .ok_or(ResponseError::UnknownTopicId)?
     };
-    cx.session.admin.delete_this_stream(&topic.stream.name, topic.stream.id).await?;
-    cx.session.forget(&topic.stream.name);
-    Ok(topic)
+    Ok((topic.stream.name.clone(), topic.stream.id))
+}
+
+async fn delete_one(cx: &Context, found: Result<(String, StreamId)>) -> Result<String> {
+    let (name, id) = found?;
+    let _write = (cx.connection.begin_write)().map_err(|_| ResponseError::NotController)?;
+    cx.session.admin.delete_this_stream(&name, id).await?;
+    cx.session.forget(&name);
+    Ok(name)
 }
 
 pub(super) async fn add_partitions(
