@@ -237,7 +237,7 @@ The billing example's test failed once more after its lock was changed, on a bus
 ## Kinesis's aggregates, and an empty page
 
 - `test_anyones_aggregate_is_unpacked` expected one to stay whole on a stream that hashes with MD5. [That lost records to the KCL](bugs/the-kcl-dropped-records-of-whole-aggregates.md), so it now expects the records on both kinds.
-- `a_time_is_past_the_pages_only_once_their_last_partition_has_closed` now leaves its second page empty, which is the harder case. Its assertions are the same.
+- `a_time_is_past_the_pages_only_once_their_last_partition_has_closed` has a twin whose second page is empty.
 - The script of a shard that is listed below an earlier one is replaced by two plain tests, one of which holds the reshard up and so needs no luck.
 
 ## Credentials that were never issued, on the Kafka port
@@ -267,3 +267,10 @@ A failed upload of the empty object must go, as before, so the sweep now deletes
 | `a_kept_file_that_is_cut_short_leaves_nothing_set_aside_or_unchecked_once_it_is_repaired` | Its mark depends on where the file is cut, and one seed in five missed it before the change that moved its first. The mark is now one of chance. Three seeds must still reach it, and all must keep every promise. |
 | `known_issue_the_first_node_goes_on_alone_from_an_old_disk_if_the_others_start_late` | Only renamed, since its first node has no other seed. |
 | `random/going_back.rs` | Stricter: it no longer waits two seconds before a loss of power. |
+
+## What a second reader said of the native and Kinesis tests
+
+- The test of a time past the pages had swapped a last page with records for one without. It now plays both.
+- The test of a request that is sent in parts never read the order of its values, nor the test of a time to come its wait. Both now do.
+- The script of the KPL's aggregates, whose bug is fixed, takes a minute and now runs only with `LONG=1`.
+- No test now shows that a late request of a 0.2 member, or below version 3, can still bring a group back.

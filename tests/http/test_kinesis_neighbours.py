@@ -47,7 +47,7 @@ def test_a_request_that_is_sent_in_parts_is_stored_once_and_in_order(nodes, kine
 
     kinesis.create_stream(StreamName=name, ShardCount=1)
     assert put(0) == put(0) == put(1) == list(range(0, 30_000, 2500))
-    assert nodes.tidelog("consume", name, "--until-end").count("\n") == 30_000
+    assert nodes.tidelog("consume", name, "--until-end").splitlines() == [f"k\t{n:07}" for n in range(30_000)]
 
 
 def test_an_error_does_not_repeat_a_large_request(kinesis, stream):

@@ -14,6 +14,15 @@ use tidelog_server::{NodeConfig, Options, Routes, Security};
 
 #[tokio::test]
 async fn a_time_is_past_the_pages_only_once_their_last_partition_has_closed() {
+    expect_a_time_to_be_past_the_pages(true).await;
+}
+
+#[tokio::test]
+async fn so_it_is_if_the_last_page_has_no_record() {
+    expect_a_time_to_be_past_the_pages(false).await;
+}
+
+async fn expect_a_time_to_be_past_the_pages(has_records: bool) {
     let folder = tempfile::tempdir().unwrap();
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
     let (listen, store) = (Address::from(address.as_str()), folder.path().join("store"));
@@ -43,8 +52,7 @@ async fn a_time_is_past_the_pages_only_once_their_last_partition_has_closed() {
     assert!(!admin.are_pages_before(&stream, Timestamp(u64::MAX)).await.unwrap(), "there is no page yet");
 
     for round in 0..3 {
-        // The second page has no record.
-        assert!(round == 1 || producer.send(Write::new("van", "")).await.await.is_saved());
+        assert!(round == 1 && !has_records || producer.send(Write::new("van", "")).await.await.is_saved());
         let open = admin.describe("s", false).await.unwrap().partitions[0].partition.id;
         admin.reshard("s", Reshard::Roll(open)).await.unwrap();
     }

@@ -137,9 +137,20 @@ fn reading_from_a_time_gives_just_the_records_saved_since() {
 #[test]
 fn a_start_at_a_time_to_come_gives_no_earlier_record() {
     let cluster = TestCluster::with_stream(1, 1);
-    for command in ["consume s --until-end", "group reset s g"] {
+    for command in ["consume s --until-end", "consume s --group g", "group reset s g"] {
         cluster.tidelog(&format!("{command} --from 2999-01-01T00:00:00Z")).fails(1, "has yet to come");
     }
+    cluster.tidelog("group reset s g --from earliest").succeeds();
+    cluster.tidelog("consume s --group g --until-end --from 2999-01-01T00:00:00Z").succeeds();
+
+    let soon = std::time::SystemTime::now() + std::time::Duration::from_secs(2);
+    let from = format!("consume s --json --from {}", humantime::format_rfc3339_millis(soon));
+    let reader = cluster.tidelog(&from).spawn();
+    let saved_at = eventually("it prints a record", || {
+        cluster.save_numbers(0..1);
+        reader.printed().find_map(|(_, line)| line["saved_at_ms"].as_u64())
+    });
+    assert!(tidelog_protocol::Timestamp(saved_at) >= soon.into());
 }
 
 #[test]
