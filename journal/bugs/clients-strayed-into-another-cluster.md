@@ -13,7 +13,7 @@ was made. A restore keeps that, and it works for streams that exist already.
 **Tests.** `a_node_of_another_cluster_is_sent_no_record_and_no_question`, `a_holder_whose_address_another_cluster_has_taken_is_not_read` and
 `a_checkpoint_of_another_clusters_stream_of_the_same_id_is_an_error`.
 
-**Cost.** About 200 bytes a connection, and one more round trip for a call when a client moves. A token is 8 characters longer, and older clients refuse it as damaged.
+**Cost.** About 200 bytes a connection, and one more round trip for a call when a client moves. A token is 8 characters longer, and older clients refused it as damaged, [until its form changed](a-rollback-called-checkpoints-damaged.md).
 A client that outlives its cluster waits, and says why, until it is started again.
 
 **What failed.** Holding subscriptions back until the node had answered cost a round trip at each reshard, which a test noticed. Their pages are held instead.

@@ -1,6 +1,7 @@
 //! A reader's place in a stream.
 
 use std::fmt;
+use std::ops::Range;
 use std::str::FromStr;
 
 use base64::Engine;
@@ -10,9 +11,11 @@ use serde::{Deserialize, Serialize};
 use crate::{HashRange, KeyHash, Offset, RangeMap, Stream, StreamId, Timestamp, codec};
 
 /// Names the format, and keeps a token from starting with `-` and being taken for a flag.
-const TOKEN_PREFIX: &str = "tl2_";
-/// That of a token which does not say when its stream was made.
-const UNDATED_PREFIX: &str = "tl1_";
+const TOKEN_PREFIX: &str = "tl1_";
+/// That of a token which begins with the time at which its stream was made. Release 0.2 cannot read it.
+const DATE_FIRST_PREFIX: &str = "tl2_";
+/// Any other has that time as a needless edge between two runs of one offset, which that release reads and ignores.
+const DATE_EDGES: Range<u64> = 1 << 40..1 << 44;
 
 /// For every hash, the offset below which its records have been read.
 ///
@@ -67,6 +70,28 @@ impl Checkpoint {
     pub fn covers(&self, hash: KeyHash, offset: Offset) -> bool {
         offset < *self.next.get(hash)
     }
+
+    fn runs(&self) -> Vec<(KeyHash, Offset)> {
+        self.next.iter().map(|(run, next)| (run.first(), *next)).collect()
+    }
+
+    /// Its bytes, with that [edge](DATE_EDGES), if there is room for it.
+    fn with_date_as_edge(&self, Timestamp(date): Timestamp) -> Option<Vec<u8>> {
+        let (mut runs, edge) = (self.runs(), KeyHash(date));
+        let free = runs.binary_search_by_key(&edge, |(first, _)| *first).err();
+        runs.insert(free.filter(|_| DATE_EDGES.contains(&date))?, (edge, *self.next.get(edge)));
+        Some(codec::encode(&(self.stream, self.range, runs)))
+    }
+
+    fn with_edge_as_date(self) -> Self {
+        let runs = self.runs();
+        let is_date =
+            |pair: &&[(KeyHash, Offset)]| pair[0].1 == pair[1].1 && DATE_EDGES.contains(&pair[1].0.0);
+        let Some(pair) = runs.windows(2).find(is_date) else { return self };
+        let mut next = RangeMap::default();
+        next.copy(HashRange::ALL, &self.next);
+        Self { next, stream_created_at: Some(Timestamp(pair[1].0.0)), ..self }
+    }
 }
 
 /// A token that no reader printed.
@@ -77,8 +102,11 @@ pub struct DamagedCheckpoint;
 impl fmt::Display for Checkpoint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (prefix, mut bytes) = match self.stream_created_at {
-            Some(at) => (TOKEN_PREFIX, codec::encode(&(at, self))),
-            None => (UNDATED_PREFIX, codec::encode(self)),
+            Some(at) => match self.with_date_as_edge(at) {
+                Some(bytes) => (TOKEN_PREFIX, bytes),
+                None => (DATE_FIRST_PREFIX, codec::encode(&(at, self))),
+            },
+            None => (TOKEN_PREFIX, codec::encode(self)),
         };
         bytes.extend(codec::checksum(&bytes).to_le_bytes());
         write!(f, "{prefix}{}", URL_SAFE_NO_PAD.encode(bytes))
@@ -95,10 +123,47 @@ impl FromStr for Checkpoint {
         let dated = |(at, place)| Self { stream_created_at: Some(at), ..place };
         match prefix {
             _ if codec::checksum(body) != u32::from_le_bytes(*sum) => None,
-            TOKEN_PREFIX => codec::decode(body).map(dated).ok(),
-            UNDATED_PREFIX => codec::decode(body).ok(),
+            TOKEN_PREFIX => codec::decode(body).map(Self::with_edge_as_date).ok(),
+            DATE_FIRST_PREFIX => codec::decode(body).map(dated).ok(),
             _ => None,
         }
         .ok_or(DamagedCheckpoint)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MADE_AT: Timestamp = Timestamp(1_800_000_000_000);
+
+    fn with_edges(edges: &[u64]) -> Checkpoint {
+        let mut place = Checkpoint::origin(StreamId(7), HashRange::ALL);
+        for (offset, edge) in (1..).zip(edges) {
+            place.next.raise(HashRange::new(KeyHash(*edge), KeyHash(u64::MAX)).unwrap(), offset);
+        }
+        Checkpoint { stream_created_at: Some(MADE_AT), ..place }
+    }
+
+    #[test]
+    fn release_0_2_reads_a_dated_token_as_the_same_place() {
+        for edges in [&[][..], &[0], &[0, 1 << 63], &[5, MADE_AT.0 - 1, MADE_AT.0 + 1]] {
+            let (ours, mut next) = (with_edges(edges), RangeMap::default());
+            let token = ours.to_string();
+            let text = token.strip_prefix("tl1_").expect("that release would call it damaged");
+            let bytes = URL_SAFE_NO_PAD.decode(text).unwrap();
+            let theirs: Checkpoint = codec::decode(&bytes[..bytes.len() - 4]).unwrap();
+            next.copy(theirs.range, &theirs.next);
+            assert_eq!((theirs.stream, theirs.range, &next), (ours.stream, ours.range, &ours.next));
+            assert_eq!(token.parse(), Ok(ours));
+        }
+    }
+
+    #[test]
+    fn a_real_edge_is_not_taken_for_a_date() {
+        for stream_created_at in [None, Some(MADE_AT), Some(Timestamp(0))] {
+            let place = Checkpoint { stream_created_at, ..with_edges(&[MADE_AT.0]) };
+            assert_eq!(place.to_string().parse(), Ok(place));
+        }
     }
 }

@@ -37,6 +37,13 @@ fn golden_formats_of_clients() {
                 ..Checkpoint::origin(StreamId(7), HashRange::ALL)
             },
         )
+        .text(
+            "a dated checkpoint that release 0.2 reads",
+            Checkpoint {
+                stream_created_at: Some(Timestamp(1_800_000_000_000)),
+                ..Checkpoint::origin(StreamId(7), HashRange::ALL)
+            },
+        )
         .check("clients", Versions::OF_THIS_BUILD.newest.0);
 }
 
