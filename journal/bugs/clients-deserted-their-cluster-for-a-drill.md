@@ -17,4 +17,4 @@ A client that can reach only the drill still joins it: `known_issue_a_producer_t
 Left to try: the restored map could note that its store is not at the old one's URL, and refuse to be taken for a successor.
 
 The same tester had a reader meet a drill, and then the real restore, which kept more. Its checkpoint lay in the gap that the real one had jumped over, so it skipped what only that had kept.
-Left to try: refuse a place that is far beyond its partition's end, and below the child's start.
+[That is now an error](a-drill-made-readers-skip.md), unless the drill was days before.

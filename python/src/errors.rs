@@ -35,9 +35,10 @@ pub fn raise(error: Error) -> PyErr {
         Error::NotSaved { unknown: 0, .. } => RecordRefused::new_err(message),
         Error::NotSaved { .. } => OutcomeUnknown::new_err(message),
         Error::Expired { .. } => CheckpointExpired::new_err(message),
-        Error::OtherStream(_) | Error::OtherRange { .. } | Error::BeyondEnd { .. } => {
-            BadCheckpoint::new_err(message)
-        }
+        Error::OtherStream(_)
+        | Error::OtherRange { .. }
+        | Error::BeyondEnd { .. }
+        | Error::OtherRestore { .. } => BadCheckpoint::new_err(message),
         Error::Left => Closed::new_err(message),
         Error::Expelled => Replaced::new_err(message),
         _ => TidelogError::new_err(message),

@@ -91,6 +91,18 @@ pub enum Error {
         /// The stream's end, as its leader has confirmed it.
         end: Offset,
     },
+    /// The reader's place is in another restore of this cluster's history, such as a drill.
+    #[error(
+        "the reader is at offset {next} for hashes {range}, which this cluster has jumped over. That is a place in another \
+         restore, such as a drill, so it would skip whatever only this one has kept. \
+         Start from a checkpoint that is older than that restore, or from a time"
+    )]
+    OtherRestore {
+        /// The first hashes that were found to be.
+        range: HashRange,
+        /// The reader's offset.
+        next: Offset,
+    },
     /// There is no place yet for a start at that time.
     #[error(
         "that time has yet to come, so records that are saved before it could not be left out. Check its time zone, and this machine's clock"

@@ -47,6 +47,7 @@ pub struct Cluster {
     pub ailing: BTreeMap<NodeId, Ailment>,
     /// A node that says that it is of another cluster.
     pub stranger: Option<NodeId>,
+    pub is_restored: bool,
     /// How many reshards a node's map may be behind.
     pub staleness: u64,
     /// The chance that a call to the coordinator is lost, and the chance that it comes again late.
@@ -75,6 +76,7 @@ impl Cluster {
             lineage,
             ailing: BTreeMap::new(),
             stranger: None,
+            is_restored: false,
             staleness: 0,
             relay_mishaps: 0.0,
             value_bytes: 8,
@@ -145,7 +147,7 @@ impl Cluster {
                 let bootstrap = Some(Bootstrap {
                     cluster,
                     voters: Vec::new(),
-                    restore_from: None,
+                    restore_from: self.is_restored.then(|| "file:///store".into()),
                     version: versions.newest,
                 });
                 let identity = Identity { member: member(node), zone: String::new(), bootstrap, versions };

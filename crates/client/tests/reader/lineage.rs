@@ -94,6 +94,12 @@ impl Lineage {
         self.open.splice(index..index, children);
     }
 
+    /// Gives the only open partition a successor that starts at `start`, as after a loss.
+    pub fn jump(&mut self, start: Offset) {
+        self.reshard(0, 1, 1);
+        self.parts.get_mut(&self.open[0]).unwrap().partition.start = start;
+    }
+
     pub fn reshard_at_random(&mut self) {
         let index = self.random.random_range(0..self.open.len());
         match self.random.random_range(0..5) {

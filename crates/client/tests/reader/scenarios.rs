@@ -400,6 +400,46 @@ fn a_checkpoint_beyond_the_end_is_an_error() {
     }
 }
 
+/// Where a restore's partitions start. A drill of an hour before began at `DRILL`.
+const RESTORED: u64 = 1 << 47;
+const DRILL: u64 = RESTORED - (1 << 34);
+
+/// Has a reader at `next` read a restored cluster, whose partition was later sealed by force.
+fn ending_in_a_restored_cluster(next: u64) -> Result<(), Error> {
+    let (mut lineage, mut place) = (Lineage::new(1, 1, 16), Checkpoint::origin(STREAM, ALL));
+    for start in [RESTORED, RESTORED + (1 << 32)] {
+        lineage.write(20);
+        lineage.jump(start);
+    }
+    lineage.write(20);
+    let mut world = World::new(1, lineage);
+    world.cluster.is_restored = true;
+    place.next.raise(ALL, next);
+    let reader = world.read(from(place));
+    world.ending(reader)
+}
+
+/// The drill may have kept only half of the first partition.
+#[test]
+fn a_place_in_a_drill_is_an_error_in_the_real_restore() {
+    assert_eq!(ending_in_a_restored_cluster(DRILL), Err(Error::OtherRestore { range: ALL, next: DRILL }));
+}
+
+/// These are at ends, among records that were lost, and after a forced seal that the store never heard of.
+#[test]
+fn every_place_in_a_restored_clusters_own_past_is_valid() {
+    for next in [10, 20, 30, RESTORED - (1 << 40), RESTORED, RESTORED + 20, RESTORED + 30] {
+        assert_eq!(ending_in_a_restored_cluster(next), Ok(()), "{next}");
+    }
+}
+
+/// Nothing tells it from a place after a forced seal that the store never heard of.
+#[test]
+#[should_panic(expected = "it passed over records")]
+fn known_issue_a_place_in_a_drill_of_days_before_is_accepted() {
+    assert!(ending_in_a_restored_cluster(RESTORED - (1 << 40)).is_err(), "it passed over records");
+}
+
 /// Both streams were made before cluster version 3, so they have one id. The token is just what ours could have given.
 #[test]
 #[should_panic(expected = "it passed over records")]

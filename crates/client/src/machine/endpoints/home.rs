@@ -38,6 +38,7 @@ pub(super) enum Say {
 #[derive(Debug, Default)]
 pub(super) struct Home {
     cluster: Option<ClusterId>,
+    pub is_restored: bool,
     /// Some streams that the client has looked up. The first is the next to be asked for.
     landmarks: Vec<(String, StreamId, Timestamp)>,
     trial: Option<Trial>,
@@ -135,7 +136,7 @@ impl Home {
                  if it has taken the old one's place, start the client again"
             ));
         }
-        (self.cluster, self.sighting) = (Some(cluster), None);
+        (self.cluster, self.sighting, self.is_restored) = (Some(cluster), None, true);
         Ok(())
     }
 
@@ -155,6 +156,7 @@ impl Home {
             (Some(_), None) => return Err("is not part of a cluster yet".into()),
         }
         (self.cluster, self.sighting) = (theirs.map(|bootstrap| bootstrap.cluster), None);
+        self.is_restored = theirs.is_some_and(|bootstrap| bootstrap.restore_from.is_some());
         Ok(())
     }
 }

@@ -241,6 +241,11 @@ impl Endpoints {
         self.has_changed |= link.has_spoken;
     }
 
+    /// Whether the client's cluster began with a restore.
+    pub fn is_restored(&self) -> bool {
+        self.home.is_restored
+    }
+
     /// Whether the node on `conn` cannot be of another cluster than the client's. Until then, its pushes must be held.
     pub fn is_at_home(&self, conn: ConnId) -> bool {
         !self.home.is_known() || self.links.get(conn).is_some_and(|link| link.is_identified)

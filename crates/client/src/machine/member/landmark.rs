@@ -7,9 +7,7 @@ use tidelog_protocol::wire::{CallId, GroupKey, GroupRequest, GroupResponse, Requ
 use tidelog_protocol::{HashRange, Offset, RangeMap};
 
 use crate::machine::Endpoints;
-
-/// A restore makes offsets jump by more than this, and a forced seal by far less.
-const RESTORE_JUMP: u64 = 1 << 39;
+use crate::machine::read::strays::RESTORE_JUMP;
 
 #[derive(Debug, Default)]
 pub(super) struct Landmark {

@@ -4,10 +4,12 @@
 //! reader can get no further. The page may be back by then, so it asks once more.
 
 use tidelog_protocol::timing::RETRY;
-use tidelog_protocol::wire::{CallId, Refusal, Request, Response};
+use tidelog_protocol::wire::{CallId, LineagePage, Refusal, Request, Response};
 use tidelog_protocol::{HashRange, Instant, PartitionId, RangeMap, marks};
 
 use super::position::Position;
+use super::strays::Stray;
+use crate::Error;
 use crate::machine::{Answer, Endpoints};
 
 const MAX_OPEN: usize = 4;
@@ -22,6 +24,8 @@ pub(super) struct Lookups {
     /// The hashes that have nothing to read before that page.
     stuck: RangeMap<bool>,
     has_doubted_it: bool,
+    /// Its owner's places are a reader's, and not probes, which may be anywhere.
+    pub minds_strays: bool,
 }
 
 #[derive(Debug)]
@@ -31,6 +35,8 @@ struct Lookup {
     /// An answer from the very first id places the range. Any other only looks ahead.
     after: Option<PartitionId>,
     is_of_earlier_history: bool,
+    /// Its answer has come, and is held while the call asks about this.
+    held: Option<(LineagePage, Stray)>,
 }
 
 impl Lookups {
@@ -73,12 +79,30 @@ impl Lookups {
         &mut self,
         position: &Position,
         endpoints: &mut Endpoints,
-    ) -> Option<(Answer, Option<HashRange>)> {
+    ) -> Result<Option<(Answer, Option<HashRange>)>, Error> {
         loop {
             let mut calls = self.open.iter().enumerate();
-            let (index, answer) =
-                calls.find_map(|(index, it)| Some((index, endpoints.take_answer(it.call)?)))?;
-            let Lookup { range, after, is_of_earlier_history, .. } = self.open.remove(index);
+            let answered = calls.find_map(|(index, it)| Some((index, endpoints.take_answer(it.call)?)));
+            let Some((index, mut answer)) = answered else { return Ok(None) };
+            let Lookup { range, after, is_of_earlier_history, held, .. } = self.open.remove(index);
+            if let Some((page, stray)) = held {
+                // Nobody can read a parent that is in a bad page, and the reader will hear of a deletion anyway.
+                if !matches!(&answer, Err(it) if it.is_of_a_bad_page() || matches!(it, Refusal::UnknownStream(_)))
+                {
+                    stray.judge(answer)?;
+                }
+                answer = Ok(Response::Lineage(page));
+            } else if let Ok(Response::Lineage(page)) = &answer
+                && self.minds_strays
+                && after.is_none()
+                && endpoints.is_restored()
+                && let Some(stray) = Stray::find(page, range, position.next())
+            {
+                let call = endpoints.call(stray.question(position.checkpoint(range).stream));
+                let held = Some((page.clone(), stray));
+                self.open.push(Lookup { call, range, after, is_of_earlier_history, held });
+                continue;
+            }
             match &answer {
                 Err(refusal) if refusal.is_of_a_bad_page() && !is_of_earlier_history => {
                     marks::reached("reader put off the error of a bad page");
@@ -91,7 +115,7 @@ impl Lookups {
                 }
                 _ => {}
             }
-            return Some((answer, after.is_none().then_some(range)));
+            return Ok(Some((answer, after.is_none().then_some(range))));
         }
     }
 
@@ -132,6 +156,6 @@ impl Lookups {
             true => Request::EarlierLineage(from, above),
             false => Request::Lineage { from, after: above },
         });
-        self.open.push(Lookup { call, range, after, is_of_earlier_history });
+        self.open.push(Lookup { call, range, after, is_of_earlier_history, held: None });
     }
 }

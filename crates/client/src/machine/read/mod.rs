@@ -18,6 +18,7 @@ mod quiet;
 mod records;
 mod seek;
 mod spares;
+pub(super) mod strays;
 mod subscriptions;
 mod walk;
 

@@ -90,9 +90,10 @@ impl Walk {
         self.position.follows_floor = Some(open);
     }
 
-    /// For a walk from a checkpoint or a commit. It fails if that is beyond the end, where it would skip all that comes.
+    /// For a walk from a checkpoint or a commit. It fails if that is beyond the end, where it would skip all that comes,
+    /// or [in another restore](super::strays).
     pub fn checking_ends(mut self) -> Self {
-        self.checks_ends = true;
+        (self.checks_ends, self.lookups.minds_strays) = (true, true);
         self
     }
 
@@ -247,7 +248,7 @@ impl Walk {
                 self.on_frame(now, conn, frame, endpoints, net);
             }
         }
-        while let Some((answer, places)) = self.lookups.take_answer(&self.position, endpoints) {
+        while let Some((answer, places)) = self.lookups.take_answer(&self.position, endpoints)? {
             match answer {
                 Ok(Response::Lineage(page)) => {
                     // Had retention deleted an object, the page would have said so.
