@@ -87,6 +87,11 @@ impl Lanes {
         self.bytes += bytes;
     }
 
+    /// The size of the message that goes next.
+    pub fn next_bytes(&self) -> usize {
+        self.turns.first().and_then(|(_, lane)| self.lanes[lane].1.front()).map_or(0, |held| held.bytes)
+    }
+
     pub fn pop(&mut self) -> Option<PeerMessage> {
         let (turn, lane) = self.turns.pop_first()?;
         let (next_turn, queue) = self.lanes.get_mut(&lane)?;

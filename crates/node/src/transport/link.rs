@@ -10,6 +10,7 @@ use tidelog_storage::Watermark;
 
 use super::lanes::{Lane, Lanes, Pace, appending};
 use super::outbox::Outbox;
+use super::thin::Thinness;
 use crate::message::PeerMessage;
 
 /// A smaller append costs less to repeat than to keep track of.
@@ -37,6 +38,7 @@ pub(super) struct Link {
     pub outbox: Outbox,
     lanes: Lanes,
     pace: Pace,
+    pub thinness: Thinness,
     /// What the network had not taken yet, when last asked.
     pub backlog: usize,
     /// All that has ever been put in the outbox.
@@ -83,7 +85,7 @@ impl Link {
 
     /// Puts `message` in the outbox, or in its lane.
     pub fn add(&mut self, now: Instant, message: PeerMessage) {
-        let Some(lane) = Lane::of(&message) else { return self.post(&message) };
+        let Some(lane) = Lane::of(&message) else { return self.post(now, &message) };
         if let Some((log, new)) = appending(&message)
             && self.appends.iter().any(|(_, group, old)| *group == log && new.repeats(*old))
         {
@@ -95,24 +97,25 @@ impl Link {
         {
             self.lanes.clear(lane);
         }
-        let is_full = self.holds_records() || !self.has_room_for_records();
+        let is_full = self.holds_records() || !self.has_room_for_records() || self.thinness.awaits_echo();
         // In a lane, the answer that follows such entries would drop them, each time.
         let is_urgent = matches!(&message, PeerMessage::Raft(_, it) if it.precedes_commits());
         if is_full && (has_records(&message) && !is_urgent || self.waiting_since(lane).is_some()) {
             marks::reached("records waited for a full link");
             self.lanes.push(now, lane, codec::encoded_bytes(&message), message);
         } else {
-            self.post(&message);
+            self.post(now, &message);
         }
     }
 
-    fn post(&mut self, message: &PeerMessage) {
+    fn post(&mut self, now: Instant, message: &PeerMessage) {
         let before = self.outbox.len();
         self.outbox.add(message);
         let bytes = self.outbox.len() - before;
         self.posted_bytes += bytes;
         if has_records(message) {
             self.records_end_at = self.posted_bytes;
+            self.thinness.on_records_posted(now, bytes);
         }
         if let Some((log, entries)) = appending(message).filter(|_| bytes >= LARGE_APPEND_BYTES) {
             self.appends.push_back((self.posted_bytes, log, entries));
@@ -124,16 +127,18 @@ impl Link {
         self.backlog = self.conns.last().map_or(0, |conn| net.backlog(*conn));
         let taken_bytes = self.taken_bytes();
         self.pace.observe(now, taken_bytes);
+        self.thinness.observe(now, self.holds_records(), taken_bytes);
         while self.appends.pop_front_if(|(ends_at, ..)| *ends_at <= taken_bytes).is_some() {}
     }
 
     /// Moves as much from the lanes to the outbox as there is room for. Returns whether that was anything.
-    pub fn release(&mut self) -> bool {
+    pub fn release(&mut self, now: Instant) -> bool {
         let before = self.posted_bytes;
         while self.has_room_for_records()
+            && (!self.thinness.awaits_echo() || self.lanes.next_bytes() < LARGE_APPEND_BYTES)
             && let Some(message) = self.lanes.pop()
         {
-            self.post(&message);
+            self.post(now, &message);
         }
         self.posted_bytes > before
     }
@@ -145,7 +150,7 @@ impl Link {
             (self.records_end_at.min(self.posted_bytes), self.bulk_ends_at.min(self.posted_bytes));
         self.appends.retain(|(ends_at, ..)| *ends_at <= self.posted_bytes);
         self.outbox.clear();
-        self.lanes = Lanes::default();
+        (self.lanes, self.thinness) = Default::default();
     }
 
     /// Lets a bulky message be posted next, unless the last one is still waiting.

@@ -11,6 +11,7 @@ mod link;
 mod outbox;
 #[cfg(test)]
 mod tests;
+mod thin;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -172,7 +173,7 @@ impl Transport {
             let Some(link) = self.links.get_mut(node) else { return false };
             self.waiting_bytes -= link.waiting_bytes();
             link.observe(self.now, net);
-            if link.release() {
+            if link.release(self.now) {
                 released.push(*node);
                 has_more |= link.holds_records();
             }
@@ -214,12 +215,19 @@ impl Transport {
     }
 
     /// Takes note of an envelope from `from`. Returns whether what it holds is meant for this boot.
-    pub fn on_envelope(&mut self, from: NodeId, Envelope { watermark, to, .. }: &Envelope) -> bool {
+    pub fn on_envelope(
+        &mut self,
+        from: NodeId,
+        Envelope { watermark, to, heartbeat, .. }: &Envelope,
+    ) -> bool {
         let link = self
             .links
-            .get(&from)
+            .get_mut(&from)
             .filter(|link| *to == self.watermark.boot && link.boot == Some(watermark.boot));
-        let Some(address) = link.and_then(|link| link.address.as_ref()) else { return false };
+        let Some(Link { address: Some(address), thinness, .. }) = link else { return false };
+        if let Some((sent_at_us, _)) = heartbeat.timing.as_ref().and_then(|timing| timing.echo) {
+            thinness.on_echo(self.now, Instant(sent_at_us));
+        }
         match self.peer_watermarks.get_mut(&from) {
             Some(held) if held.watermark.boot == watermark.boot => {
                 held.watermark.write = held.watermark.write.max(watermark.write)

@@ -137,16 +137,48 @@ fn leaders_are_not_moved_for_balance_over_congested_links() {
     });
 }
 
-/// Most seeds show it, and it ends at the first.
+fn write_beside_a_flood(s: &mut Stage, bytes_per_ms: u64) {
+    s.create("light");
+    let flooder = s.write_through(0);
+    narrow_all(s, bytes_per_ms);
+    let (longest, _) = flood(s, flooder, 20);
+    s.expect(Promise::Majority, longest < secs(5), format_args!("a light writer waits {longest:?}"));
+}
+
+/// On these seeds its leader was deposed, and each step of the election waited for three frames.
+#[test]
+fn a_light_writer_waits_behind_no_queue_of_frames_on_thin_links() {
+    let scenario = Scenario::of(3, 4).skipping(9).on_seeds(2).reaches("a link was found to be thin");
+    scenario.play(|s| write_beside_a_flood(s, 500));
+}
+
+/// One frame takes a second. Most seeds show it, and it ends at the first.
 #[test]
 #[should_panic(expected = "Majority")]
 fn known_issue_a_flood_of_thin_links_can_hold_a_light_writer_for_over_five_seconds() {
-    Scenario::of(3, 4).on_seeds(200).play(|s| {
-        s.create("light");
-        let flooder = s.write_through(0);
-        narrow_all(s, 500);
-        let (longest, _) = flood(s, flooder, 20);
-        s.expect(Promise::Majority, longest < secs(5), format_args!("a light writer waits {longest:?}"));
+    Scenario::of(3, 4).on_seeds(200).play(|s| write_beside_a_flood(s, 250));
+}
+
+/// Its dozen connections carry about 100 kbit/s in all. About half the seeds show it, and it ends at the first.
+#[test]
+#[should_panic(expected = "a write waits for over 5 s")]
+fn known_issue_a_leader_whose_link_falls_to_a_trickle_of_small_records_is_replaced_late() {
+    Scenario::of(5, 6).on_seeds(40).play(|s| {
+        let mut fleet = Fleet::start(s, 6, 1);
+        fleet.send_for(s, secs(1));
+        let leader = s.leader(P1);
+        let others: Vec<_> = s.nodes().filter(|node| *node != leader).collect();
+        s.split(P1);
+        s.wait(ms(2));
+        s.narrow(&[leader], &others, 1);
+        s.narrow(&others, &[leader], 1);
+        s.clients().for_each(|client| s.narrow_to_client(leader, client, 1));
+        let writes = fleet.send_for(s, secs(1));
+        fleet.send_for(s, secs(5));
+        let are_saved = writes.iter().all(|write| s.wait_of(*write).is_some_and(|wait| wait <= secs(5)));
+        s.expect(Promise::Majority, are_saved, "a write waits for over 5 s");
+        s.calm();
+        s.break_connections(Host::Node(leader), Closing::Reset);
     });
 }
 
