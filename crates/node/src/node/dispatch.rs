@@ -41,7 +41,7 @@ impl Node {
         let (now, caller) = (self.cx.now.instant, clients::caller_on(conn, &self.cx));
         let (is_held, feeds) = (self.is_held(), self.partitions.feeds_mut());
         self.batcher.on_client_frame(conn);
-        match codec::decode(body) {
+        match ClientFrame::decode(body) {
             Ok(frame) if is_held && !histories::is_for_an_operator(&frame) => {
                 self.dismiss(conn, histories::HELD, net)
             }
@@ -83,7 +83,10 @@ impl Node {
             }
             Ok(ClientFrame::Ping) => self.answer(caller, NodeFrame::Pong.into()),
             Ok(ClientFrame::Gather(count)) => self.batcher.gather_acks(conn, count),
-            Err(_) => self.dismiss(conn, "that frame is not a request that this node knows", net),
+            Err(undecoded) => match undecoded.answer() {
+                Some(refusal) => net.send(conn, &refusal),
+                None => self.dismiss(conn, "that frame is not a request that this node knows", net),
+            },
         }
     }
 

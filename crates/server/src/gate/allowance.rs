@@ -77,6 +77,11 @@ fn slots_in(map: &Map, id: PartitionId) -> Option<usize> {
     })
 }
 
+/// What the denial of a batch costs. A frame can have a hundred thousand batches, and each is told why.
+pub(super) fn denial_bytes(reason: &str) -> usize {
+    CALL_BYTES + reason.len()
+}
+
 /// About how long the redirect of a batch is.
 pub(super) fn redirect_bytes(map: &Map, batch: &Batch<'_>) -> usize {
     let routes = map.routes_from(batch.stream, batch.partition, batch.epoch);

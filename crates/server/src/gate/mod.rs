@@ -12,7 +12,8 @@ use std::time::Duration;
 use tidelog_node::Node;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::{
-    AdminRequest, AdminResponse, ClientFrame, GREETING_TIME, NodeFrame, Refusal, Request, Response, StorePlan,
+    AdminRequest, AdminResponse, ClientFrame, GREETING_TIME, NodeFrame, Refusal, Request, Response,
+    StorePlan, Undecoded,
 };
 use tidelog_protocol::{CredentialId, FastMap, Hidden, Instant, Now, codec};
 use tidelog_security::{ClusterKey, Secret};
@@ -78,8 +79,12 @@ impl Gate {
         if self.node.map().is_revoked(id) {
             return self.expel(now, conn, &revoked(), net);
         }
-        let Ok(frame) = codec::decode(body) else {
-            return self.expel(now, conn, &NodeFrame::Goodbye("that frame makes no sense".into()), net);
+        let frame = match ClientFrame::decode(body).map_err(Undecoded::answer) {
+            Ok(frame) => frame,
+            Err(Some(refusal)) => return net.send(conn, &refusal),
+            Err(None) => {
+                return self.expel(now, conn, &NodeFrame::Goodbye("that frame makes no sense".into()), net);
+            }
         };
         let (mut refusals, is_cut_off) = (Vec::new(), self.is_cut_off(now));
         let (map, allowance) = (self.node.map(), self.allowances.entry(id).or_default());

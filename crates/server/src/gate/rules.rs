@@ -11,7 +11,7 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{Credential, CredentialId, Instant, KinesisChange, PartitionId, Right, StreamId};
 
-use super::allowance::{Allowance, answer_bytes, redirect_bytes};
+use super::allowance::{Allowance, answer_bytes, denial_bytes, redirect_bytes};
 
 pub(super) const CUT_OFF: &str =
     "this node reaches no other, so it cannot know which credentials are revoked";
@@ -77,7 +77,9 @@ impl<'a> Bearer<'a> {
     fn admit_batch(&mut self, batch: &Batch<'_>) -> Result<(), AckStatus> {
         self.may_produce(batch).map_err(|why| match why {
             // Grants never change, so a batch that is denied cannot have been stored by an earlier attempt.
-            Refusal::Denied(reason) => AckStatus::Denied(reason),
+            Refusal::Denied(reason) if self.allowance.spend(self.now, || denial_bytes(&reason)) => {
+                AckStatus::Denied(reason)
+            }
             _ => AckStatus::Unavailable,
         })?;
         let may_be_redirected = self.map.settled_since(batch.partition).is_none();

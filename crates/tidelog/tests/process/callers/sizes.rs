@@ -2,13 +2,18 @@
 
 use std::io::Write;
 
+use tidelog_protocol::wire::kafka_group::{Action, Committed, Rights, TopicOffsets};
 use tidelog_protocol::wire::{
-    AdminChange, AdminRequest, CallId, ClientFrame, NodeFrame, Nonce, Refusal, Request,
+    AdminChange, AdminRequest, Batch, Batches, CallId, ClientFrame, GroupRequest, NodeFrame, Nonce, Refusal,
+    Request, Tag,
 };
-use tidelog_protocol::{HashRange, KeyHash, KinesisChange, PartitionId, RangeMap, codec, frame};
+use tidelog_protocol::{
+    HashRange, KeyHash, KinesisChange, PartitionId, ProducerId, RangeMap, StreamId, codec, frame,
+};
 
 use super::ask;
-use crate::support::secured::{Connection, issue, secured};
+use crate::hostile::peak_mib;
+use crate::support::secured::{Connection, issue, secured, secured_with};
 
 #[test]
 fn a_long_name_leaves_little_in_the_map() {
@@ -56,3 +61,48 @@ fn a_checkpoint_with_more_runs_than_any_reader_has_is_refused() {
     let answer = ask(&cluster.nodes()[0].listen, &issue(&cluster, "reader", "--consume s"), request);
     assert!(matches!(answer, Err(Refusal::Invalid(_))));
 }
+
+#[test]
+fn a_call_of_many_small_parts_takes_little_memory_to_refuse() {
+    let mut cluster = secured_with(1, "--memory=128MiB");
+    let slots = [(0, Committed { offset: 0, metadata: String::new() })].into();
+    let topic = TopicOffsets { stream: StreamId(1), slots };
+    let offsets = (0..330_000).map(|name| (format!("{name:x}"), topic.clone())).collect();
+    let commit = Box::new(Action::Commit(None, Default::default(), offsets));
+    let request = Request::Group(GroupRequest::Kafka("g".into(), Rights::All, commit));
+    let answer = ask(&cluster.nodes()[0].listen, &issue(&cluster, "writer", "--produce s"), request);
+    let peak = peak_mib(&mut cluster, 0);
+    assert!(peak <= 128, "the node has peaked at {peak} MiB");
+    assert!(matches!(answer, Err(Refusal::Invalid(_))), "{answer:?}");
+}
+
+#[test]
+fn the_reasons_for_denying_batches_count_towards_a_credentials_rate() {
+    let (mut cluster, name) = (secured_with(1, "--memory=128MiB"), "n".repeat(128));
+    cluster.tidelog(&format!("stream create {name} --replicas 1")).succeeds();
+    let batch = Batch { stream: cluster.place_at_end(&name).stream, ..EMPTY_BATCH };
+    let count = (frame::MAX_REQUEST_BYTES - 100) / codec::encoded_bytes(&Batches::from_iter([batch]));
+    let writer = issue(&cluster, &"w".repeat(64), "--produce s");
+    let mut connection = Connection::open(&cluster.nodes()[0].listen, &writer).unwrap();
+    connection.send(&ClientFrame::Produce(std::iter::repeat_n(batch, count).collect())).unwrap();
+    let answer = connection.receive().unwrap();
+    let (bytes, peak) = (codec::encoded_bytes(&answer), peak_mib(&mut cluster, 0));
+    assert!(matches!(answer, NodeFrame::Acks(_)));
+    assert!(bytes < 10 << 20 && peak <= 128, "it has answered with {bytes} bytes, and peaked at {peak} MiB");
+}
+
+const EMPTY_BATCH: Batch<'static> = Batch {
+    tag: Tag(0, 0),
+    producer: ProducerId(1),
+    stream: StreamId(0),
+    partition: PartitionId(1),
+    epoch: 0,
+    first_seq: 0,
+    unsettled: 0,
+    fresh: false,
+    for_slot: false,
+    follows_gaps: false,
+    wants_refused_keys: false,
+    claimed_in: None,
+    records: &[],
+};
