@@ -229,6 +229,12 @@ These are a review's and testers' own scripts, and not the project's tests.
 `the_folders_of_an_earlier_build_load_with_nothing_lost` failed whenever it had run before on the same machine. That remembered those nodes' later writes, and rightly took the folders for old. Each run now has a `--run-dir` of its own. Its assertions are the same.
 
 The billing example's test failed once more after its lock was changed, on a busy machine, and in another way. Two of its three workers fell silent in the same instant, with no error, and one was the sleeper. The cause is not known. It passed the next 30 runs, five at a time.
+It has since passed 140 more on three overloaded cores, some of which caught 31 sleepers each. It had given up waiting for the woken sleeper's next line. Between "received" and that line a worker calls only SQLite, so no hang of the client explains it.
+Either the sleeper had died, or it had billed its batch before the lock was taken, and said so only between the test's look and its signal. The test now wakes such a one and catches another, and prints how each worker ended. Its faults, limits and assertions are unchanged.
+
+## A flood of thin links
+
+`known_issue_a_flood_of_thin_links_can_hold_a_light_writer_for_over_five_seconds` had links of 4 Mbit/s, where [it is now rare](bugs/a-thin-link-held-more-than-it-carried.md#one-frame-at-a-time). It has 2, and two of its seeds that failed at 4 are a plain test.
 
 ## Expected failures that became tests
 

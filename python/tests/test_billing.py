@@ -89,6 +89,8 @@ def depot(stream, tmp_path):
     depot = Depot(stream, tmp_path)
     yield depot
     for process in depot.processes:
+        if hasattr(process, "said"):
+            print(f"worker {process.pid} has status {process.poll()}, and last said {process.said()[-3:]}")
         process.kill()
         process.wait()
 
@@ -98,10 +100,18 @@ def catch_one_with_a_batch_in_hand(depot, workers, signal_number):
     wait_until(lambda: not any(map(has_batch_in_hand, workers)), "the workers are idle")
     with depot.database_locked():
         depot.drive()
-        wait_until(lambda: any(map(has_batch_in_hand, workers)), "a worker has a batch in hand")
-        caught = next(filter(has_batch_in_hand, workers))
+        while True:
+            wait_until(lambda: any(map(has_batch_in_hand, workers)), "a worker has a batch in hand")
+            caught = max(workers, key=has_batch_in_hand)
+            caught.send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, caught.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            if has_batch_in_hand(caught):
+                break
+            # It had billed that before the lock was taken, and has only just said so.
+            caught.send_signal(signal.SIGCONT)
         caught.send_signal(signal_number)
-        os.waitid(os.P_PID, caught.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        if signal_number == signal.SIGKILL:
+            caught.wait()
     return caught
 
 
