@@ -542,3 +542,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Old copies overruled a live cluster, or stopped it](bugs/old-copies-overruled-a-live-cluster.md)
   - [Nodes saved records in a history that would not last](bugs/two-histories-both-saved-records.md)
   - [A backup lost the partitions that other nodes had ended since](bugs/a-backup-lost-what-later-nodes-had-ended.md)
+  - [A drill made readers skip records in the real restore](bugs/a-drill-made-readers-skip.md)
+  - [After a rollback, release 0.2 called checkpoints damaged](bugs/a-rollback-called-checkpoints-damaged.md)
+  - [Frames of many small parts took a node past its memory](bugs/small-parts-took-much-memory.md)
+  - [Five more known issues that had no test](bugs/five-more-waits-that-had-no-test.md)

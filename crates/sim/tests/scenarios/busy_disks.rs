@@ -544,3 +544,47 @@ fn kafka_producers_keep_their_order_while_only_light_batches_are_taken() {
         s.nodes().for_each(|node| s.repair_disk(node));
     });
 }
+
+/// Its producer sends 20 kB a second, and each of the others 30 kB. This ends at the first seed that shows it.
+#[test]
+#[should_panic(expected = "a large record waits")]
+fn known_issue_a_light_producers_large_records_wait_out_a_fleets_flood() {
+    at_full_size(3, 4).on_seeds(10).play(|s| {
+        let producer = s.add_gateway(&[STREAM], Default::default(), None)[0];
+        let (mut flood, mut large) = (Flood::start(s, 256, 8).divided_by(16), Vec::new());
+        s.nodes().for_each(|node| s.throttle_disk(node, 3000));
+        for second in 0..12 {
+            large.extend(s.write(
+                producer,
+                Reading { padding_bytes: 20_000, ..Van(9000 + second).into() },
+                None,
+            ));
+            flood.go_on(s, secs(1));
+        }
+        let are_saved = large[..6].iter().all(|write| s.wait_of(*write).is_some_and(|wait| wait <= secs(5)));
+        s.expect(Promise::Majority, are_saved, "a large record waits for over 5 s");
+        s.nodes().for_each(|node| s.repair_disk(node));
+    });
+}
+
+/// Each has a backlog of 800 kB, and the cluster saves megabytes a second. This ends at the first seed that shows it.
+#[test]
+#[should_panic(expected = "a producer has nothing saved")]
+fn known_issue_some_of_a_crowd_of_producers_get_no_turn_on_slow_syncs() {
+    at_full_size(3, 6).with_nodes(|node| node.memory_bytes = 128 << 20).on_seeds(10).play(|s| {
+        let producers: Vec<_> =
+            (0..96).flat_map(|_| s.add_gateway(&[STREAM], Default::default(), None)).collect();
+        s.wait(secs(3));
+        s.slow_all_disks(ms(300));
+        let backlog = |(n, producer): (u32, Producer)| -> Vec<_> {
+            let readings = (0..16).map(|k| Reading { padding_bytes: 50_000, ..Van(n * 4 + k % 4).into() });
+            readings.flat_map(|reading| s.write(producer, reading, None)).collect()
+        };
+        let backlogs: Vec<_> = (0..).zip(producers).map(backlog).collect();
+        s.wait(secs(8));
+        let served = backlogs.iter().filter(|writes| writes.iter().any(|it| s.answer(*it).is_some())).count();
+        s.expect(Promise::Overload, served > 0, "the cluster has stalled");
+        s.expect(Promise::Majority, served == backlogs.len(), "a producer has nothing saved for 8 s");
+        s.slow_all_disks(ms(1));
+    });
+}
