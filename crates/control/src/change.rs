@@ -92,6 +92,8 @@ pub enum Change {
     Elected(u32),
     /// Begins a new history. From [`Version::SAFEGUARDS`] on.
     Branch(crate::Branch),
+    /// As [`ForcedSealWithTerms`](Self::ForcedSealWithTerms), where folders have been moved and nothing is known to be lost.
+    ForcedSealOfAMove(ForcedSeal, Vec<(PartitionId, Vec<LogPosition>)>),
 }
 
 /// A step of archiving.

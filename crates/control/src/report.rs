@@ -165,6 +165,18 @@ pub struct Survivor {
     pub is_sound: bool,
     /// The first entry of each term in its log.
     pub terms: Vec<LogPosition>,
+    /// A longer part than the committed one that it had while it was sound, and its node knew of no later term.
+    pub accepted: Option<Remains>,
+    /// The last entry that it has had, and the last index that it knew to be committed, whatever damage has taken since.
+    pub had: (LogPosition, u64),
+}
+
+impl Survivor {
+    /// One that is known to be committed to its end.
+    pub fn of_all(whole: Remains) -> Self {
+        let (parents_endings, terms, accepted, had) = Default::default();
+        Self { whole, committed: whole, parents_endings, is_sound: true, terms, accepted, had }
+    }
 }
 
 impl Remains {

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidelog_consensus::{Loss, Message, Misgivings, Trust};
 use tidelog_control::Map;
 use tidelog_protocol::{BootId, LogId, NodeId, Version, codec, marks};
-use tidelog_storage::{COPIED_NOTE, LogEnds, Proof, Store, Watermark};
+use tidelog_storage::{Accepted, COPIED_NOTE, LogEnds, Proof, Store, Watermark};
 
 use crate::doubt::Doubt;
 use crate::peers::Peers;
@@ -27,6 +27,7 @@ const MISGIVINGS_NOTE: &str = "misgivings";
 const EXPOSED_NOTE: &str = "exposed";
 /// The index of the map's last branch that this disk has been through while it was known to be old.
 const WENT_ON_NOTE: &str = "went on";
+const ACCEPTED_NOTE: &str = "accepted before a loss";
 /// Whether the loss among those is that of a copy.
 const COPY_NOTE: &str = "loss of a copy";
 
@@ -37,6 +38,8 @@ pub(crate) struct Suspicion {
     /// The write that last narrowed it.
     pub doubt_write: u64,
     pub misgivings: Misgivings,
+    /// While there is a loss, what the logs had accepted before it.
+    pub accepted: Accepted,
     /// The running nodes whose lost writes an operator has given up.
     pub written_off: BTreeSet<NodeId>,
     /// The nodes that others say have been given up, until that is acted on.
@@ -94,6 +97,13 @@ impl Suspicion {
             suspicion.save_misgivings(store);
         }
         suspicion.misgivings.loss.iter_mut().for_each(|loss| loss.is_copy = is_noted(COPY_NOTE, store));
+        let accepted = store.take_accepted();
+        if suspicion.misgivings.loss.is_some() && store.version() >= Version::SAFEGUARDS {
+            let noted = store.note(ACCEPTED_NOTE).and_then(|it| codec::decode::<Accepted>(&it).ok());
+            let noted = noted.into_iter().flatten().filter(|(id, _)| store.has_log((*id).into()));
+            suspicion.accepted = noted.chain(accepted).collect();
+            store.set_note(ACCEPTED_NOTE, codec::encode(&suspicion.accepted).into());
+        }
         store.set_unmended_loss(suspicion.lost_ends());
         if config.suspect_disk || has_moved {
             suspicion.demote_all(store);

@@ -76,6 +76,7 @@ impl Agenda {
             Change::Asked(_, Ok(Edit::CreateStream(new)), _) => names(&new.replicas),
             Change::ForcedSeal(seal)
             | Change::ForcedSealWithTerms(seal, _)
+            | Change::ForcedSealOfAMove(seal, _)
             | Change::ForcedSealWithGaps(seal, ..) => names(&seal.replicas),
             Change::SetVoters(_, nodes) | Change::Asked(_, Ok(Edit::GiveUpHistory(_, nodes)), _) => {
                 nodes.contains(&node)
@@ -178,9 +179,11 @@ fn has_same_subject(one: &Change, other: &Change) -> bool {
         (
             Change::ForcedSeal(one)
             | Change::ForcedSealWithTerms(one, _)
+            | Change::ForcedSealOfAMove(one, _)
             | Change::ForcedSealWithGaps(one, ..),
             Change::ForcedSeal(other)
             | Change::ForcedSealWithTerms(other, _)
+            | Change::ForcedSealOfAMove(other, _)
             | Change::ForcedSealWithGaps(other, ..),
         ) => one.partition == other.partition,
         (Change::Archive(one), Change::Archive(other)) => discriminant(one) == discriminant(other),

@@ -9,7 +9,7 @@ use super::liveness::Fitness;
 use super::placement::{IDLE_WEIGHT, Placer};
 use super::survey::Survey;
 use super::survivors::{self, Survivors};
-use crate::{Change, Edit, ForcedSeal, Map, Standing, Survivor};
+use crate::{Change, Edit, ForcedSeal, Map, Standing};
 
 /// The stream and the partition that an operator has named, and what they have agreed to, if the request says.
 pub(super) type Asked<'a> = (&'a str, PartitionId, Option<&'a Consent>);
@@ -50,6 +50,12 @@ pub(super) fn agree(survey: &Survey, (stream, id, consent): Asked) -> Result<Con
 pub(super) fn problems(map: &Map) -> impl Iterator<Item = String> {
     map.forcing().map(|id| {
         let name = map.stream_of(id).and_then(|it| map.stream(it)).map_or("", |it| &it.name);
+        if super::jumps::is_unasked(map, id) {
+            return format!(
+                "the offsets of partition {id} of `{name}` will jump once every replica is up, and one has all that is known to \
+                 be saved. If its folders were copied badly, copy them again. Or see `tidelog partition force-seal {name} {id}`"
+            );
+        }
         format!(
             "the forced seal of partition {id} of `{name}` waits for each replica that was not named as lost. Start those, or \
              see what is at stake without them: `tidelog partition force-seal {name} {id}`"
@@ -193,21 +199,23 @@ fn best_remains(
     let (map, nonce) = (survey.map, survey.map.nonce_of_forcing(partition)?);
     let is_left_out =
         |node| is_replaced(map, node) || is_lost(survey, node) && consents.name(nonce, node, map);
-    let mut groups = Vec::new();
+    let is_unasked = super::jumps::is_unasked(map, partition);
+    let (mut groups, mut is_a_move) = (Vec::new(), map.has_only_moved(partition));
     for id in survey.map.entangled(partition) {
         let replicas = group_of(survey.map, id)?.1;
         let nodes = replicas.iter().filter(|node| !is_left_out(**node));
-        let logs: Vec<_> = nodes.map(|node| survivors.get(survey, *node, id)).collect::<Option<_>>()?;
-        let is_unasked = super::jumps::is_unasked(survey.map, partition);
-        // Only an operator may have it end empty for want of any log.
+        let mut logs: Vec<_> = nodes.map(|node| survivors.get(survey, *node, id)).collect::<Option<_>>()?;
         let is_logless =
             matches!(map.standing(id), Standing::Open(_)) && logs.iter().all(|it| it.whole.is_nothing());
-        if is_unasked && is_logless && !consents.has(nonce) {
+        let is_short = is_logless || survivors::fall_short(&logs, replicas.len());
+        // Only an operator may give up records that are known to have been saved.
+        if is_unasked && is_short && !consents.has(nonce) {
             return None;
         }
         let is_whole = is_unasked && logs.len() == replicas.len();
-        let logs =
-            Vec::from_iter(logs.into_iter().map(|it| Survivor { is_sound: it.is_sound || is_whole, ..it }));
+        is_a_move &= is_whole && !is_short;
+        logs.iter_mut().for_each(|log| log.is_sound |= is_whole);
+        survivors::learn_commits(&mut logs, replicas.len());
         groups.push((id, replicas.len(), logs));
     }
     let ending_by_a_child = |id| {
@@ -232,9 +240,11 @@ fn best_remains(
         let start = map.entry(*id).map_or(0, |it| it.partition.start);
         ending_by_a_child(*id).is_some_and(|real| kept.max(start) < real.offset)
     };
-    let gaps = groups.iter().map(|it| it.0).filter(is_cut_short).collect();
+    let gaps: Vec<_> = groups.iter().map(|it| it.0).filter(is_cut_short).collect();
     let seal = ForcedSeal { partition, remains, replicas, at: survey.time.latest };
-    Some(if survey.map.has_safeguards() {
+    Some(if is_a_move && gaps.is_empty() {
+        Change::ForcedSealOfAMove(seal, terms)
+    } else if survey.map.has_safeguards() {
         Change::ForcedSealWithGaps(seal, terms, gaps)
     } else {
         Change::ForcedSeal(seal)

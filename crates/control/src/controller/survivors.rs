@@ -37,15 +37,26 @@ impl Survivors {
             return self.0.get(&(node, report.boot))?.iter().find(|log| log.whole.partition == id).cloned();
         }
         // An older node says too little to cut by.
-        let whole = *report.remains.iter().find(|remains| remains.partition == id)?;
-        Some(Survivor {
-            whole,
-            committed: whole,
-            parents_endings: Vec::new(),
-            is_sound: true,
-            terms: Vec::new(),
-        })
+        report.remains.iter().find(|remains| remains.partition == id).copied().map(Survivor::of_all)
     }
+}
+
+/// An entry that a majority has had in its own term is committed, however old their disks are.
+pub(super) fn learn_commits(logs: &mut [Survivor], replicas: usize) {
+    let accepted = Vec::from_iter(logs.iter().filter_map(|log| Some(log.accepted?.ending.position)));
+    let is_committed = |it: &Remains| {
+        let entry = it.ending.position;
+        2 * accepted.iter().filter(|last| last.term == entry.term && entry <= **last).count() > replicas
+    };
+    logs.iter_mut()
+        .for_each(|log| log.committed = log.accepted.filter(is_committed).unwrap_or(log.committed));
+}
+
+/// Whether every log lacks an entry that damage has taken, and that was known to be committed or was on a majority.
+pub(super) fn fall_short(logs: &[Survivor], replicas: usize) -> bool {
+    let best = logs.iter().map(|log| log.whole.ending.position).max().unwrap_or_default();
+    logs.iter().any(|log| log.had.1 > best.index)
+        || 2 * logs.iter().filter(|log| log.had.0 > best).count() > replicas
 }
 
 /// What to keep of a partition that had so many `replicas`. A child that has opened knows its `real` ending.

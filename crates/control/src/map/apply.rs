@@ -47,10 +47,13 @@ impl Map {
                 }
             }
             Change::SetVoters(group, voters) => self.set_voters(*group, voters),
-            Change::ForcedSeal(seal) => self.seal_by_force(seal, &[], &[], &mut applied),
-            Change::ForcedSealWithTerms(seal, terms) => self.seal_by_force(seal, terms, &[], &mut applied),
+            Change::ForcedSeal(seal) => self.seal_by_force(seal, &[], Some(&[]), &mut applied),
+            Change::ForcedSealWithTerms(seal, terms) => {
+                self.seal_by_force(seal, terms, Some(&[]), &mut applied)
+            }
+            Change::ForcedSealOfAMove(seal, terms) => self.seal_by_force(seal, terms, None, &mut applied),
             Change::ForcedSealWithGaps(seal, terms, gaps) => {
-                self.seal_by_force(seal, terms, gaps, &mut applied)
+                self.seal_by_force(seal, terms, Some(gaps), &mut applied)
             }
             Change::Slow(nodes) => self.slow.clone_from(nodes),
             Change::Silent(nodes) => self.silent.clone_from(nodes),

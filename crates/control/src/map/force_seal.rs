@@ -161,11 +161,12 @@ impl Map {
         Ok(())
     }
 
+    /// Without a list of `gaps`, it has lost nothing at all.
     pub(super) fn seal_by_force(
         &mut self,
         seal: &ForcedSeal,
         terms: &[(PartitionId, Vec<LogPosition>)],
-        gaps: &[PartitionId],
+        gaps: Option<&[PartitionId]>,
         applied: &mut Applied,
     ) {
         let ForcedSeal { partition, remains, replicas, at } = seal;
@@ -175,7 +176,7 @@ impl Map {
         let Some(nonce) = self.forcing.pending.remove(partition) else { return };
         marks::reached("partition sealed by force");
         self.safeguards.kept_terms.extend(terms.iter().cloned());
-        gaps.iter().for_each(|id| self.note_gap(*id));
+        gaps.into_iter().flatten().for_each(|id| self.note_gap(*id));
         let last = match self.intent_of(*partition).cloned() {
             Some(intent) => {
                 let left_open = self.settle(&intent, remains, *at, applied);
@@ -192,6 +193,7 @@ impl Map {
             self.succeed(id, ending, (start, replicas), *at, applied)
         };
         let successors: Vec<_> = last.into_iter().zip(&endings).zip(replicas).filter_map(succeed).collect();
+        successors.iter().filter(|_| gaps.is_none()).for_each(|heir| self.note_lossless(*heir));
         successors.iter().for_each(|heir| self.note_any_loss(*heir));
         self.answers.give(nonce, Ok(AdminResponse::Resharded(ReshardOutcome::Done(successors))));
         applied.answered.push(nonce);

@@ -17,7 +17,7 @@ pub(super) struct Heirs {
     pub first: PartitionId,
     /// Those below this may have objects without tables. A restore from an older store raises it too.
     pub first_with_tables: PartitionId,
-    /// Those that the last restore opened over hashes that lost nothing.
+    /// Those that the last restore, or a move since, opened over hashes that lost nothing.
     pub lossless: BTreeSet<PartitionId>,
     /// The hashes over which any other has ever opened.
     pub lossy: BTreeMap<StreamId, RangeMap<bool>>,
@@ -68,6 +68,14 @@ impl Map {
         let mut losses = RangeMap::default();
         self.safeguards.heirs.last_loss.get(&stream).into_iter().for_each(|all| losses.copy(range, all));
         losses
+    }
+
+    /// The seal that has just opened `heir` has lost nothing, though an earlier one may have.
+    pub(super) fn note_lossless(&mut self, heir: PartitionId) {
+        if self.entry(heir).is_some_and(|it| !self.inherits_a_loss(&it.partition)) {
+            self.safeguards.heirs.lossless.retain(|id| self.partitions.contains_key(id));
+            self.safeguards.heirs.lossless.insert(heir);
+        }
     }
 
     /// Call this once an heir has opened, and it is known whether it is lossless.

@@ -203,6 +203,11 @@ impl Map {
         self.past().branches.iter().any(|(_, first, is_agreed)| *first > index && *is_agreed)
     }
 
+    /// Whether its latest branch was for copies, and nothing says that `id` has lost anything.
+    pub(crate) fn has_only_moved(&self, id: PartitionId) -> bool {
+        self.past().branches.last().is_some_and(|(.., is_agreed)| !is_agreed) && !self.is_stale(id)
+    }
+
     /// The index of its latest branch, or zero.
     pub fn branched_at(&self) -> u64 {
         self.past().branches.last().map_or(0, |(_, first, _)| *first)

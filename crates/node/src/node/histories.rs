@@ -127,6 +127,15 @@ impl Node {
         cx.store.set_note(CAUSES_NOTE, codec::encode(cx.peers.causes()).into());
     }
 
+    /// A node without a vote says nothing in the metadata group, so its causes would not be heard of.
+    pub(super) fn tell_causes(&mut self) {
+        let (causes, voters) =
+            (Vec::from_iter(self.cx.peers.causes().iter().copied()), self.map.map().voters());
+        if !causes.is_empty() && !voters.contains(&self.cx.me) {
+            voters.iter().for_each(|voter| self.cx.peers.post(*voter, PeerMessage::Causes(causes.clone())));
+        }
+    }
+
     /// A partition that only a lost history had sealed has gone back in time, and only this node may know that.
     pub(super) fn ask_for_jumps(&mut self) {
         let partitions =

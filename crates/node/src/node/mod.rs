@@ -351,6 +351,7 @@ impl Node {
             .for_each(|message| self.on_message(self.cx.me, message));
         if let Some(interval) = self.reporter.turn(self.map.map(), &mut self.cx, net) {
             self.mind_copies();
+            self.tell_causes();
             self.ask_for_jumps();
             // What it lacks must be as of the index that it gives.
             self.follow_map();

@@ -4,7 +4,7 @@
 //! controller what it holds, and then, if the chosen ending is in it, to make the sealed file. Whatever else it holds is set aside first.
 
 use tidelog_control::{Map, Remains, Standing, Survivor};
-use tidelog_protocol::{Ending, LogId, PartitionId, Retention, Version};
+use tidelog_protocol::{Ending, LogId, LogPosition, PartitionId, Retention, Version};
 use tidelog_replica::SurvivingLog;
 use tidelog_storage::{Kept, Store};
 
@@ -31,7 +31,17 @@ impl Partitions {
                 start: log.start().filter(|_| !is_deleted),
                 ..remains_of(id, log)
             };
+            let accepted =
+                cx.suspicion.accepted.get(&id).filter(|it| it.index > committed.ending().position.index);
+            let accepted = accepted.and_then(|it| {
+                Some(remains(&SurvivingLog::read(&spec, it.index, store)))
+                    .filter(|read| read.ending.position == *it)
+            });
+            let (lost, index) = (log.lost(), log.last_index());
+            let last = LogPosition { term: log.term(index).unwrap_or(0), index };
             let survivor = Survivor {
+                accepted,
+                had: (last.max(lost.last), log.committed().max(lost.committed)),
                 whole: remains(&all),
                 committed: remains(&committed),
                 parents_endings: all.parents_endings().to_vec(),

@@ -28,7 +28,7 @@ use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::Push;
 use tidelog_protocol::{Ending, FastMap, Instant, NodeId, PartitionId};
 use tidelog_replica::{Feeds, PartitionRequest, Phase, Replica, Tuning};
-use tidelog_storage::{Event, Store};
+use tidelog_storage::{Event, Progress, Store, Upkeep};
 
 use self::commit_waits::CommitWaits;
 pub(crate) use self::files::Files;
@@ -179,7 +179,17 @@ impl Partitions {
                 Event::SetAside(id) => self.on_set_aside(id, map, cx),
                 Event::Disowned(id) => self.on_disowned(id, map, cx),
                 Event::Damaged(id) => self.files.archive.on_damaged(id),
-                Event::Upkeep(upkeep) => self.files.archive.on_upkeep(cx.now.instant, upkeep),
+                Event::Upkeep(upkeep) => {
+                    let repaired = match &upkeep {
+                        Upkeep::Advanced(repair, Progress::Finished) => Some(repair.partition()),
+                        _ => None,
+                    };
+                    self.files.archive.on_upkeep(cx.now.instant, upkeep);
+                    // A forced seal may be waiting for what it could not read.
+                    if let Some(id) = repaired.filter(|id| self.remains.contains_key(id)) {
+                        self.reconcile(id, map, cx);
+                    }
+                }
             }
         }
     }

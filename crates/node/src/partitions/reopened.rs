@@ -25,7 +25,7 @@ pub(crate) fn survivor_by(map: &Map, id: PartitionId) -> Option<Survivor> {
         Remains { partition: id, start: Some(partition.start), is_sealed: false, ending: partition.ending? };
     let parents_endings: Option<_> = partition.parents.iter().map(|id| sealed(*id)?.ending).collect();
     let parents_endings = parents_endings.unwrap_or_default();
-    Some(Survivor { whole, committed: whole, parents_endings, is_sound: true, terms: Vec::new() })
+    Some(Survivor { parents_endings, ..Survivor::of_all(whole) })
 }
 
 impl Reopened {

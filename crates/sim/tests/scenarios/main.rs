@@ -59,6 +59,7 @@ mod lost_tables_and_faults;
 mod memberships;
 mod memory;
 mod missing_pages;
+mod moves;
 mod object_store;
 mod other_stores;
 mod overtaking;

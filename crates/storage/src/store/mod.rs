@@ -145,6 +145,7 @@ pub struct Store {
     /// How far each log is synced, and whether the machine has been told in this run. They go away with the writer.
     ends: (LogEnds, bool),
     lost_ends: LogEnds,
+    accepted: Accepted,
     /// How far the logs had gone before a loss that they have yet to make good.
     unmended: Option<LogEnds>,
     version: Version,

@@ -57,6 +57,11 @@ impl Store {
         Ok((Self::start(salvage, disk, options, random)?, accepted))
     }
 
+    /// Those that the logs had at this start, before any was demoted. It gives them once.
+    pub fn take_accepted(&mut self) -> Accepted {
+        std::mem::take(&mut self.accepted)
+    }
+
     fn start(
         mut salvage: Salvage,
         disk: Arc<dyn Disk>,
@@ -64,6 +69,7 @@ impl Store {
         random: &mut Random,
     ) -> Result<Self, OpenError> {
         let (proof, lost_ends, ends) = (salvage.proof(), salvage.lost_ends(&*disk), salvage.ends());
+        let accepted = std::mem::take(&mut salvage.accepted);
         let (basics, boot) = begin_boot(&mut salvage, BootId::random(random));
         let (writer, wal) =
             with_spare_room(&*disk, || record_boot(&disk, &options, &salvage, &basics, boot.first_write))?;
@@ -104,6 +110,7 @@ impl Store {
             },
             ends: (ends, false),
             lost_ends,
+            accepted,
             unmended: None,
             room,
             next_snapshot_file,

@@ -1,0 +1,159 @@
+//! Most of a partition's folders are copied at once, to move them or to put a backup back.
+
+use tidelog_control::Standing;
+use tidelog_protocol::PartitionId;
+use tidelog_protocol::wire::AdminChange;
+use tidelog_sim::Damage;
+use tidelog_storage::FileName;
+
+use crate::forced_seals::{expect_end, expect_set_aside};
+use crate::heirs::{expect_outcome, numbered};
+use crate::histories::{expect_readable, next_place, put_back};
+use crate::script::*;
+
+/// The nodes must have stopped. They are not started.
+fn copy_folders(s: &mut Stage, nodes: impl IntoIterator<Item = usize>) {
+    for node in nodes {
+        let folder = s.back_up(node);
+        s.restore(node, &folder, Restoration::Files);
+    }
+}
+
+fn is_open(s: &Stage, id: PartitionId) -> bool {
+    matches!(s.map().standing(id), Standing::Open(_))
+}
+
+#[test]
+fn a_move_stores_the_readings_in_doubt_and_lets_no_key_jump() {
+    Scenario::of(3, 1).reaches("copies went on after a jump").play(|s| {
+        (1..3).for_each(|van| _ = s.save(numbered(van, 1)));
+        (0..2).for_each(|node| s.stop(node));
+        s.write_through(2);
+        let in_doubt = [2, 3].map(|key_seq| s.send(numbered(1, key_seq)));
+        s.wait(ms(500));
+        s.stop(2);
+        copy_folders(s, 0..3);
+        s.nodes().for_each(|node| s.start(node));
+        in_doubt.into_iter().for_each(|write| _ = s.saved(write));
+        s.expect(Promise::Checkpoints, !is_open(s, P1), "offsets go on where they were");
+        expect_outcome(s, numbered(2, 3), "refused");
+        s.write_through(0);
+        [2, 3].into_iter().for_each(|key_seq| expect_outcome(s, numbered(2, key_seq), "stored"));
+    });
+}
+
+#[test]
+fn two_replicas_that_have_no_vote_are_moved() {
+    Scenario::of(5, 1).reaches("copies went on after a jump").play(|s| {
+        let replicas: [_; 3] = s.members(P1);
+        s.assume(replicas.contains(&3) && replicas.contains(&4));
+        s.save(Van(1));
+        (3..5).for_each(|node| s.stop(node));
+        copy_folders(s, 3..5);
+        (3..5).for_each(|node| s.start(node));
+        s.wait(secs(3));
+        next_place(s);
+    });
+}
+
+/// Saves records that are then only in the partition's own file, and moves every folder.
+fn move_with(s: &mut Stage, damage: impl Fn(&mut Stage, usize)) {
+    (0..150).for_each(|_| _ = s.save(Reading { padding_bytes: 500, ..Van(1).into() }));
+    s.wait(secs(3));
+    s.nodes().for_each(|node| s.stop(node));
+    copy_folders(s, 0..3);
+    s.nodes().for_each(|node| damage(s, node));
+    s.nodes().for_each(|node| s.start(node));
+    s.wait(secs(10));
+}
+
+#[test]
+fn a_move_that_has_lost_saved_records_waits_for_an_operator() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        move_with(s, |s, node| s.damage(node, Some(FileName::Segment(P1)), Damage::Lose));
+        s.expect(Promise::Saved, is_open(s, P1), "it is sealed short, unasked");
+        let says_so = s.problems().unwrap().iter().any(|it| it.contains("partition force-seal"));
+        s.expect(Promise::Recovery, says_so, "the status does not say what to do");
+        s.allow_forks();
+        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        next_place(s);
+    });
+}
+
+#[test]
+fn a_move_that_has_damaged_each_copy_elsewhere_loses_nothing() {
+    Scenario::of(3, 1).play(|s| {
+        move_with(s, |s, node| s.damage(node, Some(FileName::Segment(P1)), Damage::Flip));
+        expect_end(s, P1, 150);
+        next_place(s);
+    });
+}
+
+/// No replica has saved that the last records are committed.
+#[test]
+fn a_declared_backup_keeps_what_most_of_its_copies_have() {
+    for restarts in [false, true] {
+        Scenario::of(3, 1).losing_records().play(|s| {
+            let writes = Vec::from_iter((0..3).map(|_| s.send(Van(1))));
+            writes.iter().for_each(|write| _ = s.saved(*write));
+            s.nodes().for_each(|node| s.kill(node));
+            let backups = Vec::from_iter(s.nodes().map(|node| s.back_up(node)));
+            put_back(s, &backups, Restoration::DeclaredBlocks);
+            if restarts {
+                s.nodes().for_each(|node| s.kill(node));
+                s.nodes().for_each(|node| s.start(node));
+                s.wait(secs(3));
+            }
+            s.give_up(0).unwrap().unwrap();
+            s.wait(secs(1));
+            expect_end(s, P1, 3);
+            s.nodes().for_each(|node| expect_set_aside(s, node, P1, 0));
+            expect_readable(s, writes[2]);
+        });
+    }
+}
+
+/// Its records may have been replaced in the history that is lost, and readers may have had the others.
+#[test]
+fn a_declared_backup_sets_aside_what_only_one_copy_has() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        let [leader, ..]: [_; 3] = s.members(P1);
+        crate::forced_seals::die_with_a_tail(s, leader, 2);
+        s.nodes().for_each(|node| s.kill(node));
+        let backups = Vec::from_iter(s.nodes().map(|node| s.back_up(node)));
+        put_back(s, &backups, Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        s.wait(secs(2));
+        expect_end(s, P1, 1);
+        expect_set_aside(s, leader, P1, 2);
+    });
+}
+
+/// It has the same disks as a move, in which the reading before would be one that the van has yet to send.
+#[test]
+#[should_panic(expected = "is refused, and not stored")]
+fn known_issue_a_key_cannot_go_on_after_a_backup_that_is_taken_for_a_move() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        s.save(numbered(1, 1));
+        let backups = crate::histories::back_up(s);
+        s.save(numbered(1, 2));
+        put_back(s, &backups, Restoration::Files);
+        s.write_through(0);
+        expect_outcome(s, numbered(1, 3), "stored");
+    });
+}
+
+#[test]
+fn a_backup_that_was_taken_for_a_move_can_still_be_declared() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        s.save(numbered(1, 1));
+        let backups = crate::histories::back_up(s);
+        s.save(numbered(1, 2));
+        put_back(s, &backups, Restoration::Files);
+        let folders = crate::histories::back_up(s);
+        put_back(s, &folders, Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        s.write_through(0);
+        expect_outcome(s, numbered(1, 3), "stored");
+    });
+}
