@@ -27,7 +27,10 @@ A tester showed that the harm is not kept to that node. Before the map had a his
 Since then they have kept those in four runs of four. Version 2 has no such history, and was not tried.
 
 **Fix.** A sole voter that is in doubt now [hears each of its seeds, and each node of its map](../../crates/node/src/roll_call.rs), however long that takes. None of its groups goes on meanwhile, not even a partition of one replica.
-It does without a node that has been drained or given up, and remembers that of a seed after the node is removed. The tests are `the_first_node_waits_for_its_seeds_…` and the two of `a_sole_voter_…`.
+It does without a node that has been drained or given up. The tests are `the_first_node_waits_for_its_seeds_…` and those of `a_sole_voter_…`.
+
+A tester at once found it waiting in vain: for a seed that was itself under another name, since two dials of one name ended each other; for the address that a node had moved from; and at an upgrade, for a node that had been removed.
+So a seed now counts only until the map has had a node there, which a note remembers. The seeds of an earlier build's folder all count as known, so such a disk is not guarded.
 
 **Cost.** After a boot of its machine, a cluster of one node waits for seeds that were never started, and a cluster of two for its second node. `status` says for which.
 

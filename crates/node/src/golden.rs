@@ -35,7 +35,7 @@ fn golden_formats_of_metadata() {
         .layout::<Vec<tidelog_control::Cause>>("the note of causes for a branch")
         .layout::<Vec<tidelog_protocol::PartitionId>>("the note of partitions that are left behind")
         .layout::<crate::partitions::ReopenedFiles>("the note of partitions that are open again")
-        .layout::<Vec<tidelog_protocol::Address>>("the note of retired seeds")
+        .layout::<Option<Vec<tidelog_protocol::Address>>>("the note of known seeds")
         .layout::<Command>("an entry of a coordinator shard")
         .layout::<CoordinatorShard>("a coordinator shard's snapshot")
         .layout::<DeletedGroups>("what may follow a coordinator shard's snapshot")

@@ -61,7 +61,7 @@ impl Notices {
         self.problems.extend(seeds.iter().map(|seed| {
             format!(
                 "{me} waits to hear from its seed {seed}, since its disk may be from before the cluster grew. Start that. If \
-                 it has never been in the cluster, take it out of --seeds"
+                 it is no node of the cluster, take it out of --seeds"
             )
         }));
     }

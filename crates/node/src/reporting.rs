@@ -46,15 +46,22 @@ impl Reporter {
         self.acknowledged_at.is_some_and(|at| now - at < map.report_interval() * 3)
     }
 
-    /// If a report should be made now, gives the time since the last.
-    pub fn turn(&mut self, map: &Map, cx: &mut Context, net: &mut dyn Network) -> Option<Duration> {
+    /// If a report should be made now, gives the time since the last. Two dials of one name would end each other, so it
+    /// `may_search` only while nothing else dials the seeds.
+    pub fn turn(
+        &mut self,
+        may_search: bool,
+        map: &Map,
+        cx: &mut Context,
+        net: &mut dyn Network,
+    ) -> Option<Duration> {
         let now = cx.now.instant;
         if now < self.due_at {
             return None;
         }
         self.due_at =
             now + map.report_interval() / if registered_at(map, &cx.store).is_some() { 1 } else { 4 };
-        if !self.is_heard(now, map) {
+        if may_search && !self.is_heard(now, map) {
             self.search_for_cluster(map, cx, net);
         }
         cx.peers.transport().bootstrap.as_ref().map(|_| now - std::mem::replace(&mut self.reported_at, now))

@@ -18,7 +18,7 @@ use crate::Config;
 use crate::context::Context;
 use crate::message::Hello;
 
-const RETIRED_NOTE: &str = "retired seeds";
+const KNOWN_NOTE: &str = "known seeds";
 
 pub(crate) struct RollCall {
     /// The voters whose maps it has yet to compare with its own, each with the index that it first gave.
@@ -26,8 +26,8 @@ pub(crate) struct RollCall {
     voters_until: Instant,
     /// Present while it may be the only voter, and has yet to hear everybody.
     others: Option<BTreeMap<Address, Other>>,
-    /// The seeds whose nodes have been drained or given up. The map forgets those, and the operator may not have.
-    retired: BTreeSet<Address>,
+    /// The seeds at which the map has had a node. From then on it says whether that is to be heard, and where.
+    known: Option<BTreeSet<Address>>,
 }
 
 #[derive(Default)]
@@ -39,8 +39,8 @@ struct Other {
 
 impl RollCall {
     pub fn load(store: &Store) -> Self {
-        let retired = store.note(RETIRED_NOTE).and_then(|it| codec::decode(&it).ok()).unwrap_or_default();
-        Self { voters: BTreeMap::new(), voters_until: Instant::NEVER, others: None, retired }
+        let known = store.note(KNOWN_NOTE).and_then(|it| codec::decode(&it).ok()).unwrap_or_default();
+        Self { voters: BTreeMap::new(), voters_until: Instant::NEVER, others: None, known }
     }
 
     /// It `is_alone` if only a disk that is in doubt says that some group has no other voter.
@@ -53,17 +53,25 @@ impl RollCall {
         self.voters.is_empty() && self.others.is_none()
     }
 
-    /// Call this when the map has changed, or a node has been given up.
-    pub fn review_seeds(&mut self, seeds: &[Address], map: &Map, cx: &mut Context) {
-        let is_retired = |seed: &&Address| match map.node_at(seed) {
-            Some(node) => has_retired(node.member.id, map, cx),
-            None => self.retired.contains(*seed),
-        };
-        let retired = BTreeSet::from_iter(seeds.iter().filter(is_retired).cloned());
-        if retired != self.retired {
-            cx.store.set_note(RETIRED_NOTE, codec::encode(&retired).into());
-            self.retired = retired;
+    pub fn dials_seeds(&self) -> bool {
+        self.others.is_some()
+    }
+
+    /// Call this at the start, and when the map has changed. Only a sole voter begins a note, and no earlier build did. So
+    /// without one all seeds count as known, since an upgrade must need no operator.
+    pub fn review_seeds(&mut self, seeds: &[Address], map: &Map, store: &mut Store) {
+        let is_upgrade = self.known.is_none() && map.index() > 0;
+        let is_known = |seed: &&Address| is_upgrade || self.knows(seed) || map.node_at(seed).is_some();
+        let known = Some(BTreeSet::from_iter(seeds.iter().filter(is_known).cloned()));
+        let (noted, encoded) = (store.note(KNOWN_NOTE), codec::encode(&known));
+        if noted.map_or(map.voters() == [store.node()], |noted| noted != encoded) {
+            store.set_note(KNOWN_NOTE, encoded.into());
         }
+        self.known = known;
+    }
+
+    fn knows(&self, seed: &Address) -> bool {
+        self.known.as_ref().is_some_and(|known| known.contains(seed))
     }
 
     pub fn on_envelope(&mut self, from: NodeId, map_index: u64) {
@@ -124,7 +132,7 @@ impl RollCall {
     pub fn unheard(&self, config: &Config, map: &Map, cx: &Context) -> BTreeSet<Address> {
         let Some(others) = &self.others else { return BTreeSet::new() };
         let nodes = map.nodes().filter(|it| !it.superseded && !has_retired(it.member.id, map, cx));
-        let seeds = config.seeds.iter().filter(|seed| !self.retired.contains(*seed));
+        let seeds = config.seeds.iter().filter(|seed| !self.knows(seed));
         let own = [Some(&config.advertise), map.member(cx.me).map(|it| &it.address)];
         let is_heard =
             |address| others.get(address).and_then(|it| it.map_index).is_some_and(|it| it <= map.index());
@@ -135,4 +143,28 @@ impl RollCall {
 
 fn has_retired(node: NodeId, map: &Map, cx: &Context) -> bool {
     map.is_drained(node) || cx.suspicion.misgivings.given_up.contains(&node)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rand::SeedableRng;
+    use tidelog_control::Change;
+    use tidelog_protocol::Random;
+    use tidelog_storage::{MemoryDisk, Options};
+
+    use super::*;
+
+    #[test]
+    fn only_a_folder_that_has_a_map_and_no_note_takes_a_strange_seed_for_known() {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut store = Store::open(disk, Options::TINY, &mut Random::seed_from_u64(1)).unwrap();
+        let (seeds, mut map, mut new) = (["gone:1".into()], Map::default(), RollCall::load(&store));
+        new.review_seeds(&seeds, &map, &mut store);
+        map.apply(1, &Change::WantedNodes(1));
+        let mut upgraded = RollCall::load(&store);
+        [&mut new, &mut upgraded].into_iter().for_each(|it| it.review_seeds(&seeds, &map, &mut store));
+        assert!(upgraded.knows(&seeds[0]) && !new.knows(&seeds[0]));
+    }
 }

@@ -254,7 +254,6 @@ impl Node {
         tracing::warn!(%node, "an operator has given this node up");
         self.cx.suspicion.misgivings.given_up.insert(node);
         self.cx.peers.shut_out(node, net);
-        self.roll_call.review_seeds(&self.config.seeds, self.map.map(), &mut self.cx);
         self.on_met(node);
     }
 

@@ -349,7 +349,9 @@ impl Node {
             .take_own_messages()
             .into_iter()
             .for_each(|message| self.on_message(self.cx.me, message));
-        if let Some(interval) = self.reporter.turn(self.map.map(), &mut self.cx, net) {
+        if let Some(interval) =
+            self.reporter.turn(!self.roll_call.dials_seeds(), self.map.map(), &mut self.cx, net)
+        {
             self.mind_copies();
             self.tell_causes();
             self.ask_for_jumps();

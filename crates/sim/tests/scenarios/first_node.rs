@@ -188,3 +188,23 @@ fn known_issue_a_first_node_without_other_seeds_goes_on_alone_from_an_old_disk()
         s.until_healthy();
     });
 }
+
+#[test]
+fn a_sole_voter_does_not_wait_at_the_seed_that_a_node_has_moved_from() {
+    of_one_node().play(|s| {
+        let [first, second] = [0, 1].map(|node| Host::Node(node).address());
+        s.reconfigure(0, |config| config.seeds = vec![first, second]);
+        s.kill(0);
+        s.start(0);
+        s.add_node(1).unwrap();
+        s.wait(secs(5));
+        s.stop(1);
+        let moved = s.move_machine(1);
+        s.start(moved);
+        s.wait(secs(5));
+        s.cut_power(0);
+        s.start(0);
+        s.write_through(0);
+        s.save(Van(1));
+    });
+}

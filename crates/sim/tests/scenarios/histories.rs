@@ -221,8 +221,13 @@ fn copies_wait_for_an_operator_if_a_node_knows_of_later_changes() {
         let says_why = s.problems().unwrap().iter().any(|it| it.contains("the controller changes nothing"));
         s.expect(Promise::Recovery, says_why, "the status does not say why it waits");
         s.expect(Promise::Saved, !s.map().has_branched_since(0), "the copies have gone on unasked");
-
         let leader = s.leader(METADATA);
+        s.connect_operator(Some(leader));
+        // No node would take a map that had branched so, and only the metadata group's own shows it.
+        let routes = s.ask(Request::ResolveAfresh(STREAM.into()));
+        let is_as_it_was = matches!(routes, Ok(Ok(Response::Resolve(_, it))) if it.epoch < 1 << 32);
+        s.expect(Promise::Saved, is_as_it_was, "the metadata group has gone on unasked");
+
         s.give_up(leader).unwrap().unwrap();
         s.wait(secs(3));
         s.until_healthy();

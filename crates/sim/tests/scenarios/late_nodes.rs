@@ -63,6 +63,8 @@ fn late_nodes_save_nothing_in_the_history_that_was_given_up() {
             let backups = back_up(s);
             let child = s.rolled(P1);
             let lost = roll_until(s, child, |on| (3..nodes).all(|node| on.contains(&node)));
+            s.write_through(3);
+            s.save(Van(1));
             s.wait(secs(2));
             s.write_off_since(Instant(0));
             (3..nodes).for_each(|node| s.kill(node));
@@ -73,9 +75,8 @@ fn late_nodes_save_nothing_in_the_history_that_was_given_up() {
             // They reach each other before they have the voters' map.
             let news = s.hold(map_news());
             (3..nodes).for_each(|node| s.start(node));
-            s.write_through(3);
             let write = s.send(Van(1));
-            s.wait(ms(900));
+            s.wait(ms(1200));
             s.release(news);
             s.comes_true(secs(15), |world| world.answer(write).is_some());
             let is_lost = matches!(s.answer(write), Some(Answer::Saved(id, _)) if *id == lost);

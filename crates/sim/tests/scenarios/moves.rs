@@ -131,7 +131,7 @@ fn a_declared_backup_sets_aside_what_only_one_copy_has() {
 
 /// It has the same disks as a move, in which the reading before would be one that the van has yet to send.
 #[test]
-#[should_panic(expected = "is refused, and not stored")]
+#[should_panic(expected = "last number is given as Some(1)")]
 fn known_issue_a_key_cannot_go_on_after_a_backup_that_is_taken_for_a_move() {
     Scenario::of(3, 1).losing_records().play(|s| {
         s.save(numbered(1, 1));

@@ -115,3 +115,14 @@ fn with_one_node_dead_another_is_killed_and_then_reboots_cleanly() {
     cluster.start(1).unwrap();
     cluster.save_numbers(20..30);
 }
+
+#[test]
+fn a_sole_voter_reboots_with_itself_as_a_seed_under_another_name() {
+    let mut cluster = cluster(1);
+    cluster.stop(0).unwrap();
+    let alias = format!("localhost:{}", cluster.nodes()[0].address().rsplit_once(':').unwrap().1);
+    cluster.nodes_mut()[0].flags.extend(["--seeds".into(), alias]);
+    reboot(&cluster, 0);
+    cluster.start(0).unwrap();
+    cluster.save_numbers(0..10);
+}
