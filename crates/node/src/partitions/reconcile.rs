@@ -47,6 +47,9 @@ impl Partitions {
         touched.partitions.sort_unstable();
         touched.partitions.dedup();
         touched.partitions.into_iter().for_each(|id| self.reconcile(id, map, cx));
+        if map.bootstrap().is_some() {
+            cx.store.erase_deleted(map.deleted_streams());
+        }
     }
 
     pub(super) fn reconcile(&mut self, id: PartitionId, map: &Map, cx: &mut Context) {

@@ -1,7 +1,8 @@
-//! Writing out chunks that were left in shared files. It is done for two reasons, one small job at a time.
+//! Writing out chunks that were left in shared files. It is done for three reasons, one small job at a time.
 //!
 //! - A reader of a narrow range has had to rebuild whole chunks, and others like it are sure to follow.
 //! - The shared files are mostly dead, because partitions have been removed from among others that stay.
+//! - They may have a [deleted](super::erasing) stream's records.
 //!
 //! A chunk is written out at most once, so at worst its records have been written twice, as if it had never been a stub.
 
@@ -11,6 +12,7 @@ use tidelog_protocol::{LogId, PartitionId, marks};
 
 use super::Store;
 use crate::Lane;
+use crate::basics::References;
 use crate::error::{WriteError, if_intact};
 use crate::segment::{self, Chunk, MAX_CHUNKS_A_REWRITE, Rewritten};
 
@@ -39,9 +41,11 @@ impl Store {
         if self.compaction.is_running || self.room.is_exhausted() {
             return;
         }
-        if self.is_wasteful()
+        if (self.is_wasteful() || self.erasing.has_steps())
             && let Some((partition, from)) = self.oldest_references()
             && let Some(chunks) = self.affordable_step(partition)
+            && let Some(References { first, .. }) = self.references(partition)
+            && (self.is_wasteful() || self.erasing.takes_step_for(first))
         {
             marks::reached("storage: shared files compacted");
             self.start_rewrite(partition, from, chunks, Reason::Room);

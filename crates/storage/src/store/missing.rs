@@ -20,7 +20,7 @@ const TICKS_BETWEEN_LISTINGS: u32 = 5;
 const TICKS_A_RENEWAL: u32 = 240;
 
 pub(super) struct Watch {
-    wal_files: Growth,
+    pub wal_files: Growth,
     ticks_to_listing: u32,
     pub set_aside: Counts,
     /// How often those may have changed, and how often as of the listing that they are from.
@@ -109,6 +109,7 @@ impl Store {
         }
         let travelled_bytes = self.shared.wal.borrow().travelled_bytes();
         self.watch.lost_at_bytes = (!of_wal.is_empty()).then_some(travelled_bytes);
+        self.tick_erasing(!of_wal.is_empty());
         let has_overdue =
             self.shared.wal.borrow().overdue(self.bytes_since_a_doubtful_write()).next().is_some();
         if (!of_wal.is_empty() || has_overdue) && self.written() == self.durable() {
@@ -140,7 +141,7 @@ impl Store {
     /// Whatever holds on to more of the write-ahead log than this may depend on a file that is lost, or on an old write.
     pub(super) fn bytes_since_a_doubtful_write(&self) -> u64 {
         let since = |at: u64| self.shared.wal.borrow().travelled_bytes().saturating_sub(at + 1);
-        let old = self.watch.renewed_at_bytes[1].filter(|_| !self.is_full());
+        let old = self.watch.renewed_at_bytes[1].max(self.erasing.at_bytes()).filter(|_| !self.is_full());
         self.watch.lost_at_bytes.max(old).map_or(u64::MAX, since)
     }
 

@@ -4,6 +4,7 @@ mod compaction;
 mod comparison;
 mod dropped_tails;
 mod endings;
+mod erasing;
 mod exports;
 mod fetches;
 mod flush;
@@ -168,6 +169,7 @@ pub struct Store {
     room: Room,
     sharing: Sharing,
     compaction: Compaction,
+    erasing: erasing::Erasing,
     next_snapshot_file: u64,
     jobs: Vec<Job>,
     events: VecDeque<Event>,
@@ -324,6 +326,7 @@ impl Store {
     /// and the store must not be used again.
     pub fn take_jobs(&mut self, jobs: &mut Vec<Job>) -> Result<(), Fatal> {
         self.write_dropped_tails();
+        self.leave_head_to_erase();
         self.free_old_writes();
         self.start_segment_jobs();
         self.forget_oldest_entries();

@@ -89,6 +89,10 @@ impl Sharing {
         self.first_present = self.first_present.max(number + 1);
     }
 
+    pub fn has_retired_below(&self, number: u64) -> bool {
+        self.retired.range(..number).next().is_some()
+    }
+
     pub fn is_retired(&self, number: u64) -> bool {
         self.retired.contains_key(&number)
     }

@@ -38,6 +38,8 @@ pub struct Files {
     oldest_needed: u64,
     /// Shared files are used in order, and none with a lower number than this may be begun.
     next_shared: u64,
+    /// Those below this are retired as soon as they are free.
+    urgent_below: u64,
 }
 
 impl Files {
@@ -63,6 +65,7 @@ impl Files {
             newest_writes,
             oldest_needed,
             next_shared,
+ urgent_below: 0,
         }
     }
 
@@ -115,6 +118,15 @@ impl Files {
         Ok(())
     }
 
+    /// Has the next write go to another file. Gives a number above every shared file that has been written to.
+    pub fn leave_head(&mut self) -> u64 {
+        if self.head.file.is_shared {
+            self.head.at = self.head.file.bytes;
+        }
+        self.urgent_below = self.next_shared;
+        self.next_shared
+    }
+
     pub fn on_written(&mut self, write: u64, bytes: u64, oldest_needed: u64) {
         self.head.at += bytes;
         self.newest_writes.insert(self.head.file.name(), write);
@@ -128,17 +140,20 @@ impl Files {
     }
 
     /// The work of making the next file ready, if that is wanted, and of retiring shared files. It is given at most
-    /// once for each file.
+    /// once for each file, unless some are to be erased.
     pub fn tend(
         &mut self,
         wants_shared: bool,
         grows_ahead: bool,
     ) -> Option<impl FnOnce() -> Result<Vec<WalFile>, WriteError> + use<>> {
-        if self.is_tended {
+        let oldest = self.files.iter().find(|file| file.is_shared);
+        let is_urgent = oldest.is_some_and(|file| file.number < self.urgent_below && self.is_free(file));
+        if self.is_tended && !is_urgent {
             return None;
         }
         let (next, is_half_full) = (self.free_file(0), self.head.at >= self.head.file.bytes / 2);
         let adds = match wants_shared {
+ _ if self.is_tended => false,
             true => next.is_none_or(|file| !file.is_shared),
             // The file may never be used, so otherwise it is left until it is needed.
             false => grows_ahead && is_half_full && next.is_none(),
@@ -146,7 +161,7 @@ impl Files {
         let is_finished = |file: &&WalFile| file.number < self.next_shared && self.is_free(file);
         let finished = self.files.iter().filter(|file| file.is_shared).take_while(is_finished);
         let retire_below = finished.last().map_or(0, |file| file.number + 1);
-        if !adds && (retire_below == 0 || !is_half_full) {
+        if !adds && (retire_below == 0 || !is_half_full && !is_urgent) {
             return None;
         }
         for file in self.files.extract_if(.., |file| file.is_shared && file.number < retire_below) {
@@ -155,7 +170,7 @@ impl Files {
         if adds {
             marks::reached("storage: write-ahead log grown ahead of need");
         }
-        self.is_tended = true;
+        self.is_tended |= adds || is_half_full;
         let add = adds.then_some(NewFile { is_shared: wants_shared, least_bytes: 0 });
         let (growth, change) = (self.growth.clone(), Change { add, known: self.known, retire_below });
         Some(move || growth.change(change))

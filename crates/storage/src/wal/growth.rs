@@ -45,11 +45,13 @@ struct Listing {
     added: usize,
     /// Shared files that the manifest has dropped, though a copy on disk may still list them.
     retiring: Vec<WalFile>,
+    /// Recycled files that count as lost, and are to be deleted once no copy lists them.
+    replaced: Vec<WalFile>,
 }
 
 impl Growth {
     pub fn new(disk: Arc<dyn Disk>, wal_bytes: u64, manifest: Manifest) -> Self {
-        let listing = Listing { manifest, added: 0, retiring: Vec::new() };
+        let listing = Listing { manifest, added: 0, retiring: Vec::new(), replaced: Vec::new() };
         Self {
             disk,
             wal_bytes,
@@ -76,7 +78,7 @@ impl Growth {
     /// Looks at the listed files, and names those that are lost. It strikes off those that the log has finished with,
     /// and makes the manifest again if a copy is damaged or gone. It blocks.
     pub fn find_lost(&self) -> Result<Vec<FileName>, WriteError> {
-        let manifest = &mut lock(&self.listing).manifest;
+        let Listing { manifest, replaced, .. } = &mut *lock(&self.listing);
         for file in manifest.files.iter().filter(|file| !self.is_lost(file)) {
             let name = file.name();
             if self.disk.fingerprint(name)? != file.fingerprint || self.disk.size(name)? < file.bytes {
@@ -92,7 +94,28 @@ impl Growth {
             manifest.save(&*self.disk)?;
         }
         lock(&self.lost).retain(|(file, _)| manifest.files.contains(file));
+        for file in replaced.extract_if(.., |file| !manifest.files.contains(file)) {
+            if manifest.files.iter().all(|listed| listed.name() != file.name()) {
+                self.disk.remove(file.name())?;
+                self.disk.sync_folder()?;
+            }
+        }
         Ok(lost.iter().map(|(file, _)| file.name()).collect())
+    }
+
+    /// Adds two recycled files, so that the log can go round in those, and has it leave all the others. It blocks.
+    pub fn replace_recycled(&self) -> Result<(), WriteError> {
+        let old = Vec::from_iter(lock(&self.listing).manifest.files.iter().filter(|it| !it.is_shared).copied());
+        for _ in 0..2 {
+            let (add, known) = (Some(NewFile { is_shared: false, least_bytes: 0 }), lock(&self.listing).added);
+            self.change(Change { add, known, retire_below: 0 })?;
+        }
+        let listing = &mut lock(&self.listing);
+        for file in old.into_iter().filter(|file| !self.is_lost(file)) {
+            listing.replaced.push(file);
+            lock(&self.lost).push((file, false));
+        }
+        Ok(())
     }
 
     /// Makes the change, and gives the shared files that are now out of the log. It blocks, so only a job may call it.

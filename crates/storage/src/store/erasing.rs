@@ -1,0 +1,121 @@
+//! Ridding the folder of a deleted stream's records. They are among other streams' in the write-ahead log and in shared files.
+//!
+//! Nothing says where, so all of those that were written before the deletion are replaced. The log leaves its recycled files as it
+//! does those that have [gone missing](super::missing), and shared files are [emptied](super::compaction) at a gentle pace.
+//! A start begins again whatever was not finished.
+
+use tidelog_protocol::{codec, marks};
+
+use super::Store;
+use crate::wal::Op;
+use crate::{Lane, WriteError};
+
+/// How many streams had been deleted when the last erasure that has finished began.
+const ERASED_NOTE: &str = "erased";
+/// Of up to four chunks each.
+const STEPS_A_TICK: u32 = 16;
+/// Deletions that come sooner after an erasure has begun share the next.
+const TICKS_OF_REST: u32 = 10;
+
+#[derive(Default)]
+pub(super) struct Erasing {
+    /// How many streams have been deleted, and the last write that may have their records.
+    wanted: Option<(u64, u64)>,
+    /// The number that it is working on, or else has done.
+    deletions: u64,
+    stage: Stage,
+    rest_ticks: u32,
+    steps: u32,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Stage {
+    #[default]
+    Idle,
+    AddingFiles,
+    LeavingTheHead,
+    /// The shared files below this number must go, and whatever holds on to the log up to that place.
+    Emptying(u64, u64),
+}
+
+impl Store {
+    /// Says how many streams the cluster has ever deleted. Call it once their logs have been removed.
+    pub fn erase_deleted(&mut self, deletions: u64) {
+        if self.erasing.wanted.is_none() {
+            let noted = self.note(ERASED_NOTE).and_then(|it| codec::decode(&it).ok());
+            self.erasing.deletions = noted.unwrap_or(0);
+            // A new node has never had any of those.
+            if deletions > 0 && self.boots().count() == 1 {
+                self.erasing.deletions = deletions;
+                self.set_note(ERASED_NOTE, codec::encode(&deletions).into());
+            }
+        }
+        if self.erasing.wanted.is_none_or(|(wanted, _)| wanted != deletions) {
+            self.erasing.wanted = Some((deletions, self.written()));
+        }
+    }
+
+    /// `has_lost_files` says that the log is still leaving some.
+    pub(super) fn tick_erasing(&mut self, has_lost_files: bool) {
+        let Erasing { wanted, deletions, stage, rest_ticks, .. } = self.erasing;
+        (self.erasing.steps, self.erasing.rest_ticks) = (STEPS_A_TICK, rest_ticks.saturating_sub(1));
+        if let Stage::Emptying(below, _) = stage {
+            if self.sharing.first_unretired.max(self.sharing.first_present) < below {
+                // A file is retired only after a later write.
+                if self.written() == self.durable() && !self.is_full() {
+                    self.shared.wal.borrow_mut().push(Op::Basics(self.basics.clone()));
+                }
+            } else if !has_lost_files && rest_ticks == 0 && !self.sharing.has_retired_below(below) {
+                marks::reached("storage: deleted records were erased");
+                self.erasing.stage = Stage::Idle;
+                self.set_note(ERASED_NOTE, codec::encode(&deletions).into());
+            }
+        }
+        let may_begin = matches!(stage, Stage::Idle | Stage::Emptying(..)) && rest_ticks == 0 && !has_lost_files;
+        if let Some((wanted, _)) = wanted.filter(|it| it.0 != deletions && it.1 <= self.durable())
+            && may_begin
+            && self.may_share()
+        {
+            self.add_files(wanted);
+        }
+    }
+
+    fn add_files(&mut self, deletions: u64) {
+        let growth = self.watch.wal_files.clone();
+        let earlier = std::mem::replace(&mut self.erasing.stage, Stage::AddingFiles);
+        self.spawn(Lane::Chunks, move || growth.replace_recycled(), move |store, result| {
+            store.erasing.rest_ticks = TICKS_OF_REST;
+            match result {
+                Ok(()) => (store.erasing.deletions, store.erasing.stage) = (deletions, Stage::LeavingTheHead),
+                Err(WriteError::Full) => store.erasing.stage = earlier,
+                Err(WriteError::Fatal(fatal)) => return Err(fatal),
+            }
+            Ok(())
+        });
+    }
+
+    pub(super) fn leave_head_to_erase(&mut self) {
+        if let Some(writer) = self.writer.as_mut().filter(|_| self.erasing.stage == Stage::LeavingTheHead) {
+            let below = writer.files.leave_head().max(self.sharing.first_unretired);
+            self.erasing.stage = Stage::Emptying(below, self.shared.wal.borrow().travelled_bytes());
+        }
+    }
+}
+
+impl Erasing {
+    /// Nothing is to hold on to the write-ahead log before this place.
+    pub fn at_bytes(&self) -> Option<u64> {
+        if let Stage::Emptying(_, at) = self.stage { Some(at) } else { None }
+    }
+
+    /// Whether a step may now be taken to empty this shared file.
+    pub fn takes_step_for(&mut self, file: u64) -> bool {
+        let is_wanted = self.steps > 0 && matches!(self.stage, Stage::Emptying(below, _) if file < below);
+        self.steps -= u32::from(is_wanted);
+        is_wanted
+    }
+
+    pub fn has_steps(&self) -> bool {
+        self.steps > 0 && self.at_bytes().is_some()
+    }
+}

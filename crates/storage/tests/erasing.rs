@@ -1,0 +1,101 @@
+//! A deleted stream's records leave the files that they share with others'.
+
+mod common;
+
+use std::sync::Arc;
+
+use common::{entries, open, read_all, records_of, seeded, settle, try_settle};
+use tidelog_protocol::{HashRange, LogId, PartitionId};
+use tidelog_storage::{Disk, Entry, FileName, MemoryDisk, Options, Store};
+
+const KEPT: PartitionId = PartitionId(1);
+const DELETED: PartitionId = PartitionId(2);
+const SHARING: Options =
+    Options { chunk_bytes: 64 << 10, chunk_entries: 4096, large_entry_bytes: 16 << 10, shared_entry_bytes: 1 << 10, wal_bytes: 4 << 20, ..Options::TINY };
+
+fn kept() -> Vec<Entry> {
+    entries(300, 60, 200, &mut seeded(0))
+}
+
+fn deleted() -> Vec<Entry> {
+    entries(300, 1, 100, &mut seeded(1))
+}
+
+/// Both have been written side by side, and one has just been removed.
+fn after_a_deletion(options: Options) -> (Arc<MemoryDisk>, Store) {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut store = open(&disk, options, &mut seeded(2));
+    store.erase_deleted(0);
+    for (kept, deleted) in kept().into_iter().zip(deleted()) {
+        for (id, entry) in [(KEPT, kept), (DELETED, deleted)] {
+            let (log, index) = (store.log(LogId::Partition(id)), entry.index);
+            log.append(vec![entry]);
+            log.commit_to(index);
+        }
+        settle(&mut store);
+    }
+    store.remove(LogId::Partition(DELETED));
+    store.erase_deleted(1);
+    settle(&mut store);
+    (disk, store)
+}
+
+fn files_with_deleted_records(disk: &MemoryDisk) -> Vec<FileName> {
+    let starts = records_of(&deleted(), HashRange::ALL, 0).into_iter().map(|(.., value)| value[..8].to_vec());
+    let starts = std::collections::BTreeSet::from_iter(starts);
+    let has_any = |file: &FileName| disk.read(*file, 0, usize::MAX).unwrap().windows(8).any(|it| it != [0; 8] && starts.contains(it));
+    disk.list().unwrap().into_iter().filter(has_any).collect()
+}
+
+/// Says whether the disk has lasted.
+fn run(store: &mut Store) -> bool {
+    (0..30).all(|_| {
+        store.tick();
+        try_settle(store).is_ok()
+    })
+}
+
+#[test]
+fn a_deleted_streams_records_leave_every_file() {
+    for options in [SHARING, Options { least_shared_percent: 101, ..SHARING }] {
+        let (disk, _) = after_a_deletion(options);
+        let shares = files_with_deleted_records(&disk).iter().any(|it| matches!(it, FileName::Shared(_)));
+        assert_eq!(shares, options.least_shared_percent < 100);
+        for changes in (0..).map(|n| n + n * n / 8) {
+            let (disk, mut store) = after_a_deletion(options);
+            disk.fail_after(changes);
+            let has_lasted = run(&mut store);
+            if has_lasted {
+                assert_eq!(files_with_deleted_records(&disk), []);
+            }
+            drop(store);
+            disk.crash(&mut seeded(changes));
+            let mut store = open(&disk, options, &mut seeded(3));
+            let log = store.log(LogId::Partition(KEPT));
+            assert!(!store.was_damaged() && !log.is_demoted(), "after {changes} changes");
+            log.commit_to(300);
+            store.erase_deleted(1);
+            assert!(run(&mut store));
+            assert_eq!(files_with_deleted_records(&disk), [], "after {changes} changes");
+            let (seen, _) = read_all(&mut store, KEPT, HashRange::ALL, 0, 1 << 20).unwrap();
+            assert!(seen == records_of(&kept(), HashRange::ALL, 0));
+            if has_lasted {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "its tail stays")]
+fn known_issue_a_deleted_streams_dropped_tail_stays() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut store = open(&disk, SHARING, &mut seeded(2));
+    store.erase_deleted(0);
+    store.log(LogId::Partition(DELETED)).append(deleted());
+    store.log(LogId::Partition(DELETED)).append(vec![Entry { index: 1, term: 2, ..Entry::default() }]);
+    store.remove(LogId::Partition(DELETED));
+    store.erase_deleted(1);
+    assert!(run(&mut store));
+    assert_eq!(disk.size(FileName::Dropped(0)).unwrap(), 0, "its tail stays");
+}

@@ -1,0 +1,20 @@
+# A deleted stream's records stayed on every disk
+
+**Found by** a review of bfbccf96. At first only the documents were changed.
+
+**How it showed.** A minute and a restart after `stream delete`, each node's `shared-*` and `wal-*` files still had nearly all of the stream's records in plain text. On a quiet cluster they stayed for good.
+
+**Cause.** Those files mix all streams. A shared file was emptied only when most of them were dead, and a recycled one was only ever written over.
+
+**Fix.** Nothing says where a stream's bytes are, least of all those of partitions that the node let go earlier. So each deletion has every node [replace all such files](../../crates/storage/src/store/erasing.rs) from before it.
+The log gets two new files and leaves the others, by the path that it already had for files that go missing. Zeroing them in place was ruled out: a crash could leave a file that names nobody, which a start takes for a stranger's.
+Shared files are emptied by the compaction that there was. The node counts deletions in its map, so one that was down catches up, and a restart begins again.
+
+**Test.** `a_deleted_streams_records_leave_every_file`, with and without shared files, and with a loss of power at each point.
+
+**Cost.** After a deletion, whatever a node had left in shared files is written out, at up to 16 MiB/s. So at worst it has been written twice, as with `--write-twice`. Every log is checkpointed a few times, and the write-ahead log grows again from two files.
+It waits while the disk has less than 128 MiB free. No format has changed, but for one note.
+
+## What is left
+
+A line of `dropped-*` names a partition, and once that has left the map nothing says which stream it was of. The other lines may be last copies, so the files are not deleted unasked. `set-aside-*`, `unchecked-*` and `orphan-*` files are the operator's, as before.
