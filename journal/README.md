@@ -510,6 +510,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Keys were refused after a salvage that lost nothing](bugs/keys-were-refused-after-a-salvage-that-lost-nothing.md)
   - [A child called its parent's lost records saved](bugs/a-child-called-its-parents-lost-records-saved.md)
   - [What a salvage left behind, and what it left out](bugs/what-a-salvage-left-behind.md)
+  - [Old releases and restores: a second look](bugs/old-releases-and-restores-a-second-look.md)
   - [A deleted stream's records stayed on every disk](bugs/deleted-records-stayed-on-every-disk.md)
   - [What a restore and its tools left out](bugs/what-a-restore-and-its-tools-left-out.md)
   - [Readers passed a gap in silence](bugs/readers-passed-a-gap-in-silence.md)

@@ -451,3 +451,20 @@ fn check(batch: &Batch<'_>, spec: &Spec) -> Result<(), &'static str> {
     }
     Ok(())
 }
+
+#[test]
+fn a_large_batchs_receipts_take_no_memory_once_it_is_applied() {
+    let mut appender = Appender::default();
+    let row = |offset| receipts::Row {
+        receipt: offset,
+        check: 0,
+        partition: tidelog_protocol::PartitionId(1),
+        offset,
+    };
+    appender.receipts_ahead.extend((0..100_000).map(|it| (it, row(it))));
+    appender.in_flight.push_back(InFlight { index: 1, draft: 0, since: Instant(0), acks: Vec::new() });
+    let mut state = State::default();
+    state.next_offset = 100_000;
+    appender.acknowledge(Instant(0), 1, &state, &mut Vec::new());
+    assert!(appender.receipts_ahead.capacity() <= 2 * USUAL_ROWS_AHEAD);
+}

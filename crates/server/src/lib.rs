@@ -96,4 +96,4 @@ impl Security {
         if let Self::Tls(file) = self { Some(file) } else { None }
     }
 }
-pub use tidelog_storage::{Dumped, FileName, dump};
+pub use tidelog_storage::{Dumped, FileName, dump, dump_proven};

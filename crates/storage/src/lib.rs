@@ -40,7 +40,7 @@ pub use basics::Watermark;
 pub use cache::Cache;
 pub use content::Lost;
 pub use disk::{Disk, FileName, MemoryDisk, Orphaned, RealDisk, Recalled, Space, Tally};
-pub use dump::{Dumped, dump};
+pub use dump::{Dumped, dump, dump_proven};
 pub use ends::LogEnds;
 pub use entry::{Entry, HardState, Snapshot};
 pub use error::{Fatal, OpenError, Unavailable, WriteError};

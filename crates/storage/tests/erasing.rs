@@ -10,8 +10,14 @@ use tidelog_storage::{Disk, Entry, FileName, MemoryDisk, Options, Store};
 
 const KEPT: PartitionId = PartitionId(1);
 const DELETED: PartitionId = PartitionId(2);
-const SHARING: Options =
-    Options { chunk_bytes: 64 << 10, chunk_entries: 4096, large_entry_bytes: 16 << 10, shared_entry_bytes: 1 << 10, wal_bytes: 4 << 20, ..Options::TINY };
+const SHARING: Options = Options {
+    chunk_bytes: 64 << 10,
+    chunk_entries: 4096,
+    large_entry_bytes: 16 << 10,
+    shared_entry_bytes: 1 << 10,
+    wal_bytes: 4 << 20,
+    ..Options::TINY
+};
 
 fn kept() -> Vec<Entry> {
     entries(300, 60, 200, &mut seeded(0))
@@ -43,7 +49,9 @@ fn after_a_deletion(options: Options) -> (Arc<MemoryDisk>, Store) {
 fn files_with_deleted_records(disk: &MemoryDisk) -> Vec<FileName> {
     let starts = records_of(&deleted(), HashRange::ALL, 0).into_iter().map(|(.., value)| value[..8].to_vec());
     let starts = std::collections::BTreeSet::from_iter(starts);
-    let has_any = |file: &FileName| disk.read(*file, 0, usize::MAX).unwrap().windows(8).any(|it| it != [0; 8] && starts.contains(it));
+    let has_any = |file: &FileName| {
+        disk.read(*file, 0, usize::MAX).unwrap().windows(8).any(|it| it != [0; 8] && starts.contains(it))
+    };
     disk.list().unwrap().into_iter().filter(has_any).collect()
 }
 

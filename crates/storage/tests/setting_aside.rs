@@ -472,9 +472,22 @@ fn another_clusters_shared_files_are_no_fork() {
 }
 
 #[test]
-#[should_panic(expected = "are not its records")]
-fn known_issue_a_segment_from_before_version_3_takes_another_clusters_shared_files() {
-    dump_beside_other_files(FileName::Segment(ID), ID, false, BEFORE_THE_UPGRADE);
+fn a_segment_from_before_version_3_takes_no_shared_files_unasked() {
+    let ((disk, _), file) = (store_with(&log_entries(), BEFORE_THE_UPGRADE), FileName::Segment(ID));
+    let (own, _) = dump(&disk, file);
+    add_other_shared_files(&disk, ID, false, BEFORE_THE_UPGRADE);
+    let read = |beside: Option<FileName>, at, bytes| disk.read(beside.unwrap_or(file), at, bytes);
+    let print = |lines: &[u8]| {
+        assert!(
+            str::from_utf8(lines).unwrap().lines().all(|it| own.contains(it)),
+            "they are not its records"
+        );
+        Ok(())
+    };
+    let dumped =
+        tidelog_storage::dump_proven(ID, disk.size(file).unwrap(), &disk.list().unwrap(), read, print)
+            .unwrap();
+    assert!(dumped.has_unproven && dumped.is_damaged());
 }
 
 /// Nothing says where its chunk began, and the copies' checksum holds only for that place.

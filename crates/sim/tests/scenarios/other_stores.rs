@@ -203,3 +203,24 @@ fn an_object_with_other_records_under_the_same_name_is_an_error() {
         s.expect(Promise::Saved, is_error, format_args!("it ends with {stopped:?}"));
     });
 }
+
+/// Each leader gives that voter six rounds to say what it finds.
+#[test]
+#[should_panic(expected = "no leader lasts long enough")]
+fn known_issue_frequent_elections_keep_files_while_a_voter_has_no_store() {
+    archiving(3, 1).with_nodes(|config| config.control.catalogue_every = secs(5)).play(|s| {
+        let stray = (s.leader(METADATA) + 1) % 3;
+        s.hang_store_for(stray);
+        s.save_everywhere();
+        s.rolled(P1);
+        for _ in 0..8 {
+            let leader = s.leader(METADATA);
+            s.stop(leader);
+            s.wait(secs(2));
+            s.start(leader);
+            s.wait(secs(13));
+        }
+        s.expect(Promise::Recovery, s.is_released(P1), "no leader lasts long enough");
+        s.share_store(stray);
+    });
+}

@@ -39,6 +39,11 @@ impl<'a> Gaps<'a> {
         Self { finders, chunks: footer.map(|it| &it.chunks[..]), last: None, wanted }
     }
 
+    /// It fills no more.
+    pub fn give_up(&mut self) {
+        self.finders.clear();
+    }
+
     /// Gives the blocks of a `place` where nothing was found. The `next` ones were found after it.
     pub fn fill<E>(
         &mut self,
@@ -80,7 +85,8 @@ impl<'a> Gaps<'a> {
         }
         let Some(chunks) = self.chunks else {
             let (before, after) = (self.last.as_deref(), after.map(|it| &it[..]));
-            let unproven_bytes = if self.wanted == Wanted::Saved { 0 } else { place.end - place.start };
+            let unproven_bytes =
+                if self.wanted != Wanted::PerhapsSaved { 0 } else { place.end - place.start };
             for finder in &mut self.finders {
                 let entries = finder.fill(Gap { before, after, unproven_bytes }, read)?;
                 if !entries.is_empty() {

@@ -29,6 +29,8 @@ pub struct Dumped {
     pub lacks_start: bool,
     /// It has no footer, and ends in bytes that are of no chunk.
     pub lacks_end: bool,
+    /// Some of those that are missing may be in the shared files, and nothing shows that those are its own.
+    pub has_unproven: bool,
     /// How many records its footer says that it has. A segment has no footer.
     pub expected_records: Option<u64>,
     /// One past the last record that was given.
@@ -39,6 +41,8 @@ pub struct Dumped {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Wanted {
     Saved,
+    /// The same, but none for a segment whose stubs are too old to show that the shared files are its own.
+    Proven,
     /// This is for setting aside, after which the files go.
     PerhapsSaved,
 }
@@ -53,6 +57,17 @@ pub fn dump<E>(
     print: impl FnMut(&[u8]) -> Result<(), E>,
 ) -> Result<Dumped, E> {
     dump_records(Wanted::Saved, partition, size, folder, read, print)
+}
+
+/// The same, but it does not take the shared files beside a segment from before version 3 for that segment's own.
+pub fn dump_proven<E>(
+    partition: PartitionId,
+    size: u64,
+    folder: &[FileName],
+    read: impl Fn(Option<FileName>, u64, usize) -> Result<Vec<u8>, E>,
+    print: impl FnMut(&[u8]) -> Result<(), E>,
+) -> Result<Dumped, E> {
+    dump_records(Wanted::Proven, partition, size, folder, read, print)
 }
 
 pub(crate) fn dump_records<E>(
@@ -80,7 +95,12 @@ pub(crate) fn dump_records<E>(
             Found::Stub(stub) => {
                 let chunks = footer.iter().flat_map(|footer| &footer.chunks);
                 let region = chunks.map(|chunk| chunk.region).find(|region| region.at == place.start);
-                let choices = stub.choices(partition, |it| names(it, &read), read_shared)?;
+                let mut choices = stub.choices(partition, |it| names(it, &read), read_shared)?;
+                if wanted == Wanted::Proven && region.is_none() && !stub.has_checksums() {
+                    dumped.has_unproven |= choices.iter().any(|it| !it.is_empty());
+                    choices.iter_mut().for_each(Vec::clear);
+                    gaps.give_up();
+                }
                 let entries = choose(partition, stub, region, &choices);
                 dumped.missing_entries += entries.iter().filter(|it| it.is_none()).count() as u64;
                 entries.into_iter().flatten().map(|it| it.block).collect()

@@ -179,6 +179,11 @@ impl Stub {
         self.entries.iter().map(|entry| entry.file()).collect()
     }
 
+    /// Before cluster version 3 it has none.
+    pub fn has_checksums(&self) -> bool {
+        self.contents.is_some()
+    }
+
     pub fn entry_count(&self) -> usize {
         self.entries.len()
     }

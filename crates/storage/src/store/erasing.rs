@@ -71,7 +71,8 @@ impl Store {
                 self.set_note(ERASED_NOTE, codec::encode(&deletions).into());
             }
         }
-        let may_begin = matches!(stage, Stage::Idle | Stage::Emptying(..)) && rest_ticks == 0 && !has_lost_files;
+        let may_begin =
+            matches!(stage, Stage::Idle | Stage::Emptying(..)) && rest_ticks == 0 && !has_lost_files;
         if let Some((wanted, _)) = wanted.filter(|it| it.0 != deletions && it.1 <= self.durable())
             && may_begin
             && self.may_share()
@@ -83,15 +84,21 @@ impl Store {
     fn add_files(&mut self, deletions: u64) {
         let growth = self.watch.wal_files.clone();
         let earlier = std::mem::replace(&mut self.erasing.stage, Stage::AddingFiles);
-        self.spawn(Lane::Chunks, move || growth.replace_recycled(), move |store, result| {
-            store.erasing.rest_ticks = TICKS_OF_REST;
-            match result {
-                Ok(()) => (store.erasing.deletions, store.erasing.stage) = (deletions, Stage::LeavingTheHead),
-                Err(WriteError::Full) => store.erasing.stage = earlier,
-                Err(WriteError::Fatal(fatal)) => return Err(fatal),
-            }
-            Ok(())
-        });
+        self.spawn(
+            Lane::Chunks,
+            move || growth.replace_recycled(),
+            move |store, result| {
+                store.erasing.rest_ticks = TICKS_OF_REST;
+                match result {
+                    Ok(()) => {
+                        (store.erasing.deletions, store.erasing.stage) = (deletions, Stage::LeavingTheHead)
+                    }
+                    Err(WriteError::Full) => store.erasing.stage = earlier,
+                    Err(WriteError::Fatal(fatal)) => return Err(fatal),
+                }
+                Ok(())
+            },
+        );
     }
 
     pub(super) fn leave_head_to_erase(&mut self) {

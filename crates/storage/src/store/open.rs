@@ -99,7 +99,7 @@ impl Store {
             wal_capacity_bytes: writer.files.recycled_bytes(),
             sharing,
             compaction: Default::default(),
-erasing: Default::default(),
+            erasing: Default::default(),
             writer: Some(writer),
             shared,
             basics,

@@ -65,7 +65,7 @@ impl Files {
             newest_writes,
             oldest_needed,
             next_shared,
- urgent_below: 0,
+            urgent_below: 0,
         }
     }
 
@@ -153,7 +153,7 @@ impl Files {
         }
         let (next, is_half_full) = (self.free_file(0), self.head.at >= self.head.file.bytes / 2);
         let adds = match wants_shared {
- _ if self.is_tended => false,
+            _ if self.is_tended => false,
             true => next.is_none_or(|file| !file.is_shared),
             // The file may never be used, so otherwise it is left until it is needed.
             false => grows_ahead && is_half_full && next.is_none(),

@@ -105,9 +105,11 @@ impl Growth {
 
     /// Adds two recycled files, so that the log can go round in those, and has it leave all the others. It blocks.
     pub fn replace_recycled(&self) -> Result<(), WriteError> {
-        let old = Vec::from_iter(lock(&self.listing).manifest.files.iter().filter(|it| !it.is_shared).copied());
+        let old =
+            Vec::from_iter(lock(&self.listing).manifest.files.iter().filter(|it| !it.is_shared).copied());
         for _ in 0..2 {
-            let (add, known) = (Some(NewFile { is_shared: false, least_bytes: 0 }), lock(&self.listing).added);
+            let (add, known) =
+                (Some(NewFile { is_shared: false, least_bytes: 0 }), lock(&self.listing).added);
             self.change(Change { add, known, retire_below: 0 })?;
         }
         let listing = &mut lock(&self.listing);

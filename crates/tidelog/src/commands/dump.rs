@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tidelog_protocol::PartitionId;
-use tidelog_server::{Dumped, FileName, dump};
+use tidelog_server::{Dumped, FileName, dump, dump_proven};
 
 use crate::output;
 
@@ -21,6 +21,9 @@ pub struct Args {
     /// An orphan-* file in a node's folder, or an object from the store's data/ under its own name
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
+    /// The shared files beside a segment from before cluster version 3 are its own, and no other cluster's
+    #[arg(long)]
+    own_shared_files: bool,
 }
 
 /// Nothing shows any damage, and nothing shows that there is none.
@@ -28,7 +31,7 @@ pub struct Args {
 #[error("no damage was found, but a segment cannot show that it has all its records: keep the files")]
 pub struct OpenEnded;
 
-pub fn run(Args { files }: Args) -> Result<()> {
+pub fn run(Args { files, own_shared_files }: Args) -> Result<()> {
     let (mut is_whole, mut is_damaged) = (true, false);
     for file in files {
         let name = file.display();
@@ -39,7 +42,11 @@ pub fn run(Args { files }: Args) -> Result<()> {
             let path = beside.map_or(file.clone(), |it| file.with_file_name(format!("{it}")));
             read(&path, at, bytes).with_context(|| format!("cannot read {}", path.display()))
         };
-        let dumped = dump(partition, size, &beside(&file), read, |lines| Ok(io::stdout().write_all(lines)?))?;
+        let print = |lines: &[u8]| Ok(io::stdout().write_all(lines)?);
+        let dumped = match own_shared_files {
+            true => dump(partition, size, &beside(&file), read, print)?,
+            false => dump_proven(partition, size, &beside(&file), read, print)?,
+        };
         output::note(format_args!("{name} has {}.", output::count(dumped.records, "record")));
         let is_segment = file.file_name().is_some_and(|it| it.to_string_lossy().contains("segment"));
         doubts(&dumped, is_segment).iter().for_each(|doubt| output::note(format_args!("{doubt}")));
@@ -70,6 +77,9 @@ fn doubts(dumped: &Dumped, is_segment: bool) -> Vec<String> {
             output::count(dumped.missing_records, "record"),
             output::count(dumped.missing_entries, "block"),
         ));
+    }
+    if dumped.has_unproven {
+        doubts.push("The shared files beside it may have those, but it is too old to show that they are its own. If the folder has been no other cluster's, add --own-shared-files.".into());
     }
     match dumped.expected_records {
         Some(records) if records > dumped.records => doubts.push(format!("It should have {records}.")),

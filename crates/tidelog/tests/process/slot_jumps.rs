@@ -200,6 +200,24 @@ async fn retention_does_not_wait_for_a_read_of_history_that_an_operator_has_gone
     new.tidelog("upgrade --to 3").succeeds();
 }
 
+/// The heirs have read it already, so none waits, and there is nothing for an operator to go on without.
+#[tokio::test]
+#[should_panic(expected = "retention waits")]
+async fn known_issue_retention_waits_for_a_read_of_history_that_is_lost_later() {
+    let (old, url) = store_of_version_2(2).await;
+    let new = restore_without_a_read(&url).await;
+    Client::new(&new.addresses()).unwrap().admin().last_key_seq("s", "van-0").await.unwrap();
+    for path in files_in(&old.folder().join("store/data")) {
+        std::fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
+    }
+    let oldest = || new.tidelog("stream describe s --lineage --json").json()["partitions"][0]["id"].clone();
+    let id = oldest();
+    new.tidelog("stream configure s --retention 1s").succeeds();
+    new.tidelog("upgrade --to 3").run();
+    tokio::time::sleep(Duration::from_secs(13)).await;
+    assert_ne!(oldest(), id, "retention waits");
+}
+
 /// Slot 0 had ten records before the jump.
 async fn expect_only_those_behind_to_be_told(cluster: &TestCluster) {
     // This waits until the heir has read its ancestors. Retention does not.
