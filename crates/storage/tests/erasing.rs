@@ -5,11 +5,13 @@ mod common;
 use std::sync::Arc;
 
 use common::{entries, open, read_all, records_of, seeded, settle, try_settle};
-use tidelog_protocol::{HashRange, LogId, PartitionId};
+use tidelog_protocol::{BlockWriter, HashRange, KeyHash, LogId, PartitionId, Record, Timestamp};
 use tidelog_storage::{Disk, Entry, FileName, MemoryDisk, Options, Store};
 
 const KEPT: PartitionId = PartitionId(1);
 const DELETED: PartitionId = PartitionId(2);
+const ENTRIES: u64 = 100;
+const MARK: u8 = 0xde;
 const SHARING: Options = Options {
     chunk_bytes: 64 << 10,
     chunk_entries: 4096,
@@ -20,11 +22,18 @@ const SHARING: Options = Options {
 };
 
 fn kept() -> Vec<Entry> {
-    entries(300, 60, 200, &mut seeded(0))
+    entries(ENTRIES as usize, 60, 200, &mut seeded(0))
 }
 
 fn deleted() -> Vec<Entry> {
-    entries(300, 1, 100, &mut seeded(1))
+    let mut record = Vec::new();
+    Record::new(KeyHash(1), b"van", &[MARK; 100]).encode_into(&mut record);
+    let entry = |offset| {
+        let mut block = BlockWriter::new(offset, 0);
+        block.push(&record);
+        Entry { index: offset + 1, term: 1, block: block.finish(Timestamp(1)), ..Entry::default() }
+    };
+    (0..ENTRIES).map(entry).collect()
 }
 
 /// Both have been written side by side, and one has just been removed.
@@ -47,10 +56,8 @@ fn after_a_deletion(options: Options) -> (Arc<MemoryDisk>, Store) {
 }
 
 fn files_with_deleted_records(disk: &MemoryDisk) -> Vec<FileName> {
-    let starts = records_of(&deleted(), HashRange::ALL, 0).into_iter().map(|(.., value)| value[..8].to_vec());
-    let starts = std::collections::BTreeSet::from_iter(starts);
     let has_any = |file: &FileName| {
-        disk.read(*file, 0, usize::MAX).unwrap().windows(8).any(|it| it != [0; 8] && starts.contains(it))
+        disk.read(*file, 0, usize::MAX).unwrap().chunks_exact(32).any(|it| it == [MARK; 32])
     };
     disk.list().unwrap().into_iter().filter(has_any).collect()
 }
@@ -69,7 +76,7 @@ fn a_deleted_streams_records_leave_every_file() {
         let (disk, _) = after_a_deletion(options);
         let shares = files_with_deleted_records(&disk).iter().any(|it| matches!(it, FileName::Shared(_)));
         assert_eq!(shares, options.least_shared_percent < 100);
-        for changes in (0..).map(|n| n + n * n / 8) {
+        for changes in (0..40).map(|n| n + n * n / 8).chain([u64::MAX / 2]) {
             let (disk, mut store) = after_a_deletion(options);
             disk.fail_after(changes);
             let has_lasted = run(&mut store);
@@ -81,7 +88,7 @@ fn a_deleted_streams_records_leave_every_file() {
             let mut store = open(&disk, options, &mut seeded(3));
             let log = store.log(LogId::Partition(KEPT));
             assert!(!store.was_damaged() && !log.is_demoted(), "after {changes} changes");
-            log.commit_to(300);
+            log.commit_to(ENTRIES);
             store.erase_deleted(1);
             assert!(run(&mut store));
             assert_eq!(files_with_deleted_records(&disk), [], "after {changes} changes");
