@@ -261,7 +261,7 @@ The expected failure about a reader that passes a gap asked that it stop. Reads 
 
 ## What a partition that was given up may leave in the store
 
-A second reader found that `check/objects.rs` excused every object of a partition that was emptied by force, where the argument covered only a last copy. It now excuses only an attempt that it saw begun while that partition had records.
+A second reader found that `check/objects.rs` excused every object of a partition that was emptied by force, where the argument covered only a last copy. It now excuses only an object that has records, or an attempt that it saw begun while that partition had some.
 A failed upload of the empty object must go, as before, so the sweep now deletes one that is no larger than that.
 
 ## Backups beside later nodes

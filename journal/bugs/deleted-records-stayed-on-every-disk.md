@@ -8,9 +8,9 @@
 
 **Fix.** Nothing says where a stream's bytes are, least of all those of partitions that the node let go earlier. So each deletion has every node [replace all such files](../../crates/storage/src/store/erasing.rs) from before it.
 The log gets two new files and leaves the others, by the path that it already had for files that go missing. Zeroing them in place was ruled out: a crash could leave a file that names nobody, which a start takes for a stranger's.
-Shared files are emptied by the compaction that there was. The node counts deletions in its map, so one that was down catches up, and a restart begins again.
+Shared files are emptied by the compaction that there was. A node that was down does the same when its map catches up, and a restart begins again.
 
-**Test.** `a_deleted_streams_records_leave_every_file`, with and without shared files, and with a loss of power at each point.
+**Test.** `a_deleted_streams_records_leave_every_file`, with and without shared files, and with a loss of power at many points. `a_deletion_has_every_node_replace_its_write_ahead_files` has a cluster do it.
 
 **Cost.** After a deletion, whatever a node had left in shared files is written out, at up to 16 MiB/s. So at worst it has been written twice, as with `--write-twice`. Every log is checkpointed a few times, and the write-ahead log grows again from two files.
 It waits while the disk has less than 128 MiB free. No format has changed, but for one note.

@@ -40,7 +40,6 @@ fn deleted() -> Vec<Entry> {
 fn after_a_deletion(options: Options) -> (Arc<MemoryDisk>, Store) {
     let disk = Arc::new(MemoryDisk::new());
     let mut store = open(&disk, options, &mut seeded(2));
-    store.erase_deleted(0);
     for (kept, deleted) in kept().into_iter().zip(deleted()) {
         for (id, entry) in [(KEPT, kept), (DELETED, deleted)] {
             let (log, index) = (store.log(LogId::Partition(id)), entry.index);
@@ -50,7 +49,7 @@ fn after_a_deletion(options: Options) -> (Arc<MemoryDisk>, Store) {
         settle(&mut store);
     }
     store.remove(LogId::Partition(DELETED));
-    store.erase_deleted(1);
+    store.erase_deleted();
     settle(&mut store);
     (disk, store)
 }
@@ -89,7 +88,6 @@ fn a_deleted_streams_records_leave_every_file() {
             let log = store.log(LogId::Partition(KEPT));
             assert!(!store.was_damaged() && !log.is_demoted(), "after {changes} changes");
             log.commit_to(ENTRIES);
-            store.erase_deleted(1);
             assert!(run(&mut store));
             assert_eq!(files_with_deleted_records(&disk), [], "after {changes} changes");
             let (seen, _) = read_all(&mut store, KEPT, HashRange::ALL, 0, 1 << 20).unwrap();
@@ -106,11 +104,10 @@ fn a_deleted_streams_records_leave_every_file() {
 fn known_issue_a_deleted_streams_dropped_tail_stays() {
     let disk = Arc::new(MemoryDisk::new());
     let mut store = open(&disk, SHARING, &mut seeded(2));
-    store.erase_deleted(0);
     store.log(LogId::Partition(DELETED)).append(deleted());
     store.log(LogId::Partition(DELETED)).append(vec![Entry { index: 1, term: 2, ..Entry::default() }]);
     store.remove(LogId::Partition(DELETED));
-    store.erase_deleted(1);
+    store.erase_deleted();
     assert!(run(&mut store));
     assert_eq!(disk.size(FileName::Dropped(0)).unwrap(), 0, "its tail stays");
 }

@@ -57,11 +57,6 @@ impl Map {
         }
     }
 
-    /// A number that changes whenever a stream is deleted. It also does when ids jump.
-    pub fn deleted_streams(&self) -> u64 {
-        self.last_stream.0.wrapping_sub(self.streams.len() as u64)
-    }
-
     /// Whether all holders of a sealed file but one are about to be dropped.
     pub fn awaits_last_holder(&self, id: PartitionId) -> bool {
         self.moving.contains(&id) && self.entry(id).is_some_and(|entry| entry.copies == 1)

@@ -67,6 +67,8 @@ pub(crate) struct Partitions {
     have_been_set_aside: BTreeMap<PartitionId, Ending>,
     /// Files and logs that the map has no place for here, kept until the map is known to be recent.
     spared: Vec<PartitionId>,
+    /// As of the last map that it has followed.
+    streams: Vec<tidelog_protocol::StreamId>,
     /// The last write that the store was seen to have synced.
     synced: u64,
     /// The last ticket given to the store with a question.
@@ -95,6 +97,7 @@ impl Partitions {
             setting_aside: BTreeSet::new(),
             have_been_set_aside: BTreeMap::new(),
             spared,
+            streams: Vec::new(),
             synced,
             last_ticket,
         }

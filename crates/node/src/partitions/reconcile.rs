@@ -47,8 +47,11 @@ impl Partitions {
         touched.partitions.sort_unstable();
         touched.partitions.dedup();
         touched.partitions.into_iter().for_each(|id| self.reconcile(id, map, cx));
-        if map.bootstrap().is_some() {
-            cx.store.erase_deleted(map.deleted_streams());
+        if !map.streams().map(|it| it.id).eq(self.streams.iter().copied()) {
+            let earlier = std::mem::replace(&mut self.streams, map.streams().map(|it| it.id).collect());
+            if earlier.iter().any(|id| map.has_deleted(*id)) {
+                cx.store.erase_deleted();
+            }
         }
     }
 

@@ -94,7 +94,9 @@ impl Stored {
             Some(Name::Catalogue(_) | Name::CatalogueCopy(_)) | None => false,
             Some(Name::Data(id, _)) if matches!(map.recall(id, &mut pages), Ok(Some((_, None)))) => false,
             Some(name @ Name::Data(id, _))
-                if is_emptied(id) && !has_deleted(id) && with_records.contains(&name) =>
+                if is_emptied(id)
+                    && !has_deleted(id)
+                    && (with_records.contains(&name) || has_records(id, &objects[*text])) =>
             {
                 false
             }
@@ -202,4 +204,11 @@ impl Pages for AllPages<'_> {
         }
         Ok(self.0[&attempt].clone())
     }
+}
+
+/// A salvage's uploads are in no map.
+fn has_records(id: PartitionId, object: &[u8]) -> bool {
+    let read =
+        |_, at: u64, bytes| Ok::<_, ()>(object.iter().skip(at as usize).take(bytes).copied().collect());
+    tidelog_storage::dump(id, object.len() as u64, &[], read, |_| Ok(())).is_ok_and(|it| it.records > 0)
 }

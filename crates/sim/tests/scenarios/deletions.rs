@@ -178,3 +178,24 @@ fn a_new_reader_needs_only_the_metadata_group_or_one_open_partition() {
 fn hosts(nodes: &[usize]) -> Vec<Host> {
     nodes.iter().copied().map(Host::Node).collect()
 }
+
+#[test]
+fn a_deletion_has_every_node_replace_its_write_ahead_files() {
+    use tidelog_storage::{Disk, FileName};
+
+    Scenario::of(3, 1).play(|s| {
+        let has_its_first = |s: &Stage, node| s.back_up(node).size(FileName::Wal(0)).unwrap() > 0;
+        s.save_everywhere();
+        s.wait(secs(15));
+        s.expect(
+            Promise::Recovery,
+            s.nodes().all(|it| has_its_first(s, it)),
+            "files are replaced without cause",
+        );
+        s.stop(2);
+        s.administer(tidelog_protocol::wire::AdminChange::DeleteStream(STREAM.into()));
+        s.start(2);
+        s.wait(secs(15));
+        s.expect(Promise::Recovery, !s.nodes().any(|it| has_its_first(s, it)), "an old file stays");
+    });
+}

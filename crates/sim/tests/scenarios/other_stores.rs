@@ -212,14 +212,17 @@ fn known_issue_frequent_elections_keep_files_while_a_voter_has_no_store() {
         let stray = (s.leader(METADATA) + 1) % 3;
         s.hang_store_for(stray);
         s.save_everywhere();
-        s.rolled(P1);
-        for _ in 0..8 {
+        for round in 0..8 {
             let leader = s.leader(METADATA);
             s.stop(leader);
             s.wait(secs(2));
             s.start(leader);
             s.wait(secs(13));
+            if round == 0 {
+                s.rolled(P1);
+            }
         }
+        s.assume(s.map().is_archived(P1));
         s.expect(Promise::Recovery, s.is_released(P1), "no leader lasts long enough");
         s.share_store(stray);
     });

@@ -10,8 +10,8 @@ use super::Store;
 use crate::wal::Op;
 use crate::{Lane, WriteError};
 
-/// How many streams had been deleted when the last erasure that has finished began.
-const ERASED_NOTE: &str = "erased";
+/// Whether there has been a deletion since the last erasure that has finished began.
+const ERASING_NOTE: &str = "erasing";
 /// Of up to four chunks each.
 const STEPS_A_TICK: u32 = 16;
 /// Deletions that come sooner after an erasure has begun share the next.
@@ -19,10 +19,8 @@ const TICKS_OF_REST: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct Erasing {
-    /// How many streams have been deleted, and the last write that may have their records.
-    wanted: Option<(u64, u64)>,
-    /// The number that it is working on, or else has done.
-    deletions: u64,
+    /// The last write that may have records of a stream which has been deleted since this erasure began.
+    wanted: Option<u64>,
     stage: Stage,
     rest_ticks: u32,
     steps: u32,
@@ -39,25 +37,20 @@ enum Stage {
 }
 
 impl Store {
-    /// Says how many streams the cluster has ever deleted. Call it once their logs have been removed.
-    pub fn erase_deleted(&mut self, deletions: u64) {
-        if self.erasing.wanted.is_none() {
-            let noted = self.note(ERASED_NOTE).and_then(|it| codec::decode(&it).ok());
-            self.erasing.deletions = noted.unwrap_or(0);
-            // A new node has never had any of those.
-            if deletions > 0 && self.boots().count() == 1 {
-                self.erasing.deletions = deletions;
-                self.set_note(ERASED_NOTE, codec::encode(&deletions).into());
-            }
-        }
-        if self.erasing.wanted.is_none_or(|(wanted, _)| wanted != deletions) {
-            self.erasing.wanted = Some((deletions, self.written()));
-        }
+    /// A stream has been deleted, and its logs have been removed.
+    pub fn erase_deleted(&mut self) {
+        self.set_note(ERASING_NOTE, codec::encode(&true).into());
+        self.erasing.wanted = Some(self.written());
+    }
+
+    pub(super) fn resume_erasing(&mut self) {
+        let is_due = self.note(ERASING_NOTE).is_some_and(|it| codec::decode(&it) == Ok(true));
+        self.erasing.wanted = is_due.then_some(0);
     }
 
     /// `has_lost_files` says that the log is still leaving some.
     pub(super) fn tick_erasing(&mut self, has_lost_files: bool) {
-        let Erasing { wanted, deletions, stage, rest_ticks, .. } = self.erasing;
+        let Erasing { wanted, stage, rest_ticks, .. } = self.erasing;
         (self.erasing.steps, self.erasing.rest_ticks) = (STEPS_A_TICK, rest_ticks.saturating_sub(1));
         if let Stage::Emptying(below, _) = stage {
             if self.sharing.first_unretired.max(self.sharing.first_present) < below {
@@ -68,20 +61,18 @@ impl Store {
             } else if !has_lost_files && rest_ticks == 0 && !self.sharing.has_retired_below(below) {
                 marks::reached("storage: deleted records were erased");
                 self.erasing.stage = Stage::Idle;
-                self.set_note(ERASED_NOTE, codec::encode(&deletions).into());
+                self.set_note(ERASING_NOTE, codec::encode(&wanted.is_some()).into());
             }
         }
         let may_begin =
             matches!(stage, Stage::Idle | Stage::Emptying(..)) && rest_ticks == 0 && !has_lost_files;
-        if let Some((wanted, _)) = wanted.filter(|it| it.0 != deletions && it.1 <= self.durable())
-            && may_begin
-            && self.may_share()
-        {
-            self.add_files(wanted);
+        if may_begin && wanted.is_some_and(|write| write <= self.durable()) && self.may_share() {
+            self.add_files();
         }
     }
 
-    fn add_files(&mut self, deletions: u64) {
+    fn add_files(&mut self) {
+        let wanted = self.erasing.wanted.take();
         let growth = self.watch.wal_files.clone();
         let earlier = std::mem::replace(&mut self.erasing.stage, Stage::AddingFiles);
         self.spawn(
@@ -90,10 +81,11 @@ impl Store {
             move |store, result| {
                 store.erasing.rest_ticks = TICKS_OF_REST;
                 match result {
-                    Ok(()) => {
-                        (store.erasing.deletions, store.erasing.stage) = (deletions, Stage::LeavingTheHead)
+                    Ok(()) => store.erasing.stage = Stage::LeavingTheHead,
+                    Err(WriteError::Full) => {
+                        (store.erasing.stage, store.erasing.wanted) =
+                            (earlier, store.erasing.wanted.max(wanted))
                     }
-                    Err(WriteError::Full) => store.erasing.stage = earlier,
                     Err(WriteError::Fatal(fatal)) => return Err(fatal),
                 }
                 Ok(())

@@ -126,6 +126,7 @@ impl Store {
                 .disk
                 .remember(Tally { last: store.watermark(), last_with_entries: store.last_with_entries })?;
         }
+        store.resume_erasing();
         store.sweep_folder()?;
         if store.shared.disk.list()?.iter().any(|file| matches!(file, FileName::Orphan(..))) {
             store.keep_files_of_orphans();
