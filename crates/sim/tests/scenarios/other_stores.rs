@@ -208,15 +208,17 @@ fn an_object_with_other_records_under_the_same_name_is_an_error() {
 #[test]
 #[should_panic(expected = "no leader lasts long enough")]
 fn known_issue_frequent_elections_keep_files_while_a_voter_has_no_store() {
-    archiving(3, 1).with_nodes(|config| config.control.catalogue_every = secs(5)).play(|s| {
+    archiving(3, 1).with_nodes(|config| config.control.catalogue_every = secs(5)).on_seeds(8).play(|s| {
         let stray = (s.leader(METADATA) + 1) % 3;
         s.hang_store_for(stray);
         s.save_everywhere();
         for round in 0..8 {
             let leader = s.leader(METADATA);
-            s.stop(leader);
-            s.wait(secs(2));
-            s.start(leader);
+            if leader != stray {
+                s.stop(leader);
+                s.wait(secs(2));
+                s.start(leader);
+            }
             s.wait(secs(13));
             if round == 0 {
                 s.rolled(P1);
