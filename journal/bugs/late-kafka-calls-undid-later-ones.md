@@ -13,3 +13,5 @@
 **Cost.** Such a retry. No format has changed.
 
 **Left.** A request that a proxy or the network holds, without the hang-up behind it, is the same bytes as a new one. It is carried out, as in Kafka.
+
+**A tester** found that librdkafka retried such a refused commit behind its newer ones, and undid them. It now gets the error that it does not retry, and the same test looks at that.

@@ -81,8 +81,10 @@ class Connection:
         self.send(key, version, body)
         return self.receive()
 
-    def name_library(self, name):
-        self.ask(18, 3, b"\0" + bytes([len(name) + 1]) + name.encode() + b"\x021\0")
+    def name_library(self, name, version="1"):
+        self.ask(
+            18, 3, b"\0" + b"".join(bytes([len(it) + 1]) + it.encode() for it in (name, version)) + b"\0"
+        )
         return self
 
     def producer_id(self):

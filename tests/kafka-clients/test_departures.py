@@ -193,6 +193,7 @@ def test_a_change_that_has_waited_through_a_long_pause_is_refused(site):
         (44, 0, array([b"\2" + text(topic) + array([retention])]) + b"\0"),
     ]
     connections = [Connection(site.nodes) for _ in requests]
+    librdkafka = Connection(site.nodes).name_library("librdkafka")
     assert all(it.count_brokers(topic) for it in connections)
     configs = 32, 1, array([b"\2" + text(topic) + pack("i", -1)]) + b"\0"
     before = first.ask(*configs)
@@ -200,7 +201,10 @@ def test_a_change_that_has_waited_through_a_long_pause_is_refused(site):
         time.sleep(1)
         for connection, request in zip(connections, requests, strict=True):
             connection.send(*request)
+        librdkafka.send(*commit(groups[0], 2))
         time.sleep(16)
+    with contextlib.suppress(ConnectionError):
+        assert librdkafka.receive().endswith(pack("h", 27)), "it would retry that behind its later commits"
     for connection in connections:
         with contextlib.suppress(ConnectionError):
             connection.receive()

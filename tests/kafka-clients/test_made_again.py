@@ -109,3 +109,30 @@ def test_a_consumer_that_has_reset_to_its_old_offset_is_not_reset_again(site):
     assert connection.offsets(topic, range(2), -1) == [(0, 2), (0, 2)]
     answers = fetch_until(connection, entries, lambda it: {slot.end for slot in it.values()} == {2})
     assert {slot.error for answer in answers for slot in answer.values()} == {0}
+
+
+def test_a_commit_of_a_deleted_topic_holds_nobody_up(site, consumer):
+    topic = site.create("outdated", 1)
+    write(site, topic, 0, batch("old"))
+    member = consumer("outdated", **{"auto.offset.reset": "earliest"})
+    member.subscribe([topic])
+    record = member.poll(60)
+    make_again(site, topic, 1, 3)
+    for node in range(3):
+        wait_for(lambda n=node: Connection(site.nodes, n).offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
+    member.commit(record, asynchronous=False)
+    assert member.committed([TopicPartition(topic, 0)], 60)[0].offset < 0
+
+    offsets = array([text(topic) + array([pack("iqi", 0, 1, record.leader_epoch()) + text("")])])
+    java = Connection(site.nodes).name_library("apache-kafka-java")
+    answer = java.ask(8, 6, text("alone") + pack("i", -1) + text("") + offsets)
+    assert answer.endswith(pack("h", FENCED_LEADER_EPOCH))
+
+
+def test_an_old_librdkafka_is_told_its_offsets_without_epochs(site, consumer):
+    topic = site.create("ranked", 1)
+    consumer("ranked").commit(offsets=[TopicPartition(topic, 0, 0)], asynchronous=False)
+    request = text("ranked") + array([text(topic) + array([pack("i", 0)])])
+    for version, has_none in [("2.1.1", True), ("2.2.0-rdkafka-2.2.0", True), ("2.12.1", False)]:
+        answer = Connection(site.nodes).name_library("librdkafka", version).ask(9, 5, request)
+        assert (answer[-10:-6] == pack("i", -1)) == has_none, version

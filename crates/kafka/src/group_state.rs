@@ -19,6 +19,8 @@ pub(crate) struct GroupState {
     pub stamps: Stamps,
     /// Requests were waiting to be read when a commit was last refused.
     pub had_backlog: bool,
+    /// Its client is to be told its group's offsets without their leader epochs.
+    pub wants_no_epochs: bool,
     /// The broker that listed the groups when the client last asked here which there are, or for the groups.
     pub lister: Option<BrokerId>,
 }

@@ -16,10 +16,7 @@ pub(crate) enum Software {
 impl Software {
     /// The name is there from version 3. Libraries that wrap librdkafka give their own.
     pub fn on_api_versions(&mut self, version: i16, frame: &[u8]) {
-        // The `client.id` is the application's own word, and says nothing of its library.
-        let Some(([.., high, low], rest)) = frame.split_first_chunk::<BEFORE_CLIENT_ID>() else { return };
-        let frame = rest.get(i16::from_be_bytes([*high, *low]).max(0) as usize..).unwrap_or_default();
-        let frame = &frame[..frame.len().min(LONGEST_NAMES)];
+        let frame = names(frame);
         let says = |name: &[u8]| version >= 3 && frame.windows(name.len()).any(|it| it == name);
         if says(b"apache-kafka-java") {
             *self = Self::Java;
@@ -61,6 +58,20 @@ impl Software {
     pub fn no_offset(self) -> u64 {
         (if self == Self::Librdkafka { i64::MIN / 2 } else { -1 }) as u64
     }
+}
+
+/// A library's name and version, from its ApiVersions. The `client.id` is the application's own word, and is left out.
+fn names(frame: &[u8]) -> &[u8] {
+    let Some(([.., high, low], rest)) = frame.split_first_chunk::<BEFORE_CLIENT_ID>() else { return &[] };
+    let frame = rest.get(i16::from_be_bytes([*high, *low]).max(0) as usize..).unwrap_or_default();
+    &frame[..frame.len().min(LONGEST_NAMES)]
+}
+
+/// librdkafka 2.1 and 2.2 never commit an offset that has no leader epoch over one that has.
+pub(crate) fn ranks_commits_by_epoch(software: Software, api_versions: &[u8]) -> bool {
+    let is_such =
+        |it: &[u8]| matches!(it, [before, b'2', b'.', b'1' | b'2', b'.'] if !b"0123456789.".contains(before));
+    software == Software::Librdkafka && names(api_versions).windows(5).any(is_such)
 }
 
 /// By default Sarama asks for no ApiVersions, and its batches look just like KafkaJS's. But it asks for its id with no timeout

@@ -57,7 +57,7 @@ pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
                 }
             }
             let slots = response.topics.iter_mut().flat_map(|topic| &mut topic.partitions);
-            let refused = slots.filter(|it| !may_retry && it.error_code == TRY_AGAIN.code());
+            let refused = slots.filter(|it| (!may_retry || cx.is_late) && it.error_code == TRY_AGAIN.code());
             refused.for_each(|it| it.error_code = FOR_GOOD.code());
         }
         Ok(Answer { frame: label.encode(&response)?, context: Some(cx) })
@@ -110,11 +110,20 @@ async fn commit(
     seq: u64,
 ) -> OffsetCommitResponse {
     let (mut offsets, mut topics) = (Offsets::new(), Vec::new());
+    // What an offset of a deleted namesake gets. Java would retry an unknown topic for a minute, and read nothing meanwhile.
+    let outdated = match *lock(&cx.connection.software) {
+        // It was of that topic, and has gone with it.
+        _ if request.generation_id_or_member_epoch >= 0 => Ok(()),
+        Software::Java => Err(ResponseError::FencedLeaderEpoch),
+        _ => Err(ResponseError::UnknownTopicOrPartition),
+    };
     for wanted in &request.topics {
         let (topic, mut partitions) = (cx.topic(&wanted.name).await, Vec::new());
         for partition in &wanted.partitions {
-            let added =
-                topic.as_ref().map_err(|error| *error).and_then(|it| add(it, partition, &mut offsets));
+            let added = topic
+                .as_ref()
+                .map_err(|error| *error)
+                .and_then(|it| add(it, partition, outdated, &mut offsets));
             let answer =
                 OffsetCommitResponsePartition::default().with_partition_index(partition.partition_index);
             partitions.push(answer.with_error_code(code(&added)));
@@ -134,6 +143,7 @@ async fn commit(
 fn add(
     Topic { stream, slots, .. }: &Topic,
     partition: &OffsetCommitRequestPartition,
+    outdated: Result<()>,
     offsets: &mut Offsets,
 ) -> Result<()> {
     let slot = u32::try_from(partition.partition_index).ok().filter(|slot| *slot < slots.count());
@@ -142,7 +152,8 @@ fn add(
         partition.committed_metadata.as_deref().unwrap_or_default(),
     );
     if epochs::is_of_another(partition.committed_leader_epoch, stream.id) && partition.committed_offset > 0 {
-        return Err(ResponseError::UnknownTopicOrPartition);
+        let is_behind = partition.committed_leader_epoch > epochs::of(stream.id);
+        return if is_behind { Err(ResponseError::UnknownTopicOrPartition) } else { outdated };
     }
     if metadata.len() > MAX_METADATA_BYTES {
         return Err(ResponseError::OffsetMetadataTooLarge);

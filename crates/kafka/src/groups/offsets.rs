@@ -22,7 +22,7 @@ use tidelog_protocol::wire::{Nonce, Refusal};
 
 use super::{Result, ask, code, trouble};
 use crate::context::Context;
-use crate::epochs;
+use crate::{epochs, lock};
 
 /// Topics and their partitions, as a client names them. `None` asks for all that have offsets.
 type Wanted = Option<Vec<(TopicName, Vec<i32>)>>;
@@ -55,12 +55,13 @@ async fn fetch_group(cx: &Context, group: &str, wanted: Wanted) -> OffsetFetchRe
             .map(|(name, topic)| (name.clone(), topic.slots.keys().map(|it| *it as i32).collect()));
         all.map(|(name, partitions)| (TopicName(name.into()), partitions)).collect()
     });
-    let mut answered = BTreeSet::new();
+    let (mut answered, has_epochs) = (BTreeSet::new(), !lock(&cx.connection.groups).wants_no_epochs);
     let topics = wanted.iter().map(|(name, partitions)| {
         let partitions = partitions.iter().filter(|index| answered.insert((name, **index))).map(|&index| {
             let topic = offsets.get(name.as_str());
             let stored = topic.and_then(|topic| topic.slots.get(&index.try_into().ok()?));
-            let epoch = stored.and(topic).map_or(epochs::NONE, |topic| cx.epoch(topic.stream));
+            let epoch =
+                stored.and(topic).filter(|_| has_epochs).map_or(epochs::NONE, |topic| cx.epoch(topic.stream));
             let Committed { offset, metadata } =
                 stored.cloned().unwrap_or(Committed { offset: -1, metadata: String::new() });
             OffsetFetchResponsePartitions::default()

@@ -94,7 +94,10 @@ pub(crate) async fn begin(arrival: Arrival) -> Result<Pending> {
         PRODUCE if is_listed => produce::begin(arrival).await,
         API_VERSIONS => {
             lock(&arrival.connection.contests).on_api_versions(label.version);
-            lock(&arrival.connection.software).on_api_versions(label.version, &arrival.frame);
+            let (connection, frame) = (&arrival.connection, &arrival.frame);
+            lock(&connection.software).on_api_versions(label.version, frame);
+            let wants_none = crate::software::ranks_commits_by_epoch(*lock(&connection.software), frame);
+            lock(&connection.groups).wants_no_epochs = wants_none;
             Ok(Box::pin(async move { Ok(Answer { frame: versions(label)?, context: None }) }))
         }
         METADATA => {
