@@ -127,6 +127,10 @@ def test_a_commit_of_a_deleted_topic_holds_nobody_up(site, consumer):
     java = Connection(site.nodes).name_library("apache-kafka-java")
     answer = java.ask(8, 6, text("alone") + pack("i", -1) + text("") + offsets)
     assert answer.endswith(pack("h", FENCED_LEADER_EPOCH))
+    # Its epochs say nothing of its offsets.
+    sarama = Connection(site.nodes).name_library("sarama")
+    assert sarama.ask(8, 6, text("alone") + pack("i", -1) + text("") + offsets).endswith(b"\0\0")
+    assert consumer("alone").committed([TopicPartition(topic, 0)], 60)[0].offset == 1
 
 
 def test_an_old_librdkafka_is_told_its_offsets_without_epochs(site, consumer):

@@ -30,6 +30,11 @@ impl Software {
         }
     }
 
+    /// Whether the leader epoch that it commits is that of its offset. Sarama sends back whichever it was first told.
+    pub fn follows_epochs(self) -> bool {
+        matches!(self, Self::Librdkafka | Self::Java | Self::Franz)
+    }
+
     /// Whether its retry has the same records down to their times. KafkaJS and Sarama set new ones.
     pub fn retries_unchanged(self) -> bool {
         matches!(self, Self::Librdkafka | Self::Java | Self::Franz)

@@ -112,10 +112,11 @@ async fn commit(
     let (mut offsets, mut topics) = (Offsets::new(), Vec::new());
     // What an offset of a deleted namesake gets. Java would retry an unknown topic for a minute, and read nothing meanwhile.
     let outdated = match *lock(&cx.connection.software) {
+        software if !software.follows_epochs() => None,
         // It was of that topic, and has gone with it.
-        _ if request.generation_id_or_member_epoch >= 0 => Ok(()),
-        Software::Java => Err(ResponseError::FencedLeaderEpoch),
-        _ => Err(ResponseError::UnknownTopicOrPartition),
+        _ if request.generation_id_or_member_epoch >= 0 => Some(Ok(())),
+        Software::Java => Some(Err(ResponseError::FencedLeaderEpoch)),
+        _ => Some(Err(ResponseError::UnknownTopicOrPartition)),
     };
     for wanted in &request.topics {
         let (topic, mut partitions) = (cx.topic(&wanted.name).await, Vec::new());
@@ -143,7 +144,7 @@ async fn commit(
 fn add(
     Topic { stream, slots, .. }: &Topic,
     partition: &OffsetCommitRequestPartition,
-    outdated: Result<()>,
+    outdated: Option<Result<()>>,
     offsets: &mut Offsets,
 ) -> Result<()> {
     let slot = u32::try_from(partition.partition_index).ok().filter(|slot| *slot < slots.count());
@@ -151,7 +152,10 @@ fn add(
         slot.ok_or(ResponseError::UnknownTopicOrPartition)?,
         partition.committed_metadata.as_deref().unwrap_or_default(),
     );
-    if epochs::is_of_another(partition.committed_leader_epoch, stream.id) && partition.committed_offset > 0 {
+    if epochs::is_of_another(partition.committed_leader_epoch, stream.id)
+        && partition.committed_offset > 0
+        && let Some(outdated) = outdated
+    {
         let is_behind = partition.committed_leader_epoch > epochs::of(stream.id);
         return if is_behind { Err(ResponseError::UnknownTopicOrPartition) } else { outdated };
     }
