@@ -249,7 +249,7 @@ Either the sleeper had died, or it had billed its batch before the lock was take
 ## Credentials that were never issued, on the Kafka port
 
 `credentials_that_were_never_issued_make_way_on_the_kafka_port` failed once on a busy machine, and does beside sixteen busy loops on one core. Its 10 s included 210 handshakes of TLS in a debug build.
-It now fails if they take that long *and* one of them has waited 3 s. A node that lets strangers keep their places holds one until the first runs out, so that still shows wherever the handshakes take under 7 s.
+A change that allowed for that was undone, since a second reader showed that a broken node would then pass on just such a machine. The test is as it was, and needs a machine that is not starved.
 
 ## A restore that must be told
 

@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::process::Stdio;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -94,14 +94,10 @@ fn credentials_that_were_never_issued_make_way_on_the_native_port() {
 #[test]
 fn credentials_that_were_never_issued_make_way_on_the_kafka_port() {
     let (cluster, _node, [_, modest]) = small_node();
-    let mut times = vec![Instant::now()];
-    let crowd = never_issued(&cluster).map(|it| Kafka::try_secured(&cluster, &it));
-    let _held: Vec<_> = crowd.inspect(|_| times.push(Instant::now())).collect();
+    let began = std::time::Instant::now();
+    let _held: Vec<_> = never_issued(&cluster).map(|it| Kafka::try_secured(&cluster, &it)).collect();
     assert!(open_kafka(&cluster, &modest).is_some());
-    times.push(Instant::now());
-    // On a busy machine the handshakes alone take that long, but no one of them does.
-    let has_waited = times.windows(2).any(|it| it[1] - it[0] >= Duration::from_secs(3));
-    assert!(times[0].elapsed().as_secs() < 10 || !has_waited, "it waited for their time to run out");
+    assert!(began.elapsed().as_secs() < 10, "it waited for their time to run out");
 }
 
 /// Each would keep its place for 10 s.
