@@ -384,6 +384,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [franz-go without an id doubled a batch that was in flight behind a timeout](bugs/franz-go-ignored-an-ack-behind-a-timeout.md)
   - [A retry that comes a day late](bugs/a-retry-that-comes-a-day-late.md)
   - [KafkaJS gave requests up and stayed connected](bugs/kafkajs-gave-up-and-stayed-connected.md)
+  - [A late first try doubled a KafkaJS record without a key](bugs/a-late-first-try-doubled-a-keyless-record.md)
   - [A Sarama that did not name itself was taken for KafkaJS](bugs/sarama-was-taken-for-kafkajs.md)
   - [A frozen node had Connect start a source again from an old offset](bugs/a-frozen-node-restarted-a-connect-source.md)
   - [Every planned stop reordered Java without an id](bugs/a-planned-stop-reordered-java.md)

@@ -162,6 +162,12 @@ They name their own libraries again, so their rules run under its faults. Java r
 "A batch that is stored has failed at its producer" is asserted again, by `a_stored_batch_that_timed_out_does_not_fail_while_its_producer_keeps_its_epoch`: the same faults, for both libraries, with gateways of both kinds.
 Under a new epoch it cannot hold, since that error is the rule. But every run now demands that only a batch which was unanswered when its epoch ended gets it.
 
+## Tests of Kafka's producers that had never been seen to fail
+
+Each has now failed with its rule taken out: `a_batch_follows_one_that_waits_for_a_deleted_topic_of_the_same_name`, `a_producer_gets_an_id_of_its_own_without_the_metadata_group`,
+`test_a_sarama_that_does_not_name_itself_is_not_taken_for_kafkajs` and `test_a_kafkajs_send_with_one_record_that_lacks_a_key_doubles_none_of_the_others`.
+Those of contests that bred, of two topics and of a later retry without a key fail on bfbccf96.
+
 ## A refusal that was heard too soon
 
 `test_a_refusal_keeps_its_turn_while_its_answer_waits_for_another_slot` failed twice on a very busy machine: the first retry was refused, and the second stored. It passed 48 runs side by side, so the cause is from reading.

@@ -12,3 +12,9 @@ A slot's answer now has 32 bits for the request, in place of 18 and a time, so t
 The tester's script doubles nothing now.
 
 **Cost.** Within two minutes of a reconnection, a send without keys fails once if it is equal to one that is still some slot's latest. So a planned stop fails one such heartbeat.
+
+## What is left
+
+KafkaJS keeps its id when it disconnects. So a producer that connects for each send has every repeat fail, as it did before. A tester saw 11 of 12. The same goes for a minute of keyed repeats to several topics.
+A proxy that drops an answer and hangs up ends the connection just as such a client does, and the retry is the same bytes. To doubt only recent batches would double a retry after a long outage, and leave quick heartbeats failing.
+`test_a_kafkajs_heartbeat_without_a_key_is_stored_though_it_connects_for_each` is expected to fail.

@@ -20,4 +20,4 @@ and would join the batches of one send. That was not built.
 **What is left.** Records that a producer has sent to several slots are not doubted, or each reconnection would fail a heartbeat. So their retry is still stored twice:
 `test_a_kafkajs_heartbeat_without_a_key_is_stored_once_though_its_answer_is_lost` is expected to fail. So could a first try that is still on its way when the slots are asked, as from a paused node.
 
-That has [since been fixed](kafkajs-doubled-a-keyless-send-behind-others.md).
+Heartbeats have [since been fixed](kafkajs-doubled-a-keyless-send-behind-others.md), and [a late first try in part](a-late-first-try-doubled-a-keyless-record.md).

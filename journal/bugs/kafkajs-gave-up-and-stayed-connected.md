@@ -6,15 +6,16 @@
 an ack cleared a keyless request of suspicion, and an error let the next like batch be stored.
 
 **Fix.** [A request that comes before the last is answered](../../crates/kafka/src/stalls.rs) waits for that, and the connection then forgets what it knew. Those that a stall has held come close together,
-so after a second of silence an answer that will be relied on waits 250 ms for the next, unless its records are new. If the stall holds the answer instead, the kernel ends the connection after 2.5 s.
+so after a second of silence an answer that will be relied on waits 400 ms for the next, unless its records are new. If the stall holds the answer instead, the kernel ends the connection after 2.5 s.
+The connection forgets too if a request takes back numbers that were acknowledged. The answer to either is not believed, since it is probably given up too: a second tester doubled a record so, with one pause of a node.
 A client that goes on from an unanswered batch is not KafkaJS, and is left to pipeline.
 
-**Tests.** `test_a_retry_without_a_key_is_known_behind_a_request_that_kafkajs_gave_up_on_the_same_connection`, `test_an_error_is_not_taken_for_heard_if_kafkajs_had_given_its_request_up` and `a_socket_is_told_before_the_next_write`.
+**Tests.** `test_a_retry_without_a_key_is_known_behind_a_request_that_kafkajs_gave_up_on_the_same_connection`, `test_an_error_is_not_taken_for_heard_if_kafkajs_had_given_its_request_up`, `test_an_error_is_not_taken_for_heard_just_after_kafkajs_has_ignored_an_ack` and `a_socket_is_told_before_the_next_write`.
 
-**Cost.** Those 250 ms, for a producer that rests and then sends old records without keys. Such a producer loses its connection, and so may fail a send, in a stall of 2.5 s.
+**Cost.** Those 400 ms, for a producer that rests and then sends old records without keys. Such a producer loses its connection, and so may fail a send, in a stall of 2.5 s.
 
 ## What is left
 
 A proxy that acknowledges the answers and holds them, while it passes requests on. The node then sees what it would if the answer was read and the same records were sent again a timeout later, as a heartbeat does.
-So it does if `requestTimeout` is under 2.5 s and the stall ends before that, or a request takes over 250 ms to cross the link.
+So it does if `requestTimeout` is under 2.5 s and the stall ends before that, or a request takes over 400 ms to cross the link.
 `test_a_kafkajs_retry_without_a_key_is_stored_once_if_a_proxy_has_held_only_the_answer` is expected to fail.

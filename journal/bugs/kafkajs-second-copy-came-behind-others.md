@@ -11,4 +11,7 @@ makes later requests count as another connection's. Eight bits of a keyless requ
 
 **Tests.** `a_second_copy_of_a_request_for_two_topics_is_known_behind_other_batches`, `a_second_copy_without_keys_is_known_by_its_request` and `test_a_request_for_two_topics_that_kafkajs_repeats_while_it_is_slow_is_stored_once`.
 
+**A tester of that fix** found two new faults on slow disks, where every answer changed the connection's name. The batches that were kept for that pushed out a displaced one, which was then doubled, and every other heartbeat failed.
+Displaced ones now go last (`batches_of_many_connections_do_not_push_out_one_whose_retry_is_awaited`), and the name stays once a failed send has been repeated.
+
 **Cost.** After a reconnection, a send to several topics fails once if it repeats records of the last minute.

@@ -9,4 +9,6 @@ Only a prompt kept later batches back, and for half a second. Any other error th
 
 **Test.** `test_librdkafka_is_given_no_ack_that_it_would_take_for_an_earlier_batchs_too`.
 
+A tester of that fix found that a second round of failures got past it: `test_nor_is_it_when_the_earlier_batch_fails_a_second_time`.
+
 **Cost.** One more try for such batches.

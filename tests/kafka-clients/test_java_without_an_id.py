@@ -44,6 +44,32 @@ def test_a_node_that_stops_does_not_hang_up_on_a_java_that_rests_or_whose_burst_
         assert connection.produce(topic, batch(value))[0] == 0
 
 
+def test_a_node_that_waits_for_java_refuses_no_other_client_at_first(site):
+    """The others still name it, so Sarama would use up its retries there."""
+    topic, java = site.create("waiting", 1), Connection(site.nodes).name_library(JAVA)
+    other = Connection(site.nodes).name_library("sarama")
+    producer = other.producer_id()
+    assert java.produce(topic, batch("resting"))[0] == 0
+    os.kill(site.nodes.nodes[0]["pid"], signal.SIGTERM)
+    until = time.monotonic() + 0.8
+    for first in range(1000):
+        error, _ = other.produce(topic, batch("reading", producer, first))
+        if time.monotonic() > until:
+            break
+        assert error == 0
+        time.sleep(0.02)
+
+
+@pytest.mark.xfail(reason="the others name it until it has ended", raises=ConnectionRefusedError)
+def test_a_node_that_waits_for_java_is_not_named_while_its_port_is_closed(site):
+    topic, java = site.create("named", 3), Connection(site.nodes).name_library(JAVA)
+    assert java.produce(topic, batch("resting"))[0] == 0
+    os.kill(site.nodes.nodes[0]["pid"], signal.SIGTERM)
+    time.sleep(0.5)
+    if len(Connection(site.nodes, 1).leaders(topic, 3)) == 3:
+        Connection(site.nodes)
+
+
 def test_a_batch_of_javas_that_is_too_large_to_store_at_once_is_not_split(site):
     topic, connection = site.create("large", 1), Connection(site.nodes).name_library(JAVA)
     records = [f"{n:03}".ljust(50_000) for n in range(200)]

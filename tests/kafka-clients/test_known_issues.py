@@ -35,6 +35,24 @@ def test_a_kafkajs_retry_without_a_key_is_stored_once_if_a_proxy_has_held_only_t
     expect(site, topic, ["once"])
 
 
+@known_issue("the node sees the same when each answer is lost, and the first record is retried")
+def test_a_kafkajs_heartbeat_without_a_key_is_stored_though_it_connects_for_each(site):
+    topic = site.create("each", 4)
+    producer = Connection(site.nodes).producer_id()
+    for slot in range(3):
+        Connection(site.nodes).produce(topic, batch("alive", producer, 0), slot)
+    expect(site, topic, ["alive"] * 3)
+
+
+@known_issue("its first connection does not know that it has left")
+def test_a_kafkajs_record_without_a_key_is_stored_once_if_its_first_try_comes_last(site):
+    topic, old, new = site.create("overtaken", 2), Connection(site.nodes, 0), Connection(site.nodes, 1)
+    producer = old.producer_id()
+    for connection, slot in [(new, 1), (old, 0)]:
+        connection.produce(topic, batch("once", producer, 0), slot)
+    expect(site, topic, ["once"])
+
+
 @known_issue("a slot knows Sarama's batches by their first records")
 def test_a_record_from_the_middle_of_a_batch_that_sarama_sends_as_number_zero_is_stored_once(site):
     topic = site.create("middle", 1)

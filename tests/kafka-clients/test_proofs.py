@@ -1,5 +1,7 @@
 """A batch is called stored only on proof, whatever its client does with its numbers."""
 
+import contextlib
+import socket
 import struct
 import time
 
@@ -131,6 +133,12 @@ def test_a_request_for_two_topics_that_kafkajs_repeats_while_it_is_slow_is_store
     send("once", 2)
     new.produced()
     assert [values(site, it) for it in topics] == [["before", "once"]] * 2
+    with paused(site.nodes.nodes[holder]):
+        send("once", 2)
+        time.sleep(0.4)
+    assert new.produced()[0] == 0
+    send("once", 3)
+    assert new.produced()[0] == 0, "a heartbeat fails only once"
 
 
 def insist(connection, topic, make, slot=0):
@@ -201,6 +209,30 @@ def test_an_error_is_not_taken_for_heard_if_kafkajs_had_given_its_request_up(sit
     assert values(site, topic) == ["before", "once"]
 
 
+def test_an_error_is_not_taken_for_heard_just_after_kafkajs_has_ignored_an_ack(site):
+    """Each try is given up, and the next is sent only after its answer."""
+    topic, connection = site.create("ignored", 1), Connection(site.nodes)
+    producer = connection.producer_id()
+    tries = [batch("once", producer, 0, timestamp=1000 + 30_000 * n, key="van") for n in range(3)]
+    assert [connection.produce(topic, it)[0] for it in tries] == [0] + [UNKNOWN_SERVER_ERROR] * 2
+
+
+def test_a_request_without_keys_is_not_stored_once_its_client_has_gone(site):
+    topic, old, new = site.create("gone", 2), Connection(site.nodes, 0), Connection(site.nodes, 1)
+    producer = old.producer_id()
+    assert old.produce(topic, batch("before", producer, 0))[0] == 0
+    with paused(site.nodes.nodes[0]):
+        time.sleep(0.2)
+        old.begin_produce(topic, batch("once", producer, 0), 1)
+        old.socket.shutdown(socket.SHUT_WR)
+        wait_for(lambda: new.produce(topic, batch("once", producer, 1))[0] == 0, lambda: "refused")
+    with contextlib.suppress(ConnectionError):
+        old.answers.read()
+    wait_for(lambda: site.nodes.json("status")[0]["healthy"], lambda: site.nodes.json("status"))
+    time.sleep(1)
+    assert values(site, topic).count("once") == 1
+
+
 def test_a_send_to_several_slots_is_not_stored_in_part_for_anothers_lost_answer(site):
     """Its retry would have new times, and so would fail."""
     topic, old, new = site.create("in-part", 2), Connection(site.nodes, 0), Connection(site.nodes, 1)
@@ -252,6 +284,16 @@ def test_librdkafka_is_given_no_ack_that_it_would_take_for_an_earlier_batchs_too
     assert [there.produce(topic, it) for it in batches[:2]] == [(0, 0), (0, 1)]
     answers = [here.produce(topic, batches[it]) for it in (2, 1, 2)]
     assert answers == [(REQUEST_TIMED_OUT, -1), (0, 1), (0, 2)]
+
+
+def test_nor_is_it_when_the_earlier_batch_fails_a_second_time(site):
+    topic = site.create("implied-twice", 1)
+    here, there = (Connection(site.nodes, it).name_library("librdkafka") for it in (0, 1))
+    producer = here.producer_id()
+    batches = [batch(value, producer, first) for first, value in enumerate("abc")]
+    assert all(here.produce(topic, batches[it])[0] == NOT_ENOUGH_REPLICAS for it in (1, 2, 1))
+    assert [there.produce(topic, it) for it in batches[:2]] == [(0, 0), (0, 1)]
+    assert here.produce(topic, batches[2]) == (REQUEST_TIMED_OUT, -1)
 
 
 def test_a_later_retry_without_a_key_is_known_though_its_slot_has_a_displaced_batch(site):

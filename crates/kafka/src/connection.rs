@@ -18,7 +18,7 @@ use crate::room::Rooms;
 use crate::session::Session;
 use crate::transfer::{receive, send};
 use crate::wire::{self, Label, MAX_REQUEST_BYTES};
-use crate::{Standing, redials, requests};
+use crate::{Standing, lock, redials, requests};
 
 const MAX_REQUESTS_AT_ONCE: usize = 1024;
 /// Answers that are ready together are sent together, up to about this much.
@@ -81,6 +81,12 @@ async fn read(
                 return std::future::pending().await;
             }
         };
+        let may_be_kafkajs = lock(&connection.contests).may_be_kafkajs(0, true);
+        let more =
+            may_be_kafkajs.then(|| input.fill_buf().now_or_never()).flatten().map(|it| it.map(<[u8]>::len));
+        if matches!(more, Some(Ok(0) | Err(_))) {
+            connection.stalls.on_hang_up();
+        }
         let arrival = Arrival {
             label: Label::of(&frame)?,
             frame,
@@ -90,6 +96,7 @@ async fn read(
         };
         place.send(unheard(keeper, requests::begin(arrival)).await?);
         connection.stay.set_reading(false);
+        more.transpose()?;
     }
     Ok(())
 }

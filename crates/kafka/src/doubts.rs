@@ -27,12 +27,13 @@ pub(crate) struct Doubts {
     /// For each slot and producer, in how many epochs it has been refused, and the last of them.
     refused: BTreeMap<(Slot, u64), (u16, u16)>,
     connection: u32,
-    opened_at: Instant,
+    /// Until its producer has repeated a send that failed as a second copy.
+    opened_at: Option<Instant>,
 }
 
 impl Default for Doubts {
     fn default() -> Self {
-        Self { refused: BTreeMap::new(), connection: any_but_zero(), opened_at: Instant::now() }
+        Self { refused: BTreeMap::new(), connection: any_but_zero(), opened_at: Some(Instant::now()) }
     }
 }
 
@@ -53,8 +54,9 @@ impl Doubts {
 
     /// A batch that came at `since` has its answer, and KafkaJS [may have sent it](tidelog_protocol::wire::Caution::may_be_sent_twice)
     /// to another node first. If that failed, and this was slow, it has not waited, and sends it here once more.
-    pub fn on_copy_answered(&mut self, since: Instant) {
-        if since.elapsed() >= BEFORE_A_RETRY && since - self.opened_at < SETTLED_AFTER {
+    pub fn on_copy_answered(&mut self, since: Instant, repeats_a_failure: bool) {
+        self.opened_at.take_if(|at| repeats_a_failure || since - *at >= SETTLED_AFTER);
+        if since.elapsed() >= BEFORE_A_RETRY && self.opened_at.is_some() {
             self.on_unanswered();
         }
     }

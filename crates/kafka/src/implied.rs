@@ -12,7 +12,7 @@ use twox_hash::XxHash3_64;
 /// To forget one only costs some offsets.
 const MAX_REMEMBERED: usize = 1 << 14;
 
-/// One connection's. For each topic's name, slot and producer, the last batch that is to come again.
+/// One connection's. For each topic's name, slot and producer, the batch that was last told to come again.
 #[derive(Default)]
 pub(crate) struct Implied(BTreeMap<(u64, u32, u64), Sequence>);
 
@@ -31,7 +31,7 @@ impl Implied {
             if self.0.len() >= MAX_REMEMBERED {
                 self.0.pop_first();
             }
-            self.0.insert(key, last.filter(|it| it.is_past(batch.first)).unwrap_or(batch));
+            self.0.insert(key, batch);
         }
         is_withheld
     }

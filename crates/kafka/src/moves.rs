@@ -22,8 +22,8 @@ const MOVES_BACK_WITHIN: Duration = Duration::from_secs(11 * 60);
 /// By then, whatever Java had sent before its last answer has come, and it is still pausing.
 const QUIET: Duration = Duration::from_millis(400);
 /// One that is resting has been told nothing, and may begin a burst just as it is hung up on. So its next request is awaited for
-/// as long as leaves time to answer that before the node ends.
-const REST: Duration = REQUEST_TIMEOUT.saturating_mul(2);
+/// as long as leaves time to answer that before the node must refuse other clients.
+const REST: Duration = Duration::from_millis(1500);
 
 /// A connection of Java's, which puts the batches that it was hung up on back last first.
 ///

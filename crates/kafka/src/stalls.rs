@@ -1,7 +1,10 @@
 //! Whether KafkaJS has heard an answer. When its link stalls, it gives a request up and stays connected.
 //!
-//! It has one request at a time. So one that comes before the last is answered shows that the last was given up, and the
-//! connection then forgets all that it took for known, as if it were a new one. Requests that a stall has held come one close
+//! It has one request at a time. So one that comes before the last is answered, or takes back numbers that were acknowledged,
+//! shows that the last was given up. It may well be given up itself. So the connection forgets all that it took for known, as if it
+//! were a new one, both then and at the next request.
+//!
+//! Requests that a stall has held come one close
 //! behind the other, so an answer that will be relied on first waits a moment for that. And if it is the answer that the stall
 //! holds, the connection is ended.
 
@@ -15,10 +18,13 @@ use crate::lock;
 
 /// No request is given up sooner.
 const LEAST_TIMEOUT: Duration = Duration::from_millis(900);
-/// The next request crosses the link in this time.
-const HOLD: Duration = Duration::from_millis(250);
+/// It outlasts KafkaJS's first pause before a retry.
+const HOLD: Duration = Duration::from_millis(400);
 /// It is far below KafkaJS's default timeout, and outlasts three lost copies of a packet.
 const PATIENCE: Duration = Duration::from_millis(2500);
+
+/// A batch's first number, and the one after its last.
+pub(crate) type Numbers = (Counter, u32, u32);
 
 /// One connection's.
 pub(crate) struct Stalls {
@@ -29,8 +35,12 @@ pub(crate) struct Stalls {
 
 struct State {
     last_at: Instant,
-    /// The numbers that follow the last request's batches.
-    next: Vec<(Counter, u32)>,
+    /// The last request's batches, in order.
+    last: Vec<Numbers>,
+    was_saved: bool,
+    /// It showed that the one before was given up.
+    had_overtaken: bool,
+    has_hung_up: bool,
     /// There has been time for a stall, and no request has since been shown to be awaited.
     may_be_stale: bool,
     /// It has gone on from a batch that had no answer yet, so it only looks like KafkaJS.
@@ -42,39 +52,66 @@ pub(crate) struct Turn {
     _guard: OwnedMutexGuard<()>,
     since: Instant,
     may_be_stale: bool,
-    /// It came before the last was answered.
-    pub has_overtaken: bool,
+    /// The last answer may not have been heard.
+    pub is_in_doubt: bool,
 }
 
 impl Stalls {
     pub fn new(patience: Arc<OnceLock<Duration>>) -> Self {
-        let state =
-            State { last_at: Instant::now(), next: Vec::new(), may_be_stale: false, is_pipelining: false };
+        let (last, was_saved, had_overtaken, has_hung_up, may_be_stale, is_pipelining) = Default::default();
+        let state = State {
+            last_at: Instant::now(),
+            last,
+            was_saved,
+            had_overtaken,
+            has_hung_up,
+            may_be_stale,
+            is_pipelining,
+        };
         Self { turn: Arc::default(), state: state.into(), patience }
     }
 
-    /// Waits until the last request has its answer. Each batch comes with its first number and the one after its last.
-    /// It `is_young` if its records were made a moment ago.
-    pub async fn take_turn(&self, batches: &[(Counter, u32, u32)], is_young: bool) -> Option<Turn> {
+    /// Waits until the last request has its answer. It `is_young` if its records were made a moment ago.
+    pub async fn take_turn(&self, mut batches: Vec<Numbers>, is_young: bool) -> Option<Turn> {
         let (since, guard) = (Instant::now(), self.turn.clone().try_lock_owned().ok());
-        let has_overtaken = guard.is_none();
-        let may_be_stale = {
+        batches.sort_unstable();
+        let (may_be_stale, is_in_doubt) = {
             let mut state = lock(&self.state);
-            let goes_on = |&(counter, first, _): &(Counter, u32, u32)| {
-                state.next.binary_search(&(counter, first)).is_ok()
-            };
-            state.is_pipelining |= has_overtaken && batches.iter().any(goes_on);
+            let (mut goes_on, mut goes_back) = (false, false);
+            for (counter, number, _) in &batches {
+                if let Ok(at) = state.last.binary_search_by_key(counter, |it| it.0) {
+                    goes_back |= *number == state.last[at].1;
+                    goes_on |= *number == state.last[at].2;
+                }
+            }
+            let has_overtaken = std::mem::take(&mut state.was_saved) && goes_back || guard.is_none();
+            state.is_pipelining |= guard.is_none() && goes_on;
             state.may_be_stale |= has_overtaken || since - state.last_at >= LEAST_TIMEOUT;
             state.may_be_stale &= has_overtaken || !is_young;
-            (state.last_at, state.next) = (since, batches.iter().map(|it| (it.0, it.2)).collect());
-            state.next.sort_unstable();
-            (!state.is_pipelining).then_some(state.may_be_stale)?
+            let is_in_doubt = std::mem::replace(&mut state.had_overtaken, has_overtaken) || has_overtaken;
+            (state.last_at, state.last) = (since, batches);
+            (!state.is_pipelining).then_some((state.may_be_stale, is_in_doubt))?
         };
         let _guard = match guard {
             Some(guard) => guard,
             None => self.turn.clone().lock_owned().await,
         };
-        Some(Turn { _guard, since, may_be_stale, has_overtaken })
+        Some(Turn { _guard, since, may_be_stale, is_in_doubt })
+    }
+
+    /// All of a request is about to be acknowledged.
+    pub fn on_saved(&self, turn: &Turn) {
+        let mut state = lock(&self.state);
+        state.was_saved = state.last_at == turn.since;
+    }
+
+    /// The request that has just been read is the last, since its client has gone.
+    pub fn on_hang_up(&self) {
+        lock(&self.state).has_hung_up = true;
+    }
+
+    pub fn has_hung_up(&self) -> bool {
+        lock(&self.state).has_hung_up
     }
 
     /// From now on, the connection ends if an answer does not get through.

@@ -144,8 +144,9 @@ enum Standing {
 
 impl Port {
     /// Lets no more writes begin, and says whether all have ended.
-    pub fn drain(&self) -> bool {
-        self.writes.drain()
+    /// Unless it `is_late`, it first goes on for as long as the node cannot end anyway.
+    pub fn drain(&self, is_late: bool) -> bool {
+        if is_late { self.writes.drain() } else { self.writes.wind_down() }
     }
 
     /// Tells it how the node is.

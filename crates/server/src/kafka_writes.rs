@@ -18,6 +18,9 @@ pub(crate) struct Writes(Arc<Mutex<State>>);
 struct State {
     under_way: usize,
     is_stopping: bool,
+    /// Whether it has begun to [wind down](Writes::wind_down), and how many writes from before that are still under way.
+    is_winding_down: bool,
+    early: usize,
     /// The node's loop turns at least once a second.
     turned_at: Option<Instant>,
     /// When it did so after a long pause. To refuse what was waiting takes far less than a second.
@@ -25,7 +28,10 @@ struct State {
 }
 
 /// One that is under way.
-pub(crate) struct Write(Writes);
+pub(crate) struct Write {
+    writes: Writes,
+    is_early: bool,
+}
 
 impl Writes {
     pub fn begin(&self, now: Instant) -> Option<Write> {
@@ -35,7 +41,9 @@ impl Writes {
             return None;
         }
         state.under_way += 1;
-        Some(Write(self.clone()))
+        let is_early = !state.is_winding_down;
+        state.early += usize::from(is_early);
+        Some(Write { writes: self.clone(), is_early })
     }
 
     pub fn on_turn(&self, now: Instant) {
@@ -51,6 +59,16 @@ impl Writes {
         let mut state = self.lock();
         state.is_stopping = true;
         state.under_way == 0
+    }
+
+    /// The same, but it lets more begin while an earlier one keeps the node running anyway. The other nodes
+    /// still name this one meanwhile, so a client that it refused would use up its retries here.
+    pub fn wind_down(&self) -> bool {
+        let mut state = self.lock();
+        state.is_winding_down = true;
+        let is_held = state.early > 0;
+        drop(state);
+        !is_held && self.drain()
     }
 
     pub fn is_stopping(&self) -> bool {
@@ -70,6 +88,8 @@ impl State {
 
 impl Drop for Write {
     fn drop(&mut self) {
-        self.0.lock().under_way -= 1;
+        let mut state = self.writes.lock();
+        state.under_way -= 1;
+        state.early -= usize::from(self.is_early);
     }
 }

@@ -89,9 +89,10 @@ impl NodeLoop {
                 continue;
             }
             // Kafka's and Kinesis's writes go on during the handover, but are left some time to end.
-            if self.node().may_stop() || now.instant + REQUEST_TIMEOUT >= self.stop_by {
+            let is_late = now.instant + REQUEST_TIMEOUT >= self.stop_by;
+            if self.node().may_stop() || is_late {
                 let is_drained =
-                    self.kafka_port.as_ref().is_none_or(kafka::Port::drain) & self.http_writes.drain();
+                    self.kafka_port.as_ref().is_none_or(|it| it.drain(is_late)) & self.http_writes.drain();
                 if is_drained && self.node().may_stop() || now.instant >= self.stop_by {
                     tracing::info!(handed_over = self.node().may_stop(), "stopped");
                     return Ok(());

@@ -11,11 +11,11 @@ use tidelog_protocol::wire::{Caution, Look, Unheard};
 use tidelog_protocol::{Fingerprint, Fingerprints, Record};
 
 use super::numbered;
-use crate::contests::{Counter, Ending, Fate, Print};
+use crate::contests::{Ending, Fate, Print};
 use crate::context::Context;
 use crate::error::{Error, Result};
 use crate::records::Batch;
-use crate::stalls::Turn;
+use crate::stalls::{Numbers, Turn};
 use crate::topic::Topic;
 use crate::{PATIENCE, lock};
 
@@ -29,8 +29,7 @@ struct Share {
     request: Option<u32>,
     /// Some of its batches differ only in their times, so a slot could be given the wrong one.
     has_twins: bool,
-    /// Each batch's first number, and the one after its last.
-    numbers: Vec<(Counter, u32, u32)>,
+    numbers: Vec<Numbers>,
     is_young: bool,
 }
 
@@ -47,11 +46,15 @@ pub(super) struct Judged {
 impl Judged {
     /// Its answer is ready. The next request waits until this is dropped.
     pub async fn before_answer(&self, cx: &Context, has_failed: bool) {
-        if let Some(turn) = self.turn.as_ref().filter(|_| has_failed || self.is_keyless) {
-            if self.is_keyless {
-                cx.connection.stalls.insist();
-            }
-            cx.connection.stalls.before_answer(turn).await;
+        let (Some(turn), stalls) = (&self.turn, &cx.connection.stalls) else { return };
+        if self.is_keyless {
+            stalls.insist();
+        }
+        if has_failed || self.is_keyless {
+            stalls.before_answer(turn).await;
+        }
+        if !has_failed {
+            stalls.on_saved(turn);
         }
     }
 }
@@ -72,14 +75,18 @@ pub(super) async fn judge(cx: &Context, written: &[TopicProduceData]) -> Judged 
     let numbers = Vec::from_iter(shares.iter().flatten().flat_map(|it| it.numbers.iter().copied()));
     if !numbers.is_empty() {
         judged.turn =
-            connection.stalls.take_turn(&numbers, shares.iter().flatten().all(|it| it.is_young)).await;
+            connection.stalls.take_turn(numbers, shares.iter().flatten().all(|it| it.is_young)).await;
     }
-    if judged.turn.as_ref().is_some_and(|it| it.has_overtaken) {
+    if judged.turn.as_ref().is_some_and(|it| it.is_in_doubt) {
         lock(&connection.contests).on_given_up();
         lock(&connection.keyless).on_given_up();
         lock(&connection.doubts).on_unanswered();
     }
     judged.is_keyless = shares.iter().flatten().any(|it| it.request.is_some());
+    // Its retry may be stored already, in other slots.
+    if judged.is_keyless && connection.stalls.has_hung_up() {
+        return Judged { requests: Err(ResponseError::NotLeaderOrFollower.into()), ..judged };
+    }
     judged.is_listening = lock(&connection.contests).on_request();
     judged.requests = judge_shares(cx, shares, judged.is_listening).await;
     judged

@@ -141,7 +141,7 @@ impl Outcomes {
             connection.stalls.insist();
         }
         if caution.may_be_sent_twice && lock(&connection.keyless).new_producer != Some(producer) {
-            lock(&connection.doubts).on_copy_answered(since);
+            lock(&connection.doubts).on_copy_answered(since, caution.repeats_a_failure);
         }
         // If it has been sent twice, a refusal of one copy says nothing of the other.
         if outcome == Err(AppendError::TimedOut) || outcome.is_err() && since.elapsed() >= ACK_TIMEOUT {

@@ -169,7 +169,8 @@ impl Row {
             batches.iter_mut().filter(|it| has_failed(it)).for_each(|it| it.standing = Standing::Spent);
         }
         while batches.len() > MAX_SET_ASIDE {
-            batches.remove(batches.iter().position(|it| it.standing == Standing::Spent).unwrap_or(0));
+            // One whose retry is awaited goes last.
+            batches.remove(batches.iter().position(|it| !it.is_unheard()).unwrap_or(0));
         }
         batches.shrink_to_fit();
         requests.retain(|it| (it.epoch, it.first) == (batch.epoch, batch.first));

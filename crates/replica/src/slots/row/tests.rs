@@ -198,6 +198,19 @@ fn a_second_copy_of_a_request_for_two_topics_is_known_behind_other_batches() {
 }
 
 #[test]
+fn batches_of_many_connections_do_not_push_out_one_whose_retry_is_awaited() {
+    let mut slot = Slot::of(Library::KafkaJs);
+    slot.caution.may_be_sent_twice = true;
+    assert_eq!(slot.send(0, "a"), APPEND);
+    for first in 0..100 {
+        slot.caution.connection += 1;
+        let records = encoded([(first.to_string(), 0)]);
+        assert_eq!(slot.send_as(first, "b", &records), APPEND);
+    }
+    assert_eq!(slot.send(100, "a"), Ok(Decision::Renumber(0)));
+}
+
+#[test]
 fn a_second_copy_without_keys_is_known_by_its_request() {
     let mut slot = Slot::of(Library::KafkaJs);
     (slot.caution.may_be_sent_twice, slot.caution.connection) = (true, 0);
