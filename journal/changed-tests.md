@@ -149,15 +149,18 @@ Two other mutants survived their tests, with that fix and [the sixth of five rep
 | test | change |
 |---|---|
 | `test_an_ordinary_retry_of_kafkajs_is_stored_once_…` | It demands that error, and that the record is there once. With a timestamp it demands the ack. |
-| `test_kafkajs_stores_each_of_many_sends_once_when_answers_are_lost` | Its records are all alike, so up to six sends may fail. Each that does not must be stored, and none twice. A new twin with different records demands that none fails. |
+| `test_kafkajs_stores_each_of_many_sends_once_when_answers_are_lost` | Its records are all alike, so up to six sends may fail. With timestamps each that does not must be stored, and none twice. Without them it can only bound the count, which is weaker. So two new twins have different records, and demand each exactly once: one with timestamps, where none may fail, and one on KafkaJS's defaults. |
 | `a_cautious_batch_is_neither_dropped_nor_doubled_by_a_guess`, and three tests of `row` | They gave the slot the gateway's guess. They now demand the error, and that the next like batch is stored. The three unit tests of the guess are gone with it. |
 | four expected failures, three of KafkaJS and one of franz-go | They are plain tests. franz-go's has its second batch truly in flight. |
-| `kafkajs_client.cjs`, which writes through the short day's kills | It gives timestamps, as the table of clients now says. It must still have no send fail. |
+| `kafkajs_client.cjs`, which writes through the short day's kills | It gives timestamps, as the table of clients now says. It must still have no send fail. KafkaJS on its defaults goes through kills in `five-clients-briefly`, which every full run plays. |
+| the unit test of `keyless` | It demanded that an older or a repeated request is not doubted. Those guesses doubled records, and it now demands the opposite. |
 | `five-clients-briefly` | KafkaJS has its habit without keys back. |
 
 ## The simulator's Java and librdkafka
 
-They name their own libraries again, so their rules run under its faults. Java raises its epoch when its oldest batch leaves a gap, as the real one does, and librdkafka's records have times.
+They name their own libraries again, so their rules run under its faults. Java raises its epoch when its oldest batch leaves a gap, as the real one does, and librdkafka's records have times. A third habit is franz-go's.
+With times, a forced seal doubts a producer's first batches, as [documented](../docs/kafka.md#after-a-loss), even if it turns out to have lost nothing. One seed in a hundred took that for a failure without cause,
+or demanded the batch of the log. The check now allows it, for records with times in a slot whose map has a loss.
 
 "A batch that is stored has failed at its producer" is asserted again, by `a_stored_batch_that_timed_out_does_not_fail_while_its_producer_keeps_its_epoch`: the same faults, for both libraries, with gateways of both kinds.
 Under a new epoch it cannot hold, since that error is the rule. But every run now demands that only a batch which was unanswered when its epoch ended gets it.

@@ -8,7 +8,7 @@
 
 **Test.** `test_a_node_that_stops_does_not_hang_up_on_a_java_that_rests_or_whose_burst_is_on_its_way`. The tester's script now finds nothing.
 
-**A tester of that fix** found that the node refused everybody else while it waited. The others name it as a leader until it ends, so Sarama used up its retries there.
+**A tester of that fix** found that the node refused everybody else while it waited. The others name it as a leader until it ends, so Sarama used up its retries there. And librdkafka without an id, whose writes were left unanswered, could move meanwhile and overtake them.
 It now goes on storing their writes while it cannot end anyway: `test_a_node_that_waits_for_java_refuses_no_other_client_at_first`. To have it leave itself out of its own answers only made Sarama dial its closed port, and was withdrawn.
 
 **Cost.** A stop takes 0.6 s with such a producer, or 1.6 s if that is idle, where it took 0.2.

@@ -71,6 +71,20 @@ def test_many_different_sends_of_kafkajs_with_their_own_times_are_all_saved_when
     assert sorted(map(int, values(site, topic))) == sorted([*range(12)] * 2)
 
 
+def test_many_different_sends_of_kafkajs_on_its_defaults_are_each_stored_once_when_answers_are_lost(site):
+    """Only the sends whose answers are lost fail, and they are stored too."""
+    topic = site.create("lossy-defaults", 3)
+    script = """
+        const reading = (n, partition) => ({ partition, key: "van", value: `${n}-${partition}` });
+        const one = (n) => send(reading(n, n % 3), reading(n, (n + 1) % 3));
+        await Promise.all([...Array(12).keys()].map((n) => one(n).catch((it) => console.log(it.type))));"""
+    with Proxy(site.nodes, "unanswered", None, None, None, None, None, "unanswered") as proxy:
+        assert kafkajs(site, proxy.address, topic, script).finish().lines() in (
+            ["UNKNOWN"] * it for it in range(3)
+        )
+    assert sorted(values(site, topic)) == sorted(f"{n}-{(n + it) % 3}" for n in range(12) for it in (0, 1))
+
+
 def test_a_request_that_kafkajs_gave_up_is_stored_once_if_it_arrives_after_the_next(site):
     topic, slow, quick = site.create("late", 1), Connection(site.nodes, 0), Connection(site.nodes, 1)
     producer = quick.producer_id()

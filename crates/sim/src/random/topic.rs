@@ -9,8 +9,8 @@ use crate::{Checked, Habits, Host, Sending, World};
 
 const TOPIC: &str = "topic";
 const MAX_CLIENTS: usize = 6;
-const HABITS: [Habits; 4] =
-    [Habits::Java, Habits::Librdkafka, Habits::LibrdkafkaWithRefusals, Habits::KafkaJs];
+const HABITS: [Habits; 5] =
+    [Habits::Java, Habits::Librdkafka, Habits::Franz, Habits::LibrdkafkaWithRefusals, Habits::KafkaJs];
 
 pub(super) struct Topic {
     random: Random,
@@ -77,7 +77,7 @@ impl Topic {
 
     fn add_producer(&mut self, world: &mut World, id: Option<(u64, u32)>) {
         // Only a slot that keeps checks of its batches can make up for the last two.
-        let known = if world.map().has_safeguards() { &HABITS[..] } else { &HABITS[..2] };
+        let known = if world.map().has_safeguards() { &HABITS[..] } else { &HABITS[..3] };
         let (habits, random) = (id.map_or(Habits::Java, |_| *self.habits.one_of(known)), &mut self.random);
         self.clients.push(world.add_slot_producer(Sending {
             id,

@@ -49,6 +49,8 @@ pub struct Sending {
 pub enum Habits {
     /// It sends a batch whatever has become of the earlier ones.
     Java,
+    /// The same, but it may begin a slot above zero, and so raises no epoch for that.
+    Franz,
     /// It sends batches only in order, and so takes an ack to mean that all the earlier ones are saved too.
     Librdkafka,
     /// It gives a failed batch's numbers to the next.
@@ -66,6 +68,7 @@ impl Habits {
         match self {
             Self::Java => Library::Java,
             Self::Librdkafka | Self::LibrdkafkaWithRefusals => Library::Librdkafka,
+            Self::Franz => Library::Franz,
             Self::KafkaJs => Library::KafkaJs,
             Self::Patient | Self::Kept => Library::Other,
         }
@@ -214,6 +217,9 @@ impl SlotProducer {
         let is_saved = matches!(answer, Ok(_) | Err(AppendError::AlreadyStored));
         let follows_a_gap =
             checker.lineage.has_a_gap(self.topic.id, checker.topic.slots().range(slot).first());
+        let range = checker.topic.slots().range(slot);
+        let has_had_a_loss = checker.may_have_forced_the_topic()
+            && checker.lineage.map.last_loss(self.topic.id, range).get(range.first()).before > 0;
         open.is_settled = match (answer, open.sequence) {
             (Ok(base), sequence) => {
                 checker.on_batch_saved(id, Some(base)).map(|()| sequence.is_none() || !is_lost)?
@@ -225,6 +231,11 @@ impl SlotProducer {
             (Err(AppendError::MayBeStored), sequence) if follows_a_gap => {
                 queue.has_had_refusal |= sequence.is_some();
                 checker.on_batch_doubted(id).map(|()| true)?
+            }
+            // Its records have times, so a forced seal doubts it, even if that turns out to have lost nothing. It need not be stored.
+            (Err(AppendError::MayBeStored), Some(_)) if open.made_at.is_some() && has_had_a_loss => {
+                queue.has_had_refusal = true;
+                true
             }
             // No two of its batches are alike, so it is. The producer fails it, and raises its epoch.
             (Err(AppendError::MayBeStored), Some(_))
