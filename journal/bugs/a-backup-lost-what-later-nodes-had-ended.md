@@ -16,3 +16,10 @@ And a partition whose replicas were all left out of the backup was sealed empty 
 
 **Cost.** After a loss of power, files that are due for deletion stay until the metadata group is back. A partition may keep records from after the backup. A folder has one more note.
 With `--restored`, `give-up` is still refused beside a running node, and now says how to go back to the backup.
+
+## Files that had been moved
+
+A tester then drained a node after the backup. The node that had taken its files set them aside whole, and a replay doubled the half that was in the stream. The part of another sealed file that the partition may have now goes to `unchecked-*`.
+By reading, such a node deleted a file that was sealed before the backup, though the holders in the backup's map might have handed on every copy. It now keeps those records there too. The test is `a_file_that_only_the_lost_history_had_moved_…`.
+
+They are not put back in the stream. That would take a holder that the map does not name, and was not built: `known_issue_a_partition_whose_holders_had_all_handed_it_on_cannot_be_read`.

@@ -246,6 +246,10 @@ impl Inquiry {
         })
     }
 
+    pub fn has_a_sound_member(&self) -> bool {
+        self.footings.values().any(|footing| *footing != Footing::Unknown)
+    }
+
     pub fn answer_of(&self, member: NodeId) -> Option<&LogReport> {
         self.answers.get(&member)
     }

@@ -24,6 +24,9 @@ pub struct Misgivings {
     /// The node has yet to hear those that may know of a later map, so no inquiry ends.
     #[serde(skip)]
     pub awaits_roll_call: bool,
+    /// No controller has heard of this run. If it is exposed, the cluster may be about to leave its history.
+    #[serde(skip)]
+    pub is_unregistered: bool,
     /// From the map: the nodes that have been given up, each with the last partition that it can have taken part in.
     #[serde(skip)]
     pub last_partitions: Vec<(NodeId, tidelog_protocol::PartitionId)>,

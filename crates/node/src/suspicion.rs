@@ -137,6 +137,7 @@ impl Suspicion {
         {
             store.set_note(WENT_ON_NOTE, codec::encode(&map.branched_at()).into());
         }
+        self.misgivings.is_unregistered = map.has_safeguards() && registered_at(map, store).is_none();
         let Some(me) = map.node(store.node()) else { return false };
         let lost: Vec<_> =
             me.boots().filter(|&boot| !store.has_written(Watermark { boot, write: 0 })).collect();

@@ -10,7 +10,7 @@ use crate::inquiry::{
 };
 use crate::log::memberships_after;
 use crate::message::{Body, WireEntry};
-use crate::{Membership, Peers, Surroundings, Trust};
+use crate::{Membership, Misgivings, Peers, Surroundings, Trust};
 
 impl Group {
     pub(super) fn start_with(&mut self, trust: Trust, now: Instant) {
@@ -164,7 +164,14 @@ impl Group {
     pub(super) fn mind_inquiry(&mut self, around: &mut Surroundings<'_>) {
         let Some(mut inquiry) = self.inquiry.take() else { return };
         self.heed_misgivings(&mut inquiry, around.misgivings);
-        if !around.misgivings.awaits_roll_call
+        let Misgivings { awaits_roll_call, is_exposed, is_unregistered, .. } = *around.misgivings;
+        // Every member may have gone back with the metadata group, and they would use their offsets again.
+        let awaits_a_controller = is_exposed
+            && is_unregistered
+            && matches!(self.id, LogId::Partition(_))
+            && self.log.is_demoted()
+            && !inquiry.has_a_sound_member();
+        if !(awaits_roll_call || awaits_a_controller)
             && let Some(conclusion) = inquiry.conclude(around.now.instant, around.random)
         {
             let (Conclusion::Complete(term) | Conclusion::Partial(term)) = conclusion;

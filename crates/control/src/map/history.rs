@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use tidelog_protocol::{BootId, NodeId, PartitionId, Timestamp, marks};
+use tidelog_protocol::{BootId, NodeId, Partition, PartitionId, Timestamp, marks};
 
 use super::{JUMP, Map, Standing};
 
@@ -183,6 +183,14 @@ impl Map {
         })
     }
 
+    /// The sealed partitions that have no object, and that `other` had taken from all their holders here.
+    pub fn moved_since(&self, other: &Self) -> impl Iterator<Item = PartitionId> {
+        let sealed =
+            self.partitions.values().filter(|it| it.partition.ending.is_some() && it.object.is_none());
+        let has_moved = |it: &&Partition| it.replicas.iter().all(|node| !other.should_hold(*node, it.id));
+        sealed.map(|it| &it.partition).filter(has_moved).map(|it| it.id)
+    }
+
     /// The index that the entry at `log_index` of the metadata group's log has in the map, if no branch comes first.
     pub fn index_of_entry(&self, log_index: u64) -> u64 {
         self.past().lead + log_index
@@ -243,7 +251,7 @@ impl Map {
     }
 
     /// Whether an open partition is one of those. Its children would be no better.
-    pub(super) fn is_stale(&self, id: PartitionId) -> bool {
+    pub fn is_stale(&self, id: PartitionId) -> bool {
         id <= self.past().stale_through
     }
 

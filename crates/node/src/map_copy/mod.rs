@@ -31,6 +31,8 @@ pub(crate) struct Touched {
     pub left_behind: Option<Vec<PartitionId>>,
     /// And those that both had, and that the second has open again.
     pub reopened: ReopenedFiles,
+    /// And the sealed ones that the first had moved, so that their holders in the second may have nothing.
+    pub moved: Vec<PartitionId>,
 }
 
 /// A peer's map is further on than this node's, and of another history.
@@ -158,6 +160,7 @@ impl MapCopy {
                 .left_behind
                 .get_or_insert_default()
                 .extend(self.map.planned_after(parted_at).chain(others));
+            touched.moved.extend(map.moved_since(&self.map));
             touched.reopened.extend(same.into_iter().map(|id| (id, survivor_by(&self.map, id))));
         }
         (self.recent_after, self.spreading.relayed) = (map.index(), map.index());

@@ -4,7 +4,7 @@
 //! controller what it holds, and then, if the chosen ending is in it, to make the sealed file. Whatever else it holds is set aside first.
 
 use tidelog_control::{Map, Remains, Standing, Survivor};
-use tidelog_protocol::{Ending, LogId, LogPosition, PartitionId, Retention, Version};
+use tidelog_protocol::{Ending, LogId, LogPosition, Offset, PartitionId, Retention, Version};
 use tidelog_replica::SurvivingLog;
 use tidelog_storage::{Kept, Store};
 
@@ -92,6 +92,10 @@ impl Partitions {
         };
         let is_skipped = || map.skipped_partitions().iter().any(|ids| ids.contains(&id.0));
         let kept = match map.standing(id) {
+            // Its holders may have every record of that file, or none.
+            Standing::Sealed(_) if self.left_behind.contains(id) && cx.store.has_sealed(id) => {
+                Some(Ending::empty_at(Offset::MAX))
+            }
             _ if self.left_behind.contains(id) || is_skipped() => Some(Ending::empty_at(0)),
             Standing::Sealed(partition) if map.is_condemned(id) => partition.ending,
             Standing::Paged => map.kept_ending(id),

@@ -24,6 +24,9 @@ impl Partitions {
                 |id: &PartitionId| cx.store.has_log(LogId::Partition(*id)) || cx.store.has_sealed(*id);
             ids.retain(|id| is_here(id) || map.should_hold(cx.me, *id));
             touched.reopened.retain(|id, _| is_here(id) || map.should_hold(cx.me, *id));
+            ids.extend(
+                touched.moved.iter().filter(|id| cx.store.has_sealed(**id) && !map.should_hold(cx.me, **id)),
+            );
             for (id, file) in &touched.reopened {
                 self.files.archive.forget(*id);
                 // Nothing says any more where that file ends.
@@ -93,6 +96,12 @@ impl Partitions {
                 let file =
                     self.reopened.file(id).filter(|_| has_file && is_placed_here && map.is_condemned(id));
                 self.remains.extend(file.map(|it| (id, (cx.store.written(), it.clone()))));
+            }
+            // It would go on at offsets that the other history has used, until its seal is forced.
+            Standing::Open(_) | Standing::Reserved(..)
+                if map.is_stale(id) && !has_file && !map.is_condemned(id) =>
+            {
+                self.unhost(id, cx)
             }
             _ if is_placed_here && !has_file && map.is_condemned(id) => self.reconcile_condemned(id, map, cx),
             Standing::Open(_) | Standing::Reserved(..) if is_placed_here && !has_file => {

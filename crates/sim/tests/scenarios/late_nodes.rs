@@ -4,6 +4,7 @@ use tidelog_control::Standing;
 use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Request, Response};
 use tidelog_protocol::{Instant, PartitionId};
 use tidelog_sim::{Progress, WriteId};
+use tidelog_storage::{Disk, FileName};
 
 use crate::forced_seals::{expect_end, expect_set_aside};
 use crate::histories::{back_up, expect_readable, next_place, put_back};
@@ -256,5 +257,115 @@ fn known_issue_late_nodes_that_are_cut_off_save_in_the_history_that_was_given_up
         s.wait(secs(5));
         let is_lost = matches!(s.answer(write), Some(Answer::Saved(id, _)) if *id == lost);
         s.expect(Promise::Saved, !is_lost, "a record is saved in the history that was given up");
+    });
+}
+
+/// Its replicas have all gone back alike, and nothing but the fourth node shows that.
+#[test]
+fn snapshots_that_a_running_node_shows_up_use_no_offset_again() {
+    Scenario::of(4, 1).losing_records().play(|s| {
+        let id = roll_until(s, P1, |on| on.contains(&3));
+        let id = roll_until(s, id, |on| !on.contains(&3));
+        let backups = back_up(s);
+        let (_, used) = next_place(s);
+        (0..4).for_each(|n| s.create(&format!("lost-{n}")));
+        s.wait(secs(2));
+        s.write_off_since(Instant(0));
+        (0..3).for_each(|node| s.restore(node, &backups[node], Restoration::Rebooted));
+        (0..3).for_each(|node| s.start(node));
+        s.write_through(0);
+        let write = s.send(Van(1));
+        s.wait(secs(5));
+        let leader = s.leader(METADATA);
+        s.give_up(leader).unwrap().unwrap();
+        let answer = s.answer_to(write);
+        let is_again = matches!(answer, Answer::Saved(at, Some(offset)) if at == id && offset <= used);
+        s.expect(Promise::Checkpoints, !is_again, format_args!("{answer:?} follows offset {used}"));
+        next_place(s);
+    });
+}
+
+#[test]
+fn a_partition_that_must_jump_saves_nothing_while_a_replica_is_down() {
+    Scenario::of(4, 1).losing_records().play(|s| {
+        let id = roll_until(s, P1, |on| !on.contains(&3));
+        let backups = back_up(s);
+        s.create("lost");
+        s.wait(secs(1));
+        put_back(s, &backups[..3], Restoration::Rebooted);
+        s.start(3);
+        s.wait(secs(5));
+        let leader = s.leader(METADATA);
+        let other = (leader + 1) % 3;
+        s.kill(other);
+        s.wait(secs(3));
+        s.give_up(leader).unwrap().unwrap();
+        s.write_through(leader);
+        let write = s.send(Van(1));
+        s.wait(secs(5));
+        let is_again = matches!(s.answer(write), Some(Answer::Saved(at, _)) if *at == id);
+        s.expect(Promise::Checkpoints, !is_again, "it goes on at its old offsets");
+        s.start(other);
+        s.wait(secs(3));
+        next_place(s);
+    });
+}
+
+/// In either case the node that has it is none of the backup's holders, which may have all of it or nothing.
+#[test]
+fn a_file_that_only_the_lost_history_had_moved_is_kept_as_unchecked() {
+    for was_sealed in [true, false] {
+        let replicas = if was_sealed { 1 } else { 3 };
+        Scenario::of(5, 1).with_stream(|stream| stream.replicas = replicas).losing_records().play(|s| {
+            let id = roll_until(s, P1, |on| on.contains(&3) && !on.contains(&4));
+            s.save(Van(1));
+            if was_sealed {
+                s.rolled(id);
+            }
+            let backups = back_up(s);
+            s.save(Van(1));
+            s.administer(AdminChange::Drain(Host::Node(3).address()));
+            s.wait(secs(10));
+            s.assume(s.map().should_hold(s.id_of(4).unwrap(), id));
+            put_back(s, &backups[..3], Restoration::DeclaredBlocks);
+            s.give_up(0).unwrap().unwrap();
+            (3..5).for_each(|node| s.start(node));
+            s.wait(secs(10));
+            let unchecked = s.back_up(4).read(FileName::Unchecked(id), 0, usize::MAX).unwrap();
+            let lines = unchecked.iter().filter(|byte| **byte == b'\n').count();
+            s.expect(Promise::Saved, lines == 1, format_args!("{lines} records are unchecked"));
+            expect_set_aside(s, 4, id, usize::from(!was_sealed));
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "reads on")]
+fn known_issue_a_partition_whose_holders_had_all_handed_it_on_cannot_be_read() {
+    Scenario::of(5, 1).with_stream(|stream| stream.replicas = 1).losing_records().play(|s| {
+        let id = roll_until(s, P1, |on| on == [3]);
+        let write = saved_write(s);
+        s.rolled(id);
+        let backups = back_up(s);
+        s.administer(AdminChange::Drain(Host::Node(3).address()));
+        s.wait(secs(10));
+        put_back(s, &backups[..3], Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        (3..5).for_each(|node| s.start(node));
+        s.wait(secs(10));
+        expect_readable(s, write);
+    });
+}
+
+/// They are the same disks as after a loss of power.
+#[test]
+#[should_panic(expected = "is used again")]
+fn known_issue_snapshots_of_every_node_use_offsets_again() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        let backups = back_up(s);
+        let (_, used) = next_place(s);
+        put_back(s, &backups, Restoration::Rebooted);
+        let (_, offset) = next_place(s);
+        s.expect(Promise::Checkpoints, offset > used, format_args!("offset {offset} is used again"));
     });
 }

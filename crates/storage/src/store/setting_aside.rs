@@ -251,6 +251,8 @@ impl Remainder {
         mut reader: LastResort,
         mut add: impl FnMut(&[u8], Range<Offset>) -> Result<(), WriteError>,
     ) -> Result<bool, WriteError> {
+        // Nothing says where another sealed file parts from the one that is kept.
+        let unsure_if_intact = if let Self::SealedFile(kept) = &self { 0..kept.offset } else { 0..0 };
         let (chunks, tail, after_index, mut unsure) = match self {
             Self::Log { chunks, tail, after_index, unsure } => (chunks, tail, after_index, unsure),
             Self::SealedFile(kept) => match if_intact(Footer::read(file))? {
@@ -280,9 +282,10 @@ impl Remainder {
         let mut is_damaged = false;
         for (number, chunk) in chunks.iter().enumerate().filter(|(_, it)| it.last_index > after_index) {
             match reader.entries(file, chunks[..number].last(), chunk)? {
-                Some(entries) => add(&lines_of(later(entries).collect()), 0..0)?,
+                Some(entries) => add(&lines_of(later(entries).collect()), unsure_if_intact.clone())?,
                 None => {
                     is_damaged = true;
+                    let unsure = if unsure_if_intact.is_empty() { &unsure } else { &unsure_if_intact };
                     add(&lines_of(intact_blocks(file, chunk)?), unsure.clone())?;
                 }
             }
