@@ -8,6 +8,7 @@
 
 **Fix.** The controller releases an archived partition at once if every holder that is up says that it lacks the file. Like any release, that rereads the whole object first, so a damaged file is not deleted for a damaged object.
 At first a bad object was then dropped from the map, to be uploaded again by nobody, and `an_heir_reads_an_object_that_is_put_back_if_the_holder_lacks_its_file` failed. Now it stays, and can be put back.
+A tester found that the next metadata leader, which looks for every held object, still dropped it. That look now spares it too: `an_object_that_no_holder_could_replace_is_served_once_it_is_put_back_after_an_election`. It goes by the holders' reports, so one that is down at that moment still counts as having the file.
 
 **Test.** `readers_get_from_the_store_what_its_only_holder_has_lost`, which was the expected failure.
 

@@ -376,11 +376,8 @@ impl Cataloguer {
                 self.is_refilling |= !presence.as_ref().is_ok_and(Presence::has_all);
                 return self.on_checked(&written.map, presence).missing;
             }
-            Outcome::Reread(written, batch, mut presence) => {
+            Outcome::Reread(written, batch, presence) => {
                 self.questions.push(self.releases.finish(&batch, presence.as_ref().ok(), now + self.period));
-                if let Ok(presence) = &mut presence {
-                    presence.missing.retain(|it| !self.releases.without_files.contains(&it.id));
-                }
                 return self.on_checked(&written.map, presence).missing;
             }
             Outcome::Swept(cursor) => {
@@ -406,6 +403,7 @@ impl Cataloguer {
     /// Gives what was seen, with what was found in order.
     fn on_checked(&mut self, map: &Map, presence: Result<Presence, Error>) -> Presence {
         let mut presence = presence.map_err(|error| self.round_error = Some(error)).unwrap_or_default();
+        presence.missing.retain(|it| !self.releases.without_files.contains(&it.id));
         if !presence.missing.is_empty() && map.has_safeguards() {
             marks::reached("the leader found an object missing");
             self.proposals.push(Change::Archive(Archival::Missing(presence.missing_attempts())));

@@ -11,6 +11,7 @@ use super::retention::has_slot_ends;
 use super::spread::Candidates;
 use super::survey::{Survey, Wish};
 use crate::map::{Entry, Lineage};
+use crate::{Map, Standing};
 
 /// Retention deletes whole partitions, so it overshoots its limits by one part in this many.
 pub(super) const RETENTION_STEPS: u32 = 4;
@@ -20,6 +21,7 @@ const SMALLEST_CUT_BYTES: u64 = 16 << 10;
 const RESTS_BETWEEN_SHEDDINGS: u32 = 3;
 /// No more of a stream's oldest partitions than this are looked at in a tick.
 const MAX_OLDEST: usize = 1024;
+const MAX_ANCESTORS: usize = 32;
 /// In each tick, the partitions that begin to roll off lost nodes carry this share of what the rest are meant for.
 const REPAIR_SHARE: f64 = 1.0 / 32.0;
 
@@ -193,7 +195,27 @@ fn outlives_its_keys(survey: &Survey, entry: &Entry, next_to_expire: Option<Time
     let id = entry.partition.id;
     let has_keys = (survey.fresh_load(id)?.key_table_fullness > 0.0 || has_slot_ends(survey.map, id))
         && !entry.partition.parents.is_empty();
-    let is_due =
-        entry.opened_at <= next_to_expire? && survey.time.earliest - entry.opened_at >= survey.policy.rest;
+    let is_at_risk =
+        next_to_expire.is_some_and(|it| entry.opened_at <= it) || has_lost_its_table(survey.map, entry);
+    let is_due = is_at_risk && survey.time.earliest - entry.opened_at >= survey.policy.rest;
     (has_keys && is_due).then(|| "retention is about to delete the last object that has its keys".into())
+}
+
+/// Whether retention has already taken an ancestor whose table a restore would read. One that has no log has none.
+fn has_lost_its_table(map: &Map, entry: &Entry) -> bool {
+    if map.store_url().is_none() || !map.has_safeguards() {
+        return false;
+    }
+    let (mut ancestors, mut next) = (entry.partition.parents.clone(), 0);
+    while let Some(&id) = ancestors.get(next).filter(|_| next < MAX_ANCESTORS) {
+        match map.standing(id) {
+            Standing::Gone => return true,
+            Standing::Sealed(it) if it.ending.is_some_and(|end| end.position.index == 0) => {
+                ancestors.extend(&it.parents)
+            }
+            _ => {}
+        }
+        next += 1;
+    }
+    false
 }

@@ -172,7 +172,8 @@ impl Map {
             // The loss of a partition whose parents were all cut short has been told with theirs.
             if completeness != Completeness::Whole && short_parents < entry.partition.parents.len().max(1) {
                 let log = kept.and_then(|(_, object)| logs.iter().find(|log| log.object == Some(object)));
-                let sure = log.map_or(ending, |log| log.committed);
+                let sure =
+                    log.filter(|log| !salvage.is_committed(&log.remains)).map_or(ending, |log| log.committed);
                 let (range, since) = (entry.partition.range, sure.last_saved_at.max(entry.opened_at));
                 let (stream, from) = (lineage.stream.name.clone(), sure.offset.max(entry.partition.start));
                 losses.push(Loss { stream, range, from, since, has_majority: is_whole });

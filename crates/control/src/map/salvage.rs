@@ -117,12 +117,9 @@ impl<'a> Salvage<'a> {
         logs.sort_by_key(|log| log.remains.ending.position);
         let real = self.real_endings.get(&id);
         if real.is_some() || self.in_doubt.contains(&id) {
-            let is_committed = |remains: Remains| {
-                let last = remains.ending.position;
-                self.committed.get(&id).is_some_and(|it| it.term == last.term && last <= *it)
-            };
             let is_sure = |log: &Salvaged| {
-                !log.has_tail() || real.map_or(is_committed(log.remains), |real| leads_to(&log.remains, real))
+                !log.has_tail()
+                    || real.map_or(self.is_committed(&log.remains), |real| leads_to(&log.remains, real))
             };
             let sure_to = logs.iter().filter(|log| is_sure(log)).map(|log| log.remains.ending.offset).max();
             // A salvage lists such a log twice, once without its tail. That of an earlier build did not.
@@ -130,6 +127,12 @@ impl<'a> Salvage<'a> {
             logs.sort_by_key(|log| log.remains.ending.offset);
         }
         logs
+    }
+
+    /// Whether a majority has had all of a log that is in doubt, in the term of its last entry.
+    pub fn is_committed(&self, remains: &Remains) -> bool {
+        let last = remains.ending.position;
+        self.committed.get(&remains.partition).is_some_and(|it| it.term == last.term && last <= *it)
     }
 
     /// Judges the best log of a partition whose ending was not in the map. `settled` are the intents that were

@@ -113,6 +113,33 @@ fn readers_get_from_the_store_what_its_only_holder_has_lost() {
 }
 
 #[test]
+fn an_object_that_no_holder_could_replace_is_served_once_it_is_put_back_after_an_election() {
+    archiving(4, 1).with_stream(|it| (it.replicas, it.local_retention) = (1, secs(3600))).play(|s| {
+        let ([holder], first, leader) = (s.members(P1), s.send(Van(1)), s.leader(METADATA));
+        s.saved(first);
+        s.rolled(P1);
+        s.until("it is archived", |world| world.map().is_archived(P1));
+        s.wait(secs(5));
+        let name = s.object_of(P1).unwrap();
+        let bytes = s.replace_object(&name, None);
+        s.cut_power(holder);
+        s.damage(holder, Some(FileName::Sealed(P1)), Damage::Lose);
+        s.assume(holder != leader);
+        s.start(holder);
+        s.wait(secs(10));
+        let leader = s.leader(METADATA);
+        s.assume(holder != leader);
+        s.stop(leader);
+        s.start(leader);
+        s.wait(secs(15));
+        s.replace_object(&name, Some(bytes));
+        s.wait(secs(10));
+        let reader = s.read(ReaderOptions::default());
+        s.delivered(reader, first);
+    });
+}
+
+#[test]
 fn a_checkpoint_within_a_partition_that_is_given_up_goes_on_in_its_child() {
     Scenario::of(5, 1).with_stream(|it| it.replicas = 1).losing_records().play(|s| {
         let (reader, first) = (s.read(ReaderOptions::default()), s.send(Van(1)));

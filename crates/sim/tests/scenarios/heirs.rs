@@ -445,3 +445,17 @@ fn a_restore_has_the_keys_of_a_range_that_has_been_quiet_for_longer_than_its_ret
         });
     }
 }
+
+/// The first restore's heir is younger than all the records.
+#[test]
+fn a_second_restore_has_the_keys_of_a_range_that_has_been_quiet_since_the_first() {
+    archiving(3, 1).with_stream(|it| it.retention.age = Some(secs(30))).losing_records().play(|s| {
+        (0..3).for_each(|key_seq| _ = s.save(numbered(1, key_seq)));
+        s.rolled(P1);
+        s.until("it is archived", |world| world.map().is_archived(P1));
+        restore(s, 0);
+        s.wait(secs(70));
+        restore(s, 0);
+        expect_outcome(s, numbered(1, 2), "repeat");
+    });
+}

@@ -367,6 +367,9 @@ fn a_salvage_of_copies_of_every_folder_keeps_the_last_records() {
     for failed_tries in [0, 1] {
         disaster(3, 1).variant(format!("failed tries: {failed_tries}")).play(|s| {
             s.save_everywhere();
+            let last = s.send(Van(1));
+            s.saved(last);
+            let saved = s.place(last).unwrap().offset + 1;
             cut_all_power(s);
             for node in s.nodes() {
                 let copy = s.back_up(node);
@@ -377,6 +380,8 @@ fn a_salvage_of_copies_of_every_folder_keeps_the_last_records() {
             restore_everything(s);
             let is_told = s.restored().is_some_and(|it| it.losses.iter().any(|it| !it.has_majority));
             s.expect(Promise::Saved, is_told, "it takes the copies for current");
+            let listed_from = s.restored().unwrap().losses[0].from;
+            s.expect(Promise::Saved, listed_from >= saved, "it lists as lost what it has kept");
         });
     }
 }
@@ -403,7 +408,10 @@ fn a_tail_that_only_one_of_three_old_copies_has_is_not_kept() {
             s.restore(node, &copies[node], Restoration::Files);
             s.salvage(node).unwrap();
         }
-        restore_a_prefix(s);
+        s.restore_beside(3);
+        let is_cut = s.restored().unwrap().losses.iter().any(|it| it.from <= 1);
+        s.expect(Promise::Saved, is_cut, "it takes the deposed leader's record for committed");
+        s.review_restore(|_| false);
     });
 }
 

@@ -67,7 +67,8 @@ pub fn run(Args { dirs, object_store, restored, json }: Args) -> Result<()> {
         output::line(format_args!("Uploaded {partitions} partition(s), {size}, from {dir} to {url}."))?;
         for (file, records) in tails {
             output::line(format_args!(
-                "{} has {records} record(s) that a restore keeps only with a majority of the partition's folders. \
+                "{} has {records} record(s) that a restore keeps only if most of the partition's folders, or copies of them, have them too. \
+                 It lists the offset from which it may have lost any: leave out the lines below that. \
                  `tidelog produce STREAM < FILE` reads it, but replaying it can double and reorder them.",
                 file.display()
             ))?;
