@@ -16,3 +16,6 @@ So does one in a restored cluster that goes back to a backup twice, or to one fr
 
 - The floor rises by 2^39 in a day and a half. An older drill's place is just like one after a lost forced seal: `known_issue_a_place_in_a_drill_of_days_before_is_accepted`. Only a token that named its history could tell.
 - Nothing is checked once the parent has expired, or below cluster version 3, where two restores can start at the same offset. Kafka's and Kinesis's consumers are not checked, nor release 0.2's readers.
+
+**A tester** then had a reader's own place refused. One that stopped within a batch put every hash at that batch's offset, even those of another partition, which had jumped further.
+They now stay where they were: `a_place_within_a_batch_puts_no_other_hash_in_its_jump`. An earlier build's `consume` can still leave such a place, which is then refused.

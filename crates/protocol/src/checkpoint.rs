@@ -57,12 +57,13 @@ impl Checkpoint {
         self.stream == stream.id && self.stream_created_at.is_none_or(|at| at == stream.created_at)
     }
 
-    /// The place between this and `later` where the record at `offset` comes next. All the records between
-    /// the two must be of one partition.
+    /// The place between this and `later` where the record at `offset` comes next. All the records between the two must be
+    /// of one partition, and of `range`. Other hashes stay where they are, since `offset` may be in no partition of theirs.
     #[must_use]
-    pub fn towards(&self, later: &Self, offset: Offset) -> Self {
+    pub fn towards(&self, later: &Self, range: HashRange, offset: Offset) -> Self {
         let mut between = self.clone();
-        later.next.within(self.range).for_each(|(run, next)| between.next.raise(run, offset.min(*next)));
+        let runs = self.range.intersection(range).into_iter().flat_map(|range| later.next.within(range));
+        runs.for_each(|(run, next)| between.next.raise(run, offset.min(*next)));
         between
     }
 
@@ -143,6 +144,17 @@ mod tests {
             place.next.raise(HashRange::new(KeyHash(*edge), KeyHash(u64::MAX)).unwrap(), offset);
         }
         Checkpoint { stream_created_at: Some(MADE_AT), ..place }
+    }
+
+    /// The upper half has jumped over a loss meanwhile, and further than the lower.
+    #[test]
+    fn a_place_within_a_batch_puts_no_other_hash_in_its_jump() {
+        let lower = HashRange::new(KeyHash(0), KeyHash(u64::MAX / 2)).unwrap();
+        let before = Checkpoint::of(StreamId(1), HashRange::ALL, &RangeMap::filled(10));
+        let mut later = Checkpoint { next: RangeMap::filled(2000), ..before.clone() };
+        later.next.set(lower, 1010);
+        let between = before.towards(&later, lower, 1005).next;
+        assert_eq!([0, u64::MAX].map(|hash| *between.get(KeyHash(hash))), [1005, 10]);
     }
 
     #[test]

@@ -74,7 +74,11 @@ impl App for Trickling {
             }
         }
         if let Some((before, offsets)) = self.batch.as_mut().filter(|_| self.busy_until <= now) {
-            let place = before[0].towards(&self.member.checkpoints()[0], offsets.remove(0));
+            let place = before[0].towards(
+                &self.member.checkpoints()[0],
+                tidelog_protocol::HashRange::ALL,
+                offsets.remove(0),
+            );
             self.member.done_with(now, &place);
             self.busy_until = now + Duration::from_secs(1);
         }

@@ -7,6 +7,7 @@ use tidelog_protocol::{HashRange, Offset, Page, PageWriter, PartitionId, RangeMa
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Records {
     partition: PartitionId,
+    range: HashRange,
     page: Page,
     /// The pages that follow it without a gap, if several were waiting.
     more: Vec<Page>,
@@ -18,6 +19,11 @@ impl Records {
     /// The partition that they were saved in.
     pub fn partition(&self) -> PartitionId {
         self.partition
+    }
+
+    /// Those of the partition's hashes that they were read for.
+    pub fn range(&self) -> HashRange {
+        self.range
     }
 
     /// How many there are.
@@ -47,7 +53,7 @@ impl Records {
         let len = page.iter().try_fold(0, |len, saved| {
             if range.contains(saved?.record.hash) { Ok(len + 1) } else { Err(Malformed) }
         })?;
-        Ok(Self { partition, page, more: Vec::new(), len, key_seqs_may_repeat: false })
+        Ok(Self { partition, range, page, more: Vec::new(), len, key_seqs_may_repeat: false })
     }
 
     pub(super) fn with_repeats(self, key_seqs_may_repeat: bool) -> Self {

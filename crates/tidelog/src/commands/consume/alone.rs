@@ -56,10 +56,10 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
     let (mut checkpoints, mut wait_notes) = (every(CHECKPOINT_INTERVAL), every(WAIT_NOTE_INTERVAL));
     lines.progress(reader.checkpoint());
     let mut left = args.max_records.unwrap_or(u64::MAX);
-    let mut before = reader.checkpoint();
+    let (mut before, mut range) = (reader.checkpoint(), HashRange::ALL);
     while left > 0 {
         if let Some(left_out) = lines.flush(interrupt).await? {
-            return Ok(lines.finish(before.towards(&reader.checkpoint(), left_out)).await?);
+            return Ok(lines.finish(before.towards(&reader.checkpoint(), range, left_out)).await?);
         }
         before = reader.checkpoint();
         tokio::select! {
@@ -72,7 +72,8 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
                     if !lines.follow_settings(&records, (client, reader.stream()), interrupt).await? {
                         return Ok(lines.finish(before).await?);
                     }
-                    let place_of = |offset| before.towards(&reader.checkpoint(), offset);
+                    range = records.range();
+                    let place_of = |offset| before.towards(&reader.checkpoint(), range, offset);
                     // Another key may have the same hash.
                     let wanted = records.iter().filter(|it| args.key.as_ref().is_none_or(|key| it.record.key == key.as_bytes()));
                     for saved in wanted {

@@ -96,7 +96,13 @@ async fn print(
                 }
                 let starts = lines.records(&records);
                 let end = lines.printer().position();
-                unread.push(Batch { starts, end, before, after: member.checkpoints() });
+                unread.push(Batch {
+                    range: records.range(),
+                    starts,
+                    end,
+                    before,
+                    after: member.checkpoints(),
+                });
                 unread.flush(interrupt, member, lines).await?
             }
             Some(GroupEvent::Expelled) => {

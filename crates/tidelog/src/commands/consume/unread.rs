@@ -7,7 +7,7 @@ use std::io;
 use std::time::Duration;
 
 use tidelog_client::GroupMember;
-use tidelog_protocol::{Checkpoint, Offset};
+use tidelog_protocol::{Checkpoint, HashRange, Offset};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::lines::Lines;
@@ -27,6 +27,7 @@ pub struct Unread(VecDeque<Batch>);
 /// Records of one partition.
 #[derive(Debug)]
 pub struct Batch {
+    pub range: HashRange,
     /// Where each begins in the output, and its offset.
     pub starts: Vec<(u64, Offset)>,
     /// Where the last ends.
@@ -50,12 +51,12 @@ impl Unread {
         while let Some(batch) = self.0.pop_front_if(|batch| batch.end <= taken) {
             batch.after.iter().for_each(|place| member.done_with(place));
         }
-        let Some(Batch { starts, before, after, .. }) = self.0.front() else { return };
+        let Some(Batch { range, starts, before, after, .. }) = self.0.front() else { return };
         let Some((_, offset)) = starts[..starts.partition_point(|(at, _)| *at <= taken)].last() else {
             return;
         };
         for after in after {
-            before.iter().for_each(|place| member.done_with(&place.towards(after, *offset)));
+            before.iter().for_each(|place| member.done_with(&place.towards(after, *range, *offset)));
         }
     }
 
