@@ -522,9 +522,18 @@ fn a_partition_whose_holder_has_just_died_is_given_up_or_restored_past() {
     }
 }
 
-/// Offsets jump by the clock, so the second jump is a short one. And the backup knows only that an earlier group of that name was deleted.
+/// Offsets jump by the clock, so the second jump is a short one.
 #[test]
 fn a_member_skips_nothing_when_a_cluster_goes_back_to_a_backup_twice_in_a_day() {
+    go_back_twice(&[]);
+}
+
+#[test]
+fn nor_does_it_if_the_backup_has_the_deletion_of_an_earlier_group_of_that_name() {
+    go_back_twice(&["reset s g --from latest", "delete s g"]);
+}
+
+fn go_back_twice(earlier: &[&str]) {
     let mut cluster = TestCluster::with_stream(3, 1);
     let folders: Vec<_> = cluster.nodes().iter().map(|node| node.dir.clone()).collect();
     let backups: Vec<_> = folders.iter().map(|folder| folder.with_extension("backup")).collect();
@@ -551,9 +560,7 @@ fn a_member_skips_nothing_when_a_cluster_goes_back_to_a_backup_twice_in_a_day() 
     go_back(&mut cluster);
     cluster.save_numbers(10..20);
     cluster.expect_healthy();
-    ["reset s g --from latest", "delete s g"]
-        .iter()
-        .for_each(|it| _ = cluster.tidelog(&format!("group {it}")).succeeds());
+    earlier.iter().for_each(|it| _ = cluster.tidelog(&format!("group {it}")).succeeds());
     back_up(&mut cluster);
 
     let member = cluster.tidelog("consume s --json --group g --from latest").spawn();
