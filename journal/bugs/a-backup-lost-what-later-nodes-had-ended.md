@@ -8,7 +8,7 @@ And a partition whose replicas were all left out of the backup was sealed empty 
 **Cause.** The copies took the running node's later map, and deleted by it. Then whoever left that history set aside all that it had of a partition which was open again, though that was the partition's own log.
 
 **Fix.**
-- A node whose start is in doubt deletes nothing until its map knows of that start. Only a controller that is at work can have put it there.
+- A node whose start is in doubt deletes nothing until its map knows of that start. Only a controller that is at work can have put it there. A tester found that groups were still forgotten, so it holds for those too.
 - Such a partition's log [is a survivor](../../crates/node/src/partitions/reopened.rs) in its forced seal, even if it has become a file. So is one that the lost history was resharding, which had been stuck.
 - If the lost history has deleted every log of it, the seal waits for `partition force-seal`, which says that all its records are lost.
 

@@ -24,6 +24,7 @@ B and C have the same disks and inputs as when no disk went back and the entry w
 
 Three narrower cases were not tried. A tail that would overwrite entries is not taken once a later term has begun, and none is passed beyond a change of the metadata group's members.
 And a replica asks only while its inquiry lasts, so one whose memory came back from long after its start asks nobody.
+`known_issue_a_snapshot_whose_inquiry_is_over_asks_no_holder_for_its_tail` shows that.
 
 ## A second reading
 

@@ -27,4 +27,4 @@ Only a topic keeps that gap now. It also found that a loss of power within a sec
 **Cost.** Four bytes in each envelope, and an entry at each election. Ids and offsets have 15 digits after a loss. A move of most folders at once makes offsets jump, and records in flight are `unknown`.
 A map gains a part, which a flag announces, so those of bfbccf96 load as they are. Below version 3 nothing has changed.
 
-**What is left.** Snapshots that nothing shows up still use offsets again. A topic that has jumped twice in 17 minutes is ahead of the clock.
+**What is left.** Snapshots that nothing shows up still use offsets again. A topic that has jumped twice in 17 minutes is ahead of the clock: `known_issue_a_topic_that_has_jumped_twice_…`.

@@ -31,6 +31,7 @@ It does without a node that has been drained or given up. The tests are `the_fir
 
 A tester at once found it waiting in vain: for a seed that was itself under another name, since two dials of one name ended each other; for the address that a node had moved from; and at an upgrade, for a node that had been removed.
 So a seed now counts only until the map has had a node there, which a note remembers. The seeds of an earlier build's folder all count as known, so such a disk is not guarded.
+Nor is one that had seen its seeds leave, if the cluster grew again. It is the disk of a cluster that has shrunk, and must not wait.
 
 **Cost.** After a boot of its machine, a cluster of one node waits for seeds that were never started, and a cluster of two for its second node. `status` says for which.
 

@@ -18,6 +18,9 @@ nor does its word that a node was given up. It forgets that word when it leaves.
 **Cost.** A start takes a round trip longer, or up to 1.5 s if a voter is silent. At a fork that no side can rule out, writes stop on both until the operator switches one off, or gives it up.
 They go on 6 s after the other side falls silent.
 
+A tester found the wrong side held, when the live cluster had been moved and the old disks were snapshots. Any branch that nobody had asked for was taken to be of copies.
+It must now have been made straight from the map at which the two parted. The test is `old_snapshots_serve_nobody_…`.
+
 ## Offsets that were used again
 
 A tester put back snapshots of the voters beside a running node. Their partitions saved records at the lost history's offsets, both while the controller was halted and for a second after `give-up`, until their seals were forced.
@@ -28,6 +31,7 @@ The cost is that such a partition is neither written nor read while one of its r
 
 Nodes that reach no node of the other history go on saving in their own. They have the same disks and inputs as when the metadata group is merely down, and writes must go on then.
 `known_issue_late_nodes_that_are_cut_off_save_in_the_history_that_was_given_up` shows it.
+Nodes that were suspended do the same until they have compared maps. A roll call after a long pause would end that, and has not been tried.
 
 Nor does anything tell snapshots of every node from a loss of power, after which offsets must stay dense: `known_issue_snapshots_of_every_node_use_offsets_again`.
 They also go on if another node shows them up, but the map has not changed since. That could be told, and no fix has been tried.

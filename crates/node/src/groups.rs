@@ -148,13 +148,16 @@ impl Shard {
         }
     }
 
-    fn coordinate(&mut self, now: Instant, map: &Map) -> Instant {
+    /// It forgets a deleted stream's groups only if it `may_forget`, since a backup may yet bring that back.
+    fn coordinate(&mut self, now: Instant, map: &Map, may_forget: bool) -> Instant {
         let Some((coordinator, replica)) = self.membership.office_mut() else { return Instant::NEVER };
         coordinator.set_safeguards(map.has_safeguards());
         let count =
             |id, sealed_too| map.stream(id).map_or(0, |it| map.count_partitions(&it.name, sealed_too));
-        let partitions_of =
-            |id| (!map.has_deleted(id)).then(|| Partitions { open: count(id, false), all: count(id, true) });
+        let partitions_of = |id| {
+            (!(may_forget && map.has_deleted(id)))
+                .then(|| Partitions { open: count(id, false), all: count(id, true) })
+        };
         coordinator.turn(now, &replica.state().0, partitions_of, &mut self.orders)
     }
 
@@ -223,6 +226,7 @@ impl CoordinatorShards {
     /// their way until `arrived_at`, and share an entry with this node's.
     pub fn turn(&mut self, arrived_at: Instant, map: &Map, cx: &mut Context) -> Instant {
         let (now, mut wake_at) = (cx.now.instant, Instant::NEVER);
+        let may_forget = !cx.suspicion.spares_files(map, &cx.store);
         // The node's maintenance sees to it that there is a turn soon enough.
         if map.is_archiving() && now >= self.catalogue_at {
             self.catalogue_at = now + self.catalogue_every;
@@ -237,7 +241,11 @@ impl CoordinatorShards {
             if shard.take_office((number, self.memory_bytes / PARTS_OF_THE_MEMORY), map, cx) {
                 cx.effects.push_back(context::Effect::ReportSoon);
             }
-            wake_at = wake_at.min(if now < arrived_at { arrived_at } else { shard.coordinate(now, map) });
+            wake_at = wake_at.min(if now < arrived_at {
+                arrived_at
+            } else {
+                shard.coordinate(now, map, may_forget)
+            });
             if shard.carry_out_orders(cx) {
                 wake_at = now;
             }

@@ -206,6 +206,11 @@ impl Map {
         self.branched_at() > index
     }
 
+    /// Whether it has branched straight from the map at `index`, with no change of its own before that.
+    pub fn has_branched_from(&self, index: u64) -> bool {
+        self.past().branches.iter().any(|(parent, first, _)| (*parent..*first).contains(&index))
+    }
+
     /// Whether it has had a branch that an operator agreed to since then.
     pub fn has_chosen_since(&self, index: u64) -> bool {
         self.past().branches.iter().any(|(_, first, is_agreed)| *first > index && *is_agreed)

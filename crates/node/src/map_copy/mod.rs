@@ -37,7 +37,7 @@ pub(crate) struct Touched {
 
 /// A peer's map is further on than this node's, and of another history.
 pub(crate) struct Parted {
-    /// It began with a branch that no operator agreed to, so it is of copies that are behind this node.
+    /// It parted from this one with a branch that no operator agreed to, so it is of copies that are behind this node.
     pub is_of_copies: bool,
 }
 
@@ -193,7 +193,7 @@ impl MapCopy {
                     Kinship::Superseded if may_be_left => self.take(map),
                     kinship => {
                         let is_of_copies =
-                            kinship == Kinship::Forked && map.has_branched_since(self.map.index());
+                            kinship == Kinship::Forked && map.has_branched_from(self.map.parts_from(&map));
                         return Err(Parted { is_of_copies });
                     }
                 }

@@ -28,7 +28,7 @@ impl Jumps {
                 Standing::Reserved(_, child) => &child.replicas,
                 Standing::Unborn | Standing::Paged | Standing::Gone => &[],
             };
-            2 * replicas.iter().filter(is_copy).count() > replicas.len()
+            replicas.len() > 1 && 2 * replicas.iter().filter(is_copy).count() > replicas.len()
         };
         jump.is_some_and(|ids| id.0 < *ids.start()) || map.entangled(id).into_iter().any(rests_on_copies)
     }

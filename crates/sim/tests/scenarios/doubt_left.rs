@@ -93,3 +93,31 @@ fn known_issue_a_snapshot_loses_a_record_whose_only_holder_can_neither_lead_nor_
         s.expect(Promise::Agreement, !is_led, "it has a leader that lacks a saved record");
     });
 }
+
+/// A process that is resumed holds no inquiry. Here the two have merely ended theirs before the holder is back.
+#[test]
+#[should_panic(expected = "it has a leader that lacks a saved record")]
+fn known_issue_a_snapshot_whose_inquiry_is_over_asks_no_holder_for_its_tail() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        s.allow_forks();
+        let [a, b, c] = s.members(P1);
+        s.write_through(a);
+        s.kill(c);
+        let backup = s.back_up(b);
+        s.save(Van(1));
+        s.kill(a);
+        s.restore(b, &backup, Restoration::Blocks);
+        let elections = s.hold(votes());
+        [b, c].into_iter().for_each(|node| s.start(node));
+        s.wait(secs(3));
+        s.start(a);
+        s.wait(secs(2));
+        s.stall_disk(a, secs(60));
+        s.wait(secs(2));
+        s.lift(elections);
+        s.write_through(b);
+        let write = s.send(Van(2));
+        let is_at_its_offset = matches!(s.answer_to(write), Answer::Saved(P1, Some(0)));
+        s.expect(Promise::Agreement, !is_at_its_offset, "it has a leader that lacks a saved record");
+    });
+}

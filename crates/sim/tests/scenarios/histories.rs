@@ -359,3 +359,22 @@ fn a_restore_leaves_out_the_salvage_of_a_history_that_was_given_up() {
         s.expect(Promise::Saved, s.map().last_partition() > catalogued.last_partition(), "ids go back");
     });
 }
+
+#[test]
+#[should_panic(expected = "its offsets go back")]
+fn known_issue_a_topic_that_has_jumped_twice_is_ahead_of_the_clock() {
+    Scenario::of(3, 1).with_slots(2).losing_records().play(|s| {
+        let go_on_from = |s: &mut Stage, backups: &[MemoryDisk]| {
+            put_back(s, backups, Restoration::DeclaredBlocks);
+            s.give_up(0).unwrap().unwrap();
+            let topic = s.map().stream_named(STREAM).unwrap().id;
+            s.map().open_partitions(topic).map(|it| it.start).max()
+        };
+        let first = back_up(s);
+        go_on_from(s, &first);
+        let second = back_up(s);
+        let used = go_on_from(s, &second);
+        let start = go_on_from(s, &first);
+        s.expect(Promise::Checkpoints, start > used, "its offsets go back");
+    });
+}

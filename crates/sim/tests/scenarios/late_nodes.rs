@@ -1,7 +1,9 @@
 //! A backup is put back while other nodes keep their later folders, or is started beside the live cluster.
 
 use tidelog_control::Standing;
-use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Request, Response};
+use tidelog_protocol::wire::{
+    AdminChange, AdminRequest, AdminResponse, GroupChange, GroupKey, GroupRequest, Request, Response,
+};
 use tidelog_protocol::{Instant, PartitionId};
 use tidelog_sim::{Progress, WriteId};
 use tidelog_storage::{Disk, FileName};
@@ -367,5 +369,57 @@ fn known_issue_snapshots_of_every_node_use_offsets_again() {
         put_back(s, &backups, Restoration::Rebooted);
         let (_, offset) = next_place(s);
         s.expect(Promise::Checkpoints, offset > used, format_args!("offset {offset} is used again"));
+    });
+}
+
+#[test]
+fn snapshots_beside_a_running_node_keep_the_groups_of_a_stream_that_it_has_deleted() {
+    Scenario::of(4, 1).losing_records().play(|s| {
+        let key = GroupKey { stream: s.map().stream_named(STREAM).unwrap().id, name: "billing".into() };
+        s.demand(Request::Group(GroupRequest::Change(key.clone(), GroupChange::Create(Default::default()))));
+        let backups = back_up(s);
+        s.administer(AdminChange::DeleteStream(STREAM.into()));
+        s.wait(secs(3));
+        s.write_off_since(Instant(0));
+        (0..3).for_each(|node| s.restore(node, &backups[node], Restoration::Rebooted));
+        (0..3).for_each(|node| s.start(node));
+        s.wait(secs(9));
+        let leader = s.leader(METADATA);
+        s.give_up(leader).unwrap().unwrap();
+        s.wait(secs(5));
+        let group = s.ask(Request::Group(GroupRequest::Describe(key)));
+        s.expect(Promise::Checkpoints, matches!(group, Ok(Ok(_))), format_args!("the group is {group:?}"));
+    });
+}
+
+/// The live side has the branch that nobody asked for, and is not the old one.
+#[test]
+fn old_snapshots_serve_nobody_beside_a_cluster_that_has_been_moved() {
+    Scenario::of(6, 1).losing_records().play(|s| {
+        roll_until(s, P1, |on| on.iter().all(|node| *node < 3));
+        let backups = back_up(s);
+        for node in 0..3 {
+            s.administer(AdminChange::Drain(Host::Node(node).address()));
+            s.wait(secs(10));
+        }
+        s.write_off_since(Instant(0));
+        s.nodes().for_each(|node| s.kill(node));
+        let [old, live] = [0, 3].map(|first| Vec::from_iter((first..first + 3).map(Host::Node)));
+        s.cut(&old, &live);
+        for node in 3..6 {
+            let folder = s.back_up(node);
+            s.restore(node, &folder, Restoration::Files);
+            s.start(node);
+        }
+        s.wait(secs(5));
+        (0..3).for_each(|node| s.restore(node, &backups[node], Restoration::Rebooted));
+        (0..3).for_each(|node| s.start(node));
+        s.wait(secs(5));
+        s.calm();
+        s.wait(secs(10));
+        s.write_through(0);
+        let write = s.send(Van(1));
+        s.wait(secs(5));
+        s.expect(Promise::Saved, s.answer(write).is_none(), "the snapshots answer a write");
     });
 }
