@@ -16,10 +16,10 @@ And a node that has yet to leave the lost history proves nothing against the new
 nor does its word that a node was given up. It forgets that word when it leaves.
 
 **Cost.** A start takes a round trip longer, or up to 1.5 s if a voter is silent. At a fork that no side can rule out, writes stop on both until the operator switches one off, or gives it up.
-They go on 6 s after the other side falls silent.
+They go on within 10 s of the other side's falling silent.
 
 A tester found the wrong side held, when the live cluster had been moved and the old disks were snapshots. Any branch that nobody had asked for was taken to be of copies.
-It must now have been made straight from the map at which the two parted. The test is `old_snapshots_serve_nobody_…`.
+It must now have been made straight from the map at which the two parted. The script still lost records, since only one old node was in touch, so that now tells its peers, and the controller tells all. The test is `old_snapshots_serve_nobody_…`.
 
 ## Offsets that were used again
 

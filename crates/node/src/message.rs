@@ -194,6 +194,8 @@ pub(crate) enum PeerMessage {
     History(PartitionId, tidelog_storage::History),
     /// Goes ahead of all that the metadata group and the shards say while a branch is due. Since [`Version::SAFEGUARDS`].
     Causes(Vec<Cause>),
+    /// "A node is in touch with a fork of our history, whose latest branch has this index." Since [`Version::SAFEGUARDS`].
+    Disputed(u64),
 }
 
 impl PeerMessage {

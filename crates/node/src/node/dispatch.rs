@@ -263,6 +263,7 @@ impl Node {
                 self.cx.peers.post(from, PeerMessage::Map(self.map.update_after(after)))
             }
             PeerMessage::Map(update) => self.on_map_update(from, update),
+            PeerMessage::Disputed(branch) => self.on_disputed(branch),
             PeerMessage::Causes(causes) => self.review_causes(causes),
             PeerMessage::Archive(message) => {
                 self.partitions.on_archive_message(&message, &mut self.cx.store);

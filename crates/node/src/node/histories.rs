@@ -27,6 +27,8 @@ pub(super) struct Histories {
     copies: BTreeSet<NodeId>,
     /// When a controller of this node's own history last answered a report.
     led_at: Option<Instant>,
+    /// When a peer last said that this history is disputed, and its latest branch then.
+    told_of_dispute: Option<(Instant, u64)>,
     /// It was held at its last turn.
     was_held: bool,
 }
@@ -68,8 +70,22 @@ impl Node {
     /// Whether it must serve no client and acknowledge no record, since another history may be the one that lasts.
     /// Old copies do not hold a node that has a controller.
     pub(super) fn is_held(&self) -> bool {
-        !self.histories.forks.is_empty()
-            && (self.histories.is_disputed() || !self.reporter.is_heard(self.cx.now.instant, self.map()))
+        self.is_told_of_dispute()
+            || !self.histories.forks.is_empty()
+                && (self.histories.is_disputed() || !self.reporter.is_heard(self.cx.now.instant, self.map()))
+    }
+
+    fn is_told_of_dispute(&self) -> bool {
+        let is_current =
+            |(at, branch)| self.cx.now.instant - at < RECENT && branch == self.map().branched_at();
+        self.histories.told_of_dispute.is_some_and(is_current)
+    }
+
+    /// Word from before a branch says nothing of the history that follows it.
+    pub(super) fn on_disputed(&mut self, branch: u64) {
+        if branch == self.map().branched_at() {
+            self.histories.told_of_dispute = Some((self.cx.now.instant, branch));
+        }
     }
 
     /// Readers that wait for records would never ask again.
@@ -259,6 +275,15 @@ impl Node {
             self.map.stop_asking();
         }
         self.histories.forked_peers().for_each(|peer| self.cx.peers.watch(peer));
+        // Few nodes may be in touch with it. The controller's is in touch with all, and only that passes the word on.
+        let is_in_touch = self.histories.forked_peers().any(|peer| self.cx.peers.health().is_connected(peer));
+        let knows = self.histories.is_disputed() && is_in_touch
+            || self.is_told_of_dispute() && self.metadata.is_in_office();
+        if knows && self.map().has_safeguards() {
+            for peer in Vec::from_iter(self.cx.peers.health().connected()) {
+                self.cx.peers.post(peer, PeerMessage::Disputed(self.map.map().branched_at()));
+            }
+        }
     }
 
     /// What `status` is to say of forks.
@@ -275,7 +300,7 @@ impl Node {
         });
         let held = self.is_held().then(|| {
             format!(
-                "no client is served at {me} while it is in touch with a node of another history. Switch off the nodes whose disks are \
+                "no client is served at {me} while a node of another history is in reach. Switch off the nodes whose disks are \
                  old, unless the cluster is to go on from those"
             )
         });

@@ -81,8 +81,11 @@ fn late_nodes_save_nothing_in_the_history_that_was_given_up() {
             let write = s.send(Van(1));
             s.wait(ms(1200));
             s.release(news);
-            s.comes_true(secs(15), |world| world.answer(write).is_some());
-            let is_lost = matches!(s.answer(write), Some(Answer::Saved(id, _)) if *id == lost);
+            s.write_through(3);
+            let writes = [write, s.send(Van(2))];
+            s.comes_true(secs(15), |world| writes.iter().all(|it| world.answer(*it).is_some()));
+            let is_lost =
+                writes.iter().any(|it| matches!(s.answer(*it), Some(Answer::Saved(id, _)) if *id == lost));
             s.expect(Promise::Saved, !is_lost, "a record is saved in the history that was given up");
             s.until_healthy();
             s.write_through(3);
@@ -328,8 +331,10 @@ fn a_file_that_only_the_lost_history_had_moved_is_kept_as_unchecked() {
             s.save(Van(1));
             s.administer(AdminChange::Drain(Host::Node(3).address()));
             s.wait(secs(10));
-            s.assume(s.map().should_hold(s.id_of(4).unwrap(), id));
+            s.assume([3, 4].map(|node| s.map().should_hold(s.id_of(node).unwrap(), id)) == [false, true]);
             put_back(s, &backups[..3], Restoration::DeclaredBlocks);
+            // The loss of power may have undone its deletion, and that file would be a survivor.
+            s.assume(s.back_up(3).size(FileName::Sealed(id)).unwrap() == 0);
             s.give_up(0).unwrap().unwrap();
             (3..5).for_each(|node| s.start(node));
             s.wait(secs(10));
@@ -415,9 +420,12 @@ fn old_snapshots_serve_nobody_beside_a_cluster_that_has_been_moved() {
         (0..3).for_each(|node| s.restore(node, &backups[node], Restoration::Rebooted));
         (0..3).for_each(|node| s.start(node));
         s.wait(secs(5));
+        // Only one of them comes into touch.
         s.calm();
-        s.wait(secs(10));
-        s.write_through(0);
+        s.cut(&old[1..], &live);
+        s.wait(secs(20));
+        s.assume((3..6).any(|node| s.node(node).is_some_and(|it| it.is_isolated())));
+        s.write_through(1);
         let write = s.send(Van(1));
         s.wait(secs(5));
         s.expect(Promise::Saved, s.answer(write).is_none(), "the snapshots answer a write");

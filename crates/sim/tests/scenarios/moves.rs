@@ -113,20 +113,30 @@ fn a_declared_backup_keeps_what_most_of_its_copies_have() {
     }
 }
 
-/// Its records may have been replaced in the history that is lost, and readers may have had the others.
+/// In a backup its records may have been replaced since, and readers may have had the others.
 #[test]
-fn a_declared_backup_sets_aside_what_only_one_copy_has() {
-    Scenario::of(3, 1).losing_records().play(|s| {
-        let [leader, ..]: [_; 3] = s.members(P1);
-        crate::forced_seals::die_with_a_tail(s, leader, 2);
-        s.nodes().for_each(|node| s.kill(node));
-        let backups = Vec::from_iter(s.nodes().map(|node| s.back_up(node)));
-        put_back(s, &backups, Restoration::DeclaredBlocks);
-        s.give_up(0).unwrap().unwrap();
-        s.wait(secs(2));
-        expect_end(s, P1, 1);
-        expect_set_aside(s, leader, P1, 2);
-    });
+fn what_only_one_copy_has_is_kept_in_a_move_and_set_aside_in_a_declared_backup() {
+    for (how, kept) in [(Restoration::Files, 3), (Restoration::DeclaredBlocks, 1)] {
+        Scenario::of(3, 1).losing_records().play(|s| {
+            let [leader, ..]: [_; 3] = s.members(P1);
+            s.write_through(leader);
+            s.save(Van(1));
+            s.wait(secs(2));
+            let lag = s.hold(appends(P1).from(leader));
+            (0..2).for_each(|_| _ = s.send(Van(1)));
+            s.wait(ms(100));
+            s.nodes().for_each(|node| s.kill(node));
+            s.lift(lag);
+            let backups = Vec::from_iter(s.nodes().map(|node| s.back_up(node)));
+            put_back(s, &backups, how);
+            if how == Restoration::DeclaredBlocks {
+                s.give_up(0).unwrap().unwrap();
+            }
+            s.wait(secs(2));
+            expect_end(s, P1, kept);
+            expect_set_aside(s, leader, P1, 3 - kept as usize);
+        });
+    }
 }
 
 /// It has the same disks as a move, in which the reading before would be one that the van has yet to send.
