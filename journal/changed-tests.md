@@ -177,6 +177,9 @@ Those of contests that bred, of two topics and of a later retry without a key fa
 Batches that are queued before their topic has been looked up count against one room, which every slot that has never been written shares. If the heavy producer fills that, the other slot is refused at once, and holds no answer back.
 The test's client then waits six seconds before it writes again, and a turn lasts for four, as the README says. The test now writes to both slots first. Its faults, waits and assertions are unchanged.
 
+That cause has since been tried. With both slots in one room, the answer came at once, and the test failed in just that way, three times of three. With the heavy producer late, it passed three times.
+The sharing itself did not come about by chance in six runs of the old form.
+
 ## The billing example's lock
 
 `test_the_totals_come_out_exactly_right` failed once, with every worker waiting for the database. The test stops a worker while it holds SQLite's write lock itself. That worker takes a read lock at each try, and if it is stopped with that, nobody can ever commit.
