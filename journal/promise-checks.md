@@ -60,6 +60,11 @@ A promise becomes held when all that is beside it below has gone, in every row t
 | 123 | an SDK's retry after its receipts have gone |
 | 124 | a planned stop of a starved node |
 
+## Five Kafka clients, at 85d0e939
+
+All eight scenarios passed once, two at a time at load averages of 40 to 92: `kills`, `pauses`, `cuts`, `stops`, `topics-made-again`, `briefly`, `old-sarama-kills` and `kafkajs-without-keys`.
+The longest write in 50 kills took 6.1 s. [Sarama's order](bugs/saramas-wrong-numbers.md) and [franz-go's waits](bugs/our-prompts-held-franz-go.md), which are open below, have been traced since.
+
 ## Five Kafka clients
 
 These are the first runs of [the new scenarios](../audit/PROMISES.md#five-kafka-clients), on three cores of a machine with a load average of 40 to 140, with the folders in memory.

@@ -12,10 +12,13 @@ A client that goes on from an unanswered batch is not KafkaJS, and is left to pi
 
 **Tests.** `test_a_retry_without_a_key_is_known_behind_a_request_that_kafkajs_gave_up_on_the_same_connection`, `test_an_error_is_not_taken_for_heard_if_kafkajs_had_given_its_request_up`, `test_an_error_is_not_taken_for_heard_just_after_kafkajs_has_ignored_an_ack` and `a_socket_is_told_before_the_next_write`.
 
+A third tester found that the request could be given up during that wait, and that on a thin link the next has not all come by its end. So the answer is also doubted if another request has begun to come, or if one with new times or the same follows within a second:
+`test_a_retry_without_a_key_is_known_though_it_has_not_come_by_the_end_of_the_hold`.
+
 **Cost.** Those 400 ms, for a producer that rests and then sends old records without keys. Such a producer loses its connection, and so may fail a send, in a stall of 2.5 s.
 
 ## What is left
 
 A proxy that acknowledges the answers and holds them, while it passes requests on. The node then sees what it would if the answer was read and the same records were sent again a timeout later, as a heartbeat does.
-So it does if `requestTimeout` is under 2.5 s and the stall ends before that, or a request takes over 400 ms to cross the link.
+So it does if `requestTimeout` is under 2.5 s and the stall ends before that, or if KafkaJS's own process is frozen for longer than that timeout while an answer comes.
 `test_a_kafkajs_retry_without_a_key_is_stored_once_if_a_proxy_has_held_only_the_answer` is expected to fail.

@@ -200,6 +200,26 @@ def test_a_retry_without_a_key_is_known_behind_a_request_that_kafkajs_gave_up_on
     assert sorted(values(site, topic)) == ["before", "once"]
 
 
+@pytest.mark.parametrize("how", ["just after the answer", "slowly"])
+def test_a_retry_without_a_key_is_known_though_it_has_not_come_by_the_end_of_the_hold(site, how):
+    topic, connection = site.create(f"held-{len(how)}", 3), Connection(site.nodes)
+    producer = connection.producer_id()
+    assert connection.produce(topic, batch("before", producer, 0), 2)[0] == 0
+    time.sleep(1)
+    slots = array([pack("i", 1) + blob(batch("once", producer, 0, timestamp=1000 + (how == "slowly")))])
+    retry = blob(
+        pack("hhi", 0, 3, 1) + text("js") + pack("hhi", -1, -1, 30000) + array([text(topic) + slots])
+    )
+    cut, began = 10 * (how == "slowly"), time.monotonic()
+    connection.begin_produce(topic, batch("once", producer, 0, timestamp=1000))
+    connection.socket.sendall(retry[:cut])
+    assert connection.produced()[0] == 0
+    connection.socket.sendall(retry[cut:])
+    if (error := connection.produced()[0]) == 0 and time.monotonic() - began > 1.2:
+        pytest.skip("this machine is too busy to send it in time")
+    assert error == UNKNOWN_SERVER_ERROR
+
+
 def test_an_error_is_not_taken_for_heard_if_kafkajs_had_given_its_request_up(site):
     topic, connection = site.create("unheeded", 1), Connection(site.nodes)
     producer = connection.producer_id()

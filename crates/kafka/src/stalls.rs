@@ -11,6 +11,7 @@
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
+use tidelog_protocol::Timestamp;
 use tokio::sync::OwnedMutexGuard;
 
 use crate::contests::Counter;
@@ -41,6 +42,8 @@ struct State {
     /// It showed that the one before was given up.
     had_overtaken: bool,
     has_hung_up: bool,
+    /// When its answer was let go, if that was held, and its records' latest time.
+    held: Option<(Instant, Option<Timestamp>)>,
     /// There has been time for a stall, and no request has since been shown to be awaited.
     may_be_stale: bool,
     /// It has gone on from a batch that had no answer yet, so it only looks like KafkaJS.
@@ -51,6 +54,7 @@ struct State {
 pub(crate) struct Turn {
     _guard: OwnedMutexGuard<()>,
     since: Instant,
+    made_at: Option<Timestamp>,
     may_be_stale: bool,
     /// The last answer may not have been heard.
     pub is_in_doubt: bool,
@@ -61,6 +65,7 @@ impl Stalls {
         let (last, was_saved, had_overtaken, has_hung_up, may_be_stale, is_pipelining) = Default::default();
         let state = State {
             last_at: Instant::now(),
+            held: None,
             last,
             was_saved,
             had_overtaken,
@@ -72,7 +77,11 @@ impl Stalls {
     }
 
     /// Waits until the last request has its answer. It `is_young` if its records were made a moment ago.
-    pub async fn take_turn(&self, mut batches: Vec<Numbers>, is_young: bool) -> Option<Turn> {
+    pub async fn take_turn(
+        &self,
+        mut batches: Vec<Numbers>,
+        (made_at, is_young): (Option<Timestamp>, bool),
+    ) -> Option<Turn> {
         let (since, guard) = (Instant::now(), self.turn.clone().try_lock_owned().ok());
         batches.sort_unstable();
         let (may_be_stale, is_in_doubt) = {
@@ -88,7 +97,11 @@ impl Stalls {
             state.is_pipelining |= guard.is_none() && goes_on;
             state.may_be_stale |= has_overtaken || since - state.last_at >= LEAST_TIMEOUT;
             state.may_be_stale &= has_overtaken || !is_young;
-            let is_in_doubt = std::mem::replace(&mut state.had_overtaken, has_overtaken) || has_overtaken;
+            // The last may have been given up just before its answer. Its retry is then due now, with new times or the same.
+            let may_be_retry = |(at, before)| since - at < LEAST_TIMEOUT && (is_young || before == made_at);
+            let is_in_doubt = std::mem::replace(&mut state.had_overtaken, has_overtaken)
+                | state.held.take().is_some_and(may_be_retry)
+                | has_overtaken;
             (state.last_at, state.last) = (since, batches);
             (!state.is_pipelining).then_some((state.may_be_stale, is_in_doubt))?
         };
@@ -96,7 +109,7 @@ impl Stalls {
             Some(guard) => guard,
             None => self.turn.clone().lock_owned().await,
         };
-        Some(Turn { _guard, since, may_be_stale, is_in_doubt })
+        Some(Turn { _guard, since, made_at, may_be_stale, is_in_doubt })
     }
 
     /// All of a request is about to be acknowledged.
@@ -120,14 +133,19 @@ impl Stalls {
     }
 
     /// Its answer will be taken for heard, and no slot could tell otherwise.
-    pub async fn before_answer(&self, turn: &Turn) {
+    pub async fn before_answer(&self, turn: &Turn, is_reading: impl Fn() -> bool) {
         if turn.may_be_stale || turn.since.elapsed() >= LEAST_TIMEOUT {
             // In steps, so that a pause of this process does not use it all up.
             for _ in 0..5 {
                 tokio::time::sleep(HOLD / 5).await;
             }
             let mut state = lock(&self.state);
-            state.may_be_stale &= state.last_at != turn.since;
+            if state.last_at == turn.since {
+                // On a thin link the next has only begun to come.
+                let is_overtaken = is_reading();
+                (state.may_be_stale, state.held) = (is_overtaken, Some((Instant::now(), turn.made_at)));
+                state.had_overtaken |= is_overtaken;
+            }
         }
     }
 }

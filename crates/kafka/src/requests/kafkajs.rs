@@ -8,7 +8,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::TopicProduceData;
 use tidelog_client::{AppendError, Sequence};
 use tidelog_protocol::wire::{Caution, Look, Unheard};
-use tidelog_protocol::{Fingerprint, Fingerprints, Record};
+use tidelog_protocol::{Fingerprint, Fingerprints, Record, Timestamp};
 
 use super::numbered;
 use crate::contests::{Ending, Fate, Print};
@@ -30,7 +30,8 @@ struct Share {
     /// Some of its batches differ only in their times, so a slot could be given the wrong one.
     has_twins: bool,
     numbers: Vec<Numbers>,
-    is_young: bool,
+    /// Its records' latest time.
+    made_at: Option<Timestamp>,
 }
 
 /// What has been made of a request.
@@ -51,7 +52,7 @@ impl Judged {
             stalls.insist();
         }
         if has_failed || self.is_keyless {
-            stalls.before_answer(turn).await;
+            stalls.before_answer(turn, || cx.connection.stay.is_reading()).await;
         }
         if !has_failed {
             stalls.on_saved(turn);
@@ -74,8 +75,8 @@ pub(super) async fn judge(cx: &Context, written: &[TopicProduceData]) -> Judged 
     }
     let numbers = Vec::from_iter(shares.iter().flatten().flat_map(|it| it.numbers.iter().copied()));
     if !numbers.is_empty() {
-        judged.turn =
-            connection.stalls.take_turn(numbers, shares.iter().flatten().all(|it| it.is_young)).await;
+        let made_at = shares.iter().flatten().filter_map(|it| it.made_at).max();
+        judged.turn = connection.stalls.take_turn(numbers, (made_at, numbered::is_young(made_at))).await;
     }
     if judged.turn.as_ref().is_some_and(|it| it.is_in_doubt) {
         lock(&connection.contests).on_given_up();
@@ -127,7 +128,7 @@ impl Share {
     /// Unless it is not an idempotent KafkaJS's.
     async fn of(cx: &Context, data: &TopicProduceData) -> Result<Option<Self>> {
         let (mut request, mut lacks_a_key, mut batches, mut id) = (0u32, false, Vec::new(), None);
-        let (mut prints, mut numbers, mut is_young) = (BTreeSet::new(), Vec::new(), true);
+        let (mut prints, mut numbers, mut made_at) = (BTreeSet::new(), Vec::new(), None);
         for slot in &data.partition_data {
             let Ok(batch) = Batch::decode(slot.records.as_deref().unwrap_or_default()) else { continue };
             let Some(sequence @ Sequence { producer, epoch: 0, first }) =
@@ -135,7 +136,7 @@ impl Share {
             else {
                 return Ok(None);
             };
-            let (mut all, mut made_at) = (Fingerprints::default(), None);
+            let mut all = Fingerprints::default();
             // A bad batch is refused when it is queued.
             _ = batch.for_each::<ResponseError>(|record| {
                 all.add(&record);
@@ -146,7 +147,6 @@ impl Share {
                 Ok(())
             });
             id = Some(producer);
-            is_young &= numbered::is_young(made_at);
             numbers.push((slot.index as u32, first, sequence.after(batch.count as u32).first));
             let (records, times) = all.finish();
             prints.insert((records, times));
@@ -165,7 +165,7 @@ impl Share {
             .into_iter()
             .map(|(slot, first, next)| (((topic.stream.id, slot), producer), first, next))
             .collect();
-        Ok(Some(Self { topic, producer, batches, request, has_twins, numbers, is_young }))
+        Ok(Some(Self { topic, producer, batches, request, has_twins, numbers, made_at }))
     }
 
     /// Fails if its records may be stored in other slots.
