@@ -12,5 +12,6 @@
 
 ## What is left
 
-A first try that had been read before the freeze, and had not reached its leader, or whose client's hang-up does not reach the node. To stop those, a new connection would have to fence every slot of the topic, in the log.
+A first try that had been read before the freeze, and had not reached its leader, or whose client's hang-up does not reach the node. A new connection asks the slots only once. So it is enough that another task's send has it ask before the first try has landed: a tester reports that with slow syncs and one closed connection. No fix for that was tried.
+To stop those, a new connection would have to fence every slot of the topic, in the log.
 That would give each such producer a row in each slot, and was not built. `test_a_kafkajs_record_without_a_key_is_stored_once_if_its_first_try_comes_last` is expected to fail.
