@@ -44,8 +44,8 @@ Only offsets that go on from the old topic's would tell them. That was weighed, 
 
 A tester found three new bugs in plain use.
 
-- Java took the refusal of an old offset's commit for one to retry, so `commitSync()` held a member for a minute, and then threw. A member's commit of the deleted topic now succeeds, and stores nothing.
-  Anyone else may have meant the new topic, so it is still refused, and Java's with an error that it does not retry: `test_a_commit_of_a_deleted_topic_holds_nobody_up`.
+- Java took the refusal of an old offset's commit for one to retry, so `commitSync()` held a member for a minute, and then threw. A Java member's commit of the deleted topic now succeeds, and stores nothing.
+  Anyone else may have meant the new topic, as a second tester showed of a librdkafka member, so it is still refused, and Java's with an error that it does not retry: `test_a_commit_of_a_deleted_topic_holds_nobody_up`.
 - librdkafka 2.1 and 2.2 never commit an offset without an epoch over one that has one, and every offset that a group was told now had. They are told none: `test_an_old_librdkafka_is_told_its_offsets_without_epochs`.
   So until they have read a record, they are among those that can skip.
 - Sarama commits every offset with the epoch that its group was first told, so it could never commit in the new topic. Only Java's, librdkafka's and franz-go's are now believed. The first test has that too.

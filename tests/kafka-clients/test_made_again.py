@@ -120,11 +120,13 @@ def test_a_commit_of_a_deleted_topic_holds_nobody_up(site, consumer):
     make_again(site, topic, 1, 3)
     for node in range(3):
         wait_for(lambda n=node: Connection(site.nodes, n).offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
-    member.commit(record, asynchronous=False)
-    assert member.committed([TopicPartition(topic, 0)], 60)[0].offset < 0
+    with pytest.raises(KafkaException):
+        member.commit(record, asynchronous=False)
 
     offsets = array([text(topic) + array([pack("iqi", 0, 1, record.leader_epoch()) + text("")])])
     java = Connection(site.nodes).name_library("apache-kafka-java")
+    assert java.ask(8, 6, text("outdated") + pack("i", 1) + text("member") + offsets).endswith(b"\0\0")
+    assert member.committed([TopicPartition(topic, 0)], 60)[0].offset <= 0
     answer = java.ask(8, 6, text("alone") + pack("i", -1) + text("") + offsets)
     assert answer.endswith(pack("h", FENCED_LEADER_EPOCH))
     # Its epochs say nothing of its offsets.

@@ -100,6 +100,15 @@ fn a_deleted_streams_records_leave_every_file() {
 }
 
 #[test]
+fn a_shared_file_stays_while_a_chunk_that_is_partly_in_it_cannot_be_rebuilt() {
+    let (disk, mut store) = after_a_deletion(SHARING);
+    let file = FileName::Shared(3);
+    disk.write(file, 128 << 10, &[0x5a; 8192]).unwrap();
+    assert!(run(&mut store));
+    assert!(disk.list().unwrap().contains(&file), "the rest of that chunk has gone");
+}
+
+#[test]
 #[should_panic(expected = "its tail stays")]
 fn known_issue_a_deleted_streams_dropped_tail_stays() {
     let disk = Arc::new(MemoryDisk::new());

@@ -114,7 +114,7 @@ async fn commit(
     let outdated = match *lock(&cx.connection.software) {
         software if !software.follows_epochs() => None,
         // It was of that topic, and has gone with it.
-        _ if request.generation_id_or_member_epoch >= 0 => Some(Ok(())),
+        Software::Java if request.generation_id_or_member_epoch >= 0 => Some(Ok(())),
         Software::Java => Some(Err(ResponseError::FencedLeaderEpoch)),
         _ => Some(Err(ResponseError::UnknownTopicOrPartition)),
     };
