@@ -13,3 +13,6 @@ A tester found that the next metadata leader, which looks for every held object,
 **Test.** `readers_get_from_the_store_what_its_only_holder_has_lost`, which was the expected failure.
 
 **Cost.** None to a healthy cluster. Readers wait for the report and the reread.
+
+**Open.** A tester found that the list of partitions without files goes stale once their holders have the file back, since it is renewed only with an order to release some. Their missing object is then not uploaded again until the next release or election.
+Left to try: renew it at each of the controller's ticks, and look at the store again when a partition leaves it.
