@@ -292,3 +292,8 @@ A failed upload of the empty object must go, as before, so the sweep now deletes
 - The test of a request that is sent in parts never read the order of its values, nor the test of a time to come its wait. Both now do.
 - The script of the KPL's aggregates, whose bug is fixed, takes a minute and now runs only with `LONG=1`.
 - No test now shows that a late request of a 0.2 member, or below version 3, can still bring a group back.
+
+## Left as second readers found them
+
+- `known_issue_a_key_cannot_go_on_after_a_backup_…` no longer pins the refusal that its name describes.
+- The simulator's check of forced seals is off after `write_off_since`. Its check of objects that nothing names excuses more than it did in bfbccf96.
