@@ -478,6 +478,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [An old list of streams hid groups](bugs/an-old-list-of-streams-hid-groups.md)
   - [A copy refuses a key that has jumped over a loss](bugs/a-copy-refuses-a-key-that-has-jumped.md)
   - [Clients deserted a live cluster for a drill](bugs/clients-deserted-their-cluster-for-a-drill.md)
+  - [A forced seal of damaged copies never ends](bugs/a-forced-seal-of-damaged-copies-never-ends.md)
   - [A start at a time to come gave earlier records](bugs/a-start-at-a-time-to-come.md)
   - [A copy changed a header's name](bugs/a-copy-changed-a-headers-name.md)
   - [A running copy dropped records once its source was given a key expiry](bugs/a-running-copy-dropped-records.md)
