@@ -18,3 +18,8 @@ The tester's script doubles nothing now.
 KafkaJS keeps its id when it disconnects. So a producer that connects for each send has every repeat fail, as it did before. A tester saw 11 of 12. The same goes for a minute of keyed repeats to several topics.
 A proxy that drops an answer and hangs up ends the connection just as such a client does, and the retry is the same bytes. To doubt only recent batches would double a retry after a long outage, and leave quick heartbeats failing.
 `test_a_kafkajs_heartbeat_without_a_key_is_stored_though_it_connects_for_each` is expected to fail.
+
+## A hang-up during a sync
+
+**Found by** a later tester, and open. On its defaults KafkaJS doubled a keyless record after one closed connection, if another task sent meanwhile: in 6 runs of 6 with 10 to 160 ms added to a sync, and in none of 10 without.
+From reading, the hang-up is looked for only before the slots are asked, and the new connection asks only once. It has no test yet.
