@@ -1,8 +1,16 @@
-# A forced seal of damaged copies never ends
+# A forced seal of damaged copies never ended
 
-**Found by** a tester. Every copy of an open partition's segment was cut short, or had the same bit wrong. `force-seal` sealed it at its intact prefix, but no node made the sealed file, so its readers and its heir waited.
+**Found by** a tester.
+
+**How it showed.** Every copy of an open partition's segment was cut short, or had the same bit wrong. `force-seal` sealed it at its intact prefix, but no node made the sealed file, so its readers and its heir waited.
 The command also called the three running nodes lost.
 
-**Cause,** from reading. A surviving log is not made into the file if it knows of a later commit. That is meant for a replica that returns, and can fetch the file. Here it is so of every holder.
+**Cause.** A surviving log was not made into the file if it knew of a later commit. That was meant for a replica that returns, and can fetch the file. Here it was so of every holder.
+And a node that was repairing its log counted as having none.
 
-**Open,** and it has no test. Left to try: let a holder whose log reads to the chosen ending, with its digest, write the file.
+**Fix.** That rule is gone. Any log that reads to the chosen ending, with its digest, becomes the file, once what follows has been set aside. The seal drops the later chunks without reading them.
+A node that reports any remains is a survivor.
+
+**Test.** `a_forced_seal_of_copies_that_are_damaged_alike_keeps_what_comes_before`.
+
+**Cost.** None. A replica that returns now makes the file itself, where it used to copy it.

@@ -60,16 +60,17 @@ impl SurvivingLog {
         self.state.ending(self.position)
     }
 
-    /// Starts turning the log into the partition's sealed file, if this is the ending that was chosen.
+    /// Starts turning the log into the partition's sealed file, if this is the ending that was chosen. Whatever follows
+    /// that must have been set aside.
     pub fn finalize(mut self, partition: &Partition, has_heirs: bool, store: &mut Store) -> bool {
-        // A lost replica that has come back may have put later records in its files for good.
-        let goes_further = store.log(LogId::Partition(partition.id)).committed() > self.position.index;
-        let is_chosen = partition.ending.is_some_and(|ending| ending.position == self.position);
-        if !is_chosen || goes_further || !has_heirs {
-            return is_chosen && !goes_further && self.state.finalize(partition, store);
+        if !partition.ending.is_some_and(|it| it.position == self.position && it.digest == self.state.digest)
+        {
+            return false;
         }
-        let is_same = partition.ending.is_some_and(|ending| ending.digest == self.state.digest);
-        is_same && store.seal(partition, self.state.producers.iter().collect(), self.into_tables())
+        // The log may go further: its replica was lost and has come back, or damage has cut every copy short.
+        let keys = if has_heirs { None } else { Some(self.state.take_tables()) };
+        let producers = self.state.producers.iter().collect();
+        store.seal_short(partition, producers, keys.unwrap_or_else(|| self.into_tables()))
     }
 
     /// Its tables of keys and of slots, for an heir.

@@ -10,7 +10,7 @@ use tidelog_protocol::{Digest, NodeId, PartitionId};
 use super::Controller;
 use super::force_seal::{group_of, is_replaced};
 use super::survey::Survey;
-use crate::{Change, Edit, Map, Standing};
+use crate::{Change, Edit, Map, Report, Standing};
 
 impl Controller {
     /// Takes the partitions that a node has found to rest on copied folders.
@@ -40,7 +40,10 @@ pub(super) fn is_unasked(map: &Map, id: PartitionId) -> bool {
 
 /// Whether `node` says that it has nothing for such a seal, since a history that is left has deleted its log.
 pub(super) fn has_no_log(&Survey { now, map, liveness, .. }: &Survey, node: NodeId, id: PartitionId) -> bool {
-    is_unasked(map, id) && liveness.latest(now, map, node).is_some_and(|it| it.report.lacking.contains(&id))
+    // It also lacks a log that is damaged, of which something is left.
+    let has_some = |report: &Report| report.remains.iter().any(|it| it.partition == id && !it.is_nothing());
+    let has_none = |report: &Report| report.lacking.contains(&id) && !has_some(report);
+    is_unasked(map, id) && liveness.latest(now, map, node).is_some_and(|it| has_none(&it.report))
 }
 
 pub(super) fn problem(map: &Map) -> Option<String> {

@@ -4,7 +4,7 @@ use tidelog_control::Standing;
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::wire::AdminChange;
 use tidelog_sim::Damage;
-use tidelog_storage::FileName;
+use tidelog_storage::{Disk, FileName};
 
 use crate::forced_seals::{expect_end, expect_set_aside};
 use crate::heirs::{expect_outcome, numbered};
@@ -77,6 +77,25 @@ fn a_move_that_has_lost_saved_records_waits_for_an_operator() {
         s.allow_forks();
         s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
         next_place(s);
+    });
+}
+
+/// Every holder knows of a later commit than the ending, so none has another to copy the file from.
+#[test]
+fn a_forced_seal_of_copies_that_are_damaged_alike_keeps_what_comes_before() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        let first = s.send(Van(1));
+        s.saved(first);
+        move_with(s, |s, node| {
+            let (disk, file) = (s.back_up(node), FileName::Segment(P1));
+            disk.resize(file, disk.size(file).unwrap() / 2).unwrap();
+            s.restore(node, &disk, Restoration::Files);
+        });
+        s.allow_forks();
+        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        next_place(s);
+        expect_readable(s, first);
+        s.until_healthy();
     });
 }
 

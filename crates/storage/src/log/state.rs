@@ -105,6 +105,8 @@ pub struct State {
     pub unsaved_snapshot: Option<Snapshot>,
     /// A seal that has been asked for.
     pub sealing: Option<Box<Closing>>,
+    /// That seal is to drop the entries after its ending, without reading them.
+    pub is_sealed_short: bool,
     /// The write-ahead log is waiting for the segment to be synced.
     pub wants_sync: bool,
     /// Where the chunks are that could not be read back when last tried.
@@ -143,6 +145,7 @@ impl State {
             held_snapshot: None,
             unsaved_snapshot: None,
             sealing: None,
+            is_sealed_short: false,
             wants_sync: false,
             unreadable: BTreeSet::new(),
             last_resort: None,

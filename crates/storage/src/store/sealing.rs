@@ -33,6 +33,19 @@ impl Store {
         })
     }
 
+    /// The same for a log that nobody adds to, and whose entries after the ending are not wanted. They may be damaged.
+    pub fn seal_short(
+        &mut self,
+        partition: &Partition,
+        producers: Vec<(ProducerId, u64)>,
+        keys: Bytes,
+    ) -> bool {
+        let is_sealing = self.seal(partition, producers, keys);
+        let log = self.logs.get(&LogId::Partition(partition.id));
+        log.inspect(|log| log.change(|state, _| state.is_sealed_short = is_sealing));
+        is_sealing
+    }
+
     /// Says whether the seal could start.
     pub(super) fn start_seal(&mut self, partition: PartitionId, state: &mut State, shared: &Shared) -> bool {
         // The step may be the copy's last, and the seal would put a file with stubs in place of the copy.
@@ -84,18 +97,32 @@ fn take_back_chunks(state: &mut State, shared: &Shared) -> Result<(), Unavailabl
     }
     marks::reached("storage: chunk taken back for a seal");
     let mut entries = Vec::new();
+    let mut reached = chunks[..kept].last().map_or(0, |chunk| chunk.last_index);
     for last_index in Vec::from_iter(chunks[kept..].iter().map(|chunk| chunk.last_index)) {
-        entries.extend_from_slice(&state.read_chunk(last_index, shared)?);
+        if !(state.is_sealed_short && reached >= end) {
+            entries.extend_from_slice(&state.read_chunk(last_index, shared)?);
+            reached = last_index;
+        }
+    }
+    if state.is_sealed_short {
+        state.content.note_loss();
     }
     let Image { mut outline, entries: unchunked } = state.content.image();
     entries.extend(unchunked);
     outline.chunks.truncate(kept);
+    if state.is_sealed_short {
+        entries.retain(|entry| entry.index <= end);
+        outline.terms.retain(|first| first.index <= end);
+        outline.committed = end;
+    }
+    let snapshot = outline.snapshot.take_if(|it| state.is_sealed_short && it.position.index > end);
     state.content = Image { outline, entries }.into();
     state.cutter = Default::default();
     state.cut_chunks(shared);
     if kept <= state.synced_chunks {
         (state.synced_chunks, state.wants_sync) = (kept, false);
         state.checkpoint_before_writing_file(shared);
+        shared.delete_once_durable(snapshot.and_then(|it| it.file()));
     }
     Ok(())
 }
