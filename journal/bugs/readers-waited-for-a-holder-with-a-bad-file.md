@@ -8,11 +8,10 @@
 
 **Fix.** The controller releases an archived partition at once if every holder that is up says that it lacks the file. Like any release, that rereads the whole object first, so a damaged file is not deleted for a damaged object.
 At first a bad object was then dropped from the map, to be uploaded again by nobody, and `an_heir_reads_an_object_that_is_put_back_if_the_holder_lacks_its_file` failed. Now it stays, and can be put back.
-A tester found that the next metadata leader, which looks for every held object, still dropped it. That look now spares it too: `an_object_that_no_holder_could_replace_is_served_once_it_is_put_back_after_an_election`. It goes by the holders' reports, so one that is down at that moment still counts as having the file.
+A tester found that the next metadata leader, which looks for every held object, still dropped it. That look now spares it too: `an_object_that_no_holder_could_replace_is_served_once_it_is_put_back_after_an_election`.
 
 **Test.** `readers_get_from_the_store_what_its_only_holder_has_lost`, which was the expected failure.
 
 **Cost.** None to a healthy cluster. Readers wait for the report and the reread.
 
-**Open.** A tester found that the list of partitions without files goes stale once their holders have the file back, since it is renewed only with an order to release some. Their missing object is then not uploaded again until the next release or election.
-Left to try: renew it at each of the controller's ticks, and look at the store again when a partition leaves it.
+That fix [kept a lost object from being uploaded again](a-lost-object-was-not-uploaded-again.md).

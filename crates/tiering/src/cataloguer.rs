@@ -66,6 +66,10 @@ pub(crate) struct Cataloguer {
     is_agreed: bool,
     /// A chain has begun, and no look has yet found all that is called archived. One look finds only so many missing.
     is_refilling: bool,
+    /// The rounds since it last looked for all that nodes hold.
+    unwatched_rounds: usize,
+    /// What it has found missing or damaged, and the map still names. That lasts until a holder has the file.
+    missing: BTreeSet<(PartitionId, Attempt)>,
     /// For the metadata group.
     pub proposals: Vec<Change>,
     round_error: Option<Error>,
@@ -132,6 +136,8 @@ impl Cataloguer {
             doubts_the_archived: true,
             is_agreed: false,
             is_refilling: false,
+            unwatched_rounds: 0,
+            missing: BTreeSet::new(),
             proposals: Vec::new(),
             round_error: None,
             sweep_error: None,
@@ -150,7 +156,7 @@ impl Cataloguer {
         merge(&mut self.shards, shards);
     }
 
-    pub fn vet(&mut self, archival: Archival, without_files: &[PartitionId]) {
+    pub fn vet(&mut self, archival: Archival) {
         match archival {
             Archival::Uploads { end, mut begin } => {
                 // It would find each of them missing.
@@ -159,10 +165,7 @@ impl Cataloguer {
             }
             // It would use an attempt that may be another history's, and that no takeover would then jump over.
             Archival::BeginPage(..) if self.written.is_none() => {}
-            Archival::Release(ids) => {
-                self.releases.wanted = ids;
-                self.releases.without_files = without_files.iter().copied().collect();
-            }
+            Archival::Release(ids) => self.releases.wanted = ids,
             _ => self.proposals.push(Change::Archive(archival)),
         }
     }
@@ -377,6 +380,7 @@ impl Cataloguer {
                 return self.on_checked(&written.map, presence).missing;
             }
             Outcome::Reread(written, batch, presence) => {
+                self.missing.retain(|(id, _)| !presence.as_ref().is_ok_and(|it| it.found.contains(id)));
                 self.questions.push(self.releases.finish(&batch, presence.as_ref().ok(), now + self.period));
                 return self.on_checked(&written.map, presence).missing;
             }
@@ -403,10 +407,10 @@ impl Cataloguer {
     /// Gives what was seen, with what was found in order.
     fn on_checked(&mut self, map: &Map, presence: Result<Presence, Error>) -> Presence {
         let mut presence = presence.map_err(|error| self.round_error = Some(error)).unwrap_or_default();
-        presence.missing.retain(|it| !self.releases.without_files.contains(&it.id));
         if !presence.missing.is_empty() && map.has_safeguards() {
             marks::reached("the leader found an object missing");
             self.proposals.push(Change::Archive(Archival::Missing(presence.missing_attempts())));
+            self.missing.extend(presence.missing_attempts());
         }
         self.strays.missed.extend(presence.missing.iter().map(|it| it.id));
         presence.found.sort_unstable();
@@ -449,10 +453,17 @@ impl Cataloguer {
                 Outcome::Checked(written, presence)
             });
         }
+        self.missing.retain(|(id, attempt)| written.map.holds_object(*id, *attempt));
+        if !self.missing.is_empty() {
+            self.proposals.push(Change::Archive(Archival::Missing(self.missing.iter().copied().collect())));
+        }
+        self.unwatched_rounds += 1;
+        let is_due = self.unwatched_rounds >= MAX_PERIODS && !self.strays.is_disputed(&written.map);
         let is_refilling = std::mem::replace(&mut self.is_refilling, written.begins_a_chain);
-        if (is_refilling || self.is_agreed && std::mem::take(&mut self.doubts_the_archived))
+        if (is_refilling || self.is_agreed && std::mem::take(&mut self.doubts_the_archived) || is_due)
             && written.map.all_held().next().is_some()
         {
+            self.unwatched_rounds = 0;
             let (written, outcome) =
                 (written.clone(), if is_refilling { Outcome::Refilled } else { Outcome::CheckedAgain });
             jobs.spawn_blocking(async move |bucket| {

@@ -19,8 +19,6 @@ const FAILURES_TO_REPORT: u32 = 3;
 pub(crate) struct Releases {
     /// The controller's latest wish, until it has been looked at.
     pub wanted: Vec<PartitionId>,
-    /// Those of them that no holder could upload again.
-    pub without_files: BTreeSet<PartitionId>,
     running: usize,
     /// Those that are being reread, and those that have been and are about to leave the controller's wishes.
     in_hand: BTreeMap<Name, Instant>,

@@ -211,10 +211,9 @@ impl Tiering {
         self.jobs.spawn(fetch).aim_at(url);
     }
 
-    /// Takes a step that the controller wants, and proposes as much of it as the store shows to be safe. The map is to go on naming
-    /// the objects of those that are `without_files`, even if they are missing, so that they can be put back.
-    pub fn vet(&mut self, archival: Archival, without_files: &[tidelog_protocol::PartitionId]) {
-        self.cataloguer.iter_mut().for_each(|cataloguer| cataloguer.vet(archival.clone(), without_files));
+    /// Takes a step that the controller wants, and proposes as much of it as the store shows to be safe.
+    pub fn vet(&mut self, archival: Archival) {
+        self.cataloguer.iter_mut().for_each(|cataloguer| cataloguer.vet(archival.clone()));
     }
 
     /// Takes a question from the metadata leader, or an answer to one of its own.

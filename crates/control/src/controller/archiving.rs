@@ -269,7 +269,7 @@ fn releases(survey: &Survey) -> Option<Archival> {
 }
 
 /// Readers are sent to a holder for as long as one is up, and a holder is repaired only from another.
-pub(super) fn is_only_in_the_store(survey: &Survey, entry: &Entry) -> bool {
+fn is_only_in_the_store(survey: &Survey, entry: &Entry) -> bool {
     let Partition { id, replicas, .. } = &entry.partition;
     let lacks =
         |node: &NodeId| report_of(survey, *node).is_some_and(|it| it.lacking.binary_search(id).is_ok());

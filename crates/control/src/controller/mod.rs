@@ -268,17 +268,13 @@ impl Controller {
         status::problems(&survey, &self.census).len()
     }
 
-    /// Those of the partitions that `wish` would release which no holder could upload again.
-    pub fn without_files(
-        &self,
-        now: Now,
-        map: &Map,
-        wish: &crate::Archival,
-    ) -> Vec<tidelog_protocol::PartitionId> {
-        let crate::Archival::Release(ids) = wish else { return Vec::new() };
-        let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
-        let entries = ids.iter().filter_map(|id| map.entry(*id));
-        entries.filter(|it| archiving::is_only_in_the_store(&survey, it)).map(|it| it.partition.id).collect()
+    /// Whether the map may forget a partition's object, which is missing. Unless a holder can upload an archived one again, the
+    /// one hope is that someone puts it back.
+    pub fn may_forget_object(&self, now: Now, map: &Map, id: tidelog_protocol::PartitionId) -> bool {
+        map.entry(id).is_some_and(|entry| {
+            let has_file = |node: &NodeId| self.liveness.has_file(now.instant, map, *node, entry);
+            !entry.is_archived || entry.partition.replicas.iter().any(has_file)
+        })
     }
 
     /// Another node that says that it can use the object store. Voters come first, as their maps are the newest.

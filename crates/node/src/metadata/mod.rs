@@ -94,6 +94,13 @@ impl MetadataHost {
         }
     }
 
+    /// Whether the map may forget an object that is missing. Only the leader can tell.
+    pub fn may_forget_object(&self, now: Now, id: tidelog_protocol::PartitionId) -> bool {
+        let office = self.membership.office();
+        office
+            .is_some_and(|(office, replica)| office.controller.may_forget_object(now, &replica.state().0, id))
+    }
+
     /// How many things keep the cluster from being healthy. Only the leader can tell.
     pub fn count_problems(&self, now: Now) -> Option<usize> {
         let (office, replica) = self.membership.office()?;
@@ -163,13 +170,7 @@ impl MetadataHost {
         for order in self.orders.drain(..) {
             match order {
                 Order::Propose(_) | Order::DemandDecision(_) if self.halted_since.is_some() => {}
-                Order::Propose(Change::Archive(archival)) => {
-                    let without_files = self
-                        .membership
-                        .office_mut()
-                        .map(|(it, _)| it.controller.without_files(cx.now, map, &archival));
-                    cx.tiering.vet(archival, &without_files.unwrap_or_default())
-                }
+                Order::Propose(Change::Archive(archival)) => cx.tiering.vet(archival),
                 Order::Propose(change) => self.membership.propose(change),
                 Order::Reply(call, mut reply) => {
                     cx.notices.add_to(cx.now.instant, &mut reply);

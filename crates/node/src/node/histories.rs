@@ -189,7 +189,13 @@ impl Node {
     }
 
     /// A takeover supersedes a catalogue that is not in the map's past, which may be the only sign that the cluster has gone back.
-    pub(super) fn propose_for_the_store(&mut self, change: Change) {
+    pub(super) fn propose_for_the_store(&mut self, mut change: Change) {
+        if let Change::Archive(Archival::Missing(objects)) = &mut change {
+            objects.retain(|(id, _)| self.metadata.may_forget_object(self.cx.now, *id));
+            if objects.is_empty() {
+                return;
+            }
+        }
         let map = self.map.map();
         let went_back = match &change {
             Change::Archive(Archival::TakeOver(theirs)) if !map.has_branched_since(theirs.index()) => {

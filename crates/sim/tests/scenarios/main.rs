@@ -54,6 +54,7 @@ mod late_signals;
 mod lifelines;
 mod links;
 mod lost_holders;
+mod lost_objects;
 mod lost_tables;
 mod lost_tables_and_faults;
 mod memberships;

@@ -1,0 +1,72 @@
+//! The store loses one object while nodes still hold its file: `journal/bugs/a-lost-object-was-not-uploaded-again.md`.
+
+use tidelog_sim::Damage;
+use tidelog_storage::FileName;
+
+use crate::object_store::archiving;
+use crate::script::*;
+
+fn held_for_an_hour(nodes: usize, replicas: u8) -> Scenario {
+    let scenario =
+        archiving(nodes, 1).with_stream(|it| (it.replicas, it.local_retention) = (replicas, secs(3600)));
+    scenario.with_nodes(|config| config.control.recopy_after = secs(600))
+}
+
+/// Gives the name of the object of `P1`.
+fn archive(s: &mut Stage) -> String {
+    s.save(Van(1));
+    s.rolled(P1);
+    s.until("it is archived", |world| world.map().is_archived(P1));
+    s.wait(secs(5));
+    s.object_of(P1).unwrap()
+}
+
+#[track_caller]
+fn expect_another_object(s: &mut Stage, old: &str) {
+    let is_there = |world: &World| {
+        world.object_of(P1).is_some_and(|name| name != old && world.objects_in("data/").contains(&name))
+    };
+    let is_back = s.comes_true(secs(15), |world| world.map().is_archived(P1) && is_there(world));
+    s.expect(Promise::Saved, is_back, "it is called archived, and a restore would lack it");
+    s.until_healthy();
+}
+
+#[test]
+fn an_object_that_nobody_reads_is_missed_and_uploaded_again() {
+    for (nodes, replicas) in [(1, 1), (3, 3)] {
+        held_for_an_hour(nodes, replicas).bootstrapped_by(nodes).variant(format!("{nodes} nodes")).play(
+            |s| {
+                let name = archive(s);
+                s.replace_object(&name, None);
+                expect_another_object(s, &name);
+            },
+        );
+    }
+}
+
+/// A damaged one is still listed, so only the reread has seen what is wrong with it.
+#[test]
+fn a_bad_object_is_uploaded_again_once_a_holder_that_has_the_file_is_back() {
+    for (is_damaged, has_election) in [(false, false), (false, true), (true, false)] {
+        let variant = format!("damaged: {is_damaged}, an election: {has_election}");
+        held_for_an_hour(5, 2).variant(variant).play(|s| {
+            let ([one, other], name) = (s.members(P1), archive(s));
+            let leader = s.leader(METADATA);
+            s.assume(leader != one && leader != other);
+            [one, other].into_iter().for_each(|node| s.kill(node));
+            let mut bytes = s.replace_object(&name, None);
+            bytes[9] ^= 1;
+            s.replace_object(&name, is_damaged.then_some(bytes));
+            s.damage(one, Some(FileName::Sealed(P1)), Damage::Lose);
+            s.start(one);
+            s.wait(secs(5));
+            if has_election {
+                s.kill(leader);
+                s.start(leader);
+                s.wait(secs(5));
+            }
+            s.start(other);
+            expect_another_object(s, &name);
+        });
+    }
+}
