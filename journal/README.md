@@ -387,6 +387,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A late first try doubled a KafkaJS record without a key](bugs/a-late-first-try-doubled-a-keyless-record.md)
   - [A Sarama that did not name itself was taken for KafkaJS](bugs/sarama-was-taken-for-kafkajs.md)
   - [A frozen node had Connect start a source again from an old offset](bugs/a-frozen-node-restarted-a-connect-source.md)
+  - [A worker of Connect's hung as it stopped](bugs/a-worker-hung-as-it-stopped.md)
   - [Every planned stop reordered Java without an id](bugs/a-planned-stop-reordered-java.md)
   - [A well compressed batch reordered Java without an id](bugs/a-well-compressed-batch-reordered-java.md)
   - [A topic's first native producer stalled and reordered Java without an id](bugs/native-newcomers-stalled-and-reordered-java.md)

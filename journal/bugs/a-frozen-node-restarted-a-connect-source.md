@@ -1,11 +1,23 @@
 # A frozen node had Connect start a source again from an old offset
 
-**Found by** a review of bfbccf96. One node was paused for 20 s, and over 3,000 of an idempotent source's records were stored twice. **It is open.**
+**Found by** a review of bfbccf96. One node was paused for 20 s, and over 3,000 of an idempotent source's records were stored twice.
 
-**Cause.** A worker gives its tasks up after 13 s without its coordinator. Records that wait at the frozen node then probably keep the task from committing its offset, and its next start makes them again.
+**Cause.** A worker leaves a silent coordinator at its session timeout, 10 s, and stops its tasks unless it has found another 3 s later. It asks any broker that it has been shown, and that could be the frozen one.
+Records that wait there then keep the task from committing its offset, and its next start makes them again, with a new producer and new times.
+And a worker that did find another had just been expelled, so its tasks could be given to a second worker while it still ran them.
 
-**Why no rule of ours helps.** The copies come from a new producer, with a new id and new times, so they are new records by every sign. Kafka prevents this only with transactions, which tidelog lacks.
-Nor can another node make Java leave a frozen one before its requests time out. That is from reading, and nothing was built.
+**Fix.** It was first given up, since no rule could know the copies. But [the task need not stop](../../crates/kafka/src/groups/workers.rs).
 
-**What changed.** docs/kafka.md said that idempotence stores each of a source's records once. It now says what is true, and the README has the issue.
-`test_a_connect_source_that_starts_again_from_an_old_offset_is_stored_once` sends by hand what the two tasks do, and is expected to fail.
+- A worker is never shown the node that is its first choice of coordinator, so it asks only others. It is known by being Java and asking about every topic.
+- Its stand-in is one that it is shown. So once all nodes are well, a heartbeat there gets `NOT_COORDINATOR`, and it goes back. Its member id says that it is a worker.
+- A worker is expelled 5 s later than its session timeout.
+
+**Tests.** `test_workers.py` has the first two by hand, and a real worker. `a_worker_of_connects_has_time_to_leave_a_frozen_node` has the third.
+Three real workers were also taken through seven freezes of 18 to 70 s and two kills, with no delay before lost tasks are given out. There was no rebalance, and nothing was doubled.
+
+**Cost.** A dead worker is missed 5 s later. Java's consumer of a pattern reads through two nodes, and not three.
+
+## What is left
+
+A task that stops for another reason while a node is frozen cannot commit its offset either. That reason can be a second frozen node, or a worker that leaves.
+The copies are new records by every sign, and Kafka prevents them only with transactions. `test_a_connect_source_that_starts_again_from_an_old_offset_is_stored_once` sends them by hand, and is expected to fail.

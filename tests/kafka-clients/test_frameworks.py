@@ -18,6 +18,7 @@ class Worker:
     def __init__(self, site):
         with socket.create_server(("127.0.0.1", 0)) as free:
             self.url = f"http://127.0.0.1:{free.getsockname()[1]}"
+        self.client_id = f"connect-{self.url.removeprefix('http://')}"
         settings = site.settings("java") | {"group.id": "connect", "listeners": self.url}
         settings |= {f"{it}.storage.topic": f"connect-{it}" for it in ["config", "offset", "status"]}
         # Connect turns this off, and then a dying broker can double a source's records, as in Kafka.
@@ -27,7 +28,7 @@ class Worker:
         settings |= {"key.converter": text, "value.converter": text, "plugin.discovery": "service_load"}
         path = site.folder / f"worker-{len(site.programs)}.properties"
         path.write_text("".join(f"{name}={value}\n" for name, value in settings.items()))
-        self.program = site.start("connect", *JAVA, "org.apache.kafka.connect.cli.ConnectDistributed", path)
+        self.program = site.start("connect", *JAVA, "ConnectWorker", path)
 
     def put(self, name, connector, **settings):
         body = json.dumps({"connector.class": connector, "tasks.max": TASKS} | settings).encode()

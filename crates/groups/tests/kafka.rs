@@ -277,6 +277,20 @@ fn a_coordinator_that_is_often_late_expels_a_dead_member_and_no_other() {
 }
 
 #[test]
+fn a_worker_of_connects_has_time_to_leave_a_frozen_node() {
+    for (protocol_type, heard) in [("consumer", Err(Error::UnknownMember)), ("connect", DONE)] {
+        let mut shard = Shard::new();
+        let join = Join { protocol_type: protocol_type.into(), ..shard.joining("a") };
+        shard.ask(Action::Join(join)).unwrap();
+        shard.ask(Action::Sync(speaker("a", 1), [].into())).unwrap();
+        shard.wait(13);
+        assert_eq!(shard.ask(Action::Heartbeat(speaker("a", 1))), heard);
+        shard.wait(17);
+        assert_eq!(shard.phase(), Err(Error::GroupNotFound));
+    }
+}
+
+#[test]
 fn offsets_go_with_their_topic() {
     let mut shard = Shard::new();
     shard.commit(None, 5).unwrap();

@@ -39,6 +39,8 @@ pub(crate) struct Cluster {
     pub lister: BrokerId,
     /// This node's place in `brokers`.
     own: Option<usize>,
+    /// Whether the first in `brokers` is the first of all, for this client.
+    has_first_choice: bool,
     /// Places in `brokers`, which may repeat.
     entry_nodes: Vec<usize>,
     /// Those that would be its entry nodes if they could be used.
@@ -77,7 +79,7 @@ impl Cluster {
             entry_nodes = with_aliases(&entry_nodes, &mut brokers);
         }
         let unusable = all.iter().filter(|it| !it.is_usable).map(|it| (it.into(), it.is_up)).collect();
-        let mut usable = 0;
+        let (has_first_choice, mut usable) = (all.first().is_some_and(|it| it.is_usable), 0);
         let ranked = all.into_iter().take_while(|it| {
             usable += usize::from(it.is_usable);
             usable < ENTRY_NODES
@@ -85,7 +87,18 @@ impl Cluster {
         let passed_over: Vec<_> = ranked.filter(|it| !it.is_usable).collect();
         let down = passed_over.iter().filter(|it| !it.is_up).map(|it| (Broker::from(it).id, it.node.clone()));
         let (down, passed_over) = (down.collect(), passed_over.iter().map(|it| it.address.clone()).collect());
-        Self { id: cluster, lister, own, entry_nodes, brokers, passed_over, down, others, unusable }
+        Self {
+            id: cluster,
+            lister,
+            own,
+            has_first_choice,
+            entry_nodes,
+            brokers,
+            passed_over,
+            down,
+            others,
+            unusable,
+        }
     }
 
     /// This node, if it can be used.
@@ -121,6 +134,15 @@ impl Cluster {
         if self.brokers.len() + self.unusable.len() > 1 {
             self.entry_nodes = vec![self.brokers.len()];
             self.brokers.push(Broker { id: LASTING_ID, ..self.brokers[entry_node].clone() });
+        }
+    }
+
+    /// Takes the client's first choice out of what it is shown, unless no other can be used. That is its coordinator.
+    pub fn leave_out_coordinator(&mut self) {
+        if self.has_first_choice && self.brokers.len() > 1 && self.entry_nodes.len() <= ENTRY_NODES {
+            self.brokers.remove(0);
+            self.own = self.own.and_then(|own| own.checked_sub(1));
+            self.entry_nodes = self.entry_nodes.iter().filter_map(|place| place.checked_sub(1)).collect();
         }
     }
 
@@ -176,8 +198,7 @@ mod tests {
 
     use super::*;
 
-    /// The ports that lead six slots.
-    fn leaders(nodes: i32, down: &[i32], client_id: &str) -> Vec<i32> {
+    fn cluster(nodes: i32, down: &[i32], client_id: &str) -> Cluster {
         let broker = |port| tidelog_protocol::Broker {
             address: format!("host:{port}").as_str().into(),
             node: "host:1".into(),
@@ -186,7 +207,12 @@ mod tests {
             is_up: !down.contains(&port),
         };
         let brokers = Brokers { cluster: ClusterId(1), own: None, all: (0..nodes).map(broker).collect() };
-        let cluster = Cluster::new(brokers, [10, 0, 0, 1].into(), client_id);
+        Cluster::new(brokers, [10, 0, 0, 1].into(), client_id)
+    }
+
+    /// The ports that lead six slots.
+    fn leaders(nodes: i32, down: &[i32], client_id: &str) -> Vec<i32> {
+        let cluster = cluster(nodes, down, client_id);
         (0..6).map(|slot| cluster.leader(slot, 6).port).collect()
     }
 
@@ -199,6 +225,23 @@ mod tests {
                 let after = leaders(nodes, &[failed], "van");
                 assert!(before.iter().zip(after).all(|(old, new)| (*old == failed) == (*old != new)));
             }
+        }
+    }
+
+    #[test]
+    fn a_worker_is_never_shown_its_first_choice_while_another_can_be_used() {
+        let shown = |nodes, down: &[i32]| {
+            let mut cluster = cluster(nodes, down, "worker");
+            cluster.leave_out_coordinator();
+            assert!((0..6).all(|slot| cluster.brokers.contains(cluster.leader(slot, 6))));
+            BTreeSet::from_iter(cluster.brokers.iter().map(|it| it.port))
+        };
+        for nodes in [2, 3, 20] {
+            let first = cluster(nodes, &[], "worker").entry_node().port;
+            let others = Vec::from_iter((0..nodes).filter(|it| *it != first));
+            assert_eq!(shown(nodes, &[]), others.iter().copied().collect());
+            assert_eq!(shown(nodes, &[first]), shown(nodes, &[]));
+            assert_eq!(shown(nodes, &others), [first].into());
         }
     }
 

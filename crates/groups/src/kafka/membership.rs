@@ -18,8 +18,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::MAX_NAME_BYTES;
 use tidelog_protocol::wire::kafka_group::{
-    Answer, Error, Join, Joined, MemberDescription, MemberName, Phase, Profile, Speaker, Summary, Synced,
-    Ticket,
+    Answer, CONNECT, Error, Join, Joined, MemberDescription, MemberName, Phase, Profile, Speaker, Summary,
+    Synced, Ticket,
 };
 use tidelog_protocol::{codec, marks};
 
@@ -28,6 +28,8 @@ use super::takers::Takers;
 
 /// Clients have at most four.
 const MAX_PROTOCOLS: usize = 16;
+/// A worker of Connect's leaves a frozen node only at its session timeout. Were it expelled then, another might run its tasks too.
+const WORKERS_GRACE: Duration = Duration::from_secs(5);
 
 /// A generation and a phase. A group is never in the same one twice.
 pub(crate) type Stage = (i32, Phase);
@@ -259,9 +261,10 @@ impl Membership {
         (self.generation, self.phase)
     }
 
-    /// Each member's id and session timeout.
+    /// Each member's id, and how long it may be quiet.
     pub fn sessions(&self) -> impl Iterator<Item = (&String, Duration)> {
-        self.members.iter().map(|(id, member)| (id, member.profile.session_timeout))
+        let grace = if self.protocol_type == CONNECT { WORKERS_GRACE } else { Duration::ZERO };
+        self.members.iter().map(move |(id, member)| (id, member.profile.session_timeout + grace))
     }
 
     /// How long the present stage may last, unless that is for ever.

@@ -15,7 +15,7 @@ use tidelog_protocol::wire::Nonce;
 use tidelog_protocol::wire::kafka_group::{Action, Answer, Join, Joined, MemberName, Profile};
 use uuid::Uuid;
 
-use super::{Result, ask, code, name, speaker, take_ticket};
+use super::{Result, ask, code, name, speaker, take_ticket, workers};
 use crate::context::Context;
 use crate::lock;
 
@@ -24,7 +24,8 @@ pub(crate) async fn join(cx: &Context, mut request: JoinGroupRequest) -> JoinGro
     let response = JoinGroupResponse::default().with_member_id(request.member_id.clone());
     if request.member_id.is_empty() {
         let prefix = request.group_instance_id.as_ref().unwrap_or(&cx.client_id);
-        (request.member_id, is_new) = (format!("{prefix}-{}", Uuid::from_u128(rand::random())).into(), true);
+        let (id, mark) = (Uuid::from_u128(rand::random()), workers::mark(&request.protocol_type));
+        (request.member_id, is_new) = (format!("{prefix}-{id}{mark}").into(), true);
         // If it joined now and the answer were lost, it would join again, and leave a member that nobody speaks for.
         if cx.version >= 4 && request.group_instance_id.is_none() {
             lock(&cx.connection.groups).new_member = Some(request.member_id.clone());
@@ -118,7 +119,10 @@ async fn wait(cx: &Context, group: &str, first: Action, again: Action) -> Result
 
 pub(crate) async fn heartbeat(cx: &Context, request: HeartbeatRequest) -> HeartbeatResponse {
     let speaker = speaker(&request.member_id, request.group_instance_id.as_deref(), request.generation_id);
-    let answer = ask(cx, &request.group_id, Action::Heartbeat(speaker)).await;
+    let mut answer = ask(cx, &request.group_id, Action::Heartbeat(speaker)).await;
+    if answer.is_ok() && workers::should_move_back(cx, &request.member_id).await {
+        answer = Err(ResponseError::NotCoordinator);
+    }
     HeartbeatResponse::default().with_error_code(code(&answer))
 }
 

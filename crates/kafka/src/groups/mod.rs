@@ -7,6 +7,7 @@ pub(crate) mod admin;
 pub(crate) mod commits;
 pub(crate) mod members;
 pub(crate) mod offsets;
+pub(crate) mod workers;
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::find_coordinator_response::Coordinator;

@@ -20,6 +20,7 @@ use crate::brokers::{Broker, Cluster};
 use crate::contests::LATEST_METADATA_OF_KAFKAJS;
 use crate::context::Context;
 use crate::departures::still_listed;
+use crate::groups::workers;
 use crate::topic::Topic;
 use crate::{lock, redials};
 
@@ -49,6 +50,8 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
     } else if is_stuck {
         lock(&cx.connection.prompts).led_at = Some(Instant::now());
         cluster.lead_from_here();
+    } else if workers::may_be_asking(cx, &request) {
+        cluster.leave_out_coordinator();
     }
     lock(&cx.connection.groups).lister = Some(cluster.lister);
     let names_topics = request.topics.as_ref().is_some_and(|named| !named.is_empty());
