@@ -547,6 +547,8 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A thin link held more than it carried](bugs/a-thin-link-held-more-than-it-carried.md)
   - [Old copies overruled a live cluster, or stopped it](bugs/old-copies-overruled-a-live-cluster.md)
   - [Nodes saved records in a history that would not last](bugs/two-histories-both-saved-records.md)
+  - [A snapshot that was shown up late vouched for the others](bugs/a-snapshot-vouched-for-the-others.md)
+  - [A sole voter misjudged its seeds](bugs/a-sole-voter-misjudged-its-seeds.md)
   - [A backup lost the partitions that other nodes had ended since](bugs/a-backup-lost-what-later-nodes-had-ended.md)
   - [A drill made readers skip records in the real restore](bugs/a-drill-made-readers-skip.md)
   - [After a rollback, release 0.2 called checkpoints damaged](bugs/a-rollback-called-checkpoints-damaged.md)

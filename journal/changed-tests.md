@@ -286,6 +286,13 @@ A failed upload of the empty object must go, as before, so the sweep now deletes
 | `known_issue_the_first_node_goes_on_alone_from_an_old_disk_if_the_others_start_late` | Only renamed, since its first node has no other seed. |
 | `random/going_back.rs` | Stricter: it no longer waits two seconds before a loss of power. |
 
+## Halted controllers and seeds
+
+| test | what was done |
+|---|---|
+| `copies_wait_for_an_operator_if_a_node_knows_of_later_changes` | It asked the halted leader for routes, to see that its log had not branched. No client is served there now, so it looks at that log's map. Its mutant is still killed. |
+| `only_a_folder_that_has_a_map_and_no_note_takes_a_strange_seed_for_known` | This unit test demanded [the bug](bugs/a-sole-voter-misjudged-its-seeds.md). Two scenarios take its place, one for each kind of folder. |
+
 ## What a second reader said of the native and Kinesis tests
 
 - The test of a time past the pages had swapped a last page with records for one without. It now plays both.

@@ -37,5 +37,4 @@ Nor is one that had seen its seeds leave, if the cluster grew again. It is the d
 
 **No fix** is possible if it has no other seed. Its disk, its settings and its inputs are then those of a cluster that never grew: `known_issue_a_first_node_without_other_seeds_goes_on_alone_from_an_old_disk`.
 
-**Open, from a later tester.** Seeds are compared with nodes as text. So a sole voter waits for ever for a removed node that it knows by another name, which the last build did not. And the seeds that a node had at its upgrade never guard it.
-Left to try: note a seed as known when a node of the map answers at it.
+[Seeds under other names, and those of an upgrade](a-sole-voter-misjudged-its-seeds.md), came later.

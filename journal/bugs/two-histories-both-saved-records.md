@@ -35,6 +35,3 @@ Nodes that were suspended do the same until they have compared maps. A roll call
 
 Nor does anything tell snapshots of every node from a loss of power, after which offsets must stay dense: `known_issue_snapshots_of_every_node_use_offsets_again`.
 They also go on if another node shows them up, but the map has not changed since. That could be told, and no fix has been tried.
-
-**Open, from a later tester.** Snapshots beside a running node still use offsets again if one of them hears that node 100 ms after the others. It has counted as sound by then, and frees them: 11 to 53 of 80 records got used offsets.
-Left to try: have a node that is shown up acknowledge nothing in partitions from before its start while the controller is halted.

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_control::Map;
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::timing::{BACKOFF, CONNECT_TIMEOUT};
+use tidelog_protocol::timing::{BACKOFF, CONNECT_TIMEOUT, RECENT};
 use tidelog_protocol::{Address, Instant, NodeId, codec, marks};
 use tidelog_storage::Store;
 
@@ -28,6 +28,12 @@ pub(crate) struct RollCall {
     others: Option<BTreeMap<Address, Other>>,
     /// The seeds at which the map has had a node. From then on it says whether that is to be heard, and where.
     known: Option<BTreeSet<Address>>,
+    /// This run is the first on a folder that has no note of those.
+    is_upgrade: bool,
+    /// The dials of the other seeds, any of which may be a node's other name.
+    probes: BTreeMap<ConnId, Address>,
+    /// When they were made, and how many nodes the map had.
+    probed: (Instant, usize),
 }
 
 #[derive(Default)]
@@ -40,7 +46,8 @@ struct Other {
 impl RollCall {
     pub fn load(store: &Store) -> Self {
         let known = store.note(KNOWN_NOTE).and_then(|it| codec::decode(&it).ok()).unwrap_or_default();
-        Self { voters: BTreeMap::new(), voters_until: Instant::NEVER, others: None, known }
+        let (voters, others, is_upgrade, probes, probed) = Default::default();
+        Self { voters, voters_until: Instant::NEVER, others, known, is_upgrade, probes, probed }
     }
 
     /// It `is_alone` if only a disk that is in doubt says that some group has no other voter.
@@ -58,10 +65,15 @@ impl RollCall {
     }
 
     /// Call this at the start, and when the map has changed. Only a sole voter begins a note, and no earlier build did. So
-    /// without one all seeds count as known, since an upgrade must need no operator.
+    /// without one any seed may be that of a node which has left, unless there has never been another.
     pub fn review_seeds(&mut self, seeds: &[Address], map: &Map, store: &mut Store) {
         let is_upgrade = self.known.is_none() && map.index() > 0;
-        let is_known = |seed: &&Address| is_upgrade || self.knows(seed) || map.node_at(seed).is_some();
+        self.is_upgrade |= is_upgrade;
+        let founders = map.bootstrap().map_or(&[][..], |it| &it.voters);
+        let was_founder = |seed: &Address| founders.iter().any(|it| it.address == *seed);
+        let may_have_left = |seed: &Address| is_upgrade && (map.has_had_other_nodes() || was_founder(seed));
+        let is_known =
+            |seed: &&Address| may_have_left(seed) || self.knows(seed) || map.node_at(seed).is_some();
         let known = Some(BTreeSet::from_iter(seeds.iter().filter(is_known).cloned()));
         let (noted, encoded) = (store.note(KNOWN_NOTE), codec::encode(&known));
         if noted.map_or(map.voters() == [store.node()], |noted| noted != encoded) {
@@ -72,6 +84,32 @@ impl RollCall {
 
     fn knows(&self, seed: &Address) -> bool {
         self.known.as_ref().is_some_and(|known| known.contains(seed))
+    }
+
+    /// Finds out whether a seed that is not known is some node's other name, while that node is there to answer.
+    pub fn probe_seeds(&mut self, config: &Config, map: &Map, cx: &mut Context, net: &mut dyn Network) {
+        let (now, nodes) = (cx.now.instant, map.nodes().len());
+        if nodes < 2 || self.dials_seeds() || nodes == self.probed.1 && now - self.probed.0 < RECENT {
+            return;
+        }
+        self.probed = (now, nodes);
+        for conn in std::mem::take(&mut self.probes).into_keys() {
+            if cx.peers.transport().was_dialled(conn) {
+                cx.peers.close(conn, net);
+            }
+        }
+        for seed in Vec::from_iter(config.seeds.iter().filter(|seed| !self.knows(seed))) {
+            self.probes.insert(cx.peers.dial_any_seed(seed, net), seed.clone());
+        }
+    }
+
+    /// Call this for each hello.
+    pub fn learn_seed(&mut self, conn: ConnId, hello: &Hello, config: &Config, map: &Map, store: &mut Store) {
+        if let Some(seed) = self.probes.remove(&conn).filter(|_| map.node(hello.member.id).is_some()) {
+            marks::reached("a seed was a node's other name");
+            self.known.get_or_insert_default().insert(seed);
+            self.review_seeds(&config.seeds, map, store);
+        }
     }
 
     pub fn on_envelope(&mut self, from: NodeId, map_index: u64) {
@@ -132,7 +170,8 @@ impl RollCall {
     pub fn unheard(&self, config: &Config, map: &Map, cx: &Context) -> BTreeSet<Address> {
         let Some(others) = &self.others else { return BTreeSet::new() };
         let nodes = map.nodes().filter(|it| !it.superseded && !has_retired(it.member.id, map, cx));
-        let seeds = config.seeds.iter().filter(|seed| !self.knows(seed));
+        // An upgrade must need no operator, and its first start has no proof.
+        let seeds = config.seeds.iter().filter(|seed| !self.is_upgrade && !self.knows(seed));
         let own = [Some(&config.advertise), map.member(cx.me).map(|it| &it.address)];
         let is_heard =
             |address| others.get(address).and_then(|it| it.map_index).is_some_and(|it| it <= map.index());
@@ -143,28 +182,4 @@ impl RollCall {
 
 fn has_retired(node: NodeId, map: &Map, cx: &Context) -> bool {
     map.is_drained(node) || cx.suspicion.misgivings.given_up.contains(&node)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use rand::SeedableRng;
-    use tidelog_control::Change;
-    use tidelog_protocol::Random;
-    use tidelog_storage::{MemoryDisk, Options};
-
-    use super::*;
-
-    #[test]
-    fn only_a_folder_that_has_a_map_and_no_note_takes_a_strange_seed_for_known() {
-        let disk = Arc::new(MemoryDisk::new());
-        let mut store = Store::open(disk, Options::TINY, &mut Random::seed_from_u64(1)).unwrap();
-        let (seeds, mut map, mut new) = (["gone:1".into()], Map::default(), RollCall::load(&store));
-        new.review_seeds(&seeds, &map, &mut store);
-        map.apply(1, &Change::WantedNodes(1));
-        let mut upgraded = RollCall::load(&store);
-        [&mut new, &mut upgraded].into_iter().for_each(|it| it.review_seeds(&seeds, &map, &mut store));
-        assert!(upgraded.knows(&seeds[0]) && !new.knows(&seeds[0]));
-    }
 }

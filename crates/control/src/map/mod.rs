@@ -186,6 +186,11 @@ impl Map {
         self.wanted_nodes.unwrap_or_else(|| self.staying().count())
     }
 
+    /// Whether it has ever had more than its first node.
+    pub fn has_had_other_nodes(&self) -> bool {
+        self.roster.has_had_several()
+    }
+
     /// The node that advertises `address`.
     pub fn node_at(&self, address: &Address) -> Option<&NodeInfo> {
         self.nodes().find(|node| node.member.address == *address && !node.superseded)

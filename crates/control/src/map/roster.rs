@@ -65,6 +65,10 @@ impl Roster {
         self.nodes.values()
     }
 
+    pub fn has_had_several(&self) -> bool {
+        self.nodes.len() > 1 || !self.retired.is_empty()
+    }
+
     pub fn admit(&mut self, member: &Member) -> &mut NodeInfo {
         self.nodes.entry(member.id).or_insert_with(|| NodeInfo {
             member: member.clone(),

@@ -63,6 +63,19 @@ impl MetadataHost {
         self.halted_since = is_disowned.then(|| self.halted_since.unwrap_or(now));
     }
 
+    /// Call this in each turn. Its own `copy` has come from a peer, if it is not where the log has led.
+    pub(super) fn confirm_if(&mut self, is_behind_its_copy: bool) {
+        let group = self.membership.group_mut().filter(|_| is_behind_its_copy);
+        let term = group.as_ref().and_then(|it| it.leading_term());
+        let earlier = self.halt_round.filter(|(began_in, _)| Some(*began_in) == term);
+        self.halt_round = earlier.or_else(|| Some((term?, group?.confirm_leadership())));
+    }
+
+    /// Whether most voters have gone back in time: they follow this leader, whose log lacks changes that were committed.
+    pub fn has_gone_back(&self) -> bool {
+        self.halt_round.zip(self.group()).is_some_and(|((_, round), group)| group.is_confirmed(round))
+    }
+
     /// Whether it has been halted for longer than a deposed leader takes to find that out.
     pub fn is_long_halted(&self, now: Instant) -> bool {
         self.halted_since.is_some_and(|since| now - since >= REQUEST_TIMEOUT)

@@ -45,6 +45,8 @@ pub(crate) struct MetadataHost {
     branched_in: Option<(u64, BTreeSet<tidelog_control::Cause>)>,
     /// Since when it has led though it knows of a map that its log has not led to. It changes nothing meanwhile.
     halted_since: Option<Instant>,
+    /// The term and the round that it began on finding the node's own map to be such a one. A leader that has merely been deposed is never confirmed.
+    halt_round: Option<(u64, Round)>,
 }
 
 /// What the leader keeps for one term.
@@ -59,8 +61,8 @@ pub(crate) struct Office {
 impl MetadataHost {
     pub fn new(policy: Policy, snapshot_after_bytes: u64) -> Self {
         let membership = GroupMembership::new(LogId::Metadata, snapshot_after_bytes);
-        let (parked, orders, stamped_in, branched_in, halted_since) = Default::default();
-        Self { policy, membership, parked, orders, stamped_in, branched_in, halted_since }
+        let (parked, orders, stamped_in, branched_in, halted_since, halt_round) = Default::default();
+        Self { policy, membership, parked, orders, stamped_in, branched_in, halted_since, halt_round }
     }
 
     pub fn group(&self) -> Option<&Group> {
@@ -69,6 +71,10 @@ impl MetadataHost {
 
     pub fn group_mut(&mut self) -> Option<&mut Group> {
         self.membership.group_mut()
+    }
+
+    pub fn map(&self) -> Option<&Map> {
+        self.membership.replica().map(|it| &it.state().0)
     }
 
     pub fn reconcile(&mut self, map: &Map, cx: &mut Context) {
@@ -115,6 +121,7 @@ impl MetadataHost {
             self.take_office(cx);
         }
         self.halt_if(is_disowned && self.is_in_office(), cx.now.instant);
+        self.confirm_if(self.halted_since.is_some() && self.is_disowned(copy.map(), false));
         if let Some((office, _)) = self.membership.office_mut() {
             let given_up = cx.suspicion.misgivings.given_up.iter().chain(&cx.suspicion.written_off);
             given_up.for_each(|node| office.controller.give_up(*node));

@@ -120,6 +120,7 @@ impl Node {
     fn on_hello(&mut self, conn: ConnId, hello: &Hello, net: &mut dyn Network) {
         let cx = &mut self.cx;
         self.roll_call.on_hello(conn, hello, self.map.map(), cx);
+        self.roll_call.learn_seed(conn, hello, &self.config, self.map.map(), &mut cx.store);
         if hello.member.id == cx.me && !cx.peers.transport().was_dialled(conn) {
             let is_checking_identity = !self.identity.has_passed();
             net.send(conn, &Hello { is_checking_identity, ..cx.peers.transport().hello(None) });

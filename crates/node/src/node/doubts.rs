@@ -38,6 +38,7 @@ impl Node {
     }
 
     pub(super) fn mind_roll_call(&mut self, net: &mut dyn Network) {
+        self.roll_call.probe_seeds(&self.config, self.map.map(), &mut self.cx, net);
         if !self.cx.suspicion.misgivings.awaits_roll_call {
             return;
         }

@@ -71,6 +71,7 @@ impl Node {
     /// Old copies do not hold a node that has a controller.
     pub(super) fn is_held(&self) -> bool {
         self.is_told_of_dispute()
+            || self.metadata.has_gone_back()
             || !self.histories.forks.is_empty()
                 && (self.histories.is_disputed() || !self.reporter.is_heard(self.cx.now.instant, self.map()))
     }
@@ -94,6 +95,7 @@ impl Node {
         if !std::mem::replace(&mut self.histories.was_held, is_held) && is_held {
             marks::reached("a node was held at a fork");
             self.clients.connections().into_iter().for_each(|conn| self.dismiss(conn, HELD, net));
+            self.watch_forks();
         }
     }
 
@@ -284,7 +286,8 @@ impl Node {
         // Few nodes may be in touch with it. The controller's is in touch with all, and only that passes the word on.
         let is_in_touch = self.histories.forked_peers().any(|peer| self.cx.peers.health().is_connected(peer));
         let knows = self.histories.is_disputed() && is_in_touch
-            || self.is_told_of_dispute() && self.metadata.is_in_office();
+            || self.is_told_of_dispute() && self.metadata.is_in_office()
+            || self.metadata.has_gone_back();
         if knows && self.map().has_safeguards() {
             for peer in Vec::from_iter(self.cx.peers.health().connected()) {
                 self.cx.peers.post(peer, PeerMessage::Disputed(self.map.map().branched_at()));

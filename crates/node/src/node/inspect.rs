@@ -26,6 +26,11 @@ impl Node {
         self.has_joined() && !self.cx.is_stopping
     }
 
+    /// The map that its replica of the metadata group has got to. Its own is another if that log has gone back in time.
+    pub fn map_of_its_log(&self) -> Option<&Map> {
+        self.metadata.map()
+    }
+
     /// Whether it is in its own map.
     pub fn has_joined(&self) -> bool {
         self.map().node(self.cx.me).is_some()

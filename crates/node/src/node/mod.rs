@@ -453,6 +453,7 @@ impl Endpoint for Node {
         self.send_clients_away(net);
         self.catch_up(net);
         let hosts_at = self.advance_hosts(net);
+        self.send_clients_away(net);
         self.mind_doubt();
         self.mind_farewell();
         self.send_offs.flush(now.instant, net);

@@ -1,8 +1,11 @@
 //! The disk of a cluster's first node names it as the only voter, of groups that have grown since.
 
-use tidelog_protocol::StreamSettings;
+use std::sync::Arc;
+
+use rand::SeedableRng;
 use tidelog_protocol::wire::AdminChange;
-use tidelog_storage::{Disk, FileName, MemoryDisk};
+use tidelog_protocol::{Address, Random, StreamSettings, codec};
+use tidelog_storage::{Disk, FileName, MemoryDisk, Options, Store};
 
 use crate::bad_disks::EVERY_KIND;
 use crate::script::*;
@@ -139,25 +142,79 @@ fn a_sole_voter_waits_for_the_other_node_of_its_map_until_that_is_back_or_given_
     }
 }
 
+/// The first node is given `seed`, and a second joins and leaves.
+fn grow_and_shrink(s: &mut Stage, seed: Address) {
+    let [first, second] = [0, 1].map(|node| Host::Node(node).address());
+    s.reconfigure(0, |config| config.seeds = vec![first, seed]);
+    s.kill(0);
+    s.start(0);
+    s.add_node(1).unwrap();
+    s.wait(secs(5));
+    s.administer(AdminChange::Drain(second.clone()));
+    s.wait(secs(5));
+    s.scrap(1);
+    s.wait(secs(5));
+    s.administer(AdminChange::RemoveNode(second));
+    s.wait(secs(1));
+}
+
+fn saves_after_a_loss_of_power(s: &mut Stage) {
+    s.cut_power(0);
+    s.start(0);
+    s.write_through(0);
+    s.save(Van(1));
+}
+
+/// Leaves the folder as the builds did that kept no note of seeds.
+fn forget_the_seeds(s: &mut Stage) {
+    s.kill(0);
+    let disk = Arc::new(s.back_up(0));
+    let mut store = Store::open(disk.clone(), Options::TINY, &mut Random::seed_from_u64(1)).unwrap();
+    store.set_note("known seeds", codec::encode(&None::<()>).into());
+    let mut jobs = Vec::new();
+    while store.durable() < store.written() {
+        store.take_jobs(&mut jobs).unwrap();
+        jobs.drain(..).for_each(|job| store.finish(job.run()).unwrap());
+    }
+    s.restore(0, &disk, Restoration::Rebooted);
+}
+
 #[test]
 fn a_sole_voter_does_not_wait_for_a_seed_that_has_been_drained_and_removed() {
+    let advertised = Host::Node(1).address();
+    for seed in [Address::from(&*advertised.as_str().replace("n1", "n01")), advertised] {
+        of_one_node().variant(seed.to_string()).play(|s| {
+            grow_and_shrink(s, seed.clone());
+            saves_after_a_loss_of_power(s);
+        });
+    }
+}
+
+#[test]
+fn an_upgraded_sole_voter_does_not_wait_for_a_seed_that_had_been_removed() {
     of_one_node().play(|s| {
-        let seeds = [0, 1].map(|node| Host::Node(node).address());
-        s.reconfigure(0, |config| config.seeds = seeds.to_vec());
-        s.kill(0);
-        s.start(0);
-        s.add_node(1).unwrap();
-        s.wait(secs(5));
-        s.administer(AdminChange::Drain(seeds[1].clone()));
-        s.wait(secs(5));
-        s.scrap(1);
-        s.wait(secs(5));
-        s.administer(AdminChange::RemoveNode(seeds[1].clone()));
-        s.wait(secs(1));
+        grow_and_shrink(s, Host::Node(1).address());
+        forget_the_seeds(s);
+        (0..2).for_each(|_| saves_after_a_loss_of_power(s));
+    });
+}
+
+#[test]
+fn the_seeds_that_a_first_node_had_at_its_upgrade_guard_it() {
+    of_one_node().play(|s| {
+        forget_the_seeds(s);
+        let later = s.add_node(1).unwrap();
+        s.kill(later);
+        s.reconfigure(0, |config| config.seeds = (0..2).map(|node| Host::Node(node).address()).collect());
+        saves_after_a_loss_of_power(s);
+        s.wait(secs(2));
         s.cut_power(0);
         s.start(0);
-        s.write_through(0);
-        s.save(Van(1));
+        let write = s.send(Van(1));
+        s.wait(secs(10));
+        s.expect(Promise::Saved, s.answer(write).is_none(), "it goes on alone");
+        s.start(later);
+        s.saved(write);
     });
 }
 

@@ -222,10 +222,8 @@ fn copies_wait_for_an_operator_if_a_node_knows_of_later_changes() {
         s.expect(Promise::Recovery, says_why, "the status does not say why it waits");
         s.expect(Promise::Saved, !s.map().has_branched_since(0), "the copies have gone on unasked");
         let leader = s.leader(METADATA);
-        s.connect_operator(Some(leader));
         // No node would take a map that had branched so, and only the metadata group's own shows it.
-        let routes = s.ask(Request::ResolveAfresh(STREAM.into()));
-        let is_as_it_was = matches!(routes, Ok(Ok(Response::Resolve(_, it))) if it.epoch < 1 << 32);
+        let is_as_it_was = !s.node(leader).unwrap().map_of_its_log().unwrap().has_branched_since(0);
         s.expect(Promise::Saved, is_as_it_was, "the metadata group has gone on unasked");
 
         s.give_up(leader).unwrap().unwrap();

@@ -1,10 +1,12 @@
 //! A backup is put back while other nodes keep their later folders, or is started beside the live cluster.
 
+use std::time::Duration;
+
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{
     AdminChange, AdminRequest, AdminResponse, GroupChange, GroupKey, GroupRequest, Request, Response,
 };
-use tidelog_protocol::{Instant, PartitionId};
+use tidelog_protocol::{Instant, Offset, PartitionId};
 use tidelog_sim::{Progress, WriteId};
 use tidelog_storage::{Disk, FileName};
 
@@ -287,6 +289,55 @@ fn snapshots_that_a_running_node_shows_up_use_no_offset_again() {
         let is_again = matches!(answer, Answer::Saved(at, Some(offset)) if at == id && offset <= used);
         s.expect(Promise::Checkpoints, !is_again, format_args!("{answer:?} follows offset {used}"));
         next_place(s);
+    });
+}
+
+/// Snapshots of the first three nodes are started beside the fourth, and those that are `late` to hear it say that they
+/// are sound. Gives the partition, and the last offset that it had used.
+fn start_snapshots(s: &mut Stage, late: &[usize], late_by: Duration) -> (PartitionId, Offset) {
+    let id = roll_until(s, P1, |on| on.contains(&3));
+    let id = roll_until(s, id, |on| !on.contains(&3));
+    let backups = back_up(s);
+    let (_, used) = next_place(s);
+    (0..4).for_each(|n| s.create(&format!("lost-{n}")));
+    s.wait(secs(2));
+    s.write_off_since(Instant(0));
+    (0..3).for_each(|node| s.restore(node, &backups[node], Restoration::Rebooted));
+    s.cut(&Vec::from_iter(late.iter().copied().map(Host::Node)), &[Host::Node(3)]);
+    (0..3).for_each(|node| s.start(node));
+    s.wait(late_by);
+    (id, used)
+}
+
+#[track_caller]
+fn expect_a_jump(s: &mut Stage, (id, used): (PartitionId, Offset)) {
+    s.write_through(0);
+    let write = s.send(Van(1));
+    s.wait(secs(5));
+    s.reconnect_all();
+    s.wait(secs(3));
+    let leader = s.leader(METADATA);
+    s.give_up(leader).unwrap().unwrap();
+    let answer = s.answer_to(write);
+    let is_again = matches!(answer, Answer::Saved(at, Some(offset)) if at == id && offset <= used);
+    s.expect(Promise::Checkpoints, !is_again, format_args!("{answer:?} follows offset {used}"));
+    next_place(s);
+}
+
+#[test]
+fn a_snapshot_that_is_shown_up_late_does_not_free_the_others() {
+    Scenario::of(4, 1).losing_records().play(|s| {
+        let used = start_snapshots(s, &[1], secs(1));
+        s.reconnect_all();
+        expect_a_jump(s, used);
+    });
+}
+
+#[test]
+fn snapshots_that_nobody_shows_up_save_nothing_while_the_controller_is_halted() {
+    Scenario::of(4, 1).losing_records().play(|s| {
+        let used = start_snapshots(s, &[1, 2], secs(5));
+        expect_a_jump(s, used);
     });
 }
 

@@ -1,0 +1,20 @@
+# A snapshot that was shown up late vouched for the others
+
+**Found by** a tester, who put snapshots of three disks back beside a running node whose map had got further.
+
+**How it showed.** `status` said that disks had gone back in time, and a producer still had 11 to 53 of 80 records saved at used offsets.
+It took one snapshot that heard the running node 100 ms after the others.
+
+**Cause.** An exposed replica waited for a controller only while no member said that it was sound. One that has yet to be exposed says just that.
+And a node that the running one had never talked to was not exposed at all.
+
+**Fix.** A metadata leader that finds its log to lack committed changes [asks a majority whether it still leads](../../crates/node/src/metadata/history.rs). One that was merely deposed is never confirmed.
+One that is confirmed knows that most voters have gone back, so it at once holds itself and every node that it is in touch with, as at a fork.
+
+The first try had every exposed replica wait for a controller. Then one old disk could not catch up while the metadata group was down, which `an_observer_comes_forward_…` demands.
+
+**Tests.** `a_snapshot_that_is_shown_up_late_does_not_free_the_others` and `snapshots_that_nobody_shows_up_save_nothing_…`, in `scenarios/late_nodes.rs`.
+
+**Cost.** While the controller is halted for that reason no client is served, even by partitions whose disks are all current: whichever way the operator goes on, some records that were saved meanwhile would be lost.
+
+**Left.** Until the leader has heard of the later map, and for two round trips more, the snapshots go on [as after a loss of power](two-histories-both-saved-records.md#what-has-no-fix).
