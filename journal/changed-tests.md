@@ -305,3 +305,8 @@ A failed upload of the empty object must go, as before, so the sweep now deletes
 - `known_issue_a_key_cannot_go_on_after_a_backup_…` no longer pins the refusal that its name describes.
 - The simulator's check of forced seals is off after `write_off_since`. Its check of objects that nothing names excuses more than it did in bfbccf96.
 - After a loss, the simulator takes `MayBeStored` for any Kafka batch with times, where the documents allow it only of a producer's first five. It then skips the check that a renumbered batch is in the log.
+
+## A producer that reaches only a drill
+
+`known_issue_a_producer_that_reaches_only_a_drill_takes_it_for_its_cluster` is now a plain test, with the same faults and wait, in which the drill says that it is from a copy.
+The case in which it says what a successor would is still expected to fail, under a name that says so.

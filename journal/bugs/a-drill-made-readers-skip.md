@@ -4,18 +4,23 @@
 
 **Cause.** Any offset that a restore had jumped over was taken for "past the parent", whichever history it was from.
 
-**Fix.** In a restored cluster, a reader or member fails with `OtherRestore` if its place is less than 2^39 below its partition's start, and over 2^39 beyond the end of that one's only parent: [`strays.rs`](../../crates/client/src/machine/read/strays.rs).
-A restore jumps 2^40 beyond the clock's floor, so only another restore's places are there. Those of a forced seal that the store never heard of are further down, and stay valid.
+**Fix.** A checkpoint that is taken in a restored cluster names that cluster, and is valid only there and in [its descendants](clients-deserted-their-cluster-for-a-drill.md#a-client-that-reached-only-the-drill).
+A running reader follows only a cluster that has replaced its own, so it needs no check. The name is a needless edge between two runs, as the date is, so earlier builds read past it.
 
-**Tests.** `a_place_in_a_drill_is_an_error_in_the_real_restore`, and `every_place_in_a_restored_clusters_own_past_is_valid`.
+**The first fix** went by distance, and is now kept only for the first place of a checkpoint that names no cluster: [`strays.rs`](../../crates/client/src/machine/read/strays.rs).
+It fails if that is less than 2^39 below its partition's start, and over 2^39 beyond the end of that one's only parent. That missed a drill of over a day and a half before.
+And it stopped the readers and groups of a restored cluster that had gone back to a backup twice, though they had missed nothing.
 
-**Cost.** One more lookup, for a reader that is just below a jump in a restored cluster. A reader gets the error even if the drill had kept as much as the real restore, since nothing says what it had.
-So does one in a restored cluster that goes back to a backup twice, or to one from before a forced seal, if its place is in the jump that was given up.
+**Tests.** `a_checkpoint_of_a_drill_is_valid_only_there_and_in_what_is_restored_from_that` and `a_reader_goes_on_when_a_restored_cluster_has_gone_back_to_a_backup_twice`. Of the first fix, `a_place_in_a_drill_is_an_error_in_the_real_restore`.
+
+**Cost.** A restored cluster's tokens are about 20 characters longer. A reader gets the error even if the drill had kept as much as the real restore, since nothing says what it had.
 
 ## What is left
 
-- The floor rises by 2^39 in a day and a half. An older drill's place is just like one after a lost forced seal: `known_issue_a_place_in_a_drill_of_days_before_is_accepted`. Only a token that named its history could tell.
-- Nothing is checked once the parent has expired, or below cluster version 3, where two restores can start at the same offset. Kafka's and Kinesis's consumers are not checked, nor release 0.2's readers.
+- An earlier build's checkpoint has only the first fix, and only in a reader that is no member: `known_issue_a_place_in_a_drill_of_days_before_is_accepted`. Nothing in it can tell.
+  So has one that is taken in a cluster which an earlier build restored. Kafka's and Kinesis's consumers are not checked, nor release 0.2's readers.
+- A cluster keeps its name when it goes back to a backup. If it goes back again, to one with more records, a reader that has passed the first jump skips those: `known_issue_a_reader_skips_what_only_the_second_of_two_backups_has`.
+  To name the history would refuse every reader after a second try with the same backup. Left to try: a token could carry the last gap that it has passed, and be refused where that has records.
 
 **A tester** then had a reader's own place refused. One that stopped within a batch put every hash at that batch's offset, even those of another partition, which had jumped further.
-They now stay where they were: `a_place_within_a_batch_puts_no_other_hash_in_its_jump`. An earlier build's `consume` can still leave such a place, which is then refused.
+They now stay where they were: `a_place_within_a_batch_puts_no_other_hash_in_its_jump`. An earlier build's `consume` can still leave such a checkpoint, which is then refused.

@@ -11,10 +11,23 @@ The first fix counted earlier failures too, and a second tester showed that a fe
 
 **Cost.** After a restore, a client tries each address once more before it goes on.
 
+## A client that reached only the drill
+
+It still joined it, since a restored cluster did not say whose place it had taken.
+
+**Fix.** A restored map lists [its forebears](../../crates/control/src/map/forebears.rs). Each counts as replaced only if every restore since was from the URL of the store that its parent used, which fences that parent.
+A node tells a client this with its name, and the client follows only a cluster that has replaced its own. One bit would not do: a second drill in the same copy is restored from its parent's own store.
+The list also keeps a client from going back to an earlier try at a restore. `init --take-over-store` says that a restore from a copy is the real one.
+
+**Tests.** `a_producer_that_reaches_only_a_drill_does_not_take_it_for_its_cluster`, and on real processes `a_producer_goes_to_a_restore_from_a_copy_only_once_that_is_called_the_real_one`.
+
+**Cost.** After a real restore from a replica of the bucket, running clients wait for that command. A restored map has nine more bytes for each restore. No request is new: a call's id says that its sender can read the longer answer.
+
 ## What is left
 
-A client that can reach only the drill still joins it: `known_issue_a_producer_that_reaches_only_a_drill_takes_it_for_its_cluster`.
-Left to try: the restored map could note that its store is not at the old one's URL, and refuse to be taken for a successor.
+- A copy can have the original's URL, on other machines or at another endpoint. Its bytes and its name are then the real store's, and only the old cluster could tell, which is out of reach: `known_issue_a_producer_joins_a_drill_whose_copy_of_the_store_has_the_same_url`.
+  To have every restore wait for the operator's word would stop all clients after each real one.
+- A restore onto nodes of release 0.2 notes nothing, and that release's clients ask nothing.
+- A client that is started at a drill's address [has no cluster yet](clients-strayed-into-another-cluster.md#old-clients-and-old-tokens). Kafka's and Kinesis's go by addresses alone.
 
-The same tester had a reader meet a drill, and then the real restore, which kept more. Its checkpoint lay in the gap that the real one had jumped over, so it skipped what only that had kept.
-[That is now an error](a-drill-made-readers-skip.md), unless the drill was days before.
+The same tester had a reader meet a drill, and then the real restore, which kept more. [That is now an error](a-drill-made-readers-skip.md).

@@ -38,6 +38,7 @@ pub fn raise(error: Error) -> PyErr {
         Error::OtherStream(_)
         | Error::OtherRange { .. }
         | Error::BeyondEnd { .. }
+        | Error::TakenInAnotherRestore
         | Error::OtherRestore { .. } => BadCheckpoint::new_err(message),
         Error::Left => Closed::new_err(message),
         Error::Expelled => Replaced::new_err(message),

@@ -75,6 +75,16 @@ impl Admin {
         Ok(identity)
     }
 
+    /// Whether the cluster was restored from a copy of its parent's store, so that the clients of that do not come to it.
+    pub async fn may_be_a_drill(&self) -> Result<bool, Error> {
+        self.identify().await?;
+        Ok(self.driver.peek(Endpoints::may_be_a_drill))
+    }
+
+    pub(crate) fn mark(&self) -> Option<tidelog_protocol::RestoreMark> {
+        self.driver.peek(Endpoints::mark)
+    }
+
     /// How the cluster is.
     pub async fn status(&self) -> Result<ClusterStatus, Error> {
         let AdminResponse::Status(status) = self.ask(AdminRequest::Status).await? else {

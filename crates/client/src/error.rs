@@ -103,6 +103,12 @@ pub enum Error {
         /// The reader's offset.
         next: Offset,
     },
+    /// The checkpoint names a restored cluster, and this one is not that or a descendant of it.
+    #[error(
+        "the checkpoint was taken in another restore of this stream, such as a drill, so it would skip whatever only this \
+         cluster has. Start from a checkpoint that is older than that restore, or from a time"
+    )]
+    TakenInAnotherRestore,
     /// There is no place yet for a start at that time.
     #[error(
         "that time has yet to come, so records that are saved before it could not be left out. Check its time zone, and this machine's clock"

@@ -92,7 +92,7 @@ impl Admin {
             return Err(Refusal::Unavailable(why).into());
         }
         let state = self.group_state(open.stream.id, group).await?;
-        let committed = Checkpoint::in_stream(&open.stream, HashRange::ALL, &state.committed);
+        let committed = Checkpoint::in_stream(&open.stream, self.mark(), HashRange::ALL, &state.committed);
         let ranges: Vec<_> =
             state.members.iter().map(|member| member.share).chain([HashRange::ALL]).collect();
         let mut lags = self.lags(&open, &committed, &ranges).await?;
@@ -104,7 +104,7 @@ impl Admin {
     /// metadata group nothing, so it suits a monitor.
     pub async fn group_lag(&self, open: &Description, group: &str) -> Result<u64, Error> {
         let state = self.group_state(open.stream.id, group).await?;
-        let from = Checkpoint::in_stream(&open.stream, HashRange::ALL, &state.committed);
+        let from = Checkpoint::in_stream(&open.stream, self.mark(), HashRange::ALL, &state.committed);
         Ok(self.lags(open, &from, &[HashRange::ALL]).await?[0])
     }
 

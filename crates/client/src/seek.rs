@@ -64,7 +64,7 @@ impl Admin {
                 past_some.for_each(|(run, at)| next.raise(run, *at));
             }
         }
-        Ok(Checkpoint::in_stream(&stream, range, &next))
+        Ok(Checkpoint::in_stream(&stream, self.mark(), range, &next))
     }
 
     /// Whether the map shows that all the records in a stream's pages are from before `time`, and so are their seals.

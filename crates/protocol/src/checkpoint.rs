@@ -8,7 +8,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
-use crate::{HashRange, KeyHash, Offset, RangeMap, Stream, StreamId, Timestamp, codec};
+use crate::{ClusterId, HashRange, KeyHash, Offset, RangeMap, Stream, StreamId, Timestamp, codec};
 
 /// Names the format, and keeps a token from starting with `-` and being taken for a flag.
 const TOKEN_PREFIX: &str = "tl1_";
@@ -16,6 +16,18 @@ const TOKEN_PREFIX: &str = "tl1_";
 const DATE_FIRST_PREFIX: &str = "tl2_";
 /// Any other has that time as a needless edge between two runs of one offset, which that release reads and ignores.
 const DATE_EDGES: Range<u64> = 1 << 40..1 << 44;
+/// A [`RestoreMark`] is such an edge too.
+const MARK_EDGES: Range<u64> = 1 << 62..1 << 63;
+
+/// As much of a restored cluster's name as a token has room for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RestoreMark(u64);
+
+impl From<ClusterId> for RestoreMark {
+    fn from(cluster: ClusterId) -> Self {
+        Self(MARK_EDGES.start + cluster.0 % MARK_EDGES.start)
+    }
+}
 
 /// For every hash, the offset below which its records have been read.
 ///
@@ -32,12 +44,16 @@ pub struct Checkpoint {
     /// When the stream was made, which tells it from another cluster's of the same id. Only tokens carry it.
     #[serde(skip)]
     pub stream_created_at: Option<Timestamp>,
+    /// The cluster that it was taken in, if that began with a restore. Another restore of the same stream may have kept more.
+    /// Only tokens carry it.
+    #[serde(skip)]
+    pub taken_in: Option<RestoreMark>,
 }
 
 impl Checkpoint {
     /// The place before the first record there ever was.
     pub fn origin(stream: StreamId, range: HashRange) -> Self {
-        Self { stream, range, next: RangeMap::default(), stream_created_at: None }
+        Self { stream, range, next: RangeMap::default(), stream_created_at: None, taken_in: None }
     }
 
     /// The part of `next` that speaks for `range`.
@@ -48,8 +64,13 @@ impl Checkpoint {
     }
 
     /// The part of `next` that speaks for `range`, as an application is given it.
-    pub fn in_stream(stream: &Stream, range: HashRange, next: &RangeMap<Offset>) -> Self {
-        Self { stream_created_at: Some(stream.created_at), ..Self::of(stream.id, range, next) }
+    pub fn in_stream(
+        stream: &Stream,
+        taken_in: Option<RestoreMark>,
+        range: HashRange,
+        next: &RangeMap<Offset>,
+    ) -> Self {
+        Self { stream_created_at: Some(stream.created_at), taken_in, ..Self::of(stream.id, range, next) }
     }
 
     /// Whether it is a place in this very stream, as far as it says.
@@ -61,7 +82,7 @@ impl Checkpoint {
     /// of one partition, and of `range`. Other hashes stay where they are, since `offset` may be in no partition of theirs.
     #[must_use]
     pub fn towards(&self, later: &Self, range: HashRange, offset: Offset) -> Self {
-        let mut between = self.clone();
+        let mut between = Self { taken_in: later.taken_in, ..self.clone() };
         let runs = self.range.intersection(range).into_iter().flat_map(|range| later.next.within(range));
         runs.for_each(|(run, next)| between.next.raise(run, offset.min(*next)));
         between
@@ -76,22 +97,23 @@ impl Checkpoint {
         self.next.iter().map(|(run, next)| (run.first(), *next)).collect()
     }
 
-    /// Its bytes, with that [edge](DATE_EDGES), if there is room for it.
-    fn with_date_as_edge(&self, Timestamp(date): Timestamp) -> Option<Vec<u8>> {
-        let (mut runs, edge) = (self.runs(), KeyHash(date));
+    /// Its runs, with one more that begins at `edge`, if there is room for it.
+    fn add_edge(&self, runs: &mut Vec<(KeyHash, Offset)>, edge: KeyHash) -> bool {
         let free = runs.binary_search_by_key(&edge, |(first, _)| *first).err();
-        runs.insert(free.filter(|_| DATE_EDGES.contains(&date))?, (edge, *self.next.get(edge)));
-        Some(codec::encode(&(self.stream, self.range, runs)))
+        free.inspect(|at| runs.insert(*at, (edge, *self.next.get(edge)))).is_some()
     }
 
-    fn with_edge_as_date(self) -> Self {
+    fn with_edges_read(self) -> Self {
         let runs = self.runs();
-        let is_date =
-            |pair: &&[(KeyHash, Offset)]| pair[0].1 == pair[1].1 && DATE_EDGES.contains(&pair[1].0.0);
-        let Some(pair) = runs.windows(2).find(is_date) else { return self };
+        let needless = |among: Range<u64>| {
+            runs.windows(2)
+                .find(|pair| pair[0].1 == pair[1].1 && among.contains(&pair[1].0.0))
+                .map(|pair| pair[1].0.0)
+        };
+        let stream_created_at = self.stream_created_at.or(needless(DATE_EDGES).map(Timestamp));
         let mut next = RangeMap::default();
         next.copy(HashRange::ALL, &self.next);
-        Self { next, stream_created_at: Some(Timestamp(pair[1].0.0)), ..self }
+        Self { next, stream_created_at, taken_in: needless(MARK_EDGES).map(RestoreMark), ..self }
     }
 }
 
@@ -102,12 +124,13 @@ pub struct DamagedCheckpoint;
 
 impl fmt::Display for Checkpoint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut runs = self.runs();
+        self.taken_in.inspect(|mark| _ = self.add_edge(&mut runs, KeyHash(mark.0)));
         let (prefix, mut bytes) = match self.stream_created_at {
-            Some(at) => match self.with_date_as_edge(at) {
-                Some(bytes) => (TOKEN_PREFIX, bytes),
-                None => (DATE_FIRST_PREFIX, codec::encode(&(at, self))),
-            },
-            None => (TOKEN_PREFIX, codec::encode(self)),
+            Some(at) if !(DATE_EDGES.contains(&at.0) && self.add_edge(&mut runs, KeyHash(at.0))) => {
+                (DATE_FIRST_PREFIX, codec::encode(&(at, self.stream, self.range, runs)))
+            }
+            _ => (TOKEN_PREFIX, codec::encode(&(self.stream, self.range, runs))),
         };
         bytes.extend(codec::checksum(&bytes).to_le_bytes());
         write!(f, "{prefix}{}", URL_SAFE_NO_PAD.encode(bytes))
@@ -124,10 +147,11 @@ impl FromStr for Checkpoint {
         let dated = |(at, place)| Self { stream_created_at: Some(at), ..place };
         match prefix {
             _ if codec::checksum(body) != u32::from_le_bytes(*sum) => None,
-            TOKEN_PREFIX => codec::decode(body).map(Self::with_edge_as_date).ok(),
+            TOKEN_PREFIX => codec::decode(body).ok(),
             DATE_FIRST_PREFIX => codec::decode(body).map(dated).ok(),
             _ => None,
         }
+        .map(Self::with_edges_read)
         .ok_or(DamagedCheckpoint)
     }
 }
@@ -143,7 +167,11 @@ mod tests {
         for (offset, edge) in (1..).zip(edges) {
             place.next.raise(HashRange::new(KeyHash(*edge), KeyHash(u64::MAX)).unwrap(), offset);
         }
-        Checkpoint { stream_created_at: Some(MADE_AT), ..place }
+        Checkpoint {
+            stream_created_at: Some(MADE_AT),
+            taken_in: Some(ClusterId(u64::MAX - 9).into()),
+            ..place
+        }
     }
 
     /// The upper half has jumped over a loss meanwhile, and further than the lower.

@@ -36,7 +36,7 @@ mod version;
 pub use access::{Credential, CredentialId, Grant, Hidden, Right};
 pub use block::{Block, BlockWriter};
 pub use broker::{Broker, Brokers};
-pub use checkpoint::{Checkpoint, DamagedCheckpoint};
+pub use checkpoint::{Checkpoint, DamagedCheckpoint, RestoreMark};
 pub use cipher::Cipher;
 pub use fast_map::{FastMap, FastSet, KeyedHasher};
 pub use fingerprint::{Fingerprint, Fingerprints};

@@ -44,6 +44,14 @@ fn golden_formats_of_clients() {
                 ..Checkpoint::origin(StreamId(7), HashRange::ALL)
             },
         )
+        .text(
+            "a checkpoint of a restored cluster",
+            Checkpoint {
+                stream_created_at: Some(Timestamp(1_800_000_000_000)),
+                taken_in: Some(tidelog_protocol::ClusterId(9).into()),
+                ..Checkpoint::origin(StreamId(7), HashRange::ALL)
+            },
+        )
         .check("clients", Versions::OF_THIS_BUILD.newest.0);
 }
 

@@ -1,8 +1,8 @@
 //! Another cluster takes over the addresses that a producer knows.
 
 use tidelog_client::{PoolOptions, ProducerHandle, Write};
-use tidelog_protocol::wire::{ClientFrame, NodeFrame, Request};
-use tidelog_protocol::{HashRange, PartitionId};
+use tidelog_protocol::wire::{ClientFrame, Forebear, NodeFrame, Request};
+use tidelog_protocol::{ClusterId, HashRange, PartitionId};
 
 use crate::model::STREAM;
 use crate::world::{NODES, World};
@@ -87,17 +87,32 @@ fn a_producer_that_had_no_network_does_not_take_a_drill_for_its_cluster() {
     }
 }
 
-/// Its own cluster is only out of reach. A cluster that is restored from a copy of the store says just what a successor would.
-#[test]
-#[should_panic(expected = "it has joined the drill")]
-fn known_issue_a_producer_that_reaches_only_a_drill_takes_it_for_its_cluster() {
+/// Its own cluster is only out of reach.
+fn joins_a_drill(forebears: &[(u64, bool)]) -> bool {
     let (mut world, producer) = replaced();
     world.strangers.remove(&NODES[2].into());
     world.paused.insert(NODES[2].into());
     world.strangers_are_restored = true;
+    let forebear = |&(cluster, is_replaced)| Forebear { cluster: ClusterId(cluster), is_replaced };
+    world.forebears = Some(forebears.iter().map(forebear).collect());
     world.submit(producer, Write::new("van", "x"));
     world.run_ms(10_000);
-    assert!(world.outcomes.is_empty(), "it has joined the drill");
+    !world.outcomes.is_empty()
+}
+
+/// The last two are a second drill in the same copy, and a node that has yet to load its map.
+#[test]
+fn a_producer_that_reaches_only_a_drill_does_not_take_it_for_its_cluster() {
+    for forebears in [&[(1, false)][..], &[(7, true)], &[(1, false), (7, true)], &[]] {
+        assert!(!joins_a_drill(forebears), "it has joined the drill");
+    }
+}
+
+/// The copy is at the same URL on other machines, or at another endpoint. So the drill says just what a successor would.
+#[test]
+#[should_panic(expected = "it has joined the drill")]
+fn known_issue_a_producer_joins_a_drill_whose_copy_of_the_store_has_the_same_url() {
+    assert!(!joins_a_drill(&[(1, true)]), "it has joined the drill");
 }
 
 #[test]

@@ -11,8 +11,8 @@ use tidelog_client::machine::{Endpoints, Pool};
 use tidelog_client::{Outcome, PoolOptions, ProducerHandle, Write};
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::wire::{
-    Ack, AckStatus, Acks, Batch, Batches, Bootstrap, ClientFrame, Contact, Greeting, Identity, Members,
-    NodeFrame, Request, Response, Tag,
+    Ack, AckStatus, Acks, Batch, Batches, Bootstrap, ClientFrame, Contact, Forebear, Greeting, Identity,
+    Members, NodeFrame, Request, Response, Tag,
 };
 use tidelog_protocol::{
     Address, ClusterId, Instant, Member, NodeId, Now, PartitionId, Random, Versions, codec, frame,
@@ -59,6 +59,8 @@ pub struct World {
     /// Nodes that say that they are of another cluster.
     pub strangers: BTreeSet<Address>,
     pub strangers_are_restored: bool,
+    /// What they then say of the clusters that they descend from, if anything.
+    pub forebears: Option<Vec<Forebear>>,
     /// Their stream has the name and the id of ours, and was made at another time.
     pub strangers_are_unrelated: bool,
     /// Partitions that nothing reaches.
@@ -92,6 +94,7 @@ impl World {
             cut_off,
             strangers: BTreeSet::new(),
             strangers_are_restored: false,
+            forebears: None,
             strangers_are_unrelated: false,
             unreachable,
             overload_ms: None,
@@ -188,17 +191,7 @@ impl World {
                             contacts: (0..NODES.len()).map(contact).collect(),
                         }))
                     }
-                    Request::Identify => Ok(Response::Identify(Identity {
-                        member: member(0),
-                        zone: String::new(),
-                        versions: Versions::OF_THIS_BUILD,
-                        bootstrap: Some(Bootstrap {
-                            cluster: ClusterId(1 + u64::from(self.strangers.contains(node))),
-                            voters: Vec::new(),
-                            restore_from: self.strangers_are_restored.then(String::new),
-                            version: Versions::OF_THIS_BUILD.newest,
-                        }),
-                    })),
+                    Request::Identify => Ok(self.identify(node)),
                     Request::Resolve(name) => {
                         let mut answer = self.model.resolve(&name);
                         if let Ok(Response::Resolve(stream, _)) = &mut answer {
@@ -213,6 +206,25 @@ impl World {
             other => panic!("a pool has no business with {other:?}"),
         };
         self.after_ms(1, Event::AtClient(conn, reply));
+    }
+
+    fn identify(&self, node: &Address) -> Response {
+        let is_stranger = self.strangers.contains(node);
+        let identity = Identity {
+            member: Member { id: NodeId(0), address: NODES[0].into() },
+            zone: String::new(),
+            versions: Versions::OF_THIS_BUILD,
+            bootstrap: Some(Bootstrap {
+                cluster: ClusterId(1 + u64::from(is_stranger)),
+                voters: Vec::new(),
+                restore_from: self.strangers_are_restored.then(String::new),
+                version: Versions::OF_THIS_BUILD.newest,
+            }),
+        };
+        match self.forebears.clone().filter(|_| is_stranger) {
+            Some(forebears) => Response::IdentifyRestored(identity, forebears),
+            None => Response::Identify(identity),
+        }
     }
 
     fn relay(&mut self, conn: ConnId, batch: Batch<'_>) {

@@ -433,7 +433,7 @@ fn every_place_in_a_restored_clusters_own_past_is_valid() {
     }
 }
 
-/// Nothing tells it from a place after a forced seal that the store never heard of.
+/// An earlier build's checkpoint names no cluster, so nothing tells it from a place after a forced seal that the store never heard of.
 #[test]
 #[should_panic(expected = "it passed over records")]
 fn known_issue_a_place_in_a_drill_of_days_before_is_accepted() {

@@ -16,6 +16,7 @@ mod deletions;
 mod files;
 mod for_clients;
 mod force_seal;
+mod forebears;
 mod heirs;
 mod history;
 mod keyring;

@@ -213,6 +213,7 @@ impl Map {
         // That may have raised the version.
         if self.has_safeguards() {
             self.safeguards.restored_from.push((old.last_partition, archive.last_attempt, Vec::new()));
+            old.bootstrap.inspect(|parent| self.note_parent(parent.cluster, archive.url.as_deref()));
         }
     }
 }

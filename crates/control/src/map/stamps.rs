@@ -7,6 +7,7 @@ use std::fmt;
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tidelog_protocol::wire::Forebear;
 
 use super::traces::Traces;
 use super::{History, Kinship, Map};
@@ -15,6 +16,8 @@ use super::{History, Kinship, Map};
 const HAS_HISTORY: u64 = 1 << 63;
 /// The same for the traces, which follow that. They are kept here since nothing else in a map has a bit to spare.
 const HAS_TRACES: u64 = 1 << 62;
+/// The same for the forebears, which follow those.
+const HAS_FOREBEARS: u64 = 1 << 61;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Stamps {
@@ -24,17 +27,27 @@ pub(super) struct Stamps {
     recent: Vec<(u64, u64)>,
     pub history: History,
     pub traces: Traces,
+    pub forebears: Vec<Forebear>,
 }
 
 impl Stamps {
     /// What a restored cluster keeps of them. They go by the map's index, which begins again.
     pub fn for_a_restore(self) -> Self {
-        Self { history: self.history.for_a_restore(), traces: self.traces, ..Self::default() }
+        Self {
+            history: self.history.for_a_restore(),
+            traces: self.traces,
+            forebears: self.forebears,
+            ..Self::default()
+        }
     }
 }
 
 impl Serialize for Stamps {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if !self.forebears.is_empty() {
+            let first = self.stored | HAS_HISTORY | HAS_TRACES | HAS_FOREBEARS;
+            return (first, &self.recent, &self.history, &self.traces, &self.forebears).serialize(serializer);
+        }
         if self.traces != Traces::default() {
             let first = self.stored | HAS_HISTORY | HAS_TRACES;
             return (first, &self.recent, &self.history, &self.traces).serialize(serializer);
@@ -48,7 +61,11 @@ impl Serialize for Stamps {
 
 impl<'de> Deserialize<'de> for Stamps {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_struct("Stamps", &["stored", "recent", "history", "traces"], Fields)
+        deserializer.deserialize_struct(
+            "Stamps",
+            &["stored", "recent", "history", "traces", "forebears"],
+            Fields,
+        )
     }
 }
 
@@ -73,7 +90,17 @@ impl<'de> Visitor<'de> for Fields {
             0 => Traces::default(),
             _ => fields.next_element()?.ok_or_else(|| missing(3))?,
         };
-        Ok(Stamps { stored: stored & !(HAS_HISTORY | HAS_TRACES), recent, history, traces })
+        let forebears = match stored & HAS_FOREBEARS {
+            0 => Vec::new(),
+            _ => fields.next_element()?.ok_or_else(|| missing(4))?,
+        };
+        Ok(Stamps {
+            stored: stored & !(HAS_HISTORY | HAS_TRACES | HAS_FOREBEARS),
+            recent,
+            history,
+            traces,
+            forebears,
+        })
     }
 }
 

@@ -64,6 +64,7 @@ impl Map {
             Some(other) => format!("cluster {other} has been restored from the store, and keeps it"),
             None => {
                 (self.archive.replaced_by, self.safeguards.takeover.asked_at) = (None, Some(self.index));
+                self.replace_forebears();
                 return Ok(());
             }
         };

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use tidelog_control::{Attempt, Map, MapPage, Unloaded};
-use tidelog_protocol::PartitionId;
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::{
-    AdminChange, AdminRequest, AfterGaps, Call, GroupResponse, Identity, Refusal, Request, Response,
+    AdminChange, AdminRequest, AfterGaps, Call, CallId, GroupResponse, Identity, Refusal, Request, Response,
 };
+use tidelog_protocol::{PartitionId, Version};
 use tidelog_replica::{PartitionRequest, Question, Task};
 use tidelog_tiering::Error;
 
@@ -19,6 +19,18 @@ use crate::lookup::{Lookup, look_up};
 use crate::message::ControllerRequest;
 use crate::suspicion::registered_at;
 
+fn identify(call: CallId, identity: Identity, map: &Map) -> Response {
+    let is_restored = identity
+        .bootstrap
+        .as_ref()
+        .is_some_and(|it| it.restore_from.is_some() && it.version >= Version::SAFEGUARDS);
+    let may_have_forebears = map.bootstrap().is_none() || !map.forebears().is_empty();
+    match call == CallId::WITH_FOREBEARS && is_restored && may_have_forebears {
+        true => Response::IdentifyRestored(identity, map.forebears().to_vec()),
+        false => Response::Identify(identity),
+    }
+}
+
 impl Clients {
     pub fn on_call(&mut self, call: Call, request: Request, map: &Map, cx: &mut Context) {
         if let Err(refusal) = super::bounds::check(&request) {
@@ -28,7 +40,8 @@ impl Clients {
             Request::Identify => {
                 let (member, zone) = (self.me.clone(), self.bulletin.zone.clone());
                 let (bootstrap, versions) = (cx.peers.transport().bootstrap.clone(), cx.version.build);
-                cx.reply(call, Ok(Response::Identify(Identity { member, zone, bootstrap, versions })));
+                let identity = Identity { member, zone, bootstrap, versions };
+                cx.reply(call, Ok(identify(call.id, identity, map)));
             }
             Request::Bootstrap(bootstrap) => {
                 let reply = bootstrap::on_request(bootstrap, map, cx);

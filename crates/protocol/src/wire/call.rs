@@ -15,6 +15,8 @@ use crate::{Address, BootId, Checkpoint, Located, Member, NodeId, PartitionId, S
 pub struct CallId(pub u64);
 
 impl CallId {
+    /// A [`Request::Identify`] with this id may be answered with [`Response::IdentifyRestored`]. Every build can read that request.
+    pub const WITH_FOREBEARS: Self = Self(u64::MAX - 2);
     /// The top two bits of an id that is a nonce too. No client counts so high, and a few fixed ids are higher.
     const NONCE_MARK: u64 = 0b10;
 
@@ -201,6 +203,8 @@ pub enum Response {
     Outline(Option<super::Outline>),
     /// The stream, and what the id is to it, on the same terms.
     Kin(Option<(crate::StreamId, super::Kin)>),
+    /// A node of a restored cluster, to a call [that can read this](CallId::WITH_FOREBEARS). It names none until it has a map.
+    IdentifyRestored(Identity, Vec<super::Forebear>),
 }
 
 /// Who a node is.

@@ -29,6 +29,15 @@ pub struct Restored {
     pub losses: Vec<Loss>,
 }
 
+/// A cluster that a restored one descends from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forebear {
+    /// Its name.
+    pub cluster: ClusterId,
+    /// Its own store has been taken from it, or an operator has said that it is gone. A drill is restored from a copy.
+    pub is_replaced: bool,
+}
+
 /// The end of some keys' history, which the store did not have.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {

@@ -84,6 +84,12 @@ pub async fn run(Args { store, take_over_store, session }: Args) -> Result<()> {
         format_args!("Cluster {} is bootstrapped by {}.", bootstrap.cluster, output::list(&bootstrap_nodes)),
     )?;
     restored.filter(|_| !session.json).map_or(Ok(()), |restored| print_for_people(&restored))?;
+    if store.restore.is_some() && session.admin()?.may_be_a_drill().await.unwrap_or(false) {
+        eprintln!(
+            "That is not the URL at which the old cluster had its store, so this may be a drill, and that cluster's running \
+             clients will not come to it. If it is the real one, run `tidelog init --take-over-store`."
+        );
+    }
     // The cluster is restored whatever comes of this, and is not healthy if it has been left undone.
     if store.restore.is_some()
         && let Err(error) = finish_upgrade(&session).await

@@ -10,6 +10,7 @@ mod certificates;
 mod copying;
 mod dates;
 mod disks;
+mod drills;
 mod earlier_build;
 mod failing_calls;
 mod faults;

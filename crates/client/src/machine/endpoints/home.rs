@@ -4,19 +4,20 @@
 //! node is. The first cluster to be named is the client's own. From then on a node is sent no call or record, and its pages
 //! are not used, until it has named that one.
 //!
-//! A restored cluster has a new name, and does not say whose place it took. It may be a drill, beside the real one. It is
-//! taken for the client's only once the other nodes have all been tried in vain since it was seen, and it has shown a stream that the client
-//! knows, with the same id and time of birth.
+//! A restored cluster has a new name, and may be a drill, beside the real one. It is taken for the client's only if it has
+//! replaced that, by its own account. A copy of the store can be at the same URL elsewhere, and older clusters give no account.
+//! So the other nodes must also have all been tried in vain since it was seen, and it must show a stream that the client knows,
+//! with the same id and time of birth.
 
 use tidelog_protocol::net::ConnId;
-use tidelog_protocol::wire::{Bootstrap, CallId, Request, Response};
-use tidelog_protocol::{Address, ClusterId, Instant, Stream, StreamId, Timestamp};
+use tidelog_protocol::wire::{Bootstrap, CallId, Forebear, Request, Response};
+use tidelog_protocol::{Address, ClusterId, Instant, RestoreMark, Stream, StreamId, Timestamp};
 
 use super::Answer;
 use super::directory::Directory;
 
 /// The question that each connection begins with.
-pub(super) const IDENTITY_CALL: CallId = CallId(u64::MAX);
+pub(super) const IDENTITY_CALL: CallId = CallId::WITH_FOREBEARS;
 /// The question that a restored cluster is then asked.
 pub(super) const PROOF_CALL: CallId = CallId(u64::MAX - 1);
 /// More than one, since a stream may have been deleted, or made too late to be restored.
@@ -35,10 +36,32 @@ pub(super) enum Say {
     Final,
 }
 
+/// What a node says of its cluster.
+#[derive(Debug)]
+pub(super) struct Theirs {
+    pub bootstrap: Option<Bootstrap>,
+    /// Only a restored cluster has any. It is empty if the node has yet to learn them.
+    forebears: Option<Vec<Forebear>>,
+}
+
+impl Theirs {
+    pub fn of(answer: Answer) -> Option<Self> {
+        match answer.ok()? {
+            Response::Identify(it) => Some(Self { bootstrap: it.bootstrap, forebears: None }),
+            Response::IdentifyRestored(it, all) => {
+                Some(Self { bootstrap: it.bootstrap, forebears: Some(all) })
+            }
+            _ => None,
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Home {
     cluster: Option<ClusterId>,
     pub is_restored: bool,
+    /// As [`Theirs`] has them. It is empty too if the only node to answer has refused to say who it is.
+    forebears: Option<Vec<Forebear>>,
     /// Some streams that the client has looked up. The first is the next to be asked for.
     landmarks: Vec<(String, StreamId, Timestamp)>,
     trial: Option<Trial>,
@@ -67,12 +90,57 @@ impl Sighting {
 struct Trial {
     conn: ConnId,
     cluster: ClusterId,
+    forebears: Option<Vec<Forebear>>,
     due: Instant,
 }
 
 impl Home {
     pub fn is_known(&self) -> bool {
         self.cluster.is_some()
+    }
+
+    /// Whether a node must be asked again who it is, before any checkpoint is judged or taken.
+    pub fn is_unsure(&self) -> bool {
+        self.forebears.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    pub fn on_refusal(&mut self) {
+        if !self.is_known() {
+            self.forebears = Some(Vec::new());
+        }
+    }
+
+    pub fn may_be_a_drill(&self) -> bool {
+        self.forebears.iter().flatten().last().is_some_and(|parent| !parent.is_replaced)
+    }
+
+    /// What its checkpoints say of where they were taken.
+    pub fn mark(&self) -> Option<RestoreMark> {
+        self.forebears.as_ref().and(self.cluster).map(RestoreMark::from)
+    }
+
+    /// Whether that is the client's cluster, or one that it descends from.
+    pub fn descends_from(&self, mark: RestoreMark) -> bool {
+        let forebears = self.forebears.iter().flatten().map(|it| it.cluster);
+        forebears.chain(self.cluster).any(|it| mark == it.into())
+    }
+
+    /// Fails if the node is of a restored cluster that has not replaced the client's.
+    pub fn check_succession(&self, theirs: &Theirs) -> Result<(), String> {
+        let Some(cluster) = self.rival(theirs.bootstrap.as_ref()) else { return Ok(()) };
+        let ours = theirs.forebears.iter().flatten().find(|it| Some(it.cluster) == self.cluster);
+        let why = match (ours, &theirs.forebears) {
+            (Some(ours), _) if ours.is_replaced => return Ok(()),
+            // The descendants of a cluster that has forebears all name it.
+            (_, None) if self.mark().is_none() => return Ok(()),
+            (_, Some(all)) if all.is_empty() => "is still being restored",
+            (Some(_), _) => {
+                "was restored from a copy of the store, as a drill is: if it has taken the old one's place, run \
+                 `tidelog init --take-over-store` there"
+            }
+            (None, _) => "was restored, but not from this client's: if that is gone, start the client again",
+        };
+        Err(format!("is in cluster {cluster}, which {why}"))
     }
 
     /// The client's own cluster has this stream.
@@ -113,11 +181,11 @@ impl Home {
     }
 
     /// What the entry node must answer by `due`, if it is of a restored cluster that is not yet the client's.
-    pub fn begin_trial(&mut self, conn: ConnId, theirs: Option<&Bootstrap>, due: Instant) -> Option<Request> {
-        let cluster = self.rival(theirs)?;
+    pub fn begin_trial(&mut self, conn: ConnId, theirs: &Theirs, due: Instant) -> Option<Request> {
+        let cluster = self.rival(theirs.bootstrap.as_ref())?;
         let name = self.landmarks.first()?.0.clone();
         self.landmarks.rotate_left(1);
-        self.trial = Some(Trial { conn, cluster, due });
+        self.trial = Some(Trial { conn, cluster, forebears: theirs.forebears.clone(), due });
         Some(Request::Resolve(name))
     }
 
@@ -128,7 +196,8 @@ impl Home {
 
     /// Takes in its answer. If it is not to be used, this says why.
     pub fn end_trial(&mut self, conn: ConnId, answer: Answer) -> Result<(), String> {
-        let Trial { cluster, .. } = self.trial.take_if(|trial| trial.conn == conn).ok_or("answers twice")?;
+        let Trial { cluster, forebears, .. } =
+            self.trial.take_if(|trial| trial.conn == conn).ok_or("answers twice")?;
         let is_known = |it: &Stream| self.landmarks.contains(&(it.name.clone(), it.id, it.created_at));
         if !matches!(&answer, Ok(Response::Resolve(stream, _)) if is_known(stream)) {
             return Err(format!(
@@ -137,11 +206,13 @@ impl Home {
             ));
         }
         (self.cluster, self.sighting, self.is_restored) = (Some(cluster), None, true);
+        self.forebears = forebears;
         Ok(())
     }
 
     /// Takes in what a node says of its cluster. If it is not to be used, this says why.
-    pub fn admit(&mut self, theirs: Option<&Bootstrap>, say: Say) -> Result<(), String> {
+    pub fn admit(&mut self, Theirs { bootstrap, forebears }: Theirs, say: Say) -> Result<(), String> {
+        let theirs = bootstrap.as_ref();
         match (self.cluster, theirs) {
             (None, _) => {}
             _ if say == Say::Final => {}
@@ -154,6 +225,9 @@ impl Home {
                 ));
             }
             (Some(_), None) => return Err("is not part of a cluster yet".into()),
+        }
+        if self.is_unsure() || self.cluster != theirs.map(|bootstrap| bootstrap.cluster) {
+            self.forebears = forebears;
         }
         (self.cluster, self.sighting) = (theirs.map(|bootstrap| bootstrap.cluster), None);
         self.is_restored = theirs.is_some_and(|bootstrap| bootstrap.restore_from.is_some());

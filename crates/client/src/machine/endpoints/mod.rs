@@ -30,7 +30,7 @@ use bytes::Bytes;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::{ACK_TIMEOUT, RECENT};
 use tidelog_protocol::wire::{AdminResponse, CallId, ClientFrame, NodeFrame, Refusal, Request, Response};
-use tidelog_protocol::{Address, Instant, Now, PartitionId, Random, codec, marks};
+use tidelog_protocol::{Address, Checkpoint, Instant, Now, PartitionId, Random, RestoreMark, codec, marks};
 
 pub use calls::Answer;
 use calls::Calls;
@@ -38,7 +38,7 @@ use detours::Detours;
 use directory::Directory;
 pub use directory::Score;
 use entry::{Discovery, Entry, MEMBERS_CALL};
-use home::{Home, IDENTITY_CALL, PROOF_CALL, Say};
+use home::{Home, IDENTITY_CALL, PROOF_CALL, Say, Theirs};
 use links::{Links, Purpose};
 use trickles::Trickles;
 
@@ -216,9 +216,14 @@ impl Endpoints {
             Purpose::Detour | Purpose::Reads => Say::None,
             Purpose::Timing => return self.close(conn, net),
         };
-        if let (Say::Entry, Ok(Response::Identify(identity))) = (say, &answer) {
-            link.has_named_a_cluster = identity.bootstrap.is_some();
-            if self.home.is_too_soon_for(identity.bootstrap.as_ref(), &link.address, &self.directory) {
+        let theirs = Theirs::of(answer);
+        if let (Say::Entry, Some(theirs)) = (say, &theirs) {
+            link.has_named_a_cluster = theirs.bootstrap.is_some();
+            if let Err(why) = self.home.check_succession(theirs) {
+                marks::reached("client left a restored cluster that had not replaced its own");
+                return self.fail(now, conn, &why, net);
+            }
+            if self.home.is_too_soon_for(theirs.bootstrap.as_ref(), &link.address, &self.directory) {
                 return self.fail(
                     now,
                     conn,
@@ -226,16 +231,18 @@ impl Endpoints {
                     net,
                 );
             }
-            if let Some(request) = self.home.begin_trial(conn, identity.bootstrap.as_ref(), due) {
+            if let Some(request) = self.home.begin_trial(conn, theirs, due) {
                 return net.send(conn, &ClientFrame::Call(PROOF_CALL, request));
             }
         }
         // Only a secured node that is busy refuses, and that has accepted this client's credentials.
-        if let Ok(Response::Identify(identity)) = answer
-            && let Err(why) = self.home.admit(identity.bootstrap.as_ref(), say)
-        {
-            marks::reached("client left a node of another cluster");
-            return self.fail(now, conn, &why, net);
+        match theirs.map(|theirs| self.home.admit(theirs, say)) {
+            None => self.home.on_refusal(),
+            Some(Ok(())) => {}
+            Some(Err(why)) => {
+                marks::reached("client left a node of another cluster");
+                return self.fail(now, conn, &why, net);
+            }
         }
         link.is_identified = true;
         self.has_changed |= link.has_spoken;
@@ -244,6 +251,21 @@ impl Endpoints {
     /// Whether the client's cluster began with a restore.
     pub fn is_restored(&self) -> bool {
         self.home.is_restored
+    }
+
+    pub(crate) fn may_be_a_drill(&self) -> bool {
+        self.home.may_be_a_drill()
+    }
+
+    /// What a checkpoint that is taken now says of its cluster.
+    pub(crate) fn mark(&self) -> Option<RestoreMark> {
+        self.home.mark()
+    }
+
+    /// Fails if `place` was taken in a restored cluster that the client's does not descend from.
+    pub(crate) fn check_descent(&self, place: &Checkpoint) -> Result<(), crate::Error> {
+        let is_valid = place.taken_in.is_none_or(|mark| self.home.descends_from(mark));
+        if is_valid { Ok(()) } else { Err(crate::Error::TakenInAnotherRestore) }
     }
 
     /// Whether the node on `conn` cannot be of another cluster than the client's. Until then, its pushes must be held.
@@ -276,6 +298,10 @@ impl Endpoints {
             },
             NodeFrame::Reply(id, Err(Refusal::Unavailable(reason))) => {
                 self.trouble = Some(reason);
+                self.calls.retry_soon(now, id, &mut self.random);
+            }
+            NodeFrame::Reply(id, Ok(Response::Resolve(..))) if self.home.is_unsure() => {
+                net.send(conn, &ClientFrame::Call(IDENTITY_CALL, Request::Identify));
                 self.calls.retry_soon(now, id, &mut self.random);
             }
             NodeFrame::Reply(id, answer) => {

@@ -90,7 +90,7 @@ impl Member {
     /// Right after [`GroupEvent::Gained`]: starts those hashes from `place`, wherever it speaks for them.
     /// Where several places overlap, the furthest counts.
     pub fn start_from(&mut self, place: &Checkpoint) -> Result<(), Error> {
-        self.session.as_mut().map_or(Ok(()), |session| session.start_from(place))
+        self.session.as_mut().map_or(Ok(()), |session| session.start_from(place, &self.endpoints))
     }
 
     /// Commits every record that has been handed out. [`committed`](Self::committed) says how that went.
@@ -120,7 +120,7 @@ impl Member {
 
     /// For each range that the application has been told it owns, what has been handed out.
     pub fn checkpoints(&self) -> Vec<Checkpoint> {
-        self.session.iter().flat_map(Session::checkpoints).collect()
+        self.session.iter().flat_map(|it| it.checkpoints(self.endpoints.mark())).collect()
     }
 
     /// For each hash, the offset below which the group is known to have accepted this member's commits.

@@ -3,7 +3,7 @@
 //! Only the application's own calls change this. Whatever the member hears in the background, it stays
 //! true of the events that the application has taken, so a batch in hand always has its checkpoints.
 
-use tidelog_protocol::{Checkpoint, HashRange, Offset, RangeMap, Stream};
+use tidelog_protocol::{Checkpoint, HashRange, Offset, RangeMap, RestoreMark, Stream};
 
 /// A change of owner that the application has taken. It comes into force at the application's next call.
 #[derive(Debug)]
@@ -46,8 +46,12 @@ impl Progress {
         self.has_uncommitted
     }
 
-    pub fn checkpoints(&self, stream: &Stream) -> impl Iterator<Item = Checkpoint> {
-        self.owned.ranges().map(move |range| Checkpoint::in_stream(stream, range, &self.handed_out))
+    pub fn checkpoints(
+        &self,
+        stream: &Stream,
+        mark: Option<RestoreMark>,
+    ) -> impl Iterator<Item = Checkpoint> {
+        self.owned.ranges().map(move |range| Checkpoint::in_stream(stream, mark, range, &self.handed_out))
     }
 
     pub fn on_gained(&mut self, from: &Checkpoint) {

@@ -7,7 +7,7 @@ use std::task::Poll;
 
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::GroupKey;
-use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, RangeMap, Stream, marks};
+use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, RangeMap, RestoreMark, Stream, marks};
 
 use super::creation::Creation;
 use super::finish::Finish;
@@ -97,7 +97,7 @@ impl Session {
             }
             Stay::Staying => {
                 self.take_consent(endpoints);
-                self.offered = self.next_event(now);
+                self.offered = self.next_event(now, endpoints);
             }
         }
         if self.offered.is_some() {
@@ -130,16 +130,17 @@ impl Session {
         Some(event)
     }
 
-    pub fn start_from(&mut self, place: &Checkpoint) -> Result<(), Error> {
+    pub fn start_from(&mut self, place: &Checkpoint, endpoints: &Endpoints) -> Result<(), Error> {
         if !place.is_of(&self.stream) {
             return Err(Error::OtherStream(self.stream.name.clone()));
         }
+        endpoints.check_descent(place)?;
         self.progress.start_from(place);
         Ok(())
     }
 
-    pub fn checkpoints(&self) -> impl Iterator<Item = Checkpoint> {
-        self.progress.checkpoints(&self.stream)
+    pub fn checkpoints(&self, mark: Option<RestoreMark>) -> impl Iterator<Item = Checkpoint> {
+        self.progress.checkpoints(&self.stream, mark)
     }
 
     pub fn is_settled(&self) -> bool {
@@ -271,7 +272,12 @@ impl Session {
             Some(OwnerChange::Gained { range, .. }) => {
                 self.walk.adopt(range, self.progress.handed_out(), endpoints);
                 if let Some(finish) = &mut self.finish {
-                    let place = Checkpoint::in_stream(&self.stream, range, self.progress.handed_out());
+                    let place = Checkpoint::in_stream(
+                        &self.stream,
+                        endpoints.mark(),
+                        range,
+                        self.progress.handed_out(),
+                    );
                     finish.on_started(&self.stream.name, place);
                 }
             }
@@ -280,7 +286,7 @@ impl Session {
         }
     }
 
-    fn next_event(&mut self, now: Instant) -> Option<GroupEvent> {
+    fn next_event(&mut self, now: Instant, endpoints: &Endpoints) -> Option<GroupEvent> {
         if let Some(range) = self.progress.owned().without(self.membership.assigned()).next() {
             return Some(GroupEvent::Lost(range));
         }
@@ -288,7 +294,7 @@ impl Session {
         if let Some(range) = self.membership.assigned().without(self.progress.owned()).next() {
             let next = self.membership.starting_offsets(range, self.progress.processed());
             return Some(GroupEvent::Gained {
-                from: Checkpoint::in_stream(&self.stream, range, &next),
+                from: Checkpoint::in_stream(&self.stream, endpoints.mark(), range, &next),
                 fence,
             });
         }

@@ -24,7 +24,7 @@ pub(super) struct Lookups {
     /// The hashes that have nothing to read before that page.
     stuck: RangeMap<bool>,
     has_doubted_it: bool,
-    /// Its owner's places are a reader's, and not probes, which may be anywhere.
+    /// Its owner is still at a checkpoint that does not say where it was taken.
     pub minds_strays: bool,
 }
 

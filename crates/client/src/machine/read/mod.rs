@@ -93,7 +93,7 @@ impl Reader {
     /// Covers exactly the records that have been handed out. There is none until it has opened.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         let (bounds, walk) = self.open.as_ref()?;
-        Some(Checkpoint::in_stream(&bounds.stream, self.options.range, walk.next()))
+        Some(Checkpoint::in_stream(&bounds.stream, self.endpoints.mark(), self.options.range, walk.next()))
     }
 
     /// The gaps that it has passed since this was last asked.
@@ -124,6 +124,9 @@ impl Reader {
             walk.adopt(self.options.range, &bounds.start, &mut self.endpoints);
             if self.options.start == Start::Earliest {
                 walk.follow_floor(bounds.open.clone());
+            }
+            if matches!(&self.options.start, Start::Checkpoint(place) if place.taken_in.is_none()) {
+                walk.mind_strays();
             }
             if self.options.skips_expired {
                 walk.skip_expired();

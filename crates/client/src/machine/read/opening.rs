@@ -215,7 +215,10 @@ impl Opening {
         let (mut start, mut open) = (RangeMap::default(), RangeMap::default());
         routes.partitions.iter().for_each(|(range, partition)| open.set(*range, *partition));
         match &self.start {
-            Some(Start::Checkpoint(checkpoint)) => start = offsets_of(checkpoint, &stream, self.range)?,
+            Some(Start::Checkpoint(checkpoint)) => {
+                start = offsets_of(checkpoint, &stream, self.range)?;
+                endpoints.check_descent(checkpoint)?;
+            }
             Some(Start::Earliest) => {
                 let (from, after) = (Checkpoint::origin(stream.id, self.range), PartitionId(u64::MAX - 1));
                 self.open.push((endpoints.call(Request::Lineage { from, after }), Question::Floor));

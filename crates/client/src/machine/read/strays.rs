@@ -1,4 +1,5 @@
-//! Telling a place in another restore, such as a drill, from one in this cluster's own past.
+//! Telling a place in another restore, such as a drill, from one in this cluster's own past, if its checkpoint does not say where
+//! it was taken. Those of earlier builds never do.
 //!
 //! Both lie in the offsets that this cluster's restore has jumped over. Each restore jumps by twice [`RESTORE_JUMP`] beyond
 //! all that the old cluster can have used, and a later one only a little further. So a place of the old cluster's is far below

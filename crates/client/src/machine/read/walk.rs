@@ -90,11 +90,15 @@ impl Walk {
         self.position.follows_floor = Some(open);
     }
 
-    /// For a walk from a checkpoint or a commit. It fails if that is beyond the end, where it would skip all that comes,
-    /// or [in another restore](super::strays).
+    /// For a walk from a checkpoint or a commit. It fails if that is beyond the end, where it would skip all that comes.
     pub fn checking_ends(mut self) -> Self {
-        (self.checks_ends, self.lookups.minds_strays) = (true, true);
+        self.checks_ends = true;
         self
+    }
+
+    /// Has it fail if its first place seems to be [in another restore](super::strays).
+    pub fn mind_strays(&mut self) {
+        self.lookups.minds_strays = true;
     }
 
     /// For a walk whose reader is to [hear](Self::take_gaps) of the gaps that it passes.
@@ -253,6 +257,7 @@ impl Walk {
                 Ok(Response::Lineage(page)) => {
                     // Had retention deleted an object, the page would have said so.
                     self.position.on_lineage(page, places)?;
+                    self.lookups.minds_strays &= !self.is_placed();
                     places
                         .filter(|_| self.lookups.bad_page().is_none())
                         .map_or(Ok(()), |range| self.check_objects(range))?;

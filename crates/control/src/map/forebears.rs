@@ -1,0 +1,60 @@
+//! The clusters that a restored one descends from.
+//!
+//! Their checkpoints are valid here. But their clients may come only if this has taken their place, and is no drill.
+
+use tidelog_protocol::ClusterId;
+use tidelog_protocol::wire::Forebear;
+
+use super::Map;
+
+impl Map {
+    /// The oldest first. Restores by earlier builds, and below version 3, noted none.
+    pub fn forebears(&self) -> &[Forebear] {
+        &self.safeguards.stamps.forebears
+    }
+
+    /// It has just been restored from `parent`, whose store was at `url`. One that had none has been salvaged.
+    pub(super) fn note_parent(&mut self, parent: ClusterId, url: Option<&str>) {
+        let is_copy = url.is_some_and(|url| Some(url) != self.store_url());
+        let forebears = &mut self.safeguards.stamps.forebears;
+        forebears.push(Forebear { cluster: parent, is_replaced: true });
+        forebears.iter_mut().for_each(|it| it.is_replaced &= !is_copy);
+    }
+
+    /// An operator has said that this is the real cluster.
+    pub(super) fn replace_forebears(&mut self) {
+        self.safeguards.stamps.forebears.iter_mut().for_each(|it| it.is_replaced = true);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_protocol::wire::Bootstrap;
+    use tidelog_protocol::{Member, NodeId, Timestamp, Version};
+
+    use super::*;
+
+    fn bootstrap(cluster: u64, restore_from: Option<&str>) -> Bootstrap {
+        let voters = vec![Member { id: NodeId(cluster), address: "127.0.0.1:1".into() }];
+        let restore_from = restore_from.map(Into::into);
+        Bootstrap { cluster: ClusterId(cluster), voters, restore_from, version: Version::SAFEGUARDS }
+    }
+
+    /// The first cluster's store is `own`.
+    fn replaced_after(restores: &[&str]) -> Vec<bool> {
+        let mut map = Map::default();
+        map.apply_bootstrap(&bootstrap(1, None));
+        map.archive.url = Some("own".into());
+        for (cluster, url) in (2..).zip(restores) {
+            map = map.restored(&bootstrap(cluster, Some(url)), Default::default(), Timestamp(0), false).0;
+        }
+        map.forebears().iter().map(|it| it.is_replaced).collect()
+    }
+
+    #[test]
+    fn a_second_drill_in_the_same_copy_replaces_only_the_first() {
+        assert_eq!(replaced_after(&["own", "own"]), [true, true]);
+        assert_eq!(replaced_after(&["own", "copy"]), [false, false]);
+        assert_eq!(replaced_after(&["copy", "copy"]), [false, true]);
+    }
+}

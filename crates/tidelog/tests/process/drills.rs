@@ -1,0 +1,113 @@
+//! A restore from a copy of the store, which clients meet at their own cluster's addresses.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, process, thread};
+
+use crate::object_store::archiving;
+use crate::support::{TestCluster, eventually, numbered};
+
+fn copy(from: &Path, name: &str) -> PathBuf {
+    let to = from.with_file_name(name);
+    _ = fs::remove_dir_all(&to);
+    assert!(process::Command::new("cp").arg("-a").args([from, &to]).status().unwrap().success());
+    to
+}
+
+/// The store has the numbers below 10. Its nodes are dead.
+fn lost_cluster(nodes: usize, before_its_end: impl FnOnce(&TestCluster)) -> (TestCluster, PathBuf) {
+    let (mut cluster, store) = archiving(nodes, &format!("--replicas {nodes}"));
+    cluster.save_numbers(0..10);
+    cluster.roll_all();
+    cluster.until_archived();
+    before_its_end(&cluster);
+    cluster.kill_all().unwrap();
+    (cluster, store)
+}
+
+fn restore(cluster: &mut TestCluster, store: &Path) {
+    cluster.kill_all().unwrap();
+    cluster.nodes().iter().for_each(|node| fs::remove_dir_all(&node.dir).unwrap());
+    cluster.up_with(&["--restore".into(), format!("file://{}", store.display())]).unwrap();
+}
+
+#[test]
+fn a_producer_goes_to_a_restore_from_a_copy_only_once_that_is_called_the_real_one() {
+    let mut started = None;
+    let (mut cluster, store) = lost_cluster(1, |cluster| {
+        let mut producer = cluster.tidelog("produce s --json").spawn();
+        let mut input = producer.stdin();
+        input.write_all(numbered(10).as_bytes()).unwrap();
+        assert_eq!(producer.next_json()["outcome"], "saved");
+        started = Some((producer, input));
+    });
+    let (producer, mut input) = started.unwrap();
+    restore(&mut cluster, &copy(&store, "copy"));
+    input.write_all(numbered(11).as_bytes()).unwrap();
+    thread::sleep(Duration::from_secs(4));
+    assert_eq!(producer.printed().count(), 0, "it has joined the drill");
+
+    cluster.tidelog("init --take-over-store").succeeds();
+    assert_eq!(producer.next_json()["outcome"], "saved");
+    assert_eq!(cluster.read_numbers(None).0.last(), Some(&11));
+}
+
+#[test]
+fn a_checkpoint_of_a_drill_is_valid_only_there_and_in_what_is_restored_from_that() {
+    let (mut cluster, store) = lost_cluster(1, |_| {});
+    let drill = copy(&store, "copy");
+    restore(&mut cluster, &drill);
+    let (_, place) = cluster.read_numbers(None);
+    restore(&mut cluster, &drill);
+    cluster.save_numbers(20..21);
+    assert_eq!(cluster.read_numbers(Some(&place)).0, [20]);
+
+    restore(&mut cluster, &store);
+    for command in ["consume s --until-end", "group reset s g"] {
+        cluster.tidelog(&format!("{command} --checkpoint {place}")).fails(1, "taken in another restore");
+    }
+}
+
+/// The cluster goes back to a backup with the numbers below 10, and a reader passes that jump. It then goes back to one with
+/// the numbers below `end`. This gives what the reader gets next.
+fn after_two_backups(mut cluster: TestCluster, end: u32) -> Vec<u32> {
+    let mut back_up = |numbers, name: &str| {
+        cluster.save_numbers(numbers);
+        cluster.kill_all().unwrap();
+        let backups = [0, 1, 2].map(|node| copy(&cluster.nodes()[node].dir, &format!("{name}-{node}")));
+        cluster.up().unwrap();
+        backups
+    };
+    let backups = [back_up(0..10, "first"), back_up(10..end, "second")];
+    let mut go_back = |backups: &[PathBuf], numbers, place: Option<&str>| {
+        cluster.kill_all().unwrap();
+        for (node, backup) in backups.iter().enumerate() {
+            copy(backup, &format!("node-{node}"));
+            cluster.start(node).unwrap();
+        }
+        let give_up = format!("node give-up {} --accept-loss", cluster.nodes()[0].address());
+        eventually("it goes on", || (cluster.tidelog(&give_up).run().code == Some(0)).then_some(()));
+        cluster.save_numbers(numbers);
+        cluster.read_numbers(place)
+    };
+    let (_, place) = go_back(&backups[0], 20..30, None);
+    go_back(&backups[1], 30..40, Some(&place)).0
+}
+
+/// Its place is then in a jump that was given up, just as one of a drill's would be.
+#[test]
+fn a_reader_goes_on_when_a_restored_cluster_has_gone_back_to_a_backup_twice() {
+    let (mut cluster, store) = lost_cluster(3, |_| {});
+    restore(&mut cluster, &store);
+    cluster.tidelog("stream delete s").succeeds();
+    cluster.tidelog("stream create s --partitions 1").succeeds();
+    assert_eq!(after_two_backups(cluster, 10), Vec::from_iter(30..40));
+}
+
+/// Its checkpoint does not say where the first backup ended.
+#[test]
+#[should_panic(expected = "it has skipped records")]
+fn known_issue_a_reader_skips_what_only_the_second_of_two_backups_has() {
+    assert!(after_two_backups(TestCluster::with_stream(3, 1), 20).contains(&10), "it has skipped records");
+}
