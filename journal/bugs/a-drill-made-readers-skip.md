@@ -5,7 +5,7 @@
 **Cause.** Any offset that a restore had jumped over was taken for "past the parent", whichever history it was from.
 
 **Fix.** A checkpoint that is taken in a restored cluster names that cluster, and is valid only there and in [its descendants](clients-deserted-their-cluster-for-a-drill.md#a-client-that-reached-only-the-drill).
-A running reader follows only a cluster that has replaced its own, so it needs no check. The name is a needless edge between two runs, as the date is, so earlier builds read past it.
+A running reader follows only a cluster that has replaced its own, and fails if it began in a drill and finds only another restore. The name is a needless edge between two runs, as the date is, so earlier builds read past it.
 
 **The first fix** went by distance, and is now kept only for the first place of a checkpoint that names no cluster: [`strays.rs`](../../crates/client/src/machine/read/strays.rs).
 It fails if that is less than 2^39 below its partition's start, and over 2^39 beyond the end of that one's only parent. That missed a drill of over a day and a half before.

@@ -75,7 +75,7 @@ impl Admin {
         Ok(identity)
     }
 
-    /// Whether the cluster was restored from a copy of its parent's store, so that the clients of that do not come to it.
+    /// Whether the cluster was restored from a copy of some forebear's store, so that the clients of that do not come to it.
     pub async fn may_be_a_drill(&self) -> Result<bool, Error> {
         self.identify().await?;
         Ok(self.driver.peek(Endpoints::may_be_a_drill))

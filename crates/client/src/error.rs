@@ -105,7 +105,7 @@ pub enum Error {
     },
     /// The checkpoint names a restored cluster, and this one is not that or a descendant of it.
     #[error(
-        "the checkpoint was taken in another restore of this stream, such as a drill, so it would skip whatever only this \
+        "the reader's place was taken in another restore of this stream, such as a drill, so it would skip whatever only this \
          cluster has. Start from a checkpoint that is older than that restore, or from a time"
     )]
     TakenInAnotherRestore,

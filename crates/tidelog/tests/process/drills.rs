@@ -62,8 +62,11 @@ fn a_checkpoint_of_a_drill_is_valid_only_there_and_in_what_is_restored_from_that
     restore(&mut cluster, &drill);
     cluster.save_numbers(20..21);
     assert_eq!(cluster.read_numbers(Some(&place)).0, [20]);
+    let reader = cluster.tidelog("consume s --json").spawn();
+    while reader.next_json()["value"] != "20" {}
 
     restore(&mut cluster, &store);
+    assert!(reader.finish().stderr.contains("taken in another restore"));
     for command in ["consume s --until-end", "group reset s g"] {
         cluster.tidelog(&format!("{command} --checkpoint {place}")).fails(1, "taken in another restore");
     }

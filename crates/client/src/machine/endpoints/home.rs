@@ -67,6 +67,10 @@ pub(super) struct Home {
     trial: Option<Trial>,
     /// Where a restored cluster has been seen, since a node last named the client's.
     sighting: Option<Sighting>,
+    /// Why one has been turned down since then. It says more than that the others are down.
+    pub rejection: Option<String>,
+    /// The client's own cluster was a drill, and only another restore of the same is left.
+    pub is_stranded: bool,
 }
 
 /// Earlier failures say nothing, since the client may have had no network at all.
@@ -111,7 +115,7 @@ impl Home {
     }
 
     pub fn may_be_a_drill(&self) -> bool {
-        self.forebears.iter().flatten().last().is_some_and(|parent| !parent.is_replaced)
+        self.forebears.iter().flatten().any(|it| !it.is_replaced)
     }
 
     /// What its checkpoints say of where they were taken.
@@ -123,6 +127,15 @@ impl Home {
     pub fn descends_from(&self, mark: RestoreMark) -> bool {
         let forebears = self.forebears.iter().flatten().map(|it| it.cluster);
         forebears.chain(self.cluster).any(|it| mark == it.into())
+    }
+
+    /// Whether the client is in a drill, and the node is of another restore of what that was made from.
+    pub fn is_drill_of(&self, theirs: &Theirs) -> bool {
+        let is_ours = |it: &Forebear| self.forebears.iter().flatten().any(|ours| ours.cluster == it.cluster);
+        let mut theirs = theirs.forebears.iter().flatten();
+        self.may_be_a_drill()
+            && theirs.clone().any(is_ours)
+            && theirs.all(|it| Some(it.cluster) != self.cluster)
     }
 
     /// Fails if the node is of a restored cluster that has not replaced the client's.
@@ -206,7 +219,7 @@ impl Home {
             ));
         }
         (self.cluster, self.sighting, self.is_restored) = (Some(cluster), None, true);
-        self.forebears = forebears;
+        (self.forebears, self.rejection) = (forebears, None);
         Ok(())
     }
 
@@ -230,6 +243,7 @@ impl Home {
             self.forebears = forebears;
         }
         (self.cluster, self.sighting) = (theirs.map(|bootstrap| bootstrap.cluster), None);
+        (self.rejection, self.is_stranded) = (None, false);
         self.is_restored = theirs.is_some_and(|bootstrap| bootstrap.restore_from.is_some());
         Ok(())
     }

@@ -88,7 +88,7 @@ impl Endpoints {
 
     /// The last thing that went wrong with an entry node, in words for a person.
     pub fn trouble(&self) -> &str {
-        self.trouble.as_deref().unwrap_or("the node has not answered yet")
+        self.rejection().or(self.trouble.as_deref()).unwrap_or("the node has not answered yet")
     }
 
     /// Another node than the entry node if there is one, for a connection that should not fail with it.
@@ -221,6 +221,9 @@ impl Endpoints {
             link.has_named_a_cluster = theirs.bootstrap.is_some();
             if let Err(why) = self.home.check_succession(theirs) {
                 marks::reached("client left a restored cluster that had not replaced its own");
+                self.home.is_stranded = self.home.is_drill_of(theirs)
+                    && !self.home.is_too_soon_for(theirs.bootstrap.as_ref(), &link.address, &self.directory);
+                self.home.rejection = Some(format!("{} {why}", link.address));
                 return self.fail(now, conn, &why, net);
             }
             if self.home.is_too_soon_for(theirs.bootstrap.as_ref(), &link.address, &self.directory) {
@@ -251,6 +254,16 @@ impl Endpoints {
     /// Whether the client's cluster began with a restore.
     pub fn is_restored(&self) -> bool {
         self.home.is_restored
+    }
+
+    /// Why it does not use a restored cluster that it has met, while its own is out of reach.
+    pub(crate) fn rejection(&self) -> Option<&str> {
+        self.home.rejection.as_deref()
+    }
+
+    /// Whether it began in a drill that has gone, and another restore is in its place.
+    pub(crate) fn is_stranded(&self) -> bool {
+        self.home.is_stranded
     }
 
     pub(crate) fn may_be_a_drill(&self) -> bool {

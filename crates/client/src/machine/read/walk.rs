@@ -156,6 +156,9 @@ impl Walk {
     }
 
     pub fn waiting_for(&self, endpoints: &Endpoints) -> Option<Waiting> {
+        if let Some(why) = endpoints.rejection() {
+            return Some(Waiting::Cluster(why.into()));
+        }
         let failing = self.feeds.iter().find(|(_, feed)| feed.ready && feed.failing_since().is_some());
         let Some((&Leg { partition, range }, _)) = failing else {
             return self.position.unplaced().next().map(|_| Waiting::Cluster(endpoints.trouble().into()));
@@ -229,6 +232,9 @@ impl Walk {
         endpoints: &mut Endpoints,
         net: &mut dyn Network,
     ) -> Result<Instant, Error> {
+        if endpoints.is_stranded() {
+            return Err(Error::TakenInAnotherRestore);
+        }
         if endpoints.take_changed() {
             self.on_connections_changed(endpoints);
         }
