@@ -310,3 +310,7 @@ A failed upload of the empty object must go, as before, so the sweep now deletes
 
 `known_issue_a_producer_that_reaches_only_a_drill_takes_it_for_its_cluster` is now a plain test, with the same faults and wait, in which the drill says that it is from a copy.
 The case in which it says what a successor would is still expected to fail, under a name that says so.
+
+## A dispute after a contest
+
+`batches_of_many_connections_do_not_push_out_one_whose_retry_is_awaited` changed its connection before every batch. It now keeps it for the one that follows the contest, since [that change makes the displaced batch a guess](bugs/kafkajs-reused-its-numbers.md#when-nothing-shows-which-was-acknowledged). It demands the same ack.

@@ -10,8 +10,24 @@
 
 **Cost.** One more look at the socket for each request of a client that may be KafkaJS.
 
+## Turns
+
+**A later tester** doubled a record with one closed connection, on KafkaJS's defaults: another task's send had the new connection ask the slots before the first try had landed, and it asked only once.
+To ask again, or to look for the hang-up later, would only have narrowed that.
+
+**Fix.** The question now begins a [turn](../../crates/replica/src/slots/turns.rs) in every slot's log, and a slot stores records without keys only for the latest turn. So an earlier connection's try is either seen or refused, however late it is.
+A connection that is refused so asks again. And since the question is committed, a deposed leader can no longer answer it. The hang-up is still watched for, now until the request is queued.
+
+**Tests.** `test_a_first_try_without_a_key_may_land_between_another_tasks_send_and_its_retry`, `only_the_latest_turn_stores_anything_under_any_leader_and_in_a_child`, and
+`test_a_kafkajs_record_without_a_key_is_stored_once_if_its_first_try_comes_last`, which was expected to fail. The tester's script doubled six records of six, and now none.
+
+**Cost.** One commit in each of the topic's partitions when such a producer reconnects, and about 200 bytes for each slot, for a day. On a node whose memory for keys is full it must wait, as a new producer does.
+Entries at version 3 have a new variant, and such a batch has its turn in place of its epoch.
+
+An idempotent kafka-python 2.2 sends the same bytes as KafkaJS, but through three connections, which took the turn from each other for ever: 600 records took 22 s.
+So a connection that has lost its turn three times takes no more. That client then has up to three retries on each (`test_a_client_that_only_looks_like_kafkajs_soon_writes_through_three_nodes_unhindered`). Its version 3 and aiokafka have none.
+
 ## What is left
 
-A first try that had been read before the freeze, and had not reached its leader, or whose client's hang-up does not reach the node. A new connection asks the slots only once. So it is enough that another task's send has it ask before the first try has landed: a tester reports that with slow syncs and one closed connection. No fix for that was tried.
-To stop those, a new connection would have to fence every slot of the topic, in the log.
-That would give each such producer a row in each slot, and was not built. `test_a_kafkajs_record_without_a_key_is_stored_once_if_its_first_try_comes_last` is expected to fail.
+A first try that is its connection's first, and comes so late that it takes its turn after the producer has stored the retry and gone on from that, while its client's hang-up does not reach the node.
+It is then just what a new connection's repeat on purpose would be. And a connection of KafkaJS's that has lost its turn to three such tries.

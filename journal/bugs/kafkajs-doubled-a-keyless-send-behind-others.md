@@ -21,5 +21,5 @@ A proxy that drops an answer and hangs up ends the connection just as such a cli
 
 ## A hang-up during a sync
 
-**Found by** a later tester, and open. On its defaults KafkaJS doubled a keyless record after one closed connection, if another task sent meanwhile: in 6 runs of 6 with 10 to 160 ms added to a sync, and in none of 10 without.
-From reading, the hang-up is looked for only before the slots are asked, and the new connection asks only once. It has no test yet.
+**Found by** a later tester. On its defaults KafkaJS doubled a keyless record after one closed connection, if another task sent meanwhile: in 6 runs of 6 with 10 to 160 ms added to a sync, and in none of 10 without.
+[Turns](a-late-first-try-doubled-a-keyless-record.md#turns) have ended that.

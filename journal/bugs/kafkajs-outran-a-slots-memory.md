@@ -11,3 +11,13 @@ To have the slot refuse a 65th was rejected: batches that were given up stay asi
 **Test.** `test_kafkajs_is_not_told_to_retry_more_stored_batches_than_a_slot_remembers`. In the tester's script every record is now there once, and one send failed.
 
 **Cost.** Such sends fail, where they waited.
+
+## Over several connections
+
+**Found by** a tester, by reading. That bound was each connection's own, so four together could still push out a batch whose retry was due. And 64 that had been given up left no room for one that might come a second time.
+
+**Fix.** Each kind has its own 64. And a row that has displaced 48 in two minutes takes no other, so that the refusal ends by itself.
+
+**Tests.** `a_row_displaces_no_more_batches_than_it_can_remember_until_their_retries` and `nor_do_batches_that_were_given_up_push_out_one_that_may_come_a_second_time`.
+
+**Cost.** Such a producer gets `KAFKA_STORAGE_ERROR` in that slot for up to two minutes.

@@ -59,3 +59,9 @@ The test is `a_batch_is_not_taken_for_a_retry_before_one_like_it_has_had_time_to
 One that is not would fail every retry of a stored batch whose times KafkaJS sets, at every lost answer, and callers would send those again and double them. What is dropped has the key, value and headers of a stored record, and only another time.
 
 **Since then** the guess about times has been [replaced by an error](kafkajs-was-acknowledged-on-a-guess.md), and the tests of it that are named here with it.
+
+## When nothing shows which was acknowledged
+
+The request after a contest could be given up too, and land behind the next. If the producer then changed its connection once more, the row guessed that the later of the two had been acknowledged, and stored its retry again.
+Now both are disputed, so a batch like either fails once as probably stored. The expected failure has become `nor_is_it_if_nothing_shows_which_of_the_two_was_acknowledged`.
+It costs that error where a connection is lost just after a contest, in place of an ack.

@@ -44,13 +44,15 @@ def test_a_kafkajs_heartbeat_without_a_key_is_stored_though_it_connects_for_each
     expect(site, topic, ["alive"] * 3)
 
 
-@known_issue("its first connection does not know that it has left")
-def test_a_kafkajs_record_without_a_key_is_stored_once_if_its_first_try_comes_last(site):
-    topic, old, new = site.create("overtaken", 2), Connection(site.nodes, 0), Connection(site.nodes, 1)
-    producer = old.producer_id()
-    for connection, slot in [(new, 1), (old, 0)]:
-        connection.produce(topic, batch("once", producer, 0), slot)
-    expect(site, topic, ["once"])
+@known_issue("the node sees the same when a new connection repeats the record on purpose")
+def test_a_first_try_without_a_key_is_not_stored_after_its_producer_has_gone_on_from_the_retry(site):
+    topic = site.create("overtaken", 2)
+    first, old, new = (Connection(site.nodes, it) for it in range(3))
+    producer = first.producer_id()
+    new.produce(topic, batch("once", producer, 0), 1)
+    new.produce(topic, batch("next", producer, 1, key="van"), 1)
+    old.produce(topic, batch("once", producer, 0), 0)
+    expect(site, topic, ["once", "next"])
 
 
 @known_issue("a slot knows Sarama's batches by their first records")

@@ -253,6 +253,37 @@ def test_a_request_without_keys_is_not_stored_once_its_client_has_gone(site):
     assert values(site, topic).count("once") == 1
 
 
+def test_a_kafkajs_record_without_a_key_is_stored_once_if_its_first_try_comes_last(site):
+    topic, old, new = site.create("overtaken", 2), Connection(site.nodes, 0), Connection(site.nodes, 1)
+    producer = old.producer_id()
+    errors = [it.produce(topic, batch("once", producer, 0), slot)[0] for it, slot in [(new, 1), (old, 0)]]
+    assert (errors, values(site, topic)) == ([0, NOT_ENOUGH_REPLICAS], ["once"])
+
+
+@pytest.mark.parametrize("has_asked", [True, False], ids=["later on its connection", "first on it"])
+def test_a_first_try_without_a_key_may_land_between_another_tasks_send_and_its_retry(site, has_asked):
+    topic = site.create(f"between-{has_asked}", 4)
+    first, old, new = (Connection(site.nodes, it) for it in range(3))
+    producer = first.producer_id()
+    if has_asked:
+        assert old.produce(topic, batch("before", producer, 0), 3)[0] == 0
+    assert new.produce(topic, batch("other", producer, 0), 1)[0] == 0
+    old.produce(topic, batch("once", producer, 0), 0)
+    error, _ = insist(new, topic, lambda: batch("once", producer, 0), 2)
+    assert (error, values(site, topic).count("once")) == (0 if has_asked else UNKNOWN_SERVER_ERROR, 1)
+
+
+def test_a_client_that_only_looks_like_kafkajs_soon_writes_through_three_nodes_unhindered(site):
+    topic, connections = site.create("three-at-once", 3), [Connection(site.nodes, it) for it in range(3)]
+    producer, errors = connections[0].producer_id(), []
+    for first in range(8):
+        for slot, connection in enumerate(connections):
+            records = batch(f"{first}-{slot}", producer, first)
+            errors.append(connection.produce(topic, records, slot)[0])
+            assert errors[-1] == 0 or connection.produce(topic, records, slot)[0] == 0
+    assert errors[-9:] == [0] * 9 and len(values(site, topic)) == 24
+
+
 def test_a_send_to_several_slots_is_not_stored_in_part_for_anothers_lost_answer(site):
     """Its retry would have new times, and so would fail."""
     topic, old, new = site.create("in-part", 2), Connection(site.nodes, 0), Connection(site.nodes, 1)

@@ -159,7 +159,8 @@ impl SlotWriter {
         self.driver.with(|Dispatcher(it), _| it.on_given_up((topic, slot), producer));
     }
 
-    /// What each of these slots has of this producer, if anything.
+    /// What each of these slots has of this producer, if anything. The cluster must be at version 3, since a node of release 0.2
+    /// would take the numbers for records.
     pub async fn look(
         &self,
         topic: &Stream,
@@ -168,17 +169,15 @@ impl SlotWriter {
         timeout: Duration,
     ) -> Result<Vec<(u32, Unheard)>, AppendError> {
         let mut found = Vec::new();
-        let Some(&first) = slots.first() else { return Ok(found) };
-        // A node of release 0.2 would take the numbers for records.
-        if self.claim(topic, (first, &[]), ClaimStep::Ask, timeout).await? == SlotClaim::NotKept {
-            return Ok(found);
-        }
         for slots in slots.chunks(LOOKS_AT_ONCE) {
             let ask =
                 |&slot| (slot, self.tell(topic, (slot, &[producer, look.into()], ClaimStep::Look), timeout));
             for (slot, answer) in Vec::from_iter(slots.iter().map(ask)) {
                 match answer.await {
-                    Ok(0) | Err(AppendError::AlreadyStored) => {}
+                    Ok(0) => {}
+                    // Its leader has yet to hear of the cluster's version.
+                    Err(AppendError::AlreadyStored) if !matches!(look, Look::Begin(_)) => {}
+                    Err(AppendError::AlreadyStored) => return Err(AppendError::TimedOut),
                     answer => found.push((slot, Unheard(answer?))),
                 }
             }

@@ -3,6 +3,7 @@
 //! As in Kafka, a request is carried out when those before it have been answered. But Produce, OffsetCommit and
 //! ListOffsets are begun as they are read. librdkafka sends a request for each slot, and could not wait a commit for each.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -82,11 +83,14 @@ async fn read(
             }
         };
         let may_be_kafkajs = lock(&connection.contests).may_be_kafkajs(0, true);
-        let more =
-            may_be_kafkajs.then(|| input.fill_buf().now_or_never()).flatten().map(|it| it.map(<[u8]>::len));
-        if matches!(more, Some(Ok(0) | Err(_))) {
-            connection.stalls.on_hang_up();
-        }
+        let mut more = Ok(0);
+        let watching = async {
+            more = input.fill_buf().await.map(<[u8]>::len);
+            if matches!(more, Ok(0) | Err(_)) {
+                connection.stalls.on_hang_up();
+            }
+            std::future::pending::<Infallible>().await
+        };
         let arrival = Arrival {
             label: Label::of(&frame)?,
             frame,
@@ -94,9 +98,13 @@ async fn read(
             connection: connection.clone(),
             session: session.clone(),
         };
-        place.send(unheard(keeper, requests::begin(arrival)).await?);
+        place.send(tokio::select! {
+            biased;
+            never = watching, if may_be_kafkajs => match never {},
+            pending = unheard(keeper, requests::begin(arrival)) => pending?,
+        });
         connection.stay.set_reading(false);
-        more.transpose()?;
+        more?;
     }
     Ok(())
 }

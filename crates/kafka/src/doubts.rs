@@ -37,7 +37,7 @@ impl Default for Doubts {
     }
 }
 
-fn any_but_zero() -> u32 {
+pub(crate) fn any_but_zero() -> u32 {
     (std::hash::RandomState::new().hash_one(0) as u32).max(1)
 }
 

@@ -4,20 +4,24 @@
 //! It fails, as one that may be stored, if a slot has a batch of a request like it which may have had no answer, and it does
 //! not have that very batch again. It cannot be acknowledged, since a repeat on purpose is the same bytes. A connection knows
 //! its own failed requests, and asks the slots about those of earlier connections. There it doubts every batch that its
-//! producer has not gone on from, since only the next number shows that an answer was heard.
+//! producer has not gone on from, since only the next number shows that an answer was heard. To ask begins its
+//! [turn](tidelog_protocol::wire::Look::Begin), so that an earlier connection can store nothing that it has not been told of.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Instant;
 
 use tidelog_protocol::StreamId;
-use tidelog_protocol::wire::Unheard;
+use tidelog_protocol::wire::{Caution, Unheard};
 
 use crate::contests::LONGEST_RETRY;
 
 /// One that is forgotten is asked about again.
 const MAX_TOPICS: usize = 1024;
 const MAX_SUSPECTS: usize = 1 << 15;
+/// KafkaJS writes through one connection, which loses its turn only to one that it has left. kafka-python 2.2 sends the same
+/// bytes through three at once, and its retries keep their slots.
+const MAX_LOST_TURNS: u8 = 3;
 
 /// A topic and a producer id.
 pub(crate) type Writer = (StreamId, u64);
@@ -27,7 +31,9 @@ pub(crate) type Writer = (StreamId, u64);
 pub(crate) struct Keyless {
     /// It was issued here, so it has had no earlier connection.
     pub new_producer: Option<u64>,
-    asked: BTreeSet<Writer>,
+    /// Each with its turn.
+    asked: BTreeMap<Writer, u16>,
+    lost_turns: u8,
     /// Each with its request, its slot and its records.
     suspects: BTreeSet<(Writer, u32, u32, u32)>,
     /// When a request last failed, or the slots were asked.
@@ -36,7 +42,25 @@ pub(crate) struct Keyless {
 
 impl Keyless {
     pub fn should_ask(&self, writer: Writer) -> bool {
-        self.new_producer != Some(writer.1) && !self.asked.contains(&writer)
+        self.new_producer != Some(writer.1) && !self.asked.contains_key(&writer)
+    }
+
+    pub fn turn(&self, writer: Writer) -> u16 {
+        if self.takes_turns() { self.asked.get(&writer).copied().unwrap_or(0) } else { Caution::ANY_TURN }
+    }
+
+    pub fn takes_turns(&self) -> bool {
+        self.lost_turns < MAX_LOST_TURNS
+    }
+
+    /// A batch of this turn has been refused, since another connection has begun a later one.
+    pub fn on_turn_lost(&mut self, writer: Writer, turn: u16) {
+        if !self.should_ask(writer) && self.turn(writer) == turn {
+            self.lost_turns = self.lost_turns.saturating_add(1);
+            if self.takes_turns() {
+                self.on_given_up();
+            }
+        }
     }
 
     /// It has [given a request up](crate::stalls), so the slots must be asked as on a new connection.
@@ -45,11 +69,11 @@ impl Keyless {
     }
 
     /// The slots have told of the batches of earlier connections.
-    pub fn on_told(&mut self, now: Instant, writer: Writer, batches: &[(u32, Unheard)]) {
+    pub fn on_told(&mut self, now: Instant, (writer, turn): (Writer, u16), batches: &[(u32, Unheard)]) {
         if self.asked.len() >= MAX_TOPICS {
             self.asked.pop_first();
         }
-        self.asked.insert(writer);
+        self.asked.insert(writer, turn);
         batches.iter().for_each(|&(slot, batch)| self.on_unheard(now, (writer, slot), batch));
     }
 
@@ -113,7 +137,7 @@ mod tests {
         let mut keyless = Keyless::default();
         keyless.on_told(
             now,
-            writer,
+            (writer, 1),
             &Vec::from_iter((0..).zip(told.map(|(request, it)| batch(request, it)))),
         );
         let mut is_doubted = |request, batches: &[(u32, &str)]| {

@@ -118,7 +118,7 @@ impl Stalls {
         state.was_saved = state.last_at == turn.since;
     }
 
-    /// The request that has just been read is the last, since its client has gone.
+    /// The request that is being begun is the last, since its client has gone.
     pub fn on_hang_up(&self) {
         lock(&self.state).has_hung_up = true;
     }

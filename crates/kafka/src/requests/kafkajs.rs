@@ -13,6 +13,7 @@ use tidelog_protocol::{Fingerprint, Fingerprints, Record, Timestamp};
 use super::numbered;
 use crate::contests::{Ending, Fate, Print};
 use crate::context::Context;
+use crate::doubts::any_but_zero;
 use crate::error::{Error, Result};
 use crate::records::Batch;
 use crate::stalls::{Numbers, Turn};
@@ -84,12 +85,15 @@ pub(super) async fn judge(cx: &Context, written: &[TopicProduceData]) -> Judged 
         lock(&connection.doubts).on_unanswered();
     }
     judged.is_keyless = shares.iter().flatten().any(|it| it.request.is_some());
-    // Its retry may be stored already, in other slots.
-    if judged.is_keyless && connection.stalls.has_hung_up() {
-        return Judged { requests: Err(ResponseError::NotLeaderOrFollower.into()), ..judged };
+    // Its retry may be stored already, in other slots, and its producer may have gone on from that.
+    let has_left = || judged.is_keyless && connection.stalls.has_hung_up();
+    if !has_left() {
+        judged.is_listening = lock(&connection.contests).on_request();
+        judged.requests = judge_shares(cx, shares, judged.is_listening).await;
     }
-    judged.is_listening = lock(&connection.contests).on_request();
-    judged.requests = judge_shares(cx, shares, judged.is_listening).await;
+    if has_left() {
+        judged.requests = Err(ResponseError::NotLeaderOrFollower.into());
+    }
     judged
 }
 
@@ -170,20 +174,12 @@ impl Share {
 
     /// Fails if its records may be stored in other slots.
     async fn refuse_if_moved(&self, cx: &Context, has_several_topics: bool) -> Result<()> {
-        let (Context { session, connection, .. }, Self { topic, producer, .. }) = (cx, self);
+        let (Context { connection, .. }, Self { topic, producer, .. }) = (cx, self);
         let Some(request) = self.request else { return Ok(()) };
         let writer = (topic.stream.id, *producer);
         if lock(&connection.keyless).should_ask(writer) {
-            let (mut slots, mut told) = (Vec::from_iter(0..topic.slots.count()), Vec::new());
-            for look in (0..).map(Look::Request) {
-                let found = session.writer.look(&topic.stream, (&slots, *producer), look, PATIENCE).await?;
-                slots = found.iter().map(|(slot, _)| *slot).collect();
-                told.extend(found);
-                if slots.is_empty() {
-                    break;
-                }
-            }
-            lock(&connection.keyless).on_told(Instant::now(), writer, &told);
+            let (turn, told) = self.begin_turn(cx).await?;
+            lock(&connection.keyless).on_told(Instant::now(), (writer, turn), &told);
         }
         let batches = self.batches.iter().map(|&(slot, _, records)| (slot, Unheard::new(request, records)));
         let batches = batches.filter(|_| !self.has_twins).collect();
@@ -202,10 +198,33 @@ impl Share {
         Err(Error::new(ResponseError::UnknownServerError, why))
     }
 
+    /// Gives the turn, and the batches of earlier ones that may have had no answer.
+    async fn begin_turn(&self, cx: &Context) -> Result<(u16, Vec<(u32, Unheard)>)> {
+        let (writer, stream) = (&cx.session.writer, &self.topic.stream);
+        let (mut slots, mut told) = (Vec::from_iter(0..self.topic.slots.count()), Vec::new());
+        if !(cx.connection.has_safeguards)() {
+            return Ok((0, told));
+        }
+        let turns = writer.look(stream, (&slots, self.producer), Look::Turn, PATIENCE).await?;
+        let last = turns.iter().map(|(_, it)| it.0).max().unwrap_or(0);
+        let turn = Look::turn_after(last, any_but_zero() as u16);
+        let first =
+            if lock(&cx.connection.keyless).takes_turns() { Look::Begin(turn) } else { Look::Request(0) };
+        for look in [first].into_iter().chain((1..).map(Look::Request)) {
+            let found = writer.look(stream, (&slots, self.producer), look, PATIENCE).await?;
+            slots = found.iter().map(|(slot, _)| *slot).collect();
+            told.extend(found);
+            if slots.is_empty() {
+                break;
+            }
+        }
+        Ok((turn as u16, told))
+    }
+
     /// Fails if a slot would [contest](crate::contests) its batch, for one that an earlier connection has left there.
     async fn refuse_if_contested(&self, cx: &Context) -> Result<()> {
         let (Context { session, connection, .. }, Self { topic, producer, batches, .. }) = (cx, self);
-        if lock(&connection.keyless).new_producer == Some(*producer) {
+        if lock(&connection.keyless).new_producer == Some(*producer) || !(connection.has_safeguards)() {
             return Ok(());
         }
         let is_open =

@@ -68,6 +68,7 @@ pub(super) fn append(
     };
     caution.may_be_sent_twice = has_several_topics && library == Library::KafkaJs;
     (caution.library, caution.request) = (library, request);
+    caution.turn = request.map_or(0, |_| lock(&connection.keyless).turn((slot_id.0, sequence.producer)));
     (caution.connection, caution.doubts_new_epochs) = {
         let doubts = lock(&connection.doubts);
         (doubts.connection(), doubts.may_be_retry(slot_id, sequence))
@@ -168,6 +169,11 @@ impl Outcomes {
             Err(AppendError::Behind) if library == Library::Librdkafka => {
                 session.gaps.on_refused(producer);
                 return Err(Error::new(ResponseError::UnknownServerError, AppendError::Behind));
+            }
+            Err(AppendError::StaleEpoch) if caution.request.is_some() => {
+                lock(&connection.keyless).on_turn_lost((slot_id.0, producer), caution.turn);
+                let why = "this producer has written through another connection since";
+                return Err(Error::new(ResponseError::NotEnoughReplicas, why));
             }
             Err(_) => {}
         }

@@ -30,6 +30,7 @@ impl Sequence {
     /// That of a batch which is [for a slot](Batch::for_slot).
     pub fn of(batch: &Batch<'_>) -> Self {
         let (producer, epoch) = (batch.producer.0 as u64, (batch.producer.0 >> 64) as u16);
+        let epoch = if batch.caution().request.is_some() { 0 } else { epoch };
         Self { producer, epoch, first: batch.first_seq as u32 & Self::MASK }
     }
 
@@ -97,6 +98,7 @@ impl Batch<'_> {
             may_be_sent_twice: habits & 64 != 0,
             connection: if names_a_request { 0 } else { number },
             request: names_a_request.then_some(number),
+            turn: if names_a_request { (self.producer.0 >> 64) as u16 } else { 0 },
         }
     }
 
@@ -113,7 +115,9 @@ impl Batch<'_> {
             | u128::from(caution.request.is_some()) << 5
             | u128::from(caution.may_be_sent_twice) << 6
             | u128::from(caution.follows_a_failure) << 7;
-        let producer = ProducerId(self.producer.0 | bits << Self::CAUTION_AT | habits << Self::HABITS_AT);
+        let turn = u128::from(caution.request.map_or(0, |_| caution.turn)) << 64;
+        let producer =
+            ProducerId(self.producer.0 | turn | bits << Self::CAUTION_AT | habits << Self::HABITS_AT);
         Self {
             producer,
             first_seq: self.first_seq | u64::from(caution.request.unwrap_or(caution.connection)) << 32,
@@ -176,11 +180,17 @@ pub struct Caution {
     /// Stands for all that its request has for the topic, if KafkaJS may spread that over other slots at its next try. It takes
     /// the place of the connection. If it `may_be_sent_twice`, [some of its bits](Self::CONNECTION_IN_REQUEST) stand for that.
     pub request: Option<u32>,
+    /// With a request, the low bits of its connection's [turn](Look::Begin), or zero for its producer's first connection.
+    /// It takes the place of the epoch, which KafkaJS never raises.
+    pub turn: u16,
 }
 
 impl Caution {
     /// See [`request`](Self::request).
     pub const CONNECTION_IN_REQUEST: u32 = 0xff;
+
+    /// The [`turn`](Self::turn) of a client that only looks like KafkaJS, and writes through several connections at once.
+    pub const ANY_TURN: u16 = u16::MAX;
 
     /// Whether its batch may come again from more than five back.
     pub fn may_be_overtaken(self) -> bool {
@@ -231,6 +241,21 @@ pub enum Look {
     Numbers,
     /// The latest if this is zero, and then each that has lost its numbers, with its [request](Caution::request).
     Request(u32),
+    /// At none. The answer is the latest turn that has begun.
+    Turn,
+    /// As `Request(0)`, and from now on the slot stores no batch with a request of an earlier turn, but answers
+    /// [`StaleEpoch`](super::AckStatus::StaleEpoch).
+    Begin(u64),
+}
+
+impl Look {
+    /// A turn that is later than `last`. Its low bits are not that one's, and have no other meaning.
+    pub fn turn_after(last: u64, random: u16) -> u64 {
+        let low = (1..=4)
+            .map(|it| random.wrapping_add(it))
+            .find(|it| ![0, Caution::ANY_TURN, last as u16].contains(it));
+        ((last >> 16).clamp(1 << 16, 1 << 47) + 1) << 16 | u64::from(low.expect("three at most are taken"))
+    }
 }
 
 impl From<Look> for u64 {
@@ -238,13 +263,19 @@ impl From<Look> for u64 {
         match look {
             Look::Numbers => Self::MAX,
             Look::Request(place) => place.into(),
+            Look::Turn => Self::MAX - 1,
+            Look::Begin(turn) => turn,
         }
     }
 }
 
 impl From<u64> for Look {
     fn from(number: u64) -> Self {
-        number.try_into().map_or(Self::Numbers, Self::Request)
+        match u64::MAX - number {
+            0 => Self::Numbers,
+            1 => Self::Turn,
+            _ => number.try_into().map_or(Self::Begin(number), Self::Request),
+        }
     }
 }
 
@@ -393,9 +424,11 @@ mod tests {
                 may_ignore_answers: number > 2,
                 connection: if number == 5 { 0 } else { u32::MAX },
                 request: (number == 5).then_some(9),
+                turn: if number == 5 { 0xabcd } else { 0 },
                 ..Caution::default()
             };
-            let batch = batch.with_caution(caution);
+            let sequence = Sequence { epoch: if number == 5 { 0 } else { u16::MAX }, ..sequence };
+            let batch = Batch { producer: sequence.producer_id(), ..batch }.with_caution(caution);
             assert_eq!(
                 (batch.caution(), Sequence::of(&batch), batch.claimed_slot()),
                 (caution, sequence, None)

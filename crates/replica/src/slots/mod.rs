@@ -25,6 +25,7 @@ mod slot;
 mod stamper;
 mod sums;
 mod table;
+mod turns;
 
 pub(crate) use gathering::Gathering;
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! A leader's view of its slots: the committed table, and its own entries that are in flight.
 
-use tidelog_protocol::wire::{AckStatus, Batch, ClaimStep, Jump, Sequence, Times, Writers};
+use tidelog_protocol::wire::{AckStatus, Batch, Caution, ClaimStep, Jump, Look, Sequence, Times, Writers};
 use tidelog_protocol::{FastMap, Record, Records, Slots, Timestamp, codec, marks};
 
 use super::checks::{Check, Contents, Logged, Proof, Taken};
@@ -10,6 +10,7 @@ use super::doubts::{Attempt, Doubts};
 use super::placer::Change;
 use super::row::{Claim, Decision, Placed, Row, RowKey};
 use super::table::{SlotAdvances, SlotChecks, SlotTable};
+use super::turns;
 use crate::Spec;
 use crate::keys::second_of;
 
@@ -103,17 +104,14 @@ impl Stamper {
             // A refusal waits for the entry too, since its cause may be in flight.
             return said(match self.claims.claim((slot, batch), (slots, table), drafting) {
                 Ok(Some(_)) if ClaimStep::of(batch) == ClaimStep::Look => {
-                    committed(self.look((slot, batch), table), sequence.first + 1)
+                    committed(self.look((slot, batch), table, drafting)?, sequence.first + 1)
                 }
                 Ok(answer) => committed(answer.unwrap_or(0), sequence.first + u32::from(answer.is_some())),
                 Err(refusal) => refusal,
             });
         }
         let (slot, count) = measure(batch, slots).map_err(invalid)?;
-        let row = |owner| {
-            let key = (slot as u16, sequence.producer, owner);
-            self.ahead.get(&key).map(|(row, _)| row).or_else(|| table.row(key))
-        };
+        let row = |owner| self.row((slot as u16, sequence.producer, owner), table);
         // Whoever goes on from a row that has no owner gets a copy of it.
         let known = row(batch.owner()).or_else(|| row(0)).cloned();
         let forgotten = || table.slot(slot).forgotten.max(spec.forgotten_producers.lowest(slots.range(slot)));
@@ -159,6 +157,13 @@ impl Stamper {
             Err(AckStatus::MayBeStored) => return said(AckStatus::MayBeStored),
             decision => decision?,
         };
+        if !matches!(decision, Decision::Repeat(_))
+            && caution.request.is_some()
+            && caution.turn != Caution::ANY_TURN
+            && self.row(turns::key_of(row_key), table).is_some_and(|it| it.rank().0 as u16 != caution.turn)
+        {
+            return Err(AckStatus::StaleEpoch);
+        }
         let loss = spec.last_loss.get(slots.range(slot).first());
         // A restore that loses nothing also makes offsets jump, and says that producers may be forgotten.
         let is_from_before = sequence.producer <= loss.last_producer
@@ -224,6 +229,9 @@ impl Stamper {
         let key = (slot as u16, sequence.producer);
         let placed = Placed { key, epoch: sequence.epoch, first: sequence.first, next, slot_offset };
         let row = Row::with(known.as_ref(), placed, check);
+        if is_new && known.as_ref().is_some_and(|known| row.is_crowded(known, second_of(drafting.wall))) {
+            return Err(AckStatus::NoRoomForProducer);
+        }
         if outgrows(request.and_then(|it| row.noting(it)).as_ref().unwrap_or(&row)) {
             // Nothing may suggest that a batch which is stored is not.
             return Err(if decision == Decision::Append {
@@ -245,13 +253,34 @@ impl Stamper {
     }
 
     /// Answers a [`ClaimStep::Look`]. A batch that is still in flight counts.
-    fn look(&self, (slot, batch): (u32, &Batch<'_>), table: &SlotTable) -> u64 {
+    fn look(
+        &mut self,
+        (slot, batch): (u32, &Batch<'_>),
+        table: &SlotTable,
+        drafting: Drafting<'_>,
+    ) -> Result<u64, AckStatus> {
         let mut numbers =
             Records(batch.records).flatten().filter_map(|(it, _)| codec::decode::<u64>(it.value).ok());
         let (look, producer) = numbers.next().zip(numbers.next()).unwrap_or_default();
         let key = (slot as u16, producer, batch.owner());
-        let row = self.ahead.get(&key).map(|(row, _)| row).or_else(|| table.row(key));
-        row.and_then(|it| it.unheard(look.into())).map_or(0, |it| it.0)
+        let turns_key = turns::key_of(key);
+        let last = self.row(turns_key, table).map_or(0, |it| it.rank().0);
+        match look.into() {
+            Look::Turn => return Ok(last),
+            Look::Begin(_) if last == 0 && drafting.refuses_new_rows => {
+                return Err(AckStatus::NoRoomForProducer);
+            }
+            Look::Begin(turn) if turn > last => {
+                self.ahead.insert(turns_key, (Row::of_turn(turns_key, turn), drafting.number));
+                self.checks.placers.push(Change::Begin(turns_key, turn));
+            }
+            _ => {}
+        }
+        Ok(self.row(key, table).and_then(|it| it.unheard(look.into())).map_or(0, |it| it.0))
+    }
+
+    fn row<'a>(&'a self, key: RowKey, table: &'a SlotTable) -> Option<&'a Row> {
+        self.ahead.get(&key).map(|(row, _)| row).or_else(|| table.row(key))
     }
 
     /// Has the draft note an accepted request, if its row needs to. Gives the row as it will then be.
@@ -294,7 +323,7 @@ fn measure(batch: &Batch<'_>, slots: Slots) -> Result<(u32, u32), &'static str> 
 #[cfg(test)]
 mod tests {
     use tidelog_protocol::ProducerId;
-    use tidelog_protocol::wire::{Caution, Library};
+    use tidelog_protocol::wire::Library;
 
     use super::*;
     use crate::slots::placer::tests::{Partition, batch, partition, record_in, spec, vans};
@@ -315,6 +344,23 @@ mod tests {
             };
             (1..=100).filter(is_stored).count()
         })
+    }
+
+    #[test]
+    fn a_row_displaces_no_more_batches_than_it_can_remember_until_their_retries() {
+        let (mut partition, vans) = (partition(true), vans(80));
+        let mut is_stored = |van: &str, second: u64| {
+            let (record, caution) =
+                (record_in(0, van), Caution { library: Library::KafkaJs, ..Caution::default() });
+            partition.entry(|stamper, table, drafting| {
+                let drafting = Drafting { wall: Timestamp(1000 * second), ..drafting };
+                let placed = stamper.place(&batch(&record).with_caution(caution), (&spec(), table), drafting);
+                placed.is_ok_and(|it| it.is_new).then(|| stamper.stamp(0, table)).is_some()
+            })
+        };
+        assert_eq!(vans.iter().filter(|van| is_stored(van, 1)).count(), 49);
+        assert!(!is_stored(&vans[0], 2), "it is stored twice");
+        assert!(is_stored(&vans[79], 200), "by now they have been given up");
     }
 
     #[test]

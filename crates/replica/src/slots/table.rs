@@ -161,6 +161,9 @@ impl SlotTable {
             {
                 let place = self.rows.update(row.key(), |_| row);
                 self.changes.iter_mut().for_each(|changes| changes.push(place));
+            } else if let Change::Begin(key, turn) = change {
+                let place = self.rows.update(key, |_| Row::of_turn(key, turn));
+                self.changes.iter_mut().for_each(|changes| changes.push(place));
             }
         }
     }

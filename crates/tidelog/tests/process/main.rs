@@ -32,6 +32,7 @@ mod slot_claims;
 mod slot_epochs;
 mod slot_jumps;
 mod slot_retries;
+mod slot_turns;
 mod slots;
 mod stale_entry;
 mod strangers;

@@ -79,6 +79,8 @@ pub(super) enum Change {
     Spill(u32),
     /// A row notes a request, once it has had the entry's batches. That is nothing to a placer either.
     Accept(RowKey, Request),
+    /// A producer's [turn](super::turns) begins. Nor is that.
+    Begin(RowKey, u64),
 }
 
 /// One slot's part.
@@ -108,7 +110,7 @@ impl Change {
     pub fn slot(self) -> Option<u32> {
         match self {
             Self::Reach(_) | Self::Gathered | Self::Loss(_) => None,
-            Self::Accept((slot, ..), _) => Some(slot.into()),
+            Self::Accept((slot, ..), _) | Self::Begin((slot, ..), _) => Some(slot.into()),
             Self::Refuse(refusal) => Some(refusal.key.0.into()),
             Self::List(slot, ..)
             | Self::GiveRest(slot, _)
@@ -137,7 +139,7 @@ impl Placer {
             Change::Overflow(_) => (self.landed, self.has_overflowed) = (BTreeSet::new(), true),
             Change::Spill(_) => self.has_spilled = true,
             Change::Loss(epoch) => self.last_loss = self.last_loss.max(epoch),
-            Change::Refuse(_) | Change::Ended(..) | Change::Accept(..) => {}
+            Change::Refuse(_) | Change::Ended(..) | Change::Accept(..) | Change::Begin(..) => {}
         }
     }
 

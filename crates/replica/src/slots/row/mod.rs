@@ -23,7 +23,12 @@ pub(super) use self::stored::take;
 use super::checks::{Check, Contents, Proof, Taken};
 use super::copies::Request;
 
+/// Of those that may be unheard, and as many again of the others.
 const MAX_SET_ASIDE: usize = 64;
+/// It leaves room for one connection's that were stored before a long outage, and displaced only after it.
+const MAX_AWAITED: usize = MAX_SET_ASIDE - 16;
+/// KafkaJS waits at most half a minute between tries, and a minute for its turn.
+const AWAITED_SECONDS: u32 = 120;
 /// Sarama's retries pass few others.
 const MAX_FROM_EARLIER_EPOCHS: usize = 8;
 /// Java gives a request up after half a minute by default.
@@ -139,6 +144,12 @@ impl Row {
         Self { slot, producer, owner, epoch, recent, aside, run, since_gap, idle_since: 0 }
     }
 
+    /// One that holds only a [turn](super::turns). That is its rank.
+    pub fn of_turn((slot, producer, owner): RowKey, turn: u64) -> Self {
+        let placed = Placed { key: (slot, producer), epoch: 0, first: 0, next: 0, slot_offset: turn };
+        Self { owner, ..Self::with(None, placed, None) }
+    }
+
     fn aside_after(&self, batch: Placed, check: Check) -> Option<Box<Aside>> {
         let (mut batches, mut requests) = (Vec::new(), self.requests().to_vec());
         // An epoch's first new record shows that its producer has done with all of the earlier ones.
@@ -168,9 +179,10 @@ impl Row {
             batches.retain(|it| !has_failed(it) || it.standing != Standing::Disputed);
             batches.iter_mut().filter(|it| has_failed(it)).for_each(|it| it.standing = Standing::Spent);
         }
-        while batches.len() > MAX_SET_ASIDE {
-            // One whose retry is awaited goes last.
-            batches.remove(batches.iter().position(|it| !it.is_unheard()).unwrap_or(0));
+        for is_unheard in [false, true] {
+            let is_such = |it: &Stored| it.is_unheard() == is_unheard;
+            let excess = batches.iter().filter(|it| is_such(it)).count().saturating_sub(MAX_SET_ASIDE);
+            batches.extract_if(.., |it| is_such(it)).take(excess).for_each(drop);
         }
         batches.shrink_to_fit();
         requests.retain(|it| (it.epoch, it.first) == (batch.epoch, batch.first));
@@ -188,8 +200,16 @@ impl Row {
             1 => batches.retain(|it| !is_rival(it)),
             _ => batches.iter_mut().filter(|it| is_rival(it)).for_each(|it| it.standing = Standing::Disputed),
         }
-        if first == self.latest().first || rivals > 0 {
-            batches.push(Stored { standing: Standing::Displaced, ..*self.latest() });
+        let latest = *self.latest();
+        if first == latest.first || rivals > 0 {
+            batches.push(Stored { standing: Standing::Displaced, ..latest });
+        } else if first == latest.next && connection != latest.connection {
+            // Nothing shows which of those with its numbers was acknowledged.
+            let is_twin = |it: &Stored| it.is_unheard() && (it.first, it.next) == (latest.first, latest.next);
+            batches.extend(
+                batches.iter().any(is_twin).then_some(Stored { standing: Standing::Disputed, ..latest }),
+            );
+            batches.iter_mut().filter(|it| is_twin(it)).for_each(|it| it.standing = Standing::Disputed);
         }
         batches
     }
@@ -201,6 +221,13 @@ impl Row {
         other.is_unheard()
             && (other.first, other.next) == (latest.first, first)
             && (first != latest.next || other.connection == connection && latest.connection != connection)
+    }
+
+    /// Whether it awaits more retries than it did `before`, and so many that it might have to forget one.
+    pub fn is_crowded(&self, before: &Self, second: u32) -> bool {
+        let is_awaited = |it: &&Stored| it.is_unheard() && second.saturating_sub(it.second) < AWAITED_SECONDS;
+        let count = |row: &Self| row.set_aside().iter().filter(is_awaited).count();
+        count(self) > MAX_AWAITED && count(self) > count(before)
     }
 
     /// Whether Sarama may begin an epoch with this batch's first record. It has two requests in flight at most.
@@ -266,7 +293,8 @@ impl Row {
     pub fn extra_bytes(&self) -> usize {
         let bytes =
             |it: &Aside| size_of::<Aside>() + size_of_val(&it.batches[..]) + size_of_val(&it.requests[..]);
-        Self::BYTES - size_of::<Self>() + self.aside.as_deref().map_or(0, bytes)
+        let batches = if self.latest().count() == 0 { 1 } else { REMEMBERED_BATCHES };
+        batches * size_of::<Stored>() + self.aside.as_deref().map_or(0, bytes)
     }
 
     fn latest(&self) -> &Stored {

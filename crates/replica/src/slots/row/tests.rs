@@ -203,11 +203,24 @@ fn batches_of_many_connections_do_not_push_out_one_whose_retry_is_awaited() {
     slot.caution.may_be_sent_twice = true;
     assert_eq!(slot.send(0, "a"), APPEND);
     for first in 0..100 {
-        slot.caution.connection += 1;
+        slot.caution.connection += u32::from(first != 1);
         let records = encoded([(first.to_string(), 0)]);
         assert_eq!(slot.send_as(first, "b", &records), APPEND);
     }
     assert_eq!(slot.send(100, "a"), Ok(Decision::Renumber(0)));
+}
+
+#[test]
+fn nor_do_batches_that_were_given_up_push_out_one_that_may_come_a_second_time() {
+    let mut slot = Slot::of(Library::KafkaJs);
+    slot.caution.may_be_sent_twice = true;
+    let send =
+        |slot: &mut Slot, first, value: u32| slot.send_as(first, "b", &encoded([(value.to_string(), 0)]));
+    (0..100).for_each(|value| assert_eq!(send(&mut slot, 0, value), APPEND));
+    assert_eq!(slot.send(1, "a"), APPEND);
+    slot.caution.connection += 1;
+    (2..10).for_each(|first| assert_eq!(send(&mut slot, first, 100 + first), APPEND));
+    assert_eq!(slot.send(10, "a"), MAY_BE_STORED);
 }
 
 #[test]
@@ -460,14 +473,13 @@ fn a_request_that_is_given_up_after_a_contest_is_not_stored_again() {
 
 /// As above, but its producer has changed its connection once more, so nothing shows which was acknowledged.
 #[test]
-#[should_panic(expected = "it is stored twice")]
-fn known_issue_a_request_that_is_given_up_after_a_contest_is_stored_again() {
+fn nor_is_it_if_nothing_shows_which_of_the_two_was_acknowledged() {
     let mut slot = Slot::of(Library::KafkaJs);
     for (first, letter) in [(0, "b"), (0, "a"), (1, "c")] {
         slot.caution.connection += 1;
         assert_eq!(slot.send(first, letter), APPEND);
     }
-    assert_ne!(slot.send(2, "a"), APPEND, "it is stored twice");
+    assert_eq!([slot.send(2, "a"), slot.send(2, "b")], [MAY_BE_STORED; 2]);
 }
 
 #[test]
