@@ -543,6 +543,8 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A partition took another stream's records](bugs/a-partition-took-another-streams-records.md)
   - [Going on after a loss used ids, fences and offsets again](bugs/going-on-after-a-loss-used-ids-again.md)
   - [A survivor kept nothing of a log with one damaged chunk](bugs/a-survivor-kept-nothing-of-a-damaged-log.md)
+  - [A clone of a stopped cluster's disks deleted its history](bugs/a-clone-deleted-history.md)
+  - [Files were released to a replica of the bucket while a voter was away](bugs/an-absent-voter-was-not-waited-for.md)
   - [A lost object was not uploaded again, and `status` was healthy](bugs/a-lost-object-was-not-uploaded-again.md)
   - [A thin link held more than it carried](bugs/a-thin-link-held-more-than-it-carried.md)
   - [Old copies overruled a live cluster, or stopped it](bugs/old-copies-overruled-a-live-cluster.md)

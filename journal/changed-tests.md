@@ -314,3 +314,16 @@ The case in which it says what a successor would is still expected to fail, unde
 ## A dispute after a contest
 
 `batches_of_many_connections_do_not_push_out_one_whose_retry_is_awaited` changed its connection before every batch. It now keeps it for the one that follows the contest, since [that change makes the displaced batch a guess](bugs/kafkajs-reused-its-numbers.md#when-nothing-shows-which-was-acknowledged). It demands the same ack.
+
+## Releases beside a voter that is away
+
+These demanded a release while a voter was dead or had no store, which is [how records were lost](bugs/an-absent-voter-was-not-waited-for.md).
+
+| test | what was done |
+|---|---|
+| `one_other_voter_is_enough_for_the_second_look` | Renamed. Every fault is now played as `replica` was: it demands the archiving, forbids the release while that node votes, and demands the page within the same limit once it is mended. |
+| `archiving_goes_on_while_one_node_cannot_see_the_store` | It demands the archiving, and within the same 20 s the release once that node is mended. |
+| `files_are_released_again_once_the_voter_that_sees_another_store_is_stopped` | Now `…_is_replaced`, in `absent_voters.rs`. It demands a warning that names the voter too. |
+| `a_voter_that_sees_another_clusters_store_holds_up_no_release` | Now `…_is_named_and_waited_for`, there too. |
+| `a_node_that_was_given_up_leaves_as_unchecked_what_no_holder_vouches_for` | It gives the dead voter up before the release, and not after. |
+| the simulator's operator | If the map [keeps older objects](bugs/a-clone-deleted-history.md) when the last check finds one that nothing names, it asks for a takeover. The check and its limit are the same. That warning is no problem to wait out. |

@@ -70,7 +70,7 @@ Take two histories in which the bucket is copied at one moment, and those nodes 
 Each request gets the same answer in both, and so does each message. So any rule releases in both or in neither. Nothing that was put in the bucket can tell, since the copy has it too.
 
 To release in neither is to release nothing while one voter is down, and nothing ever in a cluster of one node, or indeed of any size, since all may be led to the copy together.
-Test: `known_issue_files_are_released_to_a_replica_of_the_bucket_that_every_voter_which_is_up_sees`. The records are then in the replica, and can be copied back.
+The records are then in the replica, and can be copied back. [A voter that is away is now waited for](an-absent-voter-was-not-waited-for.md), as long as the disks have room.
 
 ### A second reading of that fix
 

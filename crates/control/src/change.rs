@@ -132,6 +132,8 @@ pub enum Archival {
     Missing(Vec<(PartitionId, Attempt)>),
     /// Lets the next catalogue follow this one, which is not in the map's past, if an operator has asked for that.
     TakeOver(crate::Superseded),
+    /// Comes before a stamp if the cluster may be a clone. No object so far is deleted, until an operator asks for a takeover.
+    Keep,
 }
 
 /// One run of one node, as it described itself.

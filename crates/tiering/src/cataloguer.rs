@@ -4,7 +4,7 @@
 //! catalogued, and the [chain](crate::catalogue) puts the catalogues in order.
 //!
 //! What the controller wants of the store passes through here. No attempt begins before this leader has added to the
-//! chain, and no file is released before its object has just been [seen](crate::presence), by [another node](crate::second_look) too.
+//! chain, and no file is released before its object has just been [seen](crate::presence), by [the other voters](crate::second_look) too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use crate::catalogue::{self, Shards, merge};
 use crate::job::Jobs;
 use crate::presence::{self, Ended, Presence};
 use crate::releases::Releases;
-use crate::second_look::{self, Look};
+use crate::second_look::{self, Finders, Look};
 use crate::strays::Strays;
 use crate::{Bucket, Catalogue, Error, Name, Stored, record, sweep, write_page};
 
@@ -45,6 +45,7 @@ pub(crate) struct Cataloguer {
     page_in_hand: Option<Attempt>,
     /// A page that is written, and for how many rounds no other node has found it.
     unconfirmed_page: Option<(Attempt, u32)>,
+    page_finders: Finders,
     /// The controller's latest wish, until it can be seen to.
     uploads: Option<Archival>,
     releases: Releases,
@@ -125,6 +126,7 @@ impl Cataloguer {
             cursor: Some(String::new()),
             page_in_hand: None,
             unconfirmed_page: None,
+            page_finders: Finders::default(),
             uploads: None,
             releases: Releases::default(),
             is_checking: false,
@@ -156,7 +158,10 @@ impl Cataloguer {
         merge(&mut self.shards, shards);
     }
 
-    pub fn vet(&mut self, archival: Archival) {
+    pub fn vet(&mut self, archival: Archival, cannot_wait: bool) {
+        if let Archival::BeginPage(..) = archival {
+            self.page_finders = Finders::new(cannot_wait);
+        }
         match archival {
             Archival::Uploads { end, mut begin } => {
                 // It would find each of them missing.
@@ -165,7 +170,10 @@ impl Cataloguer {
             }
             // It would use an attempt that may be another history's, and that no takeover would then jump over.
             Archival::BeginPage(..) if self.written.is_none() => {}
-            Archival::Release(ids) => self.releases.wanted = ids,
+            Archival::Release(ids) => {
+                self.releases.cannot_wait = cannot_wait;
+                self.releases.wanted = ids
+            }
             _ => self.proposals.push(Change::Archive(archival)),
         }
     }
@@ -176,7 +184,7 @@ impl Cataloguer {
         for names in std::mem::take(&mut self.questions).into_iter().filter(|it| !it.is_empty()) {
             let lookers = second_look::lookers(map, me);
             if lookers.is_empty() {
-                self.on_looked(map, names.iter().map(|name| (*name, true)).collect());
+                self.on_looked(map, (me, me), names.iter().map(|name| (*name, true)).collect());
             }
             looks.extend(lookers.into_iter().map(|node| (node, Look::For(names.clone()))));
         }
@@ -208,7 +216,7 @@ impl Cataloguer {
     }
 
     /// Another node has looked for some objects.
-    pub fn on_looked(&mut self, map: &Map, answers: Vec<(Name, bool)>) {
+    pub fn on_looked(&mut self, map: &Map, (from, me): (NodeId, NodeId), answers: Vec<(Name, bool)>) {
         let found = answers.iter().filter(|it| it.1);
         let end = Vec::from_iter(found.filter_map(|(name, _)| self.unconfirmed_uploads.remove(name)));
         if !end.is_empty() {
@@ -226,14 +234,16 @@ impl Cataloguer {
         if self.strays.is_disputed(map) {
             return;
         }
-        let mut ids = Vec::new();
+        let (mut ids, voters) = (Vec::new(), second_look::voters_to_hear(map, me));
         for (name, is_found) in answers {
             match name {
                 Name::Data(id, attempt) if map.holds_object(id, attempt) => {
-                    ids.extend(self.releases.on_looked(name, is_found).then_some(id))
+                    ids.extend(self.releases.on_looked(name, (from, is_found), &voters).then_some(id))
                 }
                 Name::Page(attempt)
-                    if is_found && self.unconfirmed_page.is_some_and(|it| it.0 == attempt) =>
+                    if is_found
+                        && self.unconfirmed_page.is_some_and(|it| it.0 == attempt)
+                        && self.page_finders.are_enough_with(from, &voters) =>
                 {
                     self.end_page(attempt, true)
                 }
@@ -244,7 +254,9 @@ impl Cataloguer {
     }
 
     fn end_page(&mut self, attempt: Attempt, is_written: bool) {
-        self.unconfirmed_page.take_if(|it| it.0 == attempt);
+        if self.unconfirmed_page.take_if(|it| it.0 == attempt).is_some() {
+            self.page_finders = Finders::default();
+        }
         self.proposals.push(Change::Archive(Archival::EndPage { attempt, is_written }));
     }
 
@@ -253,7 +265,7 @@ impl Cataloguer {
         &mut self,
         now: Now,
         map: &Map,
-        (bootstrap, may_write): (&Bootstrap, bool),
+        (bootstrap, may_write, may_be_a_clone): (&Bootstrap, bool, bool),
         jobs: &mut Jobs<Outcome>,
     ) -> Instant {
         let restore_from = bootstrap.restore_from.as_ref().filter(|_| map.bootstrap().is_none());
@@ -282,6 +294,7 @@ impl Cataloguer {
                     .is_none_or(|it| it.map.index() != map.index() || self.has_new_commits(it));
             if is_new && map.has_safeguards() && !is_stamped {
                 let stored = written.and_then(|it| it.map.last_stamp()).map_or(0, |(index, _)| index);
+                self.proposals.extend(may_be_a_clone.then_some(Change::Archive(Archival::Keep)));
                 self.proposals.push(Change::Archive(Archival::Stamp { stamp: self.stamp.0.0, stored }));
                 (self.due_at, self.stamp.1) = (now.instant + self.period, true);
             } else {

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_control::Map;
-use tidelog_protocol::{Instant, PartitionId};
+use tidelog_protocol::{Instant, NodeId, PartitionId};
 
 use crate::presence::{MAX_OBJECTS, Presence, SMALL_BYTES};
+use crate::second_look::Finders;
 use crate::{Name, Stored};
 
 /// Each has a chunk in memory.
@@ -19,12 +20,16 @@ const FAILURES_TO_REPORT: u32 = 3;
 pub(crate) struct Releases {
     /// The controller's latest wish, until it has been looked at.
     pub wanted: Vec<PartitionId>,
+    /// They are to go though a voter is away.
+    pub cannot_wait: bool,
+    /// Those in hand of which that was said.
+    pressed: BTreeSet<Name>,
     running: usize,
     /// Those that are being reread, and those that have been and are about to leave the controller's wishes.
     in_hand: BTreeMap<Name, Instant>,
     failures: BTreeMap<Name, u32>,
-    /// Those that have been reread, and that no other node has found yet.
-    unconfirmed: BTreeSet<Name>,
+    /// Those that have been reread, and that too few other nodes have found yet.
+    unconfirmed: BTreeMap<Name, Finders>,
 }
 
 impl Releases {
@@ -32,7 +37,8 @@ impl Releases {
     pub fn batches(&mut self, now: Instant, map: &Map, catalogued: &Map) -> Vec<Vec<Stored>> {
         let is_held = |name: &Name| matches!(*name, Name::Data(id, attempt) if map.holds_object(id, attempt));
         self.failures.retain(|name, _| is_held(name));
-        self.unconfirmed.retain(is_held);
+        self.unconfirmed.retain(|name, _| is_held(name));
+        self.pressed.retain(is_held);
         if self.wanted.is_empty() || self.running == MAX_JOBS {
             return Vec::new();
         }
@@ -57,6 +63,8 @@ impl Releases {
             }
             bytes += stored.object.bytes;
             self.in_hand.insert(stored.name(), Instant::NEVER);
+            self.pressed.remove(&stored.name());
+            self.pressed.extend(self.cannot_wait.then_some(stored.name()));
             batches.last_mut().into_iter().for_each(|batch| batch.push(stored));
         }
         batches
@@ -73,7 +81,7 @@ impl Releases {
         let Some(presence) = presence else { return Vec::new() };
         let found = BTreeSet::from_iter(&presence.found);
         let found = Vec::from_iter(batch.iter().filter(|it| found.contains(&it.id)).map(|it| it.name()));
-        self.unconfirmed.extend(&found);
+        self.unconfirmed.extend(found.iter().map(|name| (*name, Finders::new(self.pressed.contains(name)))));
         self.in_hand.extend(found.iter().map(|name| (*name, retry_at)));
         for stored in presence.missing.iter().chain(&presence.unreadable) {
             *self.failures.entry(stored.name()).or_default() += 1;
@@ -83,15 +91,14 @@ impl Releases {
     }
 
     /// Another node has looked for an object. Says whether its partition may now be released.
-    pub fn on_looked(&mut self, name: Name, is_found: bool) -> bool {
-        if is_found && self.unconfirmed.remove(&name) {
-            self.failures.remove(&name);
-            return true;
-        }
-        if self.unconfirmed.contains(&name) {
+    pub fn on_looked(&mut self, name: Name, (node, is_found): (NodeId, bool), voters: &[NodeId]) -> bool {
+        let Some(finders) = self.unconfirmed.get_mut(&name) else { return false };
+        if !is_found {
             *self.failures.entry(name).or_default() += 1;
+            return false;
         }
-        false
+        self.failures.remove(&name);
+        finders.are_enough_with(node, voters) && self.unconfirmed.remove(&name).is_some()
     }
 
     /// The objects that keep failing.

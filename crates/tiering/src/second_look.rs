@@ -1,7 +1,10 @@
 //! Having another node find an object before anything is made to rest on it.
 //!
 //! The metadata leader may find a replica of the bucket at the store's URL. That has the cluster's catalogues, so nothing in it
-//! gives it away, and the leader would find there whatever it had put there itself.
+//! gives it away, and the leader would find there whatever it had put there itself. So may any other voter. But if they all find
+//! an object, and one of them sees the real store, that has it.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tidelog_control::Map;
@@ -40,6 +43,30 @@ pub(crate) fn lookers(map: &Map, me: NodeId) -> Vec<NodeId> {
     let others = map.nodes().filter(|it| !it.superseded).map(|it| it.member.id);
     let others = others.filter(|id| *id != me && !map.silent().contains(id));
     if voters.is_empty() { others.take(OTHERS_ASKED).collect() } else { voters }
+}
+
+/// Those of them that must all say yes, before nodes or the map let anything go.
+pub(crate) fn voters_to_hear(map: &Map, me: NodeId) -> Vec<NodeId> {
+    lookers(map, me).into_iter().filter(|id| map.must_look(*id)).collect()
+}
+
+/// The nodes that have found one object.
+#[derive(Default)]
+pub(crate) struct Finders {
+    nodes: BTreeSet<NodeId>,
+    /// A voter is away, and writes or reads would stop if it were waited for.
+    cannot_wait: bool,
+}
+
+impl Finders {
+    pub fn new(cannot_wait: bool) -> Self {
+        Self { nodes: BTreeSet::new(), cannot_wait }
+    }
+
+    pub fn are_enough_with(&mut self, node: NodeId, voters: &[NodeId]) -> bool {
+        self.nodes.insert(node);
+        self.cannot_wait || voters.iter().all(|voter| self.nodes.contains(voter))
+    }
 }
 
 pub(crate) async fn answer(bucket: &dyn Bucket, mut names: Vec<Name>) -> Look {

@@ -14,10 +14,14 @@ use crate::{Bucket, Catalogue, Error, Name, catalogue, record};
 /// For how many rounds a voter that has not said what it finds may yet disagree. Its store may be down for good.
 const ROUNDS_TO_ANSWER: u32 = 6;
 
+const MUTE: &str = "it does not say whether it finds the metadata leader's catalogues there";
+
 #[derive(Default)]
 pub(crate) struct Strays {
     /// The voters that have yet to answer this leader, or that disagreed until their store failed. Each has its rounds left.
     awaited: BTreeMap<NodeId, u32>,
+    /// For how many rounds each voter that is up has been asked in vain.
+    unanswered: BTreeMap<NodeId, u32>,
     /// Whether each node last found the leader's catalogue. One that cannot use a store at all says so itself.
     answers: BTreeMap<NodeId, bool>,
     /// Those that have found it since another last began not to. Until then the leader may have seen another store.
@@ -40,7 +44,14 @@ impl Strays {
         }
         let mut nodes = BTreeSet::from_iter(self.answers.iter().filter(|it| !it.1).map(|it| *it.0));
         nodes.extend(self.awaited.keys());
+        let is_due = |id: &NodeId| map.must_look(*id) && !map.silent().contains(id);
+        self.unanswered.retain(|id, _| is_due(id));
+        nodes.extend(self.unanswered.keys());
         if std::mem::replace(&mut self.asked_about, number) != number || !nodes.is_empty() {
+            lookers
+                .iter()
+                .filter(|id| is_due(id))
+                .for_each(|id| *self.unanswered.entry(*id).or_default() += 1);
             nodes.extend(lookers);
         }
         for id in std::mem::take(&mut self.missed) {
@@ -58,6 +69,7 @@ impl Strays {
         }
         if has_found.is_some() {
             self.awaited.remove(&node);
+            self.unanswered.remove(&node);
         } else if has_disagreed {
             self.awaited.insert(node, ROUNDS_TO_ANSWER);
         }
@@ -84,7 +96,8 @@ impl Strays {
     pub fn error_of(&self, node: NodeId) -> Option<&'static str> {
         let has_majority = self.is_outvoted || self.is_backed;
         let error = if has_majority { STRAYS_FROM_THE_STORE } else { AT_ODDS_ON_THE_STORE };
-        (self.answers.get(&node) == Some(&self.is_outvoted)).then_some(error)
+        let is_mute = self.unanswered.get(&node).is_some_and(|rounds| *rounds > ROUNDS_TO_ANSWER);
+        (self.answers.get(&node) == Some(&self.is_outvoted)).then_some(error).or(is_mute.then_some(MUTE))
     }
 
     /// Whether there are some `lookers`, and all of them find the leader's catalogues.

@@ -211,13 +211,14 @@ impl Tiering {
         self.jobs.spawn(fetch).aim_at(url);
     }
 
-    /// Takes a step that the controller wants, and proposes as much of it as the store shows to be safe.
-    pub fn vet(&mut self, archival: Archival) {
-        self.cataloguer.iter_mut().for_each(|cataloguer| cataloguer.vet(archival.clone()));
+    /// Takes a step that the controller wants, and proposes as much of it as the store shows to be safe. Unless it
+    /// `cannot_wait`, nothing is let go before every voter has found it there.
+    pub fn vet(&mut self, archival: Archival, cannot_wait: bool) {
+        self.cataloguer.iter_mut().for_each(|cataloguer| cataloguer.vet(archival.clone(), cannot_wait));
     }
 
     /// Takes a question from the metadata leader, or an answer to one of its own.
-    pub fn on_look(&mut self, from: NodeId, look: Look, map: &Map) {
+    pub fn on_look(&mut self, (from, me): (NodeId, NodeId), look: Look, map: &Map) {
         match (look, map.store_url()) {
             (Look::For(names), Some(url)) if self.looks < MAX_LOOKS => {
                 self.looks += 1;
@@ -251,7 +252,7 @@ impl Tiering {
             }
             (Look::Found(answers), _) => {
                 if let Some(cataloguer) = &mut self.cataloguer {
-                    cataloguer.on_looked(map, answers);
+                    cataloguer.on_looked(map, (from, me), answers);
                 }
             }
         }
@@ -365,13 +366,14 @@ impl Tiering {
     }
 
     /// Does what is due, and says when something next is. `leading` is the term in which this node leads the
-    /// metadata group, if it does. Unless it `is_real`, it may be part of a backup of the cluster.
+    /// metadata group, if it does. Unless it `is_real`, it may be part of a backup of the cluster. If it
+    /// `may_be_a_clone`, nothing shows that it is, and it only keeps what is in the store.
     pub fn turn(
         &mut self,
         now: Now,
         map: &Map,
         bootstrap: &Bootstrap,
-        (leading, is_real): (Option<u64>, bool),
+        (leading, is_real, may_be_a_clone): (Option<u64>, bool, bool),
         store: &Store,
     ) -> Instant {
         if let Some(url) = map.store_url().filter(|_| self.jobs.url.is_empty()) {
@@ -394,7 +396,7 @@ impl Tiering {
         }
         let due = self.cataloguer.as_mut().map_or(Instant::NEVER, |cataloguer| {
             let term = cataloguer.term;
-            let turn = |jobs: &mut _| cataloguer.turn(now, map, (bootstrap, may_write), jobs);
+            let turn = |jobs: &mut _| cataloguer.turn(now, map, (bootstrap, may_write, may_be_a_clone), jobs);
             let due = self.jobs.lend(move |it| Outcome::Led(term, it), turn);
             let questions = cataloguer.take_questions(map, store.node());
             self.events.extend(questions.into_iter().map(|(node, look)| Event::Look(node, look)));

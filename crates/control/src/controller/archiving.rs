@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidelog_protocol::{Digest, FastMap, Instant, NodeId, Partition, PartitionId, Retention, codec};
+use tidelog_protocol::{Digest, FastMap, Instant, Member, NodeId, Partition, PartitionId, Retention, codec};
 
 use super::liveness::Fitness;
 use super::rolls::RETENTION_STEPS;
 use super::survey::Survey;
 use crate::map::{Entry, Lineage};
 use crate::{
-    AT_ODDS_ON_THE_STORE, Archival, Attempt, Change, OUTVOTED_ON_THE_STORE, Object, Report,
+    AT_ODDS_ON_THE_STORE, Archival, Attempt, Change, NodeInfo, OUTVOTED_ON_THE_STORE, Object, Report,
     STRAYS_FROM_THE_STORE,
 };
 
@@ -41,6 +41,17 @@ fn is_disputed(survey: &Survey) -> bool {
         Some(report) => report.store_error.as_deref().is_some_and(|it| disputes.contains(&it)),
         None => survey.liveness.downtime(survey.now, survey.map, *node).is_zero(),
     })
+}
+
+/// The voters that are down, or cannot use the store. One may be the only one that would see the real store.
+pub(super) fn absent_voters(survey: &Survey) -> impl Iterator<Item = NodeId> {
+    let Survey { map, liveness, .. } = survey;
+    let others = map.voters().iter().copied().filter(|it| *it != liveness.me && map.must_look(*it));
+    others.filter(|node| !survey.is_up(*node) || !can_use_store(survey, *node))
+}
+
+fn awaited_voter(survey: &Survey) -> Option<NodeId> {
+    absent_voters(survey).find(|node| !survey.liveness.given_up.contains(node))
 }
 
 /// A voter that can use the store, if this leader has long been unable to. Only the leader writes catalogues.
@@ -97,6 +108,13 @@ pub(super) fn warnings(survey: &Survey) -> Vec<String> {
         let who = if others == 0 { address.to_string() } else { format!("{address} and {others} more") };
         warnings.push(format!("the object store is failing for {who}: {error}"));
     }
+    if map.keeps_through().is_some() {
+        warnings.push(format!(
+            "every machine has booted at once, so this could be a clone of the cluster, and it deletes none of the objects that {url} \
+             had then. If it is the real one, run `tidelog init --take-over-store`",
+            url = map.store_url().unwrap_or_default()
+        ));
+    }
     if let Some(seconds) = late_by_seconds(survey) {
         let count = map.unarchived().len();
         warnings.push(format!(
@@ -122,9 +140,14 @@ pub(super) fn warnings(survey: &Survey) -> Vec<String> {
         overdue.max().filter(|it| *it >= survey.policy.catalogue_every * LATE_AFTER_CATALOGUES)
     {
         let seconds = late.as_secs();
-        warnings.push(format!(
-            "nodes have kept files {seconds} s too long, since their objects are yet to be reread"
-        ));
+        let why = match awaited_voter(survey).and_then(|node| map.member(node)) {
+            Some(Member { address, .. }) => format!(
+                "the voter {address} is down or cannot look for their objects. Mend it or drain it. Until then files go only from \
+                 disks that are nearly full"
+            ),
+            None => "their objects are yet to be reread".into(),
+        };
+        warnings.push(format!("nodes have kept files {seconds} s too long, since {why}"));
     }
     warnings
 }
@@ -139,7 +162,8 @@ pub(super) fn spares_a_copy(survey: &Survey, entry: &Entry) -> bool {
     let finds_objects = leader.is_some_and(|it| it.store_error.is_none() && it.bad_objects.is_empty());
     let is_about_to_go =
         if entry.is_archived { holders_see_the_store(survey, entry) } else { is_keeping_up() };
-    survey.map.is_archiving() && finds_objects && is_about_to_go && !is_disputed(survey)
+    let may_let_go = !is_disputed(survey) && awaited_voter(survey).is_none();
+    survey.map.is_archiving() && finds_objects && is_about_to_go && may_let_go
 }
 
 /// A store that most of a file's holders say they cannot use may be a folder that only the leader's machine has.
@@ -237,7 +261,8 @@ fn releases(survey: &Survey) -> Option<Archival> {
     // Producers that have records in doubt ask soon after the seal, and must not have to wait for the store.
     let is_older = |entry: &Entry, age| survey.time.earliest - entry.sealed_at >= policy.linger.max(age);
     let mut ids: Vec<PartitionId> = Vec::new();
-    for stream in map.streams() {
+    let has_every_voter = awaited_voter(survey).is_none();
+    for stream in map.streams().filter(|_| has_every_voter) {
         let old = map.held(stream.id).take_while(|entry| is_older(entry, stream.settings.local_retention));
         ids.extend(old.take(PARTITIONS_PER_TICK).map(|entry| entry.partition.id));
     }
@@ -248,7 +273,7 @@ fn releases(survey: &Survey) -> Option<Archival> {
         let unserved = lacking.filter_map(|id| map.entry(*id)).filter(|it| is_only_in_the_store(survey, it));
         ids.extend(unserved.filter(|it| is_older(it, policy.linger)).map(|it| it.partition.id));
         let mut wanted_bytes = match report_of(survey, node.member.id) {
-            _ if survey.is_leaving(node) => u64::MAX,
+            _ if survey.is_leaving(node) && has_every_voter => u64::MAX,
             Some(report) if report.disk_filling => policy.max_copy_bytes,
             _ => continue,
         };
@@ -280,6 +305,9 @@ fn is_only_in_the_store(survey: &Survey, entry: &Entry) -> bool {
 
 fn page(survey: &Survey) -> Option<Archival> {
     let may_begin = survey.map.pending_page().is_none() && can_use_store(survey, survey.liveness.me);
+    // While files must go, the map would otherwise grow without end.
+    let is_filling = |node: &NodeInfo| report_of(survey, node.member.id).is_some_and(|it| it.disk_filling);
+    let may_begin = may_begin && (awaited_voter(survey).is_none() || survey.map.nodes().any(is_filling));
     let mut lineages = survey.map.lineages().filter(|_| may_begin);
     lineages.find_map(|lineage| Some(Archival::BeginPage(lineage.stream.id, page_length(survey, lineage)?)))
 }

@@ -277,6 +277,13 @@ impl Controller {
         })
     }
 
+    /// Whether a voter cannot look in the store. It then wishes to let go only of what cannot wait for that,
+    /// unless an operator has given that voter up.
+    pub fn lacks_a_voter(&self, now: Now, map: &Map) -> bool {
+        let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
+        archiving::absent_voters(&survey).next().is_some()
+    }
+
     /// Another node that says that it can use the object store. Voters come first, as their maps are the newest.
     pub fn other_user_of_the_store(&self, now: Now, map: &Map) -> Option<NodeId> {
         let nodes = map.voters().iter().copied().chain(map.nodes().map(|node| node.member.id));

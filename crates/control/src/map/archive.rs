@@ -103,6 +103,12 @@ impl Map {
         self.has_safeguards() || self.node(node).is_some_and(|it| it.versions.newest >= Version::SAFEGUARDS)
     }
 
+    /// Whether a node must find an object before anything is let go. An operator who drains a voter does without its word.
+    pub fn must_look(&self, node: NodeId) -> bool {
+        let stays = self.node(node).is_some_and(|it| !it.superseded && !it.draining);
+        stays && self.voters().contains(&node) && self.speaks_safeguards(node)
+    }
+
     /// The uploads that have no outcome yet.
     pub fn uploads(&self) -> impl Iterator<Item = (PartitionId, Upload)> {
         self.archive.uploads.iter().map(|(id, upload)| (*id, *upload))
@@ -207,6 +213,7 @@ impl Map {
             Archival::Stamp { stamp, stored } => self.stamp(*stamp, *stored),
             Archival::Missing(objects) => objects.iter().for_each(|it| self.forget_object(*it)),
             Archival::TakeOver(theirs) => self.take_over(*theirs),
+            Archival::Keep => self.keep_objects(),
         }
     }
 

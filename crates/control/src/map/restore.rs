@@ -205,6 +205,7 @@ impl Map {
         (self.version, self.safeguards) = (old.version, old.safeguards);
         self.safeguards.stamps = std::mem::take(&mut self.safeguards.stamps).for_a_restore();
         (self.safeguards.takeover.asked_at, self.safeguards.takeover.superseded) = (None, None);
+        self.safeguards.takeover.stop_keeping();
         self.last_producer = old.last_producer + JUMP;
         self.last_producer_at_deletion = self.last_producer;
         // A producer that knows the old routes takes only those of a later epoch.

@@ -3,6 +3,9 @@
 //! Its folders may be copies. Or the store may have catalogues that are not in its past, because a copy has written them or
 //! because the metadata group has gone back. What those name may be the last copies of saved records. So the attempts jump
 //! past them, and no object in between is ever deleted.
+//!
+//! Nothing tells a cluster whose machines have all booted from a clone of its disks. So that goes on archiving, but *keeps* every
+//! earlier object until it has that word.
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Refusal;
@@ -15,8 +18,18 @@ pub(super) struct Takeover {
     pub asked_at: Option<u64>,
     /// The one catalogue that may be followed though it is not in this map's past.
     pub superseded: Option<Superseded>,
-    /// The first and last of each run of attempts that has been jumped over.
+    /// The first and last of each run of attempts that has been jumped over. One from [`KEPT`] is of those that are kept instead.
     skipped: Vec<(Attempt, Attempt)>,
+}
+
+/// No attempt has this number.
+const KEPT: Attempt = Attempt(0);
+
+impl Takeover {
+    /// An operator has said which cluster is the real one.
+    pub fn stop_keeping(&mut self) {
+        self.skipped.retain(|(first, _)| *first != KEPT);
+    }
 }
 
 /// What tells one catalogue's map from any other's.
@@ -53,7 +66,25 @@ impl Map {
 
     /// Whether a takeover or a branch has jumped over this attempt, so that any object of it is of the history that was superseded.
     pub fn has_skipped(&self, attempt: Attempt) -> bool {
-        self.safeguards.takeover.skipped.iter().any(|(first, last)| (*first..=*last).contains(&attempt))
+        let mut skipped = self.safeguards.takeover.skipped.iter().filter(|(first, _)| *first != KEPT);
+        skipped.any(|(first, last)| (*first..=*last).contains(&attempt))
+    }
+
+    /// The last attempt whose object is kept, while the cluster may be a clone.
+    pub fn keeps_through(&self) -> Option<Attempt> {
+        self.safeguards.takeover.skipped.iter().find(|(first, _)| *first == KEPT).map(|(_, last)| *last)
+    }
+
+    /// Whether that holds for this one's object. It does for a salvage's too, whose attempts are yet to come.
+    pub fn keeps(&self, attempt: Attempt) -> bool {
+        self.keeps_through().is_some_and(|last| attempt <= last || self.last_attempt() < attempt)
+    }
+
+    pub(super) fn keep_objects(&mut self) {
+        if self.last_attempt() != KEPT && !self.is_taking_over() {
+            self.safeguards.takeover.stop_keeping();
+            self.safeguards.takeover.skipped.push((KEPT, self.last_attempt()));
+        }
     }
 
     pub(super) fn ask_for_takeover(&mut self) -> Result<(), Refusal> {
@@ -65,6 +96,7 @@ impl Map {
             None => {
                 (self.archive.replaced_by, self.safeguards.takeover.asked_at) = (None, Some(self.index));
                 self.replace_forebears();
+                self.safeguards.takeover.stop_keeping();
                 return Ok(());
             }
         };

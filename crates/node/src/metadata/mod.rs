@@ -177,7 +177,11 @@ impl MetadataHost {
         for order in self.orders.drain(..) {
             match order {
                 Order::Propose(_) | Order::DemandDecision(_) if self.halted_since.is_some() => {}
-                Order::Propose(Change::Archive(archival)) => cx.tiering.vet(archival),
+                Order::Propose(Change::Archive(archival)) => {
+                    let office = self.membership.office();
+                    cx.tiering
+                        .vet(archival, office.is_some_and(|(it, _)| it.controller.lacks_a_voter(cx.now, map)))
+                }
                 Order::Propose(change) => self.membership.propose(change),
                 Order::Reply(call, mut reply) => {
                     cx.notices.add_to(cx.now.instant, &mut reply);

@@ -277,7 +277,7 @@ impl Node {
             PeerMessage::Listing(call, request) => self.clients.on_listing_passed_on(call, *request),
             PeerMessage::WantHistory(id) => self.cx.store.read_history(from, id),
             PeerMessage::History(id, history) => self.send_offs.on_history((id, history)),
-            PeerMessage::Look(look) => self.cx.tiering.on_look(from, look, self.map.map()),
+            PeerMessage::Look(look) => self.cx.tiering.on_look((from, self.cx.me), look, self.map.map()),
             PeerMessage::Padding(_) => self.cx.peers.post(from, PeerMessage::PaddingArrived),
             PeerMessage::PaddingArrived => self.cx.peers.on_padding_answered(from),
             // The transport has expanded those that came in an envelope, and they mean nothing elsewhere.

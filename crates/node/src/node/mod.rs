@@ -222,7 +222,11 @@ impl Node {
         let (cx, leading) = (&mut self.cx, self.metadata.term_in_office());
         let Some(bootstrap) = &cx.peers.transport().bootstrap else { return Instant::NEVER };
         let is_real = crate::backups::review(self.map.map(), &mut cx.store);
-        cx.tiering.turn(cx.now, self.map.map(), bootstrap, (leading, is_real), &cx.store)
+        let has_booted = crate::backups::review_boot(self.map.map(), &mut cx.store);
+        let may_be_a_clone = has_booted
+            && leading.is_some()
+            && !crate::backups::meets_an_older_run(self.map.map(), cx.peers.transport());
+        cx.tiering.turn(cx.now, self.map.map(), bootstrap, (leading, is_real, may_be_a_clone), &cx.store)
     }
 
     /// The last turn `took` this long, with its reading and writing. Says what to wait for before the next.

@@ -317,7 +317,9 @@ impl World {
         };
         // Only an operator can deal with records that are set aside, or are unchecked on a node that lacks their sealed file.
         let is_of_lines = |warning: &str| warning.contains("set-aside-") || warning.contains("unchecked-");
-        let warnings = status.warnings.into_iter().filter(|warning| !is_of_lines(warning));
+        // The operator deals with that one only if an object has outlasted its time.
+        let is_of_a_boot = |warning: &str| warning.starts_with("every machine has booted");
+        let warnings = status.warnings.into_iter().filter(|it| !is_of_lines(it) && !is_of_a_boot(it));
         let all: Vec<_> = status.problems.into_iter().chain(warnings).collect();
         for node in self.nodes().filter(|node| all.is_empty() && self.is_running(*node)).collect::<Vec<_>>() {
             let address = self.address_of(node);

@@ -86,7 +86,7 @@ fn a_backup_from_before_the_first_stamp_leaves_the_store_alone() {
         });
 }
 
-/// Its blocks, addresses and flags are the original's, so no byte tells it from a cluster that has lost power.
+/// Its blocks, memory, addresses and flags are the original's, so no byte tells it from a cluster that has restarted.
 #[test]
 #[should_panic(expected = "the copy has taken the store")]
 fn known_issue_an_undeclared_clone_of_a_stopped_cluster_that_starts_first_has_the_store() {

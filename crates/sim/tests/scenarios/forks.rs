@@ -334,11 +334,12 @@ fn a_node_that_was_given_up_leaves_as_unchecked_what_no_holder_vouches_for() {
         s.set_store(Service::DOWN);
         let a = seal_a_fork(s, 5);
         s.set_store(Service::GOOD);
+        give_up(s, a);
         s.until(
             "no node is to hold it",
             |world| matches!(world.map().standing(P1), Standing::Sealed(it) if it.replicas.is_empty()),
         );
-        give_up_and_start(s, a);
+        start_in_vain(s, a);
         expect_set_aside(s, a, P1, 0);
         expect_unchecked(s, a, 3);
     });

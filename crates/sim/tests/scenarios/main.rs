@@ -6,11 +6,13 @@
 //! To watch one: `TRACE=info cargo test -p tidelog-sim --test scenarios NAME -- --nocapture`.
 //! To play each on more seeds, set `TAKES=100`.
 
+mod absent_voters;
 mod addresses;
 mod backups;
 mod bad_disks;
 mod balance;
 mod batching;
+mod booted_clones;
 mod bucket_replicas;
 mod busy_disks;
 mod clocks;

@@ -211,7 +211,7 @@ fn known_issue_frequent_elections_keep_files_while_a_voter_has_no_store() {
     archiving(3, 1).with_nodes(|config| config.control.catalogue_every = secs(5)).on_seeds(8).play(|s| {
         let stray = (s.leader(METADATA) + 1) % 3;
         s.hang_store_for(stray);
-        s.save_everywhere();
+        (0..300).for_each(|van| _ = s.save(Reading { padding_bytes: 1000, ..Van(van % 8).into() }));
         for round in 0..8 {
             let leader = s.leader(METADATA);
             if leader != stray {
@@ -222,6 +222,8 @@ fn known_issue_frequent_elections_keep_files_while_a_voter_has_no_store() {
             s.wait(secs(13));
             if round == 0 {
                 s.rolled(P1);
+                s.wait(secs(1));
+                s.nodes().for_each(|node| s.fill_disk(node, 24 << 10));
             }
         }
         s.assume(s.map().is_archived(P1));

@@ -306,7 +306,7 @@ fn a_long_lineage_is_archived_past_a_holder_that_sees_a_replica_of_the_bucket() 
 }
 
 #[test]
-fn one_other_voter_is_enough_for_the_second_look() {
+fn one_other_voter_is_enough_to_archive_and_all_are_needed_to_release() {
     for (nodes, fault) in
         [3, 5].into_iter().flat_map(|n| ["dead", "hung", "empty", "replica"].map(|it| (n, it)))
     {
@@ -323,13 +323,19 @@ fn one_other_voter_is_enough_for_the_second_look() {
                 _ => s.give_own_store(other, fault == "empty"),
             }
             let mut deadline = s.now() + secs(60);
-            if fault == "replica" {
-                let is_archived = s.comes_true(secs(60), |world| world.map().is_archived(child));
-                s.expect(Promise::Recovery, is_archived, "archiving has stopped");
-                s.wait(secs(10));
-                deadline = deadline + secs(10);
-                s.expect(Promise::Saved, !s.is_released(child), "it is released while voters disagree");
-                s.share_store(other);
+            let is_archived = s.comes_true(secs(60), |world| world.map().is_archived(child));
+            s.expect(Promise::Recovery, is_archived, "archiving has stopped");
+            s.wait(secs(10));
+            deadline = deadline + secs(10);
+            let votes = s.nodes_of(s.map().voters()).contains(&other);
+            s.expect(
+                Promise::Saved,
+                !(votes && s.is_released(child)),
+                "it is released without a voter's word",
+            );
+            s.share_store(other);
+            if fault == "dead" {
+                s.start(other);
             }
             let is_paged = s.comes_true(deadline - s.now(), |world| world.map().page_of(P1).is_some());
             s.expect(Promise::Recovery, is_paged, "archiving has stopped");
@@ -341,7 +347,7 @@ fn one_other_voter_is_enough_for_the_second_look() {
 }
 
 /// Returns the voter that still sees the real one.
-fn give_two_voters_a_replica_of_the_bucket(s: &mut Stage) -> usize {
+pub fn give_two_voters_a_replica_of_the_bucket(s: &mut Stage) -> usize {
     let leader = s.leader(METADATA);
     s.give_own_store(leader, false);
     s.give_store_of(leader, (leader + 1) % 3);
@@ -404,23 +410,6 @@ fn a_brief_failure_of_the_real_store_does_not_end_the_dispute() {
     });
 }
 
-#[test]
-fn files_are_released_again_once_the_voter_that_sees_another_store_is_stopped() {
-    without_pages(3, 1).play(|s| {
-        s.save_everywhere();
-        let stray = (s.leader(METADATA) + 1) % 3;
-        s.give_own_store(stray, false);
-        s.replace_object("none", None);
-        s.rolled(P1);
-        s.until("it is archived", |world| world.map().is_archived(P1));
-        s.kill(stray);
-        let is_released = s.comes_true(secs(40), |world| world.is_released(P1));
-        s.expect(Promise::Recovery, is_released, "a dead voter holds releases up");
-        expect_in_store(s, P1);
-        s.share_store(stray);
-    });
-}
-
 /// It would wait for a release that does not come.
 #[test]
 fn a_holder_that_leaves_while_a_voter_sees_another_store_passes_its_file_on() {
@@ -440,55 +429,6 @@ fn a_holder_that_leaves_while_a_voter_sees_another_store_passes_its_file_on() {
         s.expect(Promise::Recovery, has_left, "its drain does not end");
         expect_kept_until_voters_agree(s, &[id], secs(60));
     });
-}
-
-/// Every node that is up gets just the answers that it would from the real store.
-#[test]
-#[should_panic(expected = "is released, and is not in the store")]
-fn known_issue_files_are_released_to_a_replica_of_the_bucket_that_every_voter_which_is_up_sees() {
-    without_pages(3, 1).play(|s| {
-        s.save_everywhere();
-        let third = give_two_voters_a_replica_of_the_bucket(s);
-        s.rolled(P1);
-        s.kill(third);
-        until_released(s, P1);
-        expect_in_store(s, P1);
-    });
-}
-
-/// Its catalogues say whose it is, so it cannot be the real one.
-#[test]
-fn a_voter_that_sees_another_clusters_store_holds_up_no_release() {
-    let theirs = std::cell::RefCell::new(None);
-    without_pages(3, 1).variant("theirs".into()).play(|s| {
-        s.wait(secs(1));
-        theirs.replace(Some(s.copy_store()));
-    });
-    for restarts in [false, true] {
-        archiving(3, 1).variant(format!("restarts: {restarts}")).on_seeds(3).play(|s| {
-            s.save_everywhere();
-            let stray = (s.leader(METADATA) + 1) % 3;
-            s.show_store(stray, theirs.borrow().as_ref().unwrap());
-            s.replace_object("none", None);
-            if restarts {
-                s.kill(stray);
-                s.start(stray);
-            }
-            s.wait(secs(2));
-            let child = s.rolled(P1);
-            s.rolled(child);
-            let is_paged = s.comes_true(secs(40), |world| world.map().page_of(P1).is_some());
-            s.expect(Promise::Recovery, is_paged, "files are kept for a store that is not the cluster's");
-            let (said, name) = (
-                s.problems().unwrap(),
-                format!("failing for {}: it belongs to", Host::Node(stray).address()),
-            );
-            let is_named = said.iter().any(|it| it.contains(&name));
-            s.expect(Promise::Recovery, is_named, format_args!("the status says {said:?}"));
-            s.share_store(stray);
-            s.until_healthy();
-        });
-    }
 }
 
 /// A salvage of the old nodes' files may yet be wanted.

@@ -17,9 +17,13 @@ fn archiving_goes_on_while_one_node_cannot_see_the_store() {
             s.give_own_store(node, true);
             let ids = (1..=32).map(PartitionId);
             ids.clone().for_each(|id| _ = s.rolled(id));
-            let is_done = s.comes_true(secs(20), |world| ids.clone().all(|id| world.is_released(id)));
+            let deadline = s.now() + secs(20);
+            let is_done = s.comes_true(secs(20), |world| ids.clone().all(|id| world.map().is_archived(id)));
             s.expect(Promise::Recovery, is_done, "two nodes have the store, and archiving has stopped");
             s.share_store(node);
+            let is_done =
+                s.comes_true(deadline - s.now(), |world| ids.clone().all(|id| world.is_released(id)));
+            s.expect(Promise::Recovery, is_done, "every voter has the store, and files are kept");
         });
     }
 }

@@ -16,8 +16,8 @@ use crate::{output, units};
 pub struct Args {
     #[command(flatten)]
     store: Store,
-    /// Say that this cluster is the real one and no backup, so that it archives to its object store again. Stop any
-    /// other copy of it first
+    /// Say that this cluster is the real one and no backup, so that it archives to its object store again, and
+    /// deletes there. Stop any other copy of it first
     #[arg(long, conflicts_with_all = ["object_store", "restore"])]
     take_over_store: bool,
     #[command(flatten)]
