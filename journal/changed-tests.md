@@ -327,3 +327,7 @@ These demanded a release while a voter was dead or had no store, which is [how r
 | `a_voter_that_sees_another_clusters_store_holds_up_no_release` | Now `…_is_named_and_waited_for`, there too. |
 | `a_node_that_was_given_up_leaves_as_unchecked_what_no_holder_vouches_for` | It gives the dead voter up before the release, and not after. |
 | the simulator's operator | If the map [keeps older objects](bugs/a-clone-deleted-history.md) when the last check finds one that nothing names, it asks for a takeover. The check and its limit are the same. That warning is no problem to wait out. |
+
+## Groups that are made just after a loss
+
+A member no longer makes a group at the end in the week after a loss. So `go_back_twice` and `a_member_that_has_not_seen_its_group_since_a_restore_does_not_undo_its_deletion` make theirs with `group reset` first, at the same place. Their faults and checks are as they were.

@@ -25,6 +25,20 @@ on real processes, `of_two_changes_made_from_the_same_settings_only_one_is_taken
 began below version 3, a change first asks for the status, which takes up to 0.8 s, and so does `stream list` in any cluster.
 Without the metadata group, `credential list` and a description of an unknown stream now wait for it.
 
+## Below version 3
+
+There the change was still blind, since a leader of release 0.2 can be told nothing but the new settings. To refuse it would leave no way to shorten a retention during a rolling upgrade.
+
+**Fix.** That release makes only one change under each nonce. So [the client](../../crates/client/src/amend.rs) takes its nonce from the stream, the settings that it read, and a count. Of all changes from the same settings, one is made.
+Each reads back. If the settings are another's, it edits those. If they are as they were, that nonce had been used before, and it takes the next.
+
+**Test.** `below_version_3_a_change_does_not_undo_one_that_came_after_its_read`.
+
+**Cost.** One more read, and two more calls for each time that the stream has lately had the same settings.
+
+**Left.** A refusal is remembered too, and may be another's. So the client checks what it can by itself, and falls back on a blind change in two cases: after sixteen refusals, or after one if it changes the number of replicas.
+A Kinesis call keeps its own nonce, since that is what stops an SDK's late retry.
+
 ## Clients of release 0.2
 
 They still write everything back, and do not say what they read. From version 3 their entry node says it for them: it keeps a digest of the settings that it last
@@ -37,7 +51,7 @@ The search now has two operators who change settings at once, and checks that no
 library must read a stream's settings before it shortens its retention.
 
 **What is left.** The request of a client that has moved is the same bytes as a deliberate replacement, which 0.2's library offers and which must go on working:
-`known_issue_an_old_client_that_has_moved_can_undo_a_change_that_deletes_nothing`. Below version 3 any node may run 0.2 and lead the metadata group. It can be sent nothing but the new
-settings, and takes them: `known_issue_below_version_3_a_change_of_settings_can_undo_another`. `status` warns until the upgrade.
+`known_issue_an_old_client_that_has_moved_can_undo_a_change_that_deletes_nothing`. Below version 3 any node may run 0.2 and lead the metadata group. It takes whatever
+settings such a client sends: `known_issue_below_version_3_a_change_of_settings_can_undo_another`. `status` warns until the upgrade.
 
 **A second reader** had release 0.2's own program shorten retention four times running, before and after the upgrade and after a restore. None was refused.

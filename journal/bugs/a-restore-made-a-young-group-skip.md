@@ -47,10 +47,22 @@ A second tester showed that only a deletion since the latest loss may count, sin
 
 **Test.** `a_member_skips_nothing_when_a_cluster_goes_back_to_a_backup_twice_in_a_day`.
 
+## A member that had been started again
+
+It remembers nothing. To the restored cluster it is, byte for byte, the first member of a new group, so it began at the end, and skipped in silence.
+
+**Fix.** It no longer guesses. For a week after a restore, or a loss that an operator agreed to, a member makes a missing group of an older stream only at the earliest record, or where it knows that the group was.
+Otherwise it fails, and says to make the group with `group reset`.
+
+**Test.** `a_member_that_is_started_again_after_a_restore_does_not_guess_where_its_group_was`.
+
+**Cost.** In that week a group that is really new needs that command too, unless it starts at the earliest record. Making such a group takes one more call at any time, and two after a loss. One request is new, and only a node at version 3 is asked it.
+
 ## What has no fix
 
-A member that has been started again remembers nothing. To the restored cluster it is then, byte for byte, the first member of a new group, which must begin at the end. The store is the same in both cases too.
-The only way round is to hand out no record until a catalogue has the group. Then no such group could begin while the store is down, which is when most go uncatalogued. Nor would it help Kafka's consumers:
-they choose the end by themselves, and need not tell the group before they read. `known_issue_a_restore_without_a_salvage_forgets_a_group_that_no_catalogue_has` stays.
+Without the week's limit, `--from latest` could never again make a group on those streams. So a group whose members all stay away for longer still begins anew.
+The only other way is to hand out no record until a catalogue has the group. Then no such group could begin while the store is down, which is when most go uncatalogued.
+
+Kafka's consumers choose the end by themselves, once they are told that there is no commit. Every new Kafka group asks just that, and so does the tool that would reset it. `known_issue_a_restore_without_a_salvage_forgets_a_group_that_no_catalogue_has` stays.
 
 **Another reader** of the fix for a group that was deleted after a restore found no way for it to take a lost group for a deleted one. That was by reading only.

@@ -10,3 +10,5 @@ A local time that is typed without its zone is often in the future, and `group r
 **Test.** `a_start_at_a_time_to_come_gives_no_earlier_record`.
 
 **Cost.** `checkpoint_at`, and Python's `start`, no longer take such a time to mean the end. Say `latest`.
+
+A group that exists has no use for its member's start. `consume --group` knew that, and Python's `join` did not. Both now use `Admin::start_of_group`: `test_a_time_to_come_is_refused_only_for_a_new_group`.

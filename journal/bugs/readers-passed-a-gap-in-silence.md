@@ -14,6 +14,9 @@ The simulator now fails any run in which a reader is told of a gap though nothin
 
 **Cost.** A question or two when a reader starts just before a merge's child. A restore that lost nothing leaves a gap too, and is warned of in the same words.
 
+**A tester** then had `consume -n 10` pass a gap unwarned in one run of ten, since it ended before that answer came, and its next run began beyond the gap.
+Now records, and a member's commits, wait for the answer as the end does: `a_reader_is_told_of_a_gap_before_it_gets_a_record_beyond_it`. A reader that starts just before a merge's child gets its first record a round trip later.
+
 ## What is left
 
 A fetch of Kafka's and a `GetRecords` have records or an error, and nothing else. An error would stop those consumers at a loss that was accepted so that they could go on, or move them by their reset policy.

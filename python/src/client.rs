@@ -51,7 +51,7 @@ impl Client {
     fn join(&self, stream: String, group: String, start: Place, until_end: bool, auto_commit: bool) -> Call {
         let (label, client) = (format!("python {}", std::process::id()), self.0.clone());
         Call::new(async move {
-            let start = start.find(&client, &stream, HashRange::ALL).await?;
+            let start = start.find_for_group(&client, &stream, &group).await?;
             let options = GroupOptions { start, until_end, auto_commit, label, ..Default::default() };
             in_time(&client, client.join(&stream, &group, options)).await.map(Member::new)
         })

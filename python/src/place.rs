@@ -14,6 +14,20 @@ pub enum Place {
 }
 
 impl Place {
+    pub async fn find_for_group(
+        self,
+        client: &tidelog_client::Client,
+        stream: &str,
+        group: &str,
+    ) -> PyResult<Start> {
+        match self {
+            Self::Time(time) => {
+                client.admin().start_of_group(stream, group, Timestamp(time)).await.map_err(raise)
+            }
+            named => named.find(client, stream, HashRange::ALL).await,
+        }
+    }
+
     pub async fn find(
         self,
         client: &tidelog_client::Client,

@@ -35,6 +35,15 @@ def test_a_split_and_a_merge_show_in_the_lineage(client, stream):
     assert (middle.parents, middle.children, middle.end_offset) == ([left.id, right.id], children, 0)
 
 
+def test_a_time_to_come_is_refused_only_for_a_new_group(client, stream):
+    tomorrow = datetime.datetime.now() + datetime.timedelta(days=1)
+    with pytest.raises(ValueError, match="yet to come"):
+        client.join(stream, "g", start=tomorrow)
+    client.reset_group(stream, "g", "earliest")
+    with client.join(stream, "g", start=tomorrow, until_end=True) as member:
+        assert values(member) == []
+
+
 def test_a_reader_and_a_group_start_from_a_time(client, stream):
     with client.producer(stream) as producer:
         producer.send("van", "early").result()

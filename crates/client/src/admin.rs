@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidelog_protocol::wire::{
-    Act, AdminChange, AdminRequest, AdminResponse, Amendment, CallId, ClusterStatus, Consent, Description,
-    End, HistoryPage, Identity, Kin, Nonce, Outline, PartitionStatus, Refusal, Request, Reshard,
-    ReshardOutcome, Response, Risk, Routes,
+    Act, AdminChange, AdminRequest, AdminResponse, CallId, ClusterStatus, Consent, Description, End,
+    HistoryPage, Identity, Kin, Nonce, Outline, PartitionStatus, Refusal, Request, Reshard, ReshardOutcome,
+    Response, Risk, Routes,
 };
 use tidelog_protocol::{
     Address, Credential, CredentialId, Grant, HashFunction, Hidden, KinesisChange, Located, PartitionId,
@@ -37,7 +37,7 @@ use crate::{Client, Driver, Error};
 pub struct Admin {
     pub(crate) client: Client,
     driver: Driver<Endpoints>,
-    nonce: Option<Nonce>,
+    pub(crate) nonce: Option<Nonce>,
 }
 
 impl Client {
@@ -260,33 +260,6 @@ impl Admin {
             .map(drop)
     }
 
-    /// Changes some of a stream's settings, and keeps the others. If somebody else changes any meanwhile, `edit` is run
-    /// again on theirs. Below [`Version::SAFEGUARDS`] the cluster cannot tell, and theirs may be undone.
-    pub async fn amend_stream<E: From<Error>>(
-        &self,
-        name: &str,
-        mut edit: impl FnMut(StreamSettings) -> Result<StreamSettings, E>,
-    ) -> Result<(), E> {
-        let can_compare = self.has_reached(Version::SAFEGUARDS).await?;
-        let (mut nonce, mut first) = (self.nonce(), None);
-        loop {
-            let Stream { id: stream, settings: from, .. } = self.stream_afresh(name).await?;
-            if *first.get_or_insert(stream) != stream {
-                return Err(Error::from(Refusal::UnknownStream(name.into())).into());
-            }
-            let to = edit(from.clone())?;
-            let change = match can_compare {
-                true => AdminChange::AmendStream(name.into(), Box::new(Amendment { stream, from, to })),
-                false => AdminChange::ConfigureStream(name.into(), to),
-            };
-            // It goes round again only when another change has succeeded.
-            if self.once(nonce).change(change).await? != AdminResponse::Outdated {
-                return Ok(());
-            }
-            nonce.0 = nonce.0.wrapping_add(1);
-        }
-    }
-
     /// Whether the cluster is at `version` or later, by the word of the metadata group unless it began there.
     pub async fn has_reached(&self, version: Version) -> Result<bool, Error> {
         if self.identify().await?.bootstrap.is_some_and(|it| it.version >= version) {
@@ -428,12 +401,6 @@ impl Admin {
         }
     }
 
-    /// Raises the cluster version. Every node must be up and speak it. **No node can then go back to a build that does not.**
-    /// After version 3 is switched on, [claim each topic's old keys](crate::Client::claim_old_keys).
-    pub async fn upgrade(&self, version: Version) -> Result<(), Error> {
-        self.change(AdminChange::Upgrade(version)).await.map(drop)
-    }
-
     /// Issues a credential, and gives its proof. The cluster will never tell the secret to anyone else.
     pub async fn issue_credential(&self, name: &str, grants: Vec<Grant>) -> Result<Proof, Error> {
         let ticket = Secret::random();
@@ -463,14 +430,20 @@ impl Admin {
         self.ask(AdminRequest::Change(self.nonce(), change, None)).await
     }
 
-    fn nonce(&self) -> Nonce {
+    pub(crate) fn nonce(&self) -> Nonce {
         self.nonce.unwrap_or_else(|| Nonce(fresh_random().random()))
     }
 
     /// Asks any question.
     pub async fn call(&self, request: Request) -> Result<Response, Error> {
-        let call =
-            OpenCall { driver: &self.driver, id: self.driver.with(|endpoints, _| endpoints.call(request)) };
+        self.answer_to(|endpoints| endpoints.call(request)).await
+    }
+
+    pub(crate) async fn answer_to(
+        &self,
+        ask: impl FnOnce(&mut Endpoints) -> CallId,
+    ) -> Result<Response, Error> {
+        let call = OpenCall { driver: &self.driver, id: self.driver.with(|endpoints, _| ask(endpoints)) };
         let waited = self.client.options().call_timeout;
         match tokio::time::timeout(waited, self.driver.wait(|endpoints, _| endpoints.take_answer(call.id)))
             .await

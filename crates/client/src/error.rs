@@ -127,6 +127,18 @@ pub enum Error {
     /// The stream has been deleted while it was being read.
     #[error("stream `{0}` has been deleted")]
     StreamDeleted(String),
+    /// There is no such group, and a member would have to guess whether it is a new one or one that was lost.
+    #[error(
+        "there is no group `{group}`, but this cluster has lately gone on from a restore or a backup, which may have lost it. \
+         To begin it here could skip records. Say where it begins with `tidelog group reset {stream} {group} --from ...`, \
+         which makes it: `latest` if it is new, or else a time before the loss"
+    )]
+    GroupMayBeLost {
+        /// The stream's name.
+        stream: String,
+        /// The group's.
+        group: String,
+    },
     /// The group took this member for dead, and refused its commit.
     #[error(
         "the group has replaced this member, so the records since its last commit will be delivered again"

@@ -8,7 +8,7 @@ use tidelog_protocol::wire::{
     Description, GroupChange, GroupKey, GroupRequest, GroupResponse, GroupState, MemberState, Nonce, Refusal,
     Request, Response, Shards,
 };
-use tidelog_protocol::{Checkpoint, HashRange, Offset, Partition, PartitionId, StreamId};
+use tidelog_protocol::{Checkpoint, HashRange, Offset, Partition, PartitionId, StreamId, Timestamp};
 
 use crate::client::fresh_random;
 use crate::{Admin, Error, ReaderOptions, Start};
@@ -149,6 +149,17 @@ impl Admin {
         drop(reader);
         let reset = GroupChange::Reset(Nonce(fresh_random().random()), next);
         self.ask_group(GroupRequest::Change(GroupKey { stream, name: group.into() }, reset)).await.map(drop)
+    }
+
+    /// Where a member that is to start at `time` begins `group`. One that exists has no use for it, so a time to come will do.
+    pub async fn start_of_group(&self, stream: &str, group: &str, time: Timestamp) -> Result<Start, Error> {
+        match self.checkpoint_at(stream, HashRange::ALL, time).await {
+            Err(Error::TimeToCome) => match self.describe_group(stream, group).await {
+                Err(Error::Refused(Refusal::NotFound(_))) => Err(Error::TimeToCome),
+                other => other.map(|_| Start::Earliest),
+            },
+            place => place.map(Start::Checkpoint),
+        }
     }
 
     /// Forgets a group that has no members.

@@ -10,6 +10,7 @@
 pub mod machine;
 
 mod admin;
+mod amend;
 mod client;
 mod deputy;
 mod dispatcher;
@@ -32,6 +33,7 @@ mod shares;
 mod slot_reader;
 mod slot_writer;
 mod tally;
+mod upgrade;
 mod write;
 
 pub use admin::Admin;

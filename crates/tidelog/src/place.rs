@@ -55,6 +55,13 @@ fn time(text: &str) -> Option<SystemTime> {
 }
 
 impl Place {
+    pub async fn start_of_group(&self, client: &Client, stream: &str, group: &str) -> Result<Start> {
+        match (&self.checkpoint, self.from) {
+            (None, Origin::Time(time)) => Ok(client.admin().start_of_group(stream, group, time).await?),
+            _ => self.start(client, stream, HashRange::ALL).await,
+        }
+    }
+
     pub async fn start(&self, client: &Client, stream: &str, range: HashRange) -> Result<Start> {
         Ok(match (&self.checkpoint, self.from) {
             (Some(token), _) => Start::Checkpoint(token.parse()?),

@@ -48,6 +48,8 @@ pub struct Cluster {
     /// A node that says that it is of another cluster.
     pub stranger: Option<NodeId>,
     pub is_restored: bool,
+    /// How many more questions about one partition are put off, if any are to be answered.
+    pub busy_answers: Option<u32>,
     /// How many reshards a node's map may be behind.
     pub staleness: u64,
     /// The chance that a call to the coordinator is lost, and the chance that it comes again late.
@@ -77,6 +79,7 @@ impl Cluster {
             ailing: BTreeMap::new(),
             stranger: None,
             is_restored: false,
+            busy_answers: None,
             staleness: 0,
             relay_mishaps: 0.0,
             value_bytes: 8,
@@ -210,6 +213,14 @@ impl Cluster {
                     zone: String::new(),
                     contacts: (1..=NODES).map(contact).collect(),
                 })
+            }
+            Request::Partition(_, id) if self.busy_answers == Some(0) => {
+                let partition = self.lineage.parts[&id].partition.clone();
+                Response::Partition(tidelog_protocol::Located { partition, holders: Vec::new() })
+            }
+            Request::Partition(..) if self.busy_answers.is_some() => {
+                self.busy_answers = self.busy_answers.map(|left| left - 1);
+                return Err(Refusal::Unavailable("busy".into()));
             }
             _ if self.stream_deleted => return Err(Refusal::UnknownStream("readings".into())),
             Request::Resolve(name) | Request::ResolveAfresh(name) => {

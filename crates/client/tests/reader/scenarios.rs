@@ -419,6 +419,21 @@ fn ending_in_a_restored_cluster(next: u64) -> Result<(), Error> {
     world.ending(reader)
 }
 
+/// The listing leaves out the parent, so it has to ask. It may stop at its first record, and its next run would not.
+#[test]
+fn a_reader_is_told_of_a_gap_before_it_gets_a_record_beyond_it() {
+    let (mut lineage, mut place) = (Lineage::new(1, 1, 16), Checkpoint::origin(STREAM, ALL));
+    lineage.write(20);
+    lineage.jump(RESTORED);
+    lineage.write(20);
+    let mut world = World::new(1, lineage);
+    world.cluster.busy_answers = Some(2);
+    place.next.raise(ALL, 20);
+    let reader = world.read(from(place));
+    world.run_until(5000, |world| world.app(reader).output.count > 0);
+    assert_eq!(world.app(reader).reader.take_gaps().len(), 1);
+}
+
 /// The drill may have kept only half of the first partition.
 #[test]
 fn a_place_in_a_drill_is_an_error_in_the_real_restore() {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::{AdminChange, Refusal, Reshard};
 use tidelog_protocol::{
-    Address, Autoscale, KinesisChange, Member, Stream, StreamId, StreamSettings, Version,
+    Address, KinesisChange, MAX_PARTITIONS, Member, Stream, StreamId, StreamSettings, Version,
 };
 
 use super::force_seal;
@@ -13,11 +13,8 @@ use super::sizing::largest_group;
 use super::survey::Survey;
 use crate::{Change, Edit, Map, NewStream, NodeInfo};
 
-const MAX_PARTITIONS: u32 = 16_384;
 const MAX_REPLICAS: u8 = 9;
 const MAX_STREAMS: usize = 10_000;
-const MAX_TAGS: usize = 50;
-const MAX_TAG_BYTES: usize = 512;
 
 pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) -> Result<Edit, Refusal> {
     let map = survey.map;
@@ -29,7 +26,7 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
             require(partitions <= hash.max_partitions(), || {
                 format!("a topic of {} slots cannot have {partitions} partitions", hash.max_partitions())
             })?;
-            check_settings(&settings)?;
+            settings.check()?;
             check_replicas(map, settings.replicas)?;
             let replicas = (0..partitions)
                 .map(|_| placer.place(survey, settings.replicas.into(), IDLE_WEIGHT))
@@ -44,7 +41,7 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
         AdminChange::AmendStream(name, amendment) => {
             require(map.has_safeguards(), || "that needs a newer cluster version".into())?;
             require(named(name)?.id == amendment.stream, || "the stream has just been deleted".into())?;
-            check_settings(&amendment.from)?;
+            amendment.from.check()?;
             check_change(map, &amendment.from, &amendment.to)?;
             Ok(Edit::AmendStream(amendment))
         }
@@ -195,35 +192,8 @@ fn check_replicas(map: &Map, replicas: u8) -> Result<(), Refusal> {
 }
 
 fn check_change(map: &Map, from: &StreamSettings, to: &StreamSettings) -> Result<(), Refusal> {
-    check_settings(to)?;
+    to.check()?;
     if to.replicas == from.replicas { Ok(()) } else { check_replicas(map, to.replicas) }
-}
-
-fn check_settings(settings: &StreamSettings) -> Result<(), Refusal> {
-    let StreamSettings { autoscale, retention, roll_bytes, tags, .. } = settings;
-    autoscale.iter().try_for_each(check_autoscale)?;
-    require(*roll_bytes > 0, || "the size at which partitions roll must be above zero".into())?;
-    require(retention.age.is_none_or(|age| !age.is_zero()) && retention.bytes != Some(0), || {
-        "a retention of zero would delete everything: leave it out to keep everything".into()
-    })?;
-    let are_short = tags.iter().all(|(key, value)| key.len() + value.len() <= MAX_TAG_BYTES);
-    require(are_short && tags.len() <= MAX_TAGS, || {
-        format!("a stream has at most {MAX_TAGS} tags, each of at most {MAX_TAG_BYTES} bytes")
-    })
-}
-
-fn check_autoscale(scale: &Autoscale) -> Result<(), Refusal> {
-    let Autoscale { min, max, records_per_s, bytes_per_s, merge_delay } = *scale;
-    require(merge_delay >= Autoscale::MIN_MERGE_DELAY, || {
-        format!("the merge delay must be at least {:?}", Autoscale::MIN_MERGE_DELAY)
-    })?;
-    require(1 <= min && min <= max && max <= MAX_PARTITIONS, || {
-        format!("autoscaling needs MIN..MAX with 1 <= MIN <= MAX <= {MAX_PARTITIONS}, not {min}..{max}")
-    })?;
-    let mut rates = records_per_s.iter().chain(&bytes_per_s).peekable();
-    require(rates.peek().is_some() && rates.all(|rate| rate.is_normal() && *rate > 0.0), || {
-        "autoscaling needs a rate above zero for one partition to carry: pass --partition-rate".into()
-    })
 }
 
 fn require(holds: bool, complaint: impl FnOnce() -> String) -> Result<(), Refusal> {

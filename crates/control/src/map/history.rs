@@ -28,6 +28,9 @@ const SKEW_MS: u64 = 10_000;
 /// Stream ids lie far apart. This makes room for sixteen a second.
 const STREAM_SCALE: u64 = 64;
 
+/// For so long after a loss, a group that is missing is not taken for a new one.
+const GROUPS_IN_DOUBT_MS: u64 = 7 * 24 * 3600 * 1000;
+
 /// One map, among those of all histories.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Point {
@@ -219,6 +222,14 @@ impl Map {
     /// Whether its latest branch was for copies, and nothing says that `id` has lost anything.
     pub(crate) fn has_only_moved(&self, id: PartitionId) -> bool {
         self.past().branches.last().is_some_and(|(.., is_agreed)| !is_agreed) && !self.is_stale(id)
+    }
+
+    /// Whether it has lately gone on after a restore or a loss that an operator agreed to, and `stream` is from before.
+    pub fn has_lately_lost_groups(&self, stream: tidelog_protocol::StreamId, now: Timestamp) -> bool {
+        let has_lost = !self.restored_from().is_empty() || self.has_chosen_since(0);
+        let Some((then, _)) = self.past().floor.filter(|_| has_lost) else { return false };
+        now.0.saturating_sub(then.0) < GROUPS_IN_DOUBT_MS
+            && self.stream(stream).is_none_or(|it| it.created_at <= then)
     }
 
     /// The index of its latest branch, or zero.

@@ -37,6 +37,7 @@ impl Clients {
             return cx.reply(call, Err(refusal));
         }
         match request {
+            Request::Identify if call.id == CallId::OF_THE_BUILD => cx.reply(call, Ok(Response::Build(1))),
             Request::Identify => {
                 let (member, zone) = (self.me.clone(), self.bulletin.zone.clone());
                 let (bootstrap, versions) = (cx.peers.transport().bootstrap.clone(), cx.version.build);
@@ -59,6 +60,10 @@ impl Clients {
             _ if cx.peers.transport().bootstrap.is_none() => cx.reply(call, Err(Refusal::NoCluster)),
             // The node has answered these itself.
             Request::Waits | Request::GiveUp(_) => {}
+            Request::HasLatelyLostGroups(stream) => cx.reply(
+                call,
+                Ok(Response::HasLatelyLostGroups(map.has_lately_lost_groups(stream, cx.now.wall))),
+            ),
             Request::Members => self.bulletin.on_call(call, map, cx),
             Request::End(partition) => ask_leader(call, partition, Question::End, cx),
             Request::SlotJumps(partition) if map.has_safeguards() => {

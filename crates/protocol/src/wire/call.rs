@@ -17,6 +17,8 @@ pub struct CallId(pub u64);
 impl CallId {
     /// A [`Request::Identify`] with this id may be answered with [`Response::IdentifyRestored`]. Every build can read that request.
     pub const WITH_FOREBEARS: Self = Self(u64::MAX - 2);
+    /// One with this id is answered with [`Response::Build`], except by earlier builds.
+    pub const OF_THE_BUILD: Self = Self(u64::MAX - 3);
     /// The top two bits of an id that is a nonce too. No client counts so high, and a few fixed ids are higher.
     const NONCE_MARK: u64 = 0b10;
 
@@ -138,6 +140,9 @@ pub enum Request {
     Kin(String, PartitionId),
     /// The same, for one that drops it. From that version on, a restore that says neither is refused if it would matter.
     PrepareStoreWithPrefixes(StorePlan),
+    /// Whether a restore or a backup may lately have lost groups of this stream, by the node's own map. Ask it only after a
+    /// refusal that [says that it may have](GroupKey::as_perhaps_lost).
+    HasLatelyLostGroups(crate::StreamId),
 }
 
 /// One node's view of some of the cluster's nodes.
@@ -205,6 +210,10 @@ pub enum Response {
     Kin(Option<(crate::StreamId, super::Kin)>),
     /// A node of a restored cluster, to a call [that can read this](CallId::WITH_FOREBEARS). It names none until it has a map.
     IdentifyRestored(Identity, Vec<super::Forebear>),
+    /// To a call [that asks for it](CallId::OF_THE_BUILD): which form of its newest version's messages the node speaks.
+    Build(u32),
+    /// Whether it may have.
+    HasLatelyLostGroups(bool),
 }
 
 /// Who a node is.

@@ -111,7 +111,7 @@ fn known_issue_an_old_client_that_has_moved_can_undo_a_change_that_deletes_nothi
     });
 }
 
-/// The metadata leader may be of release 0.2, which can be told nothing but the new settings.
+/// The one that writes back is a client of release 0.2, and the metadata leader may be of that release too.
 #[test]
 #[should_panic(expected = "a change of settings was undone")]
 fn known_issue_below_version_3_a_change_of_settings_can_undo_another() {

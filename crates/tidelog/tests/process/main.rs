@@ -20,6 +20,7 @@ mod hostile;
 mod library;
 mod lost_group;
 mod lost_parent;
+mod mixed_builds;
 mod nodes;
 mod object_store;
 mod old_disks;

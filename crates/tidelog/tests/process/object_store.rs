@@ -155,6 +155,28 @@ fn a_member_that_outlives_its_cluster_skips_nothing_though_no_catalogue_has_its_
     assert_eq!(numbers.range(100_000..).count(), 200, "the group has skipped records");
 }
 
+/// To the restored cluster, it is just like the first member of a new group.
+#[test]
+fn a_member_that_is_started_again_after_a_restore_does_not_guess_where_its_group_was() {
+    let (mut cluster, store) = archiving(1, "--replicas 1");
+    cluster.save_numbers(0..100);
+    cluster.roll_all();
+    cluster.until_archived();
+    cluster.kill_all().unwrap();
+    fs::remove_dir_all(&cluster.nodes()[0].dir).unwrap();
+    cluster.up_with(&["--restore".into(), format!("file://{}", store.display())]).unwrap();
+    let join = |args: &str| cluster.tidelog(&format!("consume {args} --until-end"));
+    for from in ["latest", "1s"] {
+        join(&format!("s --group g --from {from}")).fails(1, "tidelog group reset s g");
+    }
+    cluster.tidelog("group reset s g --from earliest").succeeds();
+    for args in ["s --group g --from latest", "s --group other"] {
+        assert_eq!(join(args).succeeds().lines().count(), 100);
+    }
+    cluster.tidelog("stream create later --replicas 1").succeeds();
+    join("later --group g --from latest").succeeds();
+}
+
 /// The member is paused until it has been taken for dead, since only a group without members can be deleted.
 #[test]
 fn a_group_that_is_deleted_after_a_restore_begins_anew() {
@@ -222,6 +244,7 @@ fn a_member_that_has_not_seen_its_group_since_a_restore_does_not_undo_its_deleti
     cluster.kill_all().unwrap();
     fs::remove_dir_all(&cluster.nodes()[0].dir).unwrap();
     cluster.up_with(&["--restore".into(), format!("file://{}", store.display())]).unwrap();
+    cluster.tidelog("group reset s g --from latest").succeeds();
     let other = join(&cluster);
     eventually("the restored cluster has the group", || succeeds(&cluster, "group describe s g"));
     drop(other);
@@ -563,6 +586,7 @@ fn go_back_twice(earlier: &[&str]) {
     earlier.iter().for_each(|it| _ = cluster.tidelog(&format!("group {it}")).succeeds());
     back_up(&mut cluster);
 
+    cluster.tidelog("group reset s g --from latest").succeeds();
     let member = cluster.tidelog("consume s --json --group g --from latest").spawn();
     let mut next = 100;
     eventually("it reads", || {

@@ -50,3 +50,27 @@ fn a_node_that_is_behind_says_so_and_lends_no_settings_to_a_change() {
     let kept = cluster.tidelog("stream describe vans --json").json();
     assert_eq!(json!([kept["retention"]["seconds"], kept["roll_bytes"]]), json!([null, 1_000_000]));
 }
+
+/// Each change is made between the other's read and its write. The settings have been the same before, and a change of them refused.
+#[tokio::test(flavor = "multi_thread")]
+async fn below_version_3_a_change_does_not_undo_one_that_came_after_its_read() {
+    let cluster = crate::slot_claims::at_version_2().await;
+    cluster.tidelog("stream create s --replicas 1 --retention 1d").succeeds();
+    cluster.tidelog("stream configure s --replicas 5").fails(1, "replicas");
+    let admin = tidelog_client::Client::new(&cluster.addresses()).unwrap().admin();
+    let first = admin.stream_afresh("s").await.unwrap().settings;
+    for _ in 0..3 {
+        let mut other = Some(cluster.tidelog("stream configure s --retention off"));
+        let edit = |settings| {
+            other.take().map(|it| it.succeeds());
+            Ok::<_, tidelog_client::Error>(tidelog_protocol::StreamSettings {
+                roll_bytes: 1 << 20,
+                ..settings
+            })
+        };
+        admin.amend_stream("s", edit).await.unwrap();
+        let kept = admin.stream_afresh("s").await.unwrap().settings;
+        assert_eq!((kept.retention.age, kept.roll_bytes), (None, 1 << 20), "a change was undone");
+        admin.configure_stream("s", first.clone()).await.unwrap();
+    }
+}

@@ -13,7 +13,7 @@ use tidelog_protocol::{HashRange, Timestamp, codec, frame};
 use crate::support::{Run, TestCluster, eventually, tidelog};
 
 /// The address of a proxy for `node`, which edits its answers.
-fn proxy(node: String, edit: impl Fn(&mut NodeFrame) + Clone + Send + 'static) -> String {
+pub fn proxy(node: String, edit: impl Fn(&mut NodeFrame) + Clone + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     std::thread::spawn(move || {

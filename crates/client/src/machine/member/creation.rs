@@ -1,6 +1,6 @@
 //! Making the group, when a member finds that there is none.
 
-use tidelog_protocol::wire::{CallId, GroupChange, GroupKey, GroupRequest, Refusal, Request};
+use tidelog_protocol::wire::{CallId, GroupChange, GroupKey, GroupRequest, Refusal, Request, Response};
 use tidelog_protocol::{HashRange, Instant, Offset, RangeMap};
 
 use super::landmark::Former;
@@ -15,31 +15,31 @@ pub(super) struct Creation {
     opening: Opening,
     /// Where the group was, if this member has seen it.
     former: Option<Former>,
-    inquiry: Option<Inquiry>,
-    call: Option<CallId>,
+    /// It does not begin at the earliest record, so it may be beyond where a lost group was.
+    may_skip: bool,
+    step: Option<(CallId, Step)>,
 }
 
-/// Asks whether a group that has gone was lost or deleted.
+/// What is being asked. Each question has the place at which a new group begins.
 #[derive(Debug)]
-struct Inquiry {
-    call: CallId,
-    /// For a cluster that cannot say.
-    seems_lost: bool,
-    if_lost: RangeMap<Offset>,
-    if_deleted: RangeMap<Offset>,
+enum Step {
+    /// Whether the group may have been lost. `seems_lost` is for a cluster that cannot say.
+    Missing {
+        start: RangeMap<Offset>,
+        seems_lost: bool,
+    },
+    /// Whether that would have been lately.
+    Lately(RangeMap<Offset>),
+    Create,
 }
 
 impl Creation {
     pub fn new(stream: &str, start: Start, former: Option<Former>) -> Self {
         // An opening that knows the end refuses a checkpoint that is beyond it.
         let needs_end = former.is_some() || matches!(start, Start::Checkpoint(_));
-        Self {
-            stream: stream.into(),
-            opening: Opening::new(stream, HashRange::ALL, Some(start), needs_end),
-            former,
-            inquiry: None,
-            call: None,
-        }
+        let may_skip = start != Start::Earliest;
+        let opening = Opening::new(stream, HashRange::ALL, Some(start), needs_end);
+        Self { stream: stream.into(), opening, former, may_skip, step: None }
     }
 
     /// It gives when it next needs a turn, or `None` once the group exists.
@@ -49,20 +49,32 @@ impl Creation {
         key: &GroupKey,
         endpoints: &mut Endpoints,
     ) -> Result<Option<Instant>, Error> {
-        if let Some(call) = self.call {
-            return endpoints
-                .take_answer(call)
-                .map_or(Ok(Some(Instant::NEVER)), |answer| Ok(answer.map(|_| None)?));
-        }
-        if let Some(inquiry) = self.inquiry.take() {
-            match endpoints.take_answer(inquiry.call).map(|answer| answer.map_err(Error::from)) {
-                None => self.inquiry = Some(inquiry),
-                Some(Err(Error::Refused(missing @ Refusal::NotFound(_)))) => {
+        if let Some((call, _)) = self.step {
+            let Some(answer) = endpoints.take_answer(call) else { return Ok(Some(Instant::NEVER)) };
+            let (_, step) = self.step.take().expect("it has just been answered");
+            match (step, answer) {
+                (Step::Missing { start, seems_lost }, Err(missing @ Refusal::NotFound(_))) => {
                     let is_deleted = missing == key.as_deleted();
-                    let is_lost = missing == key.as_perhaps_lost() || inquiry.seems_lost && !is_deleted;
-                    self.create(key, if is_lost { inquiry.if_lost } else { inquiry.if_deleted }, endpoints)
+                    let may_be_lost = missing == key.as_perhaps_lost() || seems_lost && !is_deleted;
+                    match self.former.take() {
+                        Some(former) if may_be_lost => self.create(key, former.committed, endpoints),
+                        None if may_be_lost => {
+                            let call = endpoints.call(Request::HasLatelyLostGroups(key.stream));
+                            self.step = Some((call, Step::Lately(start)));
+                        }
+                        _ => self.create(key, start, endpoints),
+                    }
                 }
-                Some(other) => return other.map(|_| None),
+                (Step::Lately(start), Ok(Response::HasLatelyLostGroups(false))) => {
+                    self.create(key, start, endpoints)
+                }
+                (Step::Lately(_), Ok(_)) => {
+                    return Err(Error::GroupMayBeLost {
+                        stream: self.stream.clone(),
+                        group: key.name.clone(),
+                    });
+                }
+                (_, answer) => return Ok(answer.map(|_| None)?),
             }
             return Ok(Some(Instant::NEVER));
         }
@@ -74,18 +86,12 @@ impl Creation {
             if bounds.stream.id != key.stream {
                 return Err(Error::StreamDeleted(self.stream.clone()));
             }
-            match self.former.take() {
-                None => self.create(key, bounds.start, endpoints),
-                Some(former) => {
-                    let call = endpoints.call(Request::Group(GroupRequest::Describe(key.clone())));
-                    let seems_lost = former.seems_lost(&bounds.end);
-                    self.inquiry = Some(Inquiry {
-                        call,
-                        seems_lost,
-                        if_lost: former.committed,
-                        if_deleted: bounds.start,
-                    });
-                }
+            if self.may_skip {
+                let call = endpoints.call(Request::Group(GroupRequest::Describe(key.clone())));
+                let seems_lost = self.former.as_ref().is_some_and(|it| it.seems_lost(&bounds.end));
+                self.step = Some((call, Step::Missing { start: bounds.start, seems_lost }));
+            } else {
+                self.create(key, bounds.start, endpoints);
             }
         }
         Ok(Some(self.opening.due()))
@@ -93,6 +99,6 @@ impl Creation {
 
     fn create(&mut self, key: &GroupKey, start: RangeMap<Offset>, endpoints: &mut Endpoints) {
         let create = GroupRequest::Change(key.clone(), GroupChange::Create(start));
-        self.call = Some(endpoints.call_once(Request::Group(create)));
+        self.step = Some((endpoints.call_once(Request::Group(create)), Step::Create));
     }
 }

@@ -103,7 +103,9 @@ impl Session {
         if self.offered.is_some() {
             return Poll::Ready(self.offered.as_ref());
         }
-        self.progress.on_nothing_before(self.walk.next());
+        if !self.walk.may_have_passed_a_gap() {
+            self.progress.on_nothing_before(self.walk.next());
+        }
         if self.is_at_end() { Poll::Ready(None) } else { Poll::Pending }
     }
 

@@ -16,7 +16,7 @@ use crate::machine::Endpoints;
 const MAX_OPEN_CALLS: usize = 16;
 /// Of jumps that wait to be asked about, and of gaps that wait to be taken.
 const MAX_WAITING: usize = 4096;
-/// The end of a read waits this long for an answer. A parent that has expired is asked of the metadata group, which may be down.
+/// A reader waits this long for an answer. A parent that has expired is asked of the metadata group, which may be down.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// Offsets that a forced seal or a restore has left without records, and that a reader has gone past.
@@ -39,7 +39,7 @@ struct Jump {
 pub(super) struct Gaps {
     unasked: VecDeque<Jump>,
     open: Vec<(CallId, Jump)>,
-    /// When the end of a read stops waiting for those, unless an answer comes.
+    /// When the reader stops waiting for those, unless an answer comes.
     deadline: Option<Instant>,
     is_overdue: bool,
     found: Vec<Gap>,
@@ -82,8 +82,8 @@ impl Gaps {
         self.deadline.filter(|it| *it > now).unwrap_or(Instant::NEVER)
     }
 
-    /// Whether the end of a read should wait for it.
-    pub fn holds_the_end(&self) -> bool {
+    /// Whether the reader should wait for it. One that stopped beyond an open question would never be told.
+    pub fn holds_the_reader(&self) -> bool {
         !self.is_overdue && (!self.unasked.is_empty() || !self.open.is_empty())
     }
 }

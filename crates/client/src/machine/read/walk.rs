@@ -143,7 +143,12 @@ impl Walk {
     }
 
     pub fn has_reached(&self, end: &RangeMap<Offset>) -> bool {
-        self.position.has_reached(end) && !self.position.gaps.as_ref().is_some_and(Gaps::holds_the_end)
+        self.position.has_reached(end) && !self.may_have_passed_a_gap()
+    }
+
+    /// Whether it is still asking about a jump that it has made.
+    pub fn may_have_passed_a_gap(&self) -> bool {
+        self.position.gaps.as_ref().is_some_and(Gaps::holds_the_reader)
     }
 
     pub fn buffered_bytes(&self) -> usize {
@@ -177,6 +182,9 @@ impl Walk {
         loop {
             if self.queue.is_empty() && self.must_replan {
                 self.replan();
+            }
+            if self.may_have_passed_a_gap() {
+                return None;
             }
             let was_full = self.is_full();
             let leg = self.queue.pop_front()?;

@@ -3,9 +3,7 @@
 use std::io;
 
 use anyhow::{Context, Result};
-use tidelog_client::{Client, Error, GroupEvent, GroupMember, GroupOptions, Start};
-use tidelog_protocol::HashRange;
-use tidelog_protocol::wire::Refusal;
+use tidelog_client::{Client, GroupEvent, GroupMember, GroupOptions};
 
 use super::lines::Lines;
 use super::unread::{Batch, LOOK_INTERVAL, Unread};
@@ -23,16 +21,7 @@ pub async fn run(
     let (until_end, eager) = (args.until_end, args.eager);
     let label = format!("tidelog consume, pid {}", std::process::id());
     let joining = async || {
-        let start = match args.place.start(client, &args.stream, HashRange::ALL).await {
-            // A group that exists has no use for it.
-            Err(error) if error.downcast_ref() == Some(&Error::TimeToCome) => {
-                match client.admin().describe_group(&args.stream, group).await {
-                    Err(Error::Refused(Refusal::NotFound(_))) => return Err(error),
-                    other => other.map(|_| Start::Earliest)?,
-                }
-            }
-            start => start?,
-        };
+        let start = args.place.start_of_group(client, &args.stream, group).await?;
         let options = GroupOptions {
             start,
             until_end,
