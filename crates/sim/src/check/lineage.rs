@@ -46,6 +46,8 @@ pub(crate) struct Lineage {
     jumped: BTreeSet<PartitionId>,
     /// The partitions that the map has condemned. It forgets that when it pages or deletes them.
     condemned: BTreeSet<PartitionId>,
+    /// Those that a forced seal has opened. The map forgets that too, while a node that is behind may yet open one.
+    born_open: BTreeSet<PartitionId>,
     /// Those that a restore condemned, though it told of no loss among their hashes.
     lossless: BTreeSet<PartitionId>,
     partitions: BTreeMap<PartitionId, Known>,
@@ -130,6 +132,7 @@ impl Lineage {
             },
             Standing::Unborn | Standing::Gone => return self.bury(now, id, map),
         };
+        self.born_open.extend(map.was_born_open(&partition).then_some(id));
         let group = partition.replicas.clone();
         let known = self.partitions.entry(id).or_insert_with(|| Known {
             partition: partition.clone(),
@@ -250,7 +253,7 @@ impl Lineage {
         let follows_force = partition.parents.iter().all(|it| self.was_forced(*it) || self.has_expired(*it));
         // The map no longer says how one of another history began.
         let is_skipped = self.map.skipped_partitions().iter().any(|ids| ids.contains(&partition.id.0));
-        !(follows_force && self.map.was_born_open(partition) || is_skipped)
+        !(follows_force && self.born_open.contains(&partition.id) || is_skipped)
     }
 
     /// Whether some partition over `hash` can no longer say which records it has.
