@@ -300,6 +300,15 @@ A failed upload of the empty object must go, as before, so the sweep now deletes
 - The script of the KPL's aggregates, whose bug is fixed, takes a minute and now runs only with `LONG=1`.
 - No test now shows that a late request of a 0.2 member, or below version 3, can still bring a group back.
 
+## A whole run of the mutants
+
+Some survived, since a later rule now covers the case that their scenario plays. No scenario was weakened: each such mutant has a new test, in which only its own rule helps.
+
+| | |
+|---|---|
+| `check/lineage.rs` | It asked the latest map whether a forced seal had opened a partition. A map forgets that with the stream, so it blamed a node that was one change behind (seed 19 of `a_restore_from_the_last_release_keeps_nothing_for_its_first_try`). It now remembers what the map said. |
+| two mutants | They play three seeds, like their scenarios in CI, and not thirty. One took over ten minutes. The other meets [a known issue](bugs/a-client-tried-cut-off-nodes-in-turn.md) at seed 14. |
+
 ## Left as second readers found them
 
 - `known_issue_a_key_cannot_go_on_after_a_backup_…` no longer pins the refusal that its name describes.

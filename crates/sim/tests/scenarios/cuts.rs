@@ -263,7 +263,18 @@ fn most_entry_nodes_are_cut_off_from_the_few_nodes_that_matter() {
 
 #[test]
 fn most_entry_nodes_are_cut_off_from_the_controller() {
-    Scenario::of(12, 1).play(|s| {
+    create_streams_from_afar(Scenario::of(12, 1));
+}
+
+/// A client tries nodes at random, and gives most a second. Among twelve, about one seed in twenty is as unlucky.
+#[test]
+#[should_panic(expected = "Majority: the answer is None")]
+fn known_issue_a_client_can_take_over_five_seconds_to_find_a_node_that_is_not_cut_off() {
+    create_streams_from_afar(Scenario::of(30, 1).on_seeds(30));
+}
+
+fn create_streams_from_afar(scenario: Scenario) {
+    scenario.play(|s| {
         cut_off_in_pairs(s);
         for stream in 0..16 {
             s.connect_operator(None);

@@ -1,7 +1,8 @@
 //! A restore is cut short or repeated, and still says all that is lost.
 
-use tidelog_protocol::ClusterId;
+use tidelog_control::Standing;
 use tidelog_protocol::wire::{Bootstrap, Request, Response, StorePlan};
+use tidelog_protocol::{ClusterId, Versions};
 use tidelog_sim::Service;
 
 use crate::object_store::archiving;
@@ -123,4 +124,26 @@ fn a_restore_lists_a_recent_object_that_is_damaged() {
 #[should_panic(expected = "does not list")]
 fn known_issue_a_restore_does_not_list_an_old_object_that_is_damaged() {
     expect_damage_to_be_listed(30);
+}
+
+/// From version 3 on the clock would make offsets jump in any case.
+#[test]
+fn a_restore_below_version_3_uses_no_offset_again() {
+    crate::lost_tables::of_the_last_release().play(|s| {
+        s.save_everywhere();
+        let open = s.rolled(P1);
+        s.until("it is archived", |world| world.map().is_archived(P1));
+        s.wait(secs(1));
+        s.save_everywhere();
+        let start = |s: &Stage, id| match s.map().standing(id) {
+            Standing::Open(partition) => partition.start,
+            _ => unreachable!("it is open"),
+        };
+        let lost_from = start(s, open);
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.restore_beside_with(3, |new| new.install(Versions::OF_THE_LAST_RELEASE));
+        let stream = s.map().stream_named(STREAM).unwrap().id;
+        let heir = s.map().open_partitions(stream).next().unwrap().id;
+        s.expect(Promise::Checkpoints, start(s, heir) > lost_from + 1000, "offsets are used again");
+    });
 }
