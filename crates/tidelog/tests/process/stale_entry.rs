@@ -3,6 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use tidelog_client::Client;
 use tidelog_protocol::wire::{
@@ -80,6 +81,51 @@ async fn a_time_is_found_in_partitions_that_the_entry_node_has_not_heard_of() {
         let place = admin.checkpoint_at("s", HashRange::ALL, Timestamp(time)).await.unwrap();
         let since = all.iter().filter(|line| line["saved_at_ms"].as_u64() >= Some(time));
         assert_eq!(cluster.read_numbers(Some(&place.to_string())).0.len(), since.count());
+    }
+}
+
+/// The search is told of the child. Its reads then ask another node, which has the two parents' hashes enter it apart.
+#[tokio::test]
+async fn a_time_is_found_in_a_merged_partition_that_only_some_nodes_have_heard_of() {
+    let cluster = TestCluster::with_stream(1, 2);
+    let (old, listings) = (Arc::new(Mutex::new(None)), Arc::new(Mutex::new(0)));
+    let count = listings.clone();
+    let address = proxy(cluster.addresses(), move |answer| {
+        hide_members(answer);
+        if let NodeFrame::Reply(_, Ok(Response::Lineage(page))) = answer {
+            let (mut old, mut count) = (old.lock().unwrap(), count.lock().unwrap());
+            if page.partitions.iter().any(|it| !it.partition.parents.is_empty()) {
+                *count += 1;
+                *page = old.clone().filter(|_| *count > 1).unwrap_or(page.clone());
+            } else if page.partitions.len() == 2 {
+                *old = Some(page.clone());
+            }
+        }
+    });
+    cluster.save_numbers(0..20);
+    let first = tidelog(&format!("consume s --json --until-end --cluster {address}")).lines();
+    let key_in = |partition: u64| {
+        first.iter().find(|it| it["partition"] == partition).unwrap()["key"].as_str().unwrap()
+    };
+    cluster.tidelog("partition merge s 1 2").succeeds();
+
+    let admin = Client::new(&address).unwrap().pinned().admin();
+    for (busy, quiet) in [(key_in(1), key_in(2)), (key_in(2), key_in(1))] {
+        cluster.tidelog("produce s").input(format!("{busy} before\n").repeat(1000)).succeeds();
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        cluster.tidelog("produce s").input(format!("{quiet} after\n")).succeeds();
+        let last = cluster
+            .tidelog("consume s --json --until-end")
+            .lines()
+            .into_iter()
+            .max_by_key(|it| it["offset"].as_u64());
+        let time = Timestamp(last.unwrap()["saved_at_ms"].as_u64().unwrap());
+        for _ in 0..4 {
+            *listings.lock().unwrap() = 0;
+            let place = admin.checkpoint_at("s", HashRange::ALL, time).await.unwrap();
+            let since = cluster.tidelog(&format!("consume s --until-end --checkpoint {place}")).succeeds();
+            assert_eq!(since.lines().count(), 1);
+        }
     }
 }
 

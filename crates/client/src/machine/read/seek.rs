@@ -1,7 +1,7 @@
 //! Finds where a time falls in some partitions, by bisection.
 //!
 //! All the searches go in step. Each round starts one walk at every search's middle offset, and lets go of each search's
-//! hashes as soon as their first record has come. It is as exact as leaders' clocks agree.
+//! hashes as soon as the first record of them all is known. It is as exact as leaders' clocks agree.
 
 use std::ops::Range;
 use std::task::Poll;
@@ -30,7 +30,8 @@ pub(crate) struct Seeker {
     time: Timestamp,
     /// Those that have been narrowed in this round, or need not be.
     narrowed: Vec<Search>,
-    reading: Vec<Search>,
+    /// The others, each with the offset from which it reads.
+    reading: Vec<(Search, Offset)>,
     failure: Option<Error>,
 }
 
@@ -56,9 +57,10 @@ impl Seeker {
         let due = self.walk.turn(now, &mut self.endpoints, net)?;
         self.narrow();
         if self.reading.is_empty() {
-            self.reading = self.narrowed.extract_if(.., |search| !search.offsets.is_empty()).collect();
-            for search in &self.reading {
-                self.walk.adopt(search.range, &RangeMap::filled(search.middle()), &mut self.endpoints);
+            for search in self.narrowed.extract_if(.., |search| !search.offsets.is_empty()) {
+                let middle = search.offsets.start.midpoint(search.offsets.end);
+                self.walk.adopt(search.range, &RangeMap::filled(middle), &mut self.endpoints);
+                self.reading.push((search, middle));
             }
         }
         Ok(if self.walk.wants_turn() { now } else { due.min(self.endpoints.tend_reads(now, net)) })
@@ -67,22 +69,28 @@ impl Seeker {
     fn narrow(&mut self) {
         while let Some(records) = self.walk.poll() {
             for saved in records.iter() {
-                if let Some(place) = self.reading.iter().position(|it| it.range.contains(saved.record.hash)) {
-                    self.conclude(place, (saved.saved_at < self.time).then_some(saved.offset));
+                let is_sought =
+                    |it: &Search| it.range.contains(saved.record.hash) && saved.offset < it.offsets.end;
+                match self.reading.iter().position(|(search, _)| is_sought(search)) {
+                    Some(place) if saved.saved_at < self.time => self.conclude(place, Some(saved.offset)),
+                    // A node that has not heard of a merge has its parents' hashes read apart, so others may have an earlier one.
+                    Some(place) => self.reading[place].0.offsets.end = saved.offset,
+                    None => {}
                 }
             }
         }
-        while let Some(place) = self.reading.iter().position(|search| search.is_passed(self.walk.next())) {
+        while let Some(place) = self.reading.iter().position(|(search, _)| search.is_passed(self.walk.next()))
+        {
             self.conclude(place, None);
         }
     }
 
-    /// `too_early` is the offset of a search's first record from its middle on, if that was saved before the time.
+    /// `too_early` is the offset of one of a search's records from its middle on that was saved before the time, if it has any.
     fn conclude(&mut self, place: usize, too_early: Option<Offset>) {
-        let mut search = self.reading.swap_remove(place);
-        match too_early.filter(|offset| search.offsets.contains(offset)) {
+        let (mut search, middle) = self.reading.swap_remove(place);
+        match too_early {
             Some(offset) => search.offsets.start = offset + 1,
-            None => search.offsets.end = search.middle(),
+            None => search.offsets.end = middle,
         }
         self.walk.abandon(search.range, &mut self.endpoints);
         self.narrowed.push(search);
@@ -90,10 +98,6 @@ impl Seeker {
 }
 
 impl Search {
-    fn middle(&self) -> Offset {
-        self.offsets.start.midpoint(self.offsets.end)
-    }
-
     /// Whether a walk that has got to `next` has shown that there is no record in the upper half.
     fn is_passed(&self, next: &RangeMap<Offset>) -> bool {
         next.lowest(self.range) >= self.offsets.end
