@@ -98,7 +98,10 @@ async fn a_time_is_found_in_a_merged_partition_that_only_some_nodes_have_heard_o
                 *count += 1;
                 *page = old.clone().filter(|_| *count > 1).unwrap_or(page.clone());
             } else if page.partitions.len() == 2 {
-                *old = Some(page.clone());
+                let holders = &mut old.insert(page.clone()).partitions[0].holders;
+                holders
+                    .iter_mut()
+                    .for_each(|it| it.address = (&*proxy(it.address.to_string(), end_late)).into());
             }
         }
     });
@@ -126,6 +129,12 @@ async fn a_time_is_found_in_a_merged_partition_that_only_some_nodes_have_heard_o
             let since = cluster.tidelog(&format!("consume s --until-end --checkpoint {place}")).succeeds();
             assert_eq!(since.lines().count(), 1);
         }
+    }
+}
+
+fn end_late(answer: &mut NodeFrame) {
+    if let NodeFrame::Push(_, Push::Finished(_)) = answer {
+        std::thread::sleep(Duration::from_millis(20));
     }
 }
 
