@@ -38,7 +38,7 @@ A second reset could follow the first, if that led to the old offset. A slot tha
 **Cost.** One more request, OffsetForLeaderEpoch, which clients send whenever a slot moves. It is answered from the node's map. franz-go waits about a quarter of a second more on a new connection. An offset that is copied from another topic of tidelog's must be committed without its epoch.
 
 **Left.** KafkaJS has no epochs, and Sarama does not check them. Nor has any client one for an offset that it was only given. Their requests are the same bytes as those of one that means the new topic, so the two expected failures stay.
-Only offsets that go on from the old topic's would tell them. That was weighed, and not built: a new topic would begin with a gap, against the promise that offsets are dense, and tools take its end for its size.
+Only offsets that go on from the old topic's would tell them. That was weighed, and not built: a new topic would begin with a gap, against the promise that offsets are dense, and tools take its end for its size. [Members are now told by their commits](members-without-epochs-skipped-a-topic-made-again.md).
 
 ## What the epochs broke
 

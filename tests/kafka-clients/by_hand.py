@@ -15,6 +15,11 @@ def text(value):
     return pack("h", len(value)) + value.encode()
 
 
+def take_text(answer):
+    length = int.from_bytes(answer[:2])
+    return answer[2 : 2 + length].decode(), answer[2 + length :]
+
+
 def blob(value):
     return pack("i", len(value)) + value
 

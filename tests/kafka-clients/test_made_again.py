@@ -3,12 +3,12 @@
 import signal
 
 import pytest
-from by_hand import Connection, array, batch, pack, text
+from by_hand import Connection, array, batch, blob, pack, take_text, text
 from confluent_kafka import Consumer, KafkaException, TopicPartition
-from programs import wait_for
+from programs import TOOLS, wait_for
 from test_fetches import OFFSET_OUT_OF_RANGE, fetch_until, write
 
-FENCED_LEADER_EPOCH = 74
+REBALANCE_IN_PROGRESS, FENCED_LEADER_EPOCH = 27, 74
 
 
 def make_again(site, topic, slots, count):
@@ -53,6 +53,73 @@ def test_consumers_that_dial_again_read_a_topic_that_was_made_again_from_its_sta
     for reader in readers.values():
         reader.process.send_signal(signal.SIGCONT)
     wait_for(lambda: set(counts(" van new").values()) == {6}, lambda: counts(" van new"), 60)
+
+
+def test_members_without_epochs_read_a_topic_that_was_made_again_from_its_start(site, consumer):
+    topic, slots, readers = site.create("epochless", 2), range(2), {}
+    for client in ["kafkajs", "application", "old-application"]:
+        consumer(client).commit(offsets=[TopicPartition(topic, it, 0) for it in slots], asynchronous=False)
+        if client == "kafkajs":
+            readers[client] = site.client(client, "read", topic, {"group.id": client})
+        else:
+            readers[client] = site.start(client, TOOLS / client, "read", site.bootstrap, topic, client)
+
+    def committed():
+        wanted = [TopicPartition(topic, it) for it in slots]
+        return {it.offset for asker in askers for it in asker.committed(wanted, 60)}
+
+    def counts():
+        return {who: len({it for it in reader.lines() if " new" in it}) for who, reader in readers.items()}
+
+    askers = list(map(consumer, readers))
+    for slot in slots:
+        write(site, topic, slot, batch(["old"] * 2, key="van"))
+    wait_for(lambda: committed() == {2}, committed)
+    for reader in readers.values():
+        reader.process.send_signal(signal.SIGSTOP)
+    site.nodes.tidelog("cluster", "down", "--dir", site.nodes.folder / "data")
+    site.nodes.up()
+    make_again(site, topic, 2, 3)
+    for reader in readers.values():
+        reader.process.send_signal(signal.SIGCONT)
+    wait_for(lambda: set(counts().values()) == {6}, counts, 90)
+    wait_for(lambda: committed() == {3}, committed)
+
+
+def test_a_member_without_epochs_does_not_commit_an_old_offset_to_a_namesake(site, consumer):
+    topic, other, member = site.create("rejoined", 2), site.create("rejoined-not", 1), Connection(site.nodes)
+
+    def join(member_id):
+        protocols = array([text("range") + blob(b"")])
+        request = text("rejoined") + pack("i", 120_000) + text(member_id) + text("consumer") + protocols
+        answer = member.ask(11, 0, request)
+        assert answer[:2] == b"\0\0"
+        leader, rest = take_text(take_text(answer[6:])[1])
+        assert take_text(rest)[0] == leader
+        speaker = text("rejoined") + answer[2:6] + text(leader)
+        assert member.ask(14, 0, speaker + array([text(leader) + blob(b"own")])) == b"\0\0" + blob(b"own")
+        return leader, speaker
+
+    def commit(speaker, offset):
+        """The error of each topic."""
+        topics = [text(it) + array([pack("iq", 0, offset) + text("")]) for it in (topic, other)]
+        answer = member.ask(8, 2, speaker + pack("q", -1) + array(topics))
+        return [int.from_bytes(answer[14 + len(topic) :][:2]), int.from_bytes(answer[-2:])]
+
+    def committed():
+        wanted = [TopicPartition(*it) for it in [(topic, 0), (topic, 1), (other, 0)]]
+        return [it.offset for it in consumer("rejoined").committed(wanted, 60)]
+
+    wait_for(lambda: member.offsets(other, [0], -1) == [(0, 0)], lambda: "it is unknown")
+    member_id, speaker = join("")
+    assert commit(speaker, 1) == [0, 0] and member.ask(12, 0, speaker) == b"\0\0"
+    make_again(site, topic, 2, 3)
+    wait_for(lambda: member.offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
+    assert commit(speaker, 2) == [REBALANCE_IN_PROGRESS, 0] and committed() == [0, 0, 2]
+    assert member.ask(12, 0, speaker) == pack("h", REBALANCE_IN_PROGRESS)
+    _, speaker = join(member_id)
+    assert commit(speaker, 3) == [0, 0] and committed() == [3, 0, 3]
+    assert member.ask(12, 0, speaker) == b"\0\0"
 
 
 def test_franz_go_is_made_to_check_its_offset_on_a_new_connection(site):

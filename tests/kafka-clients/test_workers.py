@@ -3,18 +3,13 @@
 import struct
 import time
 
-from by_hand import Connection, array, blob, pack, text
+from by_hand import Connection, array, blob, pack, take_text, text
 from programs import wait_for
 from test_answers import values
 from test_failover import paused
 from test_frameworks import TASKS, Worker
 
 NOT_COORDINATOR = 16
-
-
-def take_text(answer):
-    length = int.from_bytes(answer[:2])
-    return answer[2 : 2 + length].decode(), answer[2 + length :]
 
 
 def coordinator(site, client_id, asked=0):

@@ -33,6 +33,7 @@ pub(crate) struct Broker {
 #[derive(Debug)]
 pub(crate) struct Cluster {
     pub id: ClusterId,
+    pub last_stream: StreamId,
     /// Those that can be used.
     pub brokers: Vec<Broker>,
     /// The one that lists the groups, for every client but KafkaJS.
@@ -54,7 +55,11 @@ pub(crate) struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(Brokers { cluster, own, mut all }: Brokers, peer: IpAddr, client_id: &str) -> Self {
+    pub fn new(
+        Brokers { cluster, last_stream, own, mut all }: Brokers,
+        peer: IpAddr,
+        client_id: &str,
+    ) -> Self {
         let client = XxHash3_64::oneshot(format!("{peer} {client_id}").as_bytes());
         all.sort_by_cached_key(|it| XxHash3_64::oneshot_with_seed(client, it.address.as_str().as_bytes()));
         // Slow ones are better than one that is down. And clients cope better with brokers that fail them than with none.
@@ -89,6 +94,7 @@ impl Cluster {
         let (down, passed_over) = (down.collect(), passed_over.iter().map(|it| it.address.clone()).collect());
         Self {
             id: cluster,
+            last_stream,
             lister,
             own,
             has_first_choice,
@@ -198,6 +204,11 @@ mod tests {
 
     use super::*;
 
+    fn of(all: Vec<tidelog_protocol::Broker>, client_id: &str) -> Cluster {
+        let (cluster, last_stream) = (ClusterId(1), StreamId(0));
+        Cluster::new(Brokers { cluster, last_stream, own: None, all }, [10, 0, 0, 1].into(), client_id)
+    }
+
     fn cluster(nodes: i32, down: &[i32], client_id: &str) -> Cluster {
         let broker = |port| tidelog_protocol::Broker {
             address: format!("host:{port}").as_str().into(),
@@ -206,8 +217,7 @@ mod tests {
             is_usable: !down.contains(&port),
             is_up: !down.contains(&port),
         };
-        let brokers = Brokers { cluster: ClusterId(1), own: None, all: (0..nodes).map(broker).collect() };
-        Cluster::new(brokers, [10, 0, 0, 1].into(), client_id)
+        of((0..nodes).map(broker).collect(), client_id)
     }
 
     /// The ports that lead six slots.
@@ -260,8 +270,7 @@ mod tests {
             is_usable: false,
             is_up: port > 0,
         };
-        let brokers = Brokers { cluster: ClusterId(1), own: None, all: (0..3).map(broker).collect() };
-        let cluster = Cluster::new(brokers, [10, 0, 0, 1].into(), "van");
+        let cluster = of((0..3).map(broker).collect(), "van");
         assert!((0..6).all(|slot| cluster.leader(slot, 6).port > 0));
     }
 

@@ -16,6 +16,8 @@ const MAX_GROUPS: usize = 16;
 pub(crate) struct GroupState {
     /// The member id that the client has been told to join with, until it has.
     pub new_member: Option<StrBytes>,
+    /// A checksum of the member id with which it has committed an offset of a topic that has been made again.
+    pub outdated_member: Option<u64>,
     pub stamps: Stamps,
     /// Requests were waiting to be read when a commit was last refused.
     pub had_backlog: bool,

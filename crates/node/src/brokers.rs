@@ -22,7 +22,7 @@ pub(crate) fn list(map: &Map, cx: &Context) -> Option<Brokers> {
     };
     let all: Vec<_> = map.nodes().filter(|node| !node.superseded).filter_map(broker).collect();
     let own = map.node(cx.me).and_then(|node| node.kafka.clone());
-    (!all.is_empty()).then_some(Brokers { cluster, own, all })
+    (!all.is_empty()).then_some(Brokers { cluster, last_stream: map.last_stream(), own, all })
 }
 
 pub(crate) fn is_isolated(map: &Map, cx: &Context) -> bool {

@@ -1,12 +1,14 @@
 //! The nodes as Kafka clients are told of them.
 
-use crate::{Address, ClusterId};
+use crate::{Address, ClusterId, StreamId};
 
 /// One node's view of the cluster's Kafka listeners.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Brokers {
     /// The cluster's name.
     pub cluster: ClusterId,
+    /// Every stream that is made from now on has a higher id.
+    pub last_stream: StreamId,
     /// The listener of the node whose view this is.
     pub own: Option<Address>,
     /// Every node that has a listener, whether or not it is up.

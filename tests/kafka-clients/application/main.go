@@ -28,6 +28,9 @@ type order struct {
 }
 
 func main() {
+	if os.Args[1] == "read" {
+		readWithSarama(strings.Split(os.Args[2], ","), os.Args[3], os.Args[4])
+	}
 	run := map[string]func([]string, order, chan order){"franz-go": runFranz, "sarama": runSarama}[os.Args[1]]
 	producers := map[string]chan order{}
 	fmt.Println(`{"note": "ready"}`)

@@ -20,6 +20,11 @@ impl Map {
         }
     }
 
+    /// No stream so far has had a higher id.
+    pub fn last_stream(&self) -> StreamId {
+        self.last_stream
+    }
+
     /// Whether this cluster can never have had a stream of this id, however far behind this map is. A restored one has had
     /// other clusters' streams.
     #[inline]

@@ -3,6 +3,7 @@
 //! A commit waits for a majority's disks, and an application may send one after every poll without waiting. So each is
 //! begun as it is read, and its [`Stamp`] keeps it in order with the others.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use tidelog_protocol::wire::kafka_group::{
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 
-use super::{Result, TRY_AGAIN, ask, code, speaker, take_ticket};
+use super::{Result, TRY_AGAIN, ask, code, outdated, speaker, take_ticket};
 use crate::arrival::{Answer, Arrival, Pending};
 use crate::context::Context;
 use crate::software::Software;
@@ -109,9 +110,9 @@ async fn commit(
     ticket: &Arc<OnceCell<Ticket>>,
     seq: u64,
 ) -> OffsetCommitResponse {
-    let (mut offsets, mut topics) = (Offsets::new(), Vec::new());
+    let (mut offsets, mut topics, mut namesakes) = (Offsets::new(), Vec::new(), BTreeMap::new());
     // What an offset of a deleted namesake gets. Java would retry an unknown topic for a minute, and read nothing meanwhile.
-    let outdated = match *lock(&cx.connection.software) {
+    let of_another = match *lock(&cx.connection.software) {
         software if !software.follows_epochs() => None,
         // It was of that topic, and has gone with it.
         Software::Java if request.generation_id_or_member_epoch >= 0 => Some(Ok(())),
@@ -124,7 +125,7 @@ async fn commit(
             let added = topic
                 .as_ref()
                 .map_err(|error| *error)
-                .and_then(|it| add(it, partition, outdated, &mut offsets));
+                .and_then(|it| add(it, partition, of_another, &mut offsets));
             let answer =
                 OffsetCommitResponsePartition::default().with_partition_index(partition.partition_index);
             partitions.push(answer.with_error_code(code(&added)));
@@ -132,11 +133,29 @@ async fn commit(
         topics.push(
             OffsetCommitResponseTopic::default().with_name(wanted.name.clone()).with_partitions(partitions),
         );
+        if let Some(topic) = topic.ok().filter(|it| outdated::has_joined_before(&request.member_id, it)) {
+            namesakes.insert(&wanted.name, topic);
+        }
     }
     if !offsets.is_empty() {
-        let stored = store(cx, request, offsets, ticket, seq).await;
-        let added = topics.iter_mut().flat_map(|topic| &mut topic.partitions).filter(|it| it.error_code == 0);
-        added.for_each(|partition| partition.error_code = code(&stored));
+        let storing = async {
+            for topic in namesakes.values() {
+                outdated::rewind(cx, &request.group_id, topic, &mut offsets).await?;
+            }
+            store(cx, request, offsets, ticket, seq).await
+        };
+        let stored = storing.await;
+        // Where there is no room to put the group at the start, it must still leave the old offsets.
+        let is_rewound = matches!(stored, Ok(()) | Err(ResponseError::InvalidCommitOffsetSize));
+        for topic in &mut topics {
+            let mut outcome = stored;
+            if is_rewound && namesakes.contains_key(&topic.name) {
+                outdated::on_refused(cx, &request.member_id);
+                outcome = Err(ResponseError::RebalanceInProgress);
+            }
+            let added = topic.partitions.iter_mut().filter(|it| it.error_code == 0);
+            added.for_each(|partition| partition.error_code = code(&outcome));
+        }
     }
     OffsetCommitResponse::default().with_topics(topics)
 }
@@ -144,7 +163,7 @@ async fn commit(
 fn add(
     Topic { stream, slots, .. }: &Topic,
     partition: &OffsetCommitRequestPartition,
-    outdated: Option<Result<()>>,
+    of_another: Option<Result<()>>,
     offsets: &mut Offsets,
 ) -> Result<()> {
     let slot = u32::try_from(partition.partition_index).ok().filter(|slot| *slot < slots.count());
@@ -154,10 +173,10 @@ fn add(
     );
     if epochs::is_of_another(partition.committed_leader_epoch, stream.id)
         && partition.committed_offset > 0
-        && let Some(outdated) = outdated
+        && let Some(answer) = of_another
     {
         let is_behind = partition.committed_leader_epoch > epochs::of(stream.id);
-        return if is_behind { Err(ResponseError::UnknownTopicOrPartition) } else { outdated };
+        return if is_behind { Err(ResponseError::UnknownTopicOrPartition) } else { answer };
     }
     if metadata.len() > MAX_METADATA_BYTES {
         return Err(ResponseError::OffsetMetadataTooLarge);

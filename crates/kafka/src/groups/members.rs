@@ -15,7 +15,7 @@ use tidelog_protocol::wire::Nonce;
 use tidelog_protocol::wire::kafka_group::{Action, Answer, Join, Joined, MemberName, Profile};
 use uuid::Uuid;
 
-use super::{Result, ask, code, name, speaker, take_ticket, workers};
+use super::{Result, ask, code, name, outdated, speaker, take_ticket, workers};
 use crate::context::Context;
 use crate::lock;
 
@@ -45,18 +45,20 @@ pub(crate) async fn join(cx: &Context, mut request: JoinGroupRequest) -> JoinGro
     if skips_assignment && cx.version < 9 {
         (leader, members, skips_assignment) = Default::default();
     }
+    let (own, told) = (outdated::split(&request.member_id).0, outdated::id_to_tell(cx, &request).await);
+    let tell = |id: String| StrBytes::from(if id == own { told.clone() } else { id });
     let member = |(MemberName { id, instance }, subscription)| {
         JoinGroupResponseMember::default()
-            .with_member_id(StrBytes::from(id))
+            .with_member_id(tell(id))
             .with_group_instance_id(instance.map(StrBytes::from))
             .with_metadata(subscription)
     };
     response
-        .with_member_id(request.member_id)
+        .with_member_id(tell(own.into()))
         .with_generation_id(generation)
         .with_protocol_type(Some(request.protocol_type))
         .with_protocol_name(Some(protocol.into()))
-        .with_leader(leader.into())
+        .with_leader(tell(leader))
         .with_skip_assignment(skips_assignment)
         .with_members(members.into_iter().map(member).collect())
 }
@@ -89,7 +91,7 @@ fn profile(cx: &Context, request: &JoinGroupRequest) -> Profile {
 
 pub(crate) async fn sync(cx: &Context, request: SyncGroupRequest) -> SyncGroupResponse {
     let speaker = speaker(&request.member_id, request.group_instance_id.as_deref(), request.generation_id);
-    let assignments = request.assignments.into_iter().map(|it| (it.member_id.to_string(), it.assignment));
+    let assignments = request.assignments.into_iter().map(|it| (name(&it.member_id, None).id, it.assignment));
     let (first, again) =
         (Action::Sync(speaker.clone(), assignments.collect()), Action::Sync(speaker, [].into()));
     match wait(cx, &request.group_id, first, again).await {
@@ -120,7 +122,9 @@ async fn wait(cx: &Context, group: &str, first: Action, again: Action) -> Result
 pub(crate) async fn heartbeat(cx: &Context, request: HeartbeatRequest) -> HeartbeatResponse {
     let speaker = speaker(&request.member_id, request.group_instance_id.as_deref(), request.generation_id);
     let mut answer = ask(cx, &request.group_id, Action::Heartbeat(speaker)).await;
-    if answer.is_ok() && workers::should_move_back(cx, &request.member_id).await {
+    if answer.is_ok() && outdated::must_join_again(cx, &request.member_id) {
+        answer = Err(ResponseError::RebalanceInProgress);
+    } else if answer.is_ok() && workers::should_move_back(cx, &request.member_id).await {
         answer = Err(ResponseError::NotCoordinator);
     }
     HeartbeatResponse::default().with_error_code(code(&answer))

@@ -7,6 +7,7 @@ pub(crate) mod admin;
 pub(crate) mod commits;
 pub(crate) mod members;
 pub(crate) mod offsets;
+mod outdated;
 pub(crate) mod workers;
 
 use kafka_protocol::ResponseError;
@@ -124,7 +125,7 @@ async fn take_ticket(cx: &Context, group: &str) -> Result<Ticket> {
 }
 
 fn name(id: &str, instance: Option<&str>) -> MemberName {
-    MemberName { id: id.into(), instance: instance.map(String::from) }
+    MemberName { id: outdated::split(id).0.into(), instance: instance.map(String::from) }
 }
 
 fn speaker(id: &str, instance: Option<&str>, generation: i32) -> Speaker {
