@@ -366,6 +366,8 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A new idempotent producer needed the metadata group](bugs/a-new-producer-needed-the-metadata-group.md)
   - [A consumer read on from its old offset in a topic that was made again](bugs/a-consumer-read-on-in-a-topic-made-again.md)
   - [KafkaJS's and Sarama's members skipped the start of a topic that was made again](bugs/members-without-epochs-skipped-a-topic-made-again.md)
+  - [A restore changed every topic's id](bugs/a-restore-changed-every-topics-id.md)
+  - [Many topics could not be made in one request](bugs/many-topics-could-not-be-made-at-once.md)
   - [A restore stopped a group that had missed nothing](bugs/a-restore-stopped-a-group-that-had-missed-nothing.md)
   - [The upgrade locked a member out of an older Kafka group](bugs/the-upgrade-locked-a-member-out-of-an-older-group.md)
   - [A paused node carried out Kafka's calls that their clients had given up](bugs/late-kafka-calls-undid-later-ones.md)

@@ -7,6 +7,7 @@ from by_hand import Connection, array, batch, blob, pack, take_text, text
 from confluent_kafka import Consumer, KafkaException, TopicPartition
 from programs import TOOLS, wait_for
 from test_fetches import OFFSET_OUT_OF_RANGE, fetch_until, write
+from test_known_issues import WrongLog, known_issue
 
 REBALANCE_IN_PROGRESS, FENCED_LEADER_EPOCH = 27, 74
 
@@ -209,3 +210,32 @@ def test_an_old_librdkafka_is_told_its_offsets_without_epochs(site, consumer):
     for version, has_none in [("2.1.1", True), ("2.2.0-rdkafka-2.2.0", True), ("2.12.1", False)]:
         answer = Connection(site.nodes).name_library("librdkafka", version).ask(9, 5, request)
         assert (answer[-10:-6] == pack("i", -1)) == has_none, version
+
+
+@known_issue("the node sees the same when the offset is the old topic's")
+def test_an_offset_of_a_namesake_is_committed_with_the_old_epoch(site, consumer):
+    topic, reader = site.create("kept-epoch", 1), consumer("kept-epoch")
+    reader.commit(offsets=[TopicPartition(topic, 0, 0)], asynchronous=False)
+    (kept,) = reader.committed([TopicPartition(topic, 0)], 60)
+    make_again(site, topic, 1, 3)
+    for node in range(3):
+        wait_for(lambda n=node: Connection(site.nodes, n).offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
+    kept.offset = 1
+    try:
+        reader.commit(offsets=[kept], asynchronous=False)
+    except KafkaException as error:
+        raise WrongLog(str(error)) from None
+
+
+@known_issue("it keeps the old topic's id, and refuses its own commits")
+def test_franz_go_commits_in_a_topic_that_was_made_again(site, consumer):
+    topic = site.create("uncommitted", 1)
+    write(site, topic, 0, batch("old", key="van"))
+    reader = site.client("franz", "read", topic, {"group.id": topic})
+    wait_for(reader.lines, reader.complaint)
+    make_again(site, topic, 1, 3)
+    wait_for(lambda: any("new-0-2" in it for it in reader.lines()), reader.complaint)
+    # It commits as it closes.
+    reader.stop()
+    if consumer(topic).committed([TopicPartition(topic, 0)], 60)[0].offset != 3:
+        raise WrongLog(reader.complaint())

@@ -13,6 +13,7 @@ from confluent_kafka.admin import (
     NewPartitions,
     NewTopic,
 )
+from nodes import Nodes
 from programs import JAVA, read
 
 
@@ -136,3 +137,10 @@ def test_many_topics_are_deleted_at_once(site):
     site.nodes.tidelog("stream", "create", names[-1], "--slots", 1)
     concurrent.futures.wait(deletions.values(), 120)
     assert listed() & set(names) == {names[-1]}
+
+
+def test_hundreds_of_topics_are_made_in_one_request(tmp_path):
+    with Nodes(tmp_path) as nodes:
+        admin = AdminClient({"bootstrap.servers": nodes.nodes[0]["kafka"]})
+        answers = admin.create_topics([NewTopic(f"many-{n}", 1) for n in range(400)])
+        assert [it.exception() for it in answers.values()] == [None] * 400

@@ -33,6 +33,8 @@ pub(crate) struct Broker {
 #[derive(Debug)]
 pub(crate) struct Cluster {
     pub id: ClusterId,
+    /// The oldest first.
+    forebears: Vec<ClusterId>,
     pub last_stream: StreamId,
     /// Those that can be used.
     pub brokers: Vec<Broker>,
@@ -56,7 +58,7 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     pub fn new(
-        Brokers { cluster, last_stream, own, mut all }: Brokers,
+        Brokers { cluster, forebears, last_stream, own, mut all }: Brokers,
         peer: IpAddr,
         client_id: &str,
     ) -> Self {
@@ -94,6 +96,7 @@ impl Cluster {
         let (down, passed_over) = (down.collect(), passed_over.iter().map(|it| it.address.clone()).collect());
         Self {
             id: cluster,
+            forebears,
             last_stream,
             lister,
             own,
@@ -167,8 +170,12 @@ impl Cluster {
         &self.brokers[self.entry_nodes[slot as usize * self.entry_nodes.len() / slots as usize]]
     }
 
+    /// It names the cluster that made the stream, and so outlasts a restore. Clients take a topic with another id for a namesake.
+    /// A stream that has the mark of none is from before the oldest's upgrade, or its restore by an earlier build.
     pub fn topic_id(&self, stream: StreamId) -> Uuid {
-        Uuid::from_u64_pair(self.id.0, stream.0)
+        let all = || self.forebears.iter().chain([&self.id]);
+        let maker = all().find(|it| it.0 % StreamId::MARKS == stream.0 % StreamId::MARKS).or(all().next());
+        Uuid::from_u64_pair(maker.unwrap_or(&self.id).0, stream.0)
     }
 }
 
@@ -205,8 +212,12 @@ mod tests {
     use super::*;
 
     fn of(all: Vec<tidelog_protocol::Broker>, client_id: &str) -> Cluster {
-        let (cluster, last_stream) = (ClusterId(1), StreamId(0));
-        Cluster::new(Brokers { cluster, last_stream, own: None, all }, [10, 0, 0, 1].into(), client_id)
+        let (cluster, forebears, last_stream) = (ClusterId(1), Vec::new(), StreamId(0));
+        Cluster::new(
+            Brokers { cluster, forebears, last_stream, own: None, all },
+            [10, 0, 0, 1].into(),
+            client_id,
+        )
     }
 
     fn cluster(nodes: i32, down: &[i32], client_id: &str) -> Cluster {
@@ -253,6 +264,18 @@ mod tests {
             assert_eq!(shown(nodes, &[first]), shown(nodes, &[]));
             assert_eq!(shown(nodes, &others), [first].into());
         }
+    }
+
+    #[test]
+    fn a_topic_keeps_its_id_through_every_restore() {
+        let ids = |clusters: &[u64]| {
+            let clusters = Vec::from_iter(clusters.iter().copied().map(ClusterId));
+            let (id, forebears) = clusters.split_last().unwrap();
+            let cluster = Cluster { id: *id, forebears: forebears.into(), ..cluster(1, &[], "van") };
+            [1, StreamId::MARKS + 70, 2 * StreamId::MARKS + 80].map(|it| cluster.topic_id(StreamId(it)))
+        };
+        assert_eq!(ids(&[70])[..2], ids(&[70, 80])[..2]);
+        assert_eq!(ids(&[70, 80]), ids(&[70, 80, 90]));
     }
 
     #[test]

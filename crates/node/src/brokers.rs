@@ -22,7 +22,8 @@ pub(crate) fn list(map: &Map, cx: &Context) -> Option<Brokers> {
     };
     let all: Vec<_> = map.nodes().filter(|node| !node.superseded).filter_map(broker).collect();
     let own = map.node(cx.me).and_then(|node| node.kafka.clone());
-    (!all.is_empty()).then_some(Brokers { cluster, last_stream: map.last_stream(), own, all })
+    let forebears = map.forebears().iter().map(|it| it.cluster).collect();
+    (!all.is_empty()).then_some(Brokers { cluster, forebears, last_stream: map.last_stream(), own, all })
 }
 
 pub(crate) fn is_isolated(map: &Map, cx: &Context) -> bool {

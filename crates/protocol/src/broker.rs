@@ -7,6 +7,8 @@ use crate::{Address, ClusterId, StreamId};
 pub struct Brokers {
     /// The cluster's name.
     pub cluster: ClusterId,
+    /// Those that it descends from by restores, the oldest first.
+    pub forebears: Vec<ClusterId>,
     /// Every stream that is made from now on has a higher id.
     pub last_stream: StreamId,
     /// The listener of the node whose view this is.

@@ -1,6 +1,7 @@
 //! Making and deleting topics.
 
 use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use kafka_protocol::ResponseError::{self, InvalidPartitions, InvalidReplicationFactor};
 use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
@@ -11,6 +12,7 @@ use kafka_protocol::messages::{
     DeleteTopicsRequest, DeleteTopicsResponse, TopicName,
 };
 use tidelog_protocol::{Autoscale, HashFunction, Partitioner, Slots, StreamId, StreamSettings};
+use tokio::sync::OnceCell;
 use uuid::Uuid;
 
 use crate::context::Context;
@@ -22,24 +24,32 @@ use crate::topic::check_name;
 const DEFAULT_SLOTS: u32 = 64;
 /// A topic begins with this many partitions, and splits them as its load grows.
 const FIRST_PARTITIONS: u32 = 6;
+/// Each waits for its partitions to open.
+const CREATIONS_AT_ONCE: usize = 16;
 /// Each waits for its replicas to hear of it.
 const DELETIONS_AT_ONCE: usize = 128;
 
 pub(super) async fn create(cx: &Context, request: CreateTopicsRequest) -> CreateTopicsResponse {
     cx.reserve(&cx.session.rooms.answers, request.topics.len() * settings::DESCRIPTION_BYTES).await;
-    let mut response = CreateTopicsResponse::default();
-    for topic in request.topics {
-        let result = create_one(cx, &topic, request.validate_only).await.unwrap_or_else(|error| {
+    let (nodes, is_trial) = (&OnceCell::new(), request.validate_only);
+    let answer = |topic: CreatableTopic| async move {
+        let result = create_one(cx, &topic, nodes, is_trial).await.unwrap_or_else(|error| {
             CreatableTopicResult::default()
                 .with_error_code(error.kind.code())
                 .with_error_message(error.message)
         });
-        response.topics.push(result.with_name(topic.name));
-    }
-    response
+        result.with_name(topic.name)
+    };
+    let topics = stream::iter(request.topics).map(answer).buffered(CREATIONS_AT_ONCE);
+    CreateTopicsResponse::default().with_topics(topics.collect().await)
 }
 
-async fn create_one(cx: &Context, topic: &CreatableTopic, is_trial: bool) -> Result<CreatableTopicResult> {
+async fn create_one(
+    cx: &Context,
+    topic: &CreatableTopic,
+    nodes: &OnceCell<u8>,
+    is_trial: bool,
+) -> Result<CreatableTopicResult> {
     if cx.is_late {
         return Err(ResponseError::NotController.into());
     }
@@ -58,7 +68,7 @@ async fn create_one(cx: &Context, topic: &CreatableTopic, is_trial: bool) -> Res
         bytes_per_s: None,
         merge_delay: Autoscale::DEFAULT_MERGE_DELAY,
     };
-    let replicas = replicas(cx, topic.replication_factor).await?;
+    let replicas = replicas(*nodes.get_or_try_init(|| count_nodes(cx)).await?, topic.replication_factor)?;
     let stream = StreamSettings { replicas, autoscale: Some(autoscale), ..StreamSettings::default() };
     let mut settings = Settings { stream, slots };
     settings.change(topic.configs.iter().map(|it| (it.name.as_str(), it.value.as_deref())))?;
@@ -87,9 +97,12 @@ async fn create_one(cx: &Context, topic: &CreatableTopic, is_trial: bool) -> Res
     Ok(result.with_topic_id(cx.cluster().await.topic_id(made.stream.id)))
 }
 
-async fn replicas(cx: &Context, asked: i16) -> Result<u8> {
-    // Nodes that are down count too, so an outage never makes for a topic with fewer copies.
-    let nodes = u8::try_from(cx.session.admin.status().await?.nodes.len()).unwrap_or(u8::MAX);
+/// Those that are down count too, so an outage never makes for a topic with fewer copies.
+async fn count_nodes(cx: &Context) -> Result<u8> {
+    Ok(u8::try_from(cx.session.admin.status().await?.nodes.len()).unwrap_or(u8::MAX))
+}
+
+fn replicas(nodes: u8, asked: i16) -> Result<u8> {
     if asked == -1 {
         return Ok(nodes.min(StreamSettings::default().replicas));
     }
