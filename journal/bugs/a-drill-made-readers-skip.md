@@ -23,4 +23,4 @@ And it stopped the readers and groups of a restored cluster that had gone back t
   To name the history would refuse every reader after a second try with the same backup. Left to try: a token could carry the last gap that it has passed, and be refused where that has records.
 
 **A tester** then had a reader's own place refused. One that stopped within a batch put every hash at that batch's offset, even those of another partition, which had jumped further.
-They now stay where they were: `a_place_within_a_batch_puts_no_other_hash_in_its_jump`. An earlier build's `consume` can still leave such a checkpoint, which is then refused.
+They now stay where they were: `a_place_within_a_batch_puts_no_other_hash_in_its_jump`, which fails if they do not. An earlier build's `consume` can still leave such a checkpoint, which is then refused.

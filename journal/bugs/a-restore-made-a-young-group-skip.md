@@ -38,6 +38,9 @@ A second reader looked at the two other cases, and wrote their tests but no fix.
 The last needs a restore onto nodes of 0.2, since a restore switches on its nodes' version.
 Tests: `known_issue_a_member_that_sleeps_through_a_deletion_and_then_a_restore_undoes_the_deletion` and `known_issue_below_version_3_a_restored_shard_does_not_remember_a_deletion`.
 
+**An attempt.** The member was made to stop with an error wherever it cannot tell, and was run on real nodes. In the first row it cannot tell even if it has never been paused: a cluster that is dead and one that has expelled it out of its reach are equally silent.
+So a member that kept running through a plain restore was stopped, and its group read nothing more. That breaks the promise that readers carry on through a restore, in every restore that loses a group, to prevent repeats that need a deletion and a second fault as well. It was undone.
+
 ## A short jump was taken for no loss
 
 **Found by** a tester, from reading. Offsets now jump by the clock, so a cluster that goes back to a backup within 37 hours of a move or another loss jumps too little for the member's rule. It took its group for deleted, and skipped to the end.

@@ -37,6 +37,8 @@ Refusing `tl1_` tokens for new streams was the other choice. But 0.2's clients g
 
 - Two streams from before version 3 can have one id, and a `tl1_` token of one is then byte for byte a token that the other could have given. To refuse it is to refuse valid checkpoints:
   `known_issue_an_undated_checkpoint_of_another_cluster_is_accepted`.
+  That was tried, with the refusal only for streams from before version 3. Three nodes of release 0.2 were upgraded one at a time, with no fault, and the checkpoint that they had given was refused.
+  The upgrade promises that it goes on. To have its owner vouch for it breaks that too, and the wrong one would be vouched for as readily.
 - A client is given only addresses. At its first contact, a stranger there says just what its own cluster would: `known_issue_a_producer_whose_first_contact_is_a_stranger_stays_with_it`.
   Comparing all the addresses would end the promise that one live address is enough. Credentials are the way to name a cluster, and tell at once. Nor can a client tell a restored copy of its own cluster.
 - A 0.2 reader's subscription names only a partition, so a stranger at a holder's address can still serve it:

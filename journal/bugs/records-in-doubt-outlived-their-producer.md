@@ -14,3 +14,6 @@
 A second reader tested that. The late batch may be held anywhere on its way, and the leader that gets it sees the same as when its producer is alive and waiting, since nothing links the next producer to it. So no rule at the leader will do with today's batches.
 But a fix is possible, and was not tried. Each batch would carry a reading of its leader's monotonic clock, a leader would refuse one that is too old, and a close would outwait that. It changes the protocol, costs a round trip after each quiet spell,
 and does nothing for a producer that is killed. `known_issue_a_record_in_doubt_outlives_a_producer_that_is_closed_without_a_majority` is expected to fail.
+
+**An attempt** had a close wait for its fillers for as long as that takes. With a partition's only replica paused, `produce --deadline 1` answered every line, and had not exited a minute after its input ended.
+It promises to exit then, and a deadline is for just that outage, so this was undone. Dated batches are still left to try.

@@ -35,12 +35,7 @@ impl Place {
         range: HashRange,
     ) -> PyResult<Start> {
         match self {
-            Self::Time(time) => client
-                .admin()
-                .checkpoint_at(stream, range, Timestamp(time))
-                .await
-                .map(Start::Checkpoint)
-                .map_err(raise),
+            Self::Time(time) => client.admin().start_at(stream, range, Timestamp(time)).await.map_err(raise),
             Self::Named(name) => match &*name {
                 "earliest" | "start" => Ok(Start::Earliest),
                 "latest" | "end" => Ok(Start::Latest),

@@ -153,12 +153,12 @@ impl Admin {
 
     /// Where a member that is to start at `time` begins `group`. One that exists has no use for it, so a time to come will do.
     pub async fn start_of_group(&self, stream: &str, group: &str, time: Timestamp) -> Result<Start, Error> {
-        match self.checkpoint_at(stream, HashRange::ALL, time).await {
+        match self.start_at(stream, HashRange::ALL, time).await {
             Err(Error::TimeToCome) => match self.describe_group(stream, group).await {
                 Err(Error::Refused(Refusal::NotFound(_))) => Err(Error::TimeToCome),
                 other => other.map(|_| Start::Earliest),
             },
-            place => place.map(Start::Checkpoint),
+            start => start,
         }
     }
 

@@ -8,7 +8,7 @@ use tidelog_protocol::{
 };
 
 use crate::machine::{Search, Seeker};
-use crate::{Admin, Driver, Error};
+use crate::{Admin, Driver, Error, Start};
 
 /// Another machine's "now" may be this far ahead.
 const MOST_WAIT_MS: u64 = 3000;
@@ -30,13 +30,49 @@ impl Admin {
         range: HashRange,
         time: Timestamp,
     ) -> Result<Checkpoint, Error> {
+        Ok(self.seek(stream, range, time).await?.0)
+    }
+
+    /// The same, as a reader's start. A time before all that is kept is the earliest, which retention cannot overtake as it begins.
+    pub async fn start_at(&self, stream: &str, range: HashRange, time: Timestamp) -> Result<Start, Error> {
+        let (place, is_past_some) = self.seek(stream, range, time).await?;
+        Ok(if is_past_some { Start::Checkpoint(place) } else { Start::Earliest })
+    }
+
+    /// The place, and whether any record that is kept may be before it.
+    async fn seek(
+        &self,
+        stream: &str,
+        range: HashRange,
+        time: Timestamp,
+    ) -> Result<(Checkpoint, bool), Error> {
         match time.0.saturating_sub(wall_clock().0) {
             0 => {}
             ahead_ms @ ..=MOST_WAIT_MS => tokio::time::sleep(Duration::from_millis(ahead_ms)).await,
             _ => return Err(Error::TimeToCome),
         }
         let stream = self.current_stream(stream).await?;
-        let mut legs = self.partitions_at(self.past_pages(&stream, range, time).await?, time).await?;
+        let began = tokio::time::Instant::now();
+        loop {
+            match self.seek_once(&stream, range, time).await {
+                Err(Error::Expired { .. }) if began.elapsed() < self.client.options().call_timeout => {
+                    tokio::time::sleep(timing::RETRY).await
+                }
+                found => return found,
+            }
+        }
+    }
+
+    /// It fails if retention takes a partition that it is searching.
+    async fn seek_once(
+        &self,
+        stream: &Stream,
+        range: HashRange,
+        time: Timestamp,
+    ) -> Result<(Checkpoint, bool), Error> {
+        let from = self.past_pages(stream, range, time).await?;
+        let is_past_pages = from.next != RangeMap::default();
+        let (mut legs, mut is_past_some) = self.partitions_at(from, time).await?;
         let mut next = RangeMap::default();
         legs.iter().for_each(|(range, partition)| next.set(*range, partition.start));
         while !legs.is_empty() {
@@ -57,14 +93,17 @@ impl Admin {
                 };
                 searches.push(Search { range: *range, offsets: partition.start..end });
             }
-            let found = self.search(&stream, time, searches).await?;
+            let found = self.search(stream, time, searches).await?;
             for (range, partition) in std::mem::replace(&mut legs, onward) {
                 // Only a record that is too early shows that all its parents' are.
                 let past_some = found.within(range).filter(|(_, at)| **at > partition.start);
-                past_some.for_each(|(run, at)| next.raise(run, *at));
+                for (run, at) in past_some {
+                    next.raise(run, *at);
+                    is_past_some = true;
+                }
             }
         }
-        Ok(Checkpoint::in_stream(&stream, self.mark(), range, &next))
+        Ok((Checkpoint::in_stream(stream, self.mark(), range, &next), is_past_pages || is_past_some))
     }
 
     /// Whether the map shows that all the records in a stream's pages are from before `time`, and so are their seals.
@@ -107,12 +146,13 @@ impl Admin {
         found.await.map_err(timed_out)?
     }
 
-    /// For each hash, the first partition that may have records from `time` on.
+    /// For each hash, the first partition that may have records from `time` on. It also says whether any before those has records.
     async fn partitions_at(
         &self,
         from: Checkpoint,
         time: Timestamp,
-    ) -> Result<Vec<(HashRange, Partition)>, Error> {
+    ) -> Result<(Vec<(HashRange, Partition)>, bool), Error> {
+        let mut is_past_some = false;
         let (mut legs, mut unplaced, mut after) =
             (Vec::new(), RangeMap::from_iter([from.range]), PartitionId(0));
         loop {
@@ -127,10 +167,12 @@ impl Admin {
                         unplaced.ranges_within(partition.range).map(|range| (range, partition.clone())),
                     );
                     unplaced.set(partition.range, false);
+                } else {
+                    is_past_some |= partition.ending.is_some_and(|ending| ending.offset > partition.start);
                 }
             }
             match (unplaced.ranges().next(), page.more) {
-                (None, _) => return Ok(legs),
+                (None, _) => return Ok((legs, is_past_some)),
                 (Some(_), true) => {}
                 // This page came from a node that has yet to hear of a seal that an earlier page told of.
                 (Some(_), false) => tokio::time::sleep(timing::RETRY).await,

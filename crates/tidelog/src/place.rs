@@ -67,9 +67,7 @@ impl Place {
             (Some(token), _) => Start::Checkpoint(token.parse()?),
             (None, Origin::Earliest) => Start::Earliest,
             (None, Origin::Latest) => Start::Latest,
-            (None, Origin::Time(time)) => {
-                Start::Checkpoint(client.admin().checkpoint_at(stream, range, time).await?)
-            }
+            (None, Origin::Time(time)) => client.admin().start_at(stream, range, time).await?,
         })
     }
 }

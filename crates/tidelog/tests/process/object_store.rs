@@ -166,7 +166,7 @@ fn a_member_that_is_started_again_after_a_restore_does_not_guess_where_its_group
     fs::remove_dir_all(&cluster.nodes()[0].dir).unwrap();
     cluster.up_with(&["--restore".into(), format!("file://{}", store.display())]).unwrap();
     let join = |args: &str| cluster.tidelog(&format!("consume {args} --until-end"));
-    for from in ["latest", "1s"] {
+    for from in ["latest", "1ms"] {
         join(&format!("s --group g --from {from}")).fails(1, "tidelog group reset s g");
     }
     cluster.tidelog("group reset s g --from earliest").succeeds();

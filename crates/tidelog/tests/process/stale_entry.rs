@@ -304,3 +304,28 @@ fn an_old_list_or_description_hides_no_group() {
     stale("group delete s g").succeeds();
     assert!(cluster.tidelog("group list --json").lines().is_empty());
 }
+
+/// The first listing is from just before retention took the oldest partition.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_search_for_a_time_begins_again_if_retention_overtakes_it() {
+    let cluster = TestCluster::with_stream(1, 1);
+    cluster.save_numbers(0..10);
+    cluster.roll_all();
+    cluster.save_numbers(10..20);
+    let direct = Client::new(&cluster.addresses()).unwrap().admin();
+    let from = tidelog_protocol::Checkpoint::origin(direct.stream("s").await.unwrap().id, HashRange::ALL);
+    let listing = direct.call(Request::Lineage { from, after: Default::default() }).await.unwrap();
+    cluster.tidelog("stream configure s --retention 1s").succeeds();
+    let first = || cluster.tidelog("consume s -n 1").run().stdout.concat();
+    eventually("it has expired", || first().ends_with("10").then_some(()));
+
+    let listing = Arc::new(Mutex::new(Some(listing)));
+    let late = proxy(cluster.addresses(), move |frame| {
+        if let NodeFrame::Reply(_, Ok(answer @ Response::Lineage(_))) = frame {
+            listing.lock().unwrap().take().into_iter().for_each(|old| *answer = old);
+        }
+    });
+    let start =
+        Client::new(&late).unwrap().pinned().admin().start_at("s", HashRange::ALL, Timestamp(1)).await;
+    assert_eq!(start, Ok(tidelog_client::Start::Earliest));
+}
