@@ -1,5 +1,6 @@
 """Java sends failed batches again last first. So without an id it stays in order only if none fails."""
 
+import contextlib
 import os
 import signal
 import struct
@@ -16,6 +17,14 @@ from test_failover import is_open, site  # noqa: F401
 JAVA, RECORD_LIST_TOO_LARGE = "apache-kafka-java", 18
 
 
+def turns_java_away(site):
+    try:
+        Connection(site.nodes).name_library(JAVA)
+    except ConnectionError:
+        return True
+    return False
+
+
 def test_a_node_that_stops_stores_what_java_sends_and_has_it_pause_before_it_hangs_up(site):
     topic, connection = site.create("paused", 1), Connection(site.nodes).name_library(JAVA)
     assert connection.produce(topic, batch("first"))[0] == 0
@@ -25,7 +34,7 @@ def test_a_node_that_stops_stores_what_java_sends_and_has_it_pause_before_it_han
     )
     connection.socket.sendall(request[:-1])
     os.kill(site.nodes.nodes[0]["pid"], signal.SIGTERM)
-    wait_for(lambda: not is_open(site.nodes.nodes[0]["kafka"]), lambda: "its port is open")
+    wait_for(lambda: turns_java_away(site), lambda: "it lets Java in")
     time.sleep(0.3)
     connection.socket.sendall(request[-1:])
     error, *_, throttle_ms = struct.unpack(">hqqqi", connection.receive()[-30:])
@@ -60,14 +69,31 @@ def test_a_node_that_waits_for_java_refuses_no_other_client_at_first(site):
         time.sleep(0.02)
 
 
-@pytest.mark.xfail(reason="the others name it until it has ended", raises=ConnectionRefusedError)
+def hold_with_a_request(site, topic):
+    """Java has begun one, so the node waits for as long as it may."""
+    java = Connection(site.nodes).name_library(JAVA)
+    assert java.produce(topic, batch("before"))[0] == 0
+    java.socket.sendall(pack("i", 100))
+    return java
+
+
 def test_a_node_that_waits_for_java_is_not_named_while_its_port_is_closed(site):
-    topic, java = site.create("named", 3), Connection(site.nodes).name_library(JAVA)
-    assert java.produce(topic, batch("resting"))[0] == 0
+    topic = site.create("named", 3)
+    _java = hold_with_a_request(site, topic)
     os.kill(site.nodes.nodes[0]["pid"], signal.SIGTERM)
-    time.sleep(0.5)
-    if len(Connection(site.nodes, 1).leaders(topic, 3)) == 3:
-        Connection(site.nodes)
+    wait_for(lambda: turns_java_away(site), lambda: "it lets Java in")
+    assert Connection(site.nodes).name_library("sarama").count_brokers(topic) > 0
+
+
+def test_a_node_that_stops_refuses_a_write_only_once_the_others_can_see_it_go(site):
+    """Until then they name it, and Sarama would use up its retries there."""
+    topic, other = site.create("draining", 1), Connection(site.nodes).name_library("sarama")
+    producer, _java = other.producer_id(), hold_with_a_request(site, topic)
+    os.kill(site.nodes.nodes[0]["pid"], signal.SIGTERM)
+    with contextlib.suppress(ConnectionError):
+        next(it for it in range(10_000) if other.produce(topic, batch("reading", producer, it))[0] != 0)
+        time.sleep(0.3)
+        assert not is_open(site.nodes.nodes[0]["listen"])
 
 
 def test_a_batch_of_javas_that_is_too_large_to_store_at_once_is_not_split(site):

@@ -8,10 +8,17 @@ from by_hand import Connection, batch
 from confluent_kafka import Producer
 from programs import wait_for
 from test_answers import values
+from test_failover import paused
+from test_partitioners import force_seal, is_listening
 
 
-def shared_topic(site, name, library="librdkafka"):
-    topic, connection = site.create(name, 1024), Connection(site.nodes).name_library(library)
+def holder_of(site, topic):
+    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    return [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
+
+
+def shared_topic(site, name, library="librdkafka", node=0):
+    topic, connection = site.create(name, 1024), Connection(site.nodes, node).name_library(library)
     wait_for(lambda: connection.produce(topic, batch("0", key="van"))[0] == 0, lambda: "no write is taken")
     site.nodes.produce(topic, [("lorry", "native")])
     return topic, connection
@@ -36,6 +43,54 @@ def test_a_batch_with_no_key_to_claim_does_not_overtake(site):
         connection.begin_produce(topic, each)
     retry(connection, topic, [it for it in batches if connection.produced()[0] != 0])
     assert [it for it in values(site, topic) if it != "native"] == list("01234")
+
+
+def test_a_refused_batch_keeps_its_turn_while_its_answer_waits_for_a_stuck_partition(site):
+    stuck = site.create("stuck", 1, "--replicas", 1)
+    holder = holder_of(site, stuck)
+    topic, connection = shared_topic(site, "behind", node=(holder + 1) % 3)
+    batches = [batch("1", key="van"), batch("2"), batch("3")]
+    with paused(site.nodes.nodes[holder]):
+        connection.begin_produce(stuck, batch("waiting"))
+        for each, pause in zip(batches, [2.5, 4.3, 0.2], strict=True):
+            connection.begin_produce(topic, each)
+            time.sleep(pause)
+    connection.produced()
+    retry(connection, topic, [it for it in batches if connection.produced()[0] != 0])
+    assert [it for it in values(site, topic) if it != "native"] == list("0123")
+    wait_for(lambda: site.nodes.json("status")[0]["healthy"], lambda: site.nodes.json("status"))
+
+
+def test_a_batch_whose_claims_are_lost_is_not_overtaken(site):
+    topic = site.create("lost-claims", 1024, "--replicas", 1)
+    site.nodes.produce(topic, [("lorry", "native")])
+    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    holder = holder_of(site, topic)
+    connection = Connection(site.nodes, (holder + 1) % 3).name_library("librdkafka")
+    retry(connection, topic, [batch("lost", key="van")])
+    site.nodes.kill(holder)
+    wait_for(lambda: not is_listening(partition["leader"]), lambda: "it is still dying")
+    batches = [batch("1", key="van"), batch("2")]
+    for each in batches:
+        connection.begin_produce(topic, each)
+    force_seal(site.nodes, topic, partition)
+    retry(connection, topic, [it for it in batches if connection.produced()[0] != 0])
+    site.nodes.up()
+    assert [it for it in values(site, topic) if it in "12"] == list("12")
+    wait_for(lambda: site.nodes.json("status")[0]["healthy"], lambda: site.nodes.json("status"))
+
+
+def test_a_request_is_answered_before_franz_go_hangs_up_however_many_claims_are_stuck(site):
+    topic = site.create("stuck-claims", 64, "--replicas", 1)
+    site.nodes.produce(topic, [("lorry", "native")])
+    holder = holder_of(site, topic)
+    connection = Connection(site.nodes, (holder + 1) % 3).name_library("kgo")
+    retry(connection, topic, [batch("before", key="van")])
+    with paused(site.nodes.nodes[holder]):
+        began = time.monotonic()
+        connection.begin_produce_many(topic, {it: batch("new", key=f"van-{it}") for it in range(24)})
+        assert connection.produced()[0] != 0 and time.monotonic() - began < 20
+    wait_for(lambda: site.nodes.json("status")[0]["healthy"], lambda: site.nodes.json("status"))
 
 
 @pytest.mark.parametrize("library", ["apache-kafka-java", "unknown"])

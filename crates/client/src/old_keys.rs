@@ -147,6 +147,11 @@ impl Claimer<'_> {
         for (step, home, keys) in &claims {
             calls.extend(keys.chunks(SlotWriter::MAX_CLAIMED_KEYS).map(|keys| begin(*step, *home, keys)));
         }
+        // An earlier read may have taken keys back whose records have expired since, and been interrupted.
+        for (step, keys) in sides.iter().filter(|(step, _)| *step == ClaimStep::Leave) {
+            let others = (0..slots.count()).filter(|home| !keys.0.contains_key(home));
+            calls.extend(others.map(|home| begin(*step, home, &[])));
+        }
         while let Some((step, home, keys, answer)) = calls.pop_front() {
             match answer.await.map_err(|error| self.failure(error))? {
                 SlotClaim::Refused if keys.len() == 1 => answers.refused.add(slots, keys[0].1),

@@ -75,7 +75,7 @@ use tidelog_client::{Client, ClientOptions, Deputy, PoolOptions};
 use tidelog_protocol::wire::GREETING_TIME;
 use tidelog_protocol::{Brokers, CredentialId};
 use tidelog_security::{ClusterKey, NodeIdentity};
-use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::time::timeout;
 
 use contests::Contests;
@@ -114,8 +114,10 @@ pub struct Standing {
 /// Why a write must not begin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TooLate {
-    /// The node is about to hang up.
+    /// The node is waiting for its last writes, and the others still name it.
     Stopping,
+    /// It is about to hang up.
+    Ended,
     /// The request may have waited through a long pause.
     Stale,
 }
@@ -174,6 +176,11 @@ impl Service {
         }
         let serving = async {
             let mut input = BufReader::with_capacity(READ_BUFFER_BYTES, input);
+            let until_stopping = standing.until_stopping.shared();
+            if until_stopping.clone().now_or_never().is_some() {
+                anyhow::ensure!(moves::may_come_late(input.fill_buf().await?), "the node is stopping");
+            }
+            let standing = Standing { until_stopping: until_stopping.boxed(), ..standing };
             let mut greeting = (Contests::default(), Software::default());
             let (caller, session) = match &self.key {
                 Some(key) => {

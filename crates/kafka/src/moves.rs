@@ -12,9 +12,10 @@ use kafka_protocol::messages::ProduceRequest;
 use tidelog_protocol::timing::{BACKOFF, POLL, REQUEST_TIMEOUT};
 
 use crate::context::Context;
-use crate::lock;
 use crate::records::Batch;
 use crate::software::Software;
+use crate::wire::Label;
+use crate::{TooLate, lock};
 
 /// A client keeps its stand-in until it next asks who leads. By default that is within five minutes, or ten for Sarama.
 const MOVES_BACK_WITHIN: Duration = Duration::from_secs(11 * 60);
@@ -105,6 +106,22 @@ pub(crate) async fn let_clients_leave(restarted_at: Instant) {
 pub(crate) async fn let_earlier_batches_land(cx: &Context, request: &ProduceRequest) {
     if cx.connection.may_be_moving_back.swap(false, Relaxed) && needs_order(request) {
         tokio::time::sleep(BACKOFF).await;
+    }
+}
+
+/// Whether a stopping node should serve a new connection that has begun with these bytes. Java may just have been hung up on, and
+/// there would be no time to have it pause again. It sends nothing until its first request, which names it, has been answered.
+pub(crate) fn may_come_late(first: &[u8]) -> bool {
+    let Some((length, frame)) = first.split_first_chunk() else { return false };
+    let mut software = Software::default();
+    Label::of(frame).into_iter().for_each(|it| software.on_api_versions(it.version, frame));
+    frame.len() >= u32::from_be_bytes(*length) as usize && software != Software::Java
+}
+
+/// Holds a stopping node's refusal. Its client would be sent straight back here, and Sarama has only three retries.
+pub(crate) async fn let_others_see_it_go(cx: &Context) {
+    while (cx.connection.begin_write)().is_err_and(|why| why == TooLate::Stopping) {
+        tokio::time::sleep(POLL).await;
     }
 }
 

@@ -144,6 +144,14 @@ impl<F: Clone> Retries<F> {
         Refusal(self.count)
     }
 
+    /// These had had their turn, so they go ahead of any that have been refused since. The time for their retry runs once the
+    /// next refusal is heard, since theirs may wait behind another slot's answer.
+    pub fn on_refused_by_slot(&mut self, now: Instant, records: impl IntoIterator<Item = Sum>) {
+        let mut later = Vec::from_iter(std::mem::take(&mut self.refused));
+        later.sort_unstable_by_key(|(_, turn)| *turn);
+        self.on_refused(now, &Vec::from_iter(records.into_iter().chain(later.into_iter().map(|it| it.0))));
+    }
+
     /// Its producer hears of it now, which may be long after, since answers go in order.
     pub fn on_told(&mut self, now: Instant, Refusal(count): Refusal) {
         if count >= self.awaited.0 {
@@ -217,6 +225,14 @@ mod tests {
             }
             prop_assert_eq!((world.log, world.retries.len()), (all, 0));
         }
+    }
+
+    #[test]
+    fn a_batch_that_its_slot_refuses_goes_ahead_of_a_later_one_that_was_refused_first() {
+        let (now, mut retries) = (Instant::now(), Retries::<()>::new(Instant::now()));
+        retries.on_refused(now, &[3, 2]);
+        retries.on_refused_by_slot(now, [7]);
+        assert!(!retries.is_turn_of(&[3]) && retries.is_turn_of(&[7]) && retries.is_turn_of(&[7, 3]));
     }
 
     #[test]

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidelog_node::Node;
-use tidelog_protocol::timing::{BACKOFF, RETRY};
+use tidelog_protocol::timing::{BACKOFF, POLL, RETRY};
 use tidelog_protocol::wire::GREETING_TIME;
 use tidelog_protocol::{Brokers, CredentialId};
 use tidelog_security::NodeIdentity;
@@ -121,9 +121,14 @@ impl KafkaNode {
         self.has_safeguards.load(Relaxed)
     }
 
-    /// Whether it lets no more writes begin, and will hang up when they have ended.
+    /// Whether it lets no more writes begin, and will hang up when they have ended. It says no just after a long pause.
     pub fn is_stopping(&self) -> bool {
-        self.writes.is_stopping()
+        self.writes.is_only_stopping(std::time::Instant::now())
+    }
+
+    /// Whether its loop has ended, so that the other nodes are seeing it go.
+    pub fn has_ended(&self) -> bool {
+        self.standing.has_changed().is_err()
     }
 }
 
@@ -234,7 +239,7 @@ async fn serve(
         let mut tasks = JoinSet::new();
         tokio::select! {
             () = accept(socket, &mut tasks, &places, &greeter) => {}
-            () = until_unfit(&mut standing) => {}
+            () = until_unfit(&mut standing, &greeter.node.writes) => {}
         }
         // The process is about to end, and its last line must say why.
         let has_loop_ended = standing.has_changed().is_err();
@@ -261,11 +266,16 @@ async fn serve(
 }
 
 /// Links that are reset come back in a moment, and that is no reason to drop every client.
-async fn until_unfit(standing: &mut watch::Receiver<Standing>) {
+///
+/// The others name a stopping node until it has ended. So it lets clients in for as long as a write keeps it running.
+async fn until_unfit(standing: &mut watch::Receiver<Standing>, writes: &Writes) {
     while standing.wait_for(|it| *it != Standing::Sound).await.is_ok_and(|it| *it == Standing::Isolated) {
         if timeout(BACKOFF, standing.wait_for(|it| *it != Standing::Isolated)).await.is_err() {
             return;
         }
+    }
+    while standing.has_changed().is_ok() && writes.has_any_under_way() {
+        tokio::time::sleep(POLL).await;
     }
 }
 

@@ -36,8 +36,7 @@ pub(crate) struct Write {
 impl Writes {
     pub fn begin(&self, now: Instant) -> Option<Write> {
         let mut state = self.lock();
-        let has_just_woken = state.woke_at.is_some_and(|at| now - at < REQUEST_TIMEOUT);
-        if state.is_stopping || state.is_paused(now) || has_just_woken {
+        if state.is_stopping || state.is_stale(now) {
             return None;
         }
         state.under_way += 1;
@@ -71,8 +70,14 @@ impl Writes {
         !is_held && self.drain()
     }
 
-    pub fn is_stopping(&self) -> bool {
-        self.lock().is_stopping
+    pub fn has_any_under_way(&self) -> bool {
+        self.lock().under_way > 0
+    }
+
+    /// Whether it has been drained, and that is the only reason why none may begin.
+    pub fn is_only_stopping(&self, now: Instant) -> bool {
+        let state = self.lock();
+        state.is_stopping && !state.is_stale(now)
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
@@ -81,6 +86,10 @@ impl Writes {
 }
 
 impl State {
+    fn is_stale(&self, now: Instant) -> bool {
+        self.is_paused(now) || self.woke_at.is_some_and(|at| now - at < REQUEST_TIMEOUT)
+    }
+
     fn is_paused(&self, now: Instant) -> bool {
         self.turned_at.is_some_and(|at| now - at >= LONG_PAUSE)
     }
@@ -91,5 +100,20 @@ impl Drop for Write {
         let mut state = self.writes.lock();
         state.under_way -= 1;
         state.early -= usize::from(self.is_early);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_that_has_lain_through_a_pause_is_stale_on_a_stopping_node_too() {
+        let (writes, start) = (Writes::default(), Instant::now());
+        writes.on_turn(start);
+        assert!(writes.drain() && writes.is_only_stopping(start));
+        assert!(!writes.is_only_stopping(start + LONG_PAUSE));
+        writes.on_turn(start + LONG_PAUSE);
+        assert!(!writes.is_only_stopping(start + LONG_PAUSE));
     }
 }

@@ -26,6 +26,26 @@ const MAX_TOPICS: usize = 256;
 const MAX_KEYS: usize = 1 << 16;
 /// Not for ever, since a busy cluster may need longer to hear from every slot.
 const SHORT_TRIES_FOR: Duration = Duration::from_secs(30);
+/// What a request's batches share once it has waited for [`PATIENCE`].
+const SPARE_TIME: Duration = Duration::from_secs(2);
+
+/// How long a request may wait for its claims, which are made one batch after another. If its client hung up, its retry
+/// would not be known.
+#[derive(Clone, Copy)]
+pub(crate) struct Allowance {
+    until: Instant,
+    batches: u32,
+}
+
+impl Allowance {
+    pub fn of(batches: usize) -> Self {
+        Self { until: Instant::now() + PATIENCE, batches: batches.max(1) as u32 }
+    }
+
+    fn for_a_batch(self) -> Duration {
+        self.until.saturating_duration_since(Instant::now()).max(SPARE_TIME / self.batches)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Claims {
@@ -85,10 +105,11 @@ impl Claims {
         topic: &Topic,
         slot: u32,
         batch: &mut SlotBatch,
+        allowance: Allowance,
     ) -> Result<()> {
         let is_stalled =
             self.with(topic, |it| it.stalled_at.is_some_and(|at| at.elapsed() < SHORT_TRIES_FOR));
-        let timeout = if is_stalled { REQUEST_TIMEOUT } else { PATIENCE };
+        let timeout = allowance.for_a_batch().min(if is_stalled { REQUEST_TIMEOUT } else { PATIENCE });
         let claiming = async {
             loop {
                 match self.with(topic, |known| known.need()) {

@@ -19,6 +19,7 @@ use tidelog_client::{AppendError, Appending, SlotBatch, SlotWriter};
 use tidelog_protocol::timing::{BACKOFF, IDLE_TIMEOUT, REQUEST_TIMEOUT};
 use tidelog_protocol::{Fingerprints, Record, Stream, StreamId};
 
+pub(crate) use self::unclaimed::Terms;
 use crate::hearing::Hearing;
 use crate::retries::{Queued, Refusal, Retries, Sum};
 use crate::room::{Room, Space};

@@ -1,7 +1,7 @@
-//! Batches whose keys are left unclaimed, since Kafka's producers have the whole topic.
+//! Batches whose keys are left unclaimed, since Kafka's producers have the whole topic, or whose claims may be lost.
 //!
-//! Once native producers come, a slot refuses every such batch, though it is queued already. So whatever is queued behind
-//! one goes as one too, and shares its fate. When the first has been refused, they all get their turns.
+//! Once native producers come, or a loss, a slot refuses every such batch, though it is queued already. So whatever is queued behind
+//! one goes on the same terms, and shares its fate. When the first has been refused, they all get their turns.
 
 use std::collections::VecDeque;
 
@@ -10,9 +10,33 @@ use super::*;
 /// A producer that has sent nothing for this long has given its refused records up.
 const KEPT_FOR: Duration = Duration::from_secs(60);
 
+/// What a slot may refuse a batch for.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Terms {
+    pub is_unclaimed: bool,
+    claimed_in: Option<u64>,
+}
+
+impl Terms {
+    pub fn of(batch: &SlotBatch) -> Self {
+        Self { is_unclaimed: batch.is_unclaimed(), claimed_in: batch.claimed_in() }
+    }
+
+    pub fn may_be_refused(self) -> bool {
+        self != Self::default()
+    }
+
+    pub fn impose_on(self, batch: &mut SlotBatch) {
+        if self.is_unclaimed {
+            batch.leave_unclaimed();
+        }
+        self.claimed_in.into_iter().chain(batch.claimed_in()).min().inspect(|it| batch.date_claims(*it));
+    }
+}
+
 /// One slot's, oldest first, until they are known to be stored.
 #[derive(Default)]
-pub(super) struct Unclaimed(VecDeque<(Shared<Appending>, Vec<Sum>, Instant)>);
+pub(super) struct Unclaimed(VecDeque<(Shared<Appending>, Vec<Sum>, Instant, Terms)>);
 
 impl Unclaimed {
     /// Forgets those that are past being refused, and says whether the next has been.
@@ -33,27 +57,24 @@ impl Unclaimed {
 }
 
 impl Keeper {
-    /// Whether the slot's next batch must go as unclaimed, so that it cannot overtake one that is.
-    pub fn follows_unclaimed(&mut self, slot: Slot, room: &Room) -> bool {
-        let Some(unclaimed) = self.unclaimed.get_mut(&slot) else { return false };
+    /// Those on which the slot's next batch must go, so that it cannot overtake one that is refused.
+    pub fn terms(&mut self, slot: Slot, room: &Room) -> Terms {
+        let Some(unclaimed) = self.unclaimed.get_mut(&slot) else { return Terms::default() };
         if !unclaimed.is_refused() {
-            return !unclaimed.0.is_empty();
+            return unclaimed.0.back().map(|it| it.3).unwrap_or_default();
         }
         if let Some(Unclaimed(refused)) = self.unclaimed.remove(&slot).filter(|_| self.may_retry()) {
             self.note(slot, room, |retries, now| {
                 retries.expire(now);
-                for (_, records, _) in refused {
-                    let refusal = retries.on_refused(now, &records);
-                    retries.on_told(now, refusal);
-                }
+                retries.on_refused_by_slot(now, refused.into_iter().flat_map(|it| it.1));
             });
         }
-        false
+        Terms::default()
     }
 
-    /// This batch has just been queued as unclaimed.
-    pub fn on_unclaimed(&mut self, batch: &Kept) {
-        let entry = batch.fate.as_ref().map(|it| (it.1.clone(), batch.new.clone(), Instant::now()));
+    /// This batch has just been queued on those.
+    pub fn on_terms(&mut self, batch: &Kept, terms: Terms) {
+        let entry = batch.fate.as_ref().map(|it| (it.1.clone(), batch.new.clone(), Instant::now(), terms));
         self.unclaimed.entry(batch.slot).or_default().0.extend(entry);
     }
 }

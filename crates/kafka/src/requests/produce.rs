@@ -20,10 +20,11 @@ use tokio::time::{timeout, timeout_at};
 use super::kafkajs;
 use super::numbered::{self, Numbered};
 use crate::arrival::{Answer, Arrival, Pending};
+use crate::claims::Allowance;
 use crate::context::Context;
 use crate::departures::{should_put_off_refusal, should_refuse_batch};
 use crate::error::{Error, Result};
-use crate::keeping::Kept;
+use crate::keeping::{Kept, Terms};
 use crate::records::Batch;
 use crate::session::Session;
 use crate::software::{Software, first_epoch};
@@ -55,8 +56,8 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     }
     moves::let_earlier_batches_land(&cx, &request).await;
     cx.write = match (cx.connection.begin_write)() {
-        Err(TooLate::Stopping) if cx.connection.stay.is_held() => Some(Box::new(())),
-        Err(TooLate::Stopping) if moves::needs_hang_up(&request) => {
+        Err(TooLate::Stopping | TooLate::Ended) if cx.connection.stay.is_held() => Some(Box::new(())),
+        Err(TooLate::Stopping | TooLate::Ended) if moves::needs_hang_up(&request) => {
             return Ok(Box::pin(std::future::pending()));
         }
         write => write.ok(),
@@ -69,6 +70,7 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         is_listening: judged.is_listening,
         will_retry_unchanged,
         overtime: overtime(request.timeout_ms),
+        allowance: Allowance::of(written.iter().map(|it| it.partition_data.len()).sum()),
         keyless: None,
         has_several_topics: written.len() > 1,
     };
@@ -102,6 +104,9 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     }
 
     Ok(Box::pin(async move {
+        if cx.write.is_none() {
+            moves::let_others_see_it_go(&cx).await;
+        }
         let (mut response, mut verdicts) = (ProduceResponse::default(), Verdicts::default());
         for (name, slots) in topics {
             let mut topic = TopicProduceResponse::default().with_name(name);
@@ -147,6 +152,7 @@ struct Sender {
     is_listening: bool,
     will_retry_unchanged: bool,
     overtime: Duration,
+    allowance: Allowance,
     /// What stands for its records for the present topic, if it has been judged as a whole.
     keyless: Option<u32>,
     has_several_topics: bool,
@@ -307,7 +313,7 @@ async fn append(
     cx @ Context { session, .. }: &Context,
     (topic, slot): (&Topic, u32),
     theirs: &std::result::Result<Batch<'_>, ResponseError>,
-    Sender { is_listening, overtime, keyless, has_several_topics, .. }: Sender,
+    Sender { is_listening, overtime, allowance, keyless, has_several_topics, .. }: Sender,
 ) -> Result<Queued> {
     let mut ours = SlotBatch::new(topic.slots, slot).ok_or(ResponseError::UnknownTopicOrPartition)?;
     let theirs = theirs.as_ref().map_err(|error| *error)?;
@@ -318,7 +324,7 @@ async fn append(
     let has_strays = !ours.strays().is_empty();
     if has_strays {
         session.on_misplaced_keys(topic);
-        let claimed = Box::pin(session.claims.make(&session.writer, topic, slot, &mut ours)).await;
+        let claimed = Box::pin(session.claims.make(&session.writer, topic, slot, &mut ours, allowance)).await;
         if claimed.as_ref().is_err_and(|error| error.kind == ResponseError::InvalidRecord) {
             on_refused();
         }
@@ -351,11 +357,11 @@ async fn append_and_keep(
     cx @ Context { session, connection, .. }: &Context,
     (topic, slot): (&Topic, u32),
     (theirs, has_room): (&std::result::Result<Batch<'_>, ResponseError>, bool),
-    Sender { overtime, .. }: Sender,
+    Sender { overtime, allowance, .. }: Sender,
 ) -> Result<Queued> {
     let mut ours = SlotBatch::new(topic.slots, slot).ok_or(ResponseError::UnknownTopicOrPartition)?;
     let (theirs, slot_id) = (theirs.as_ref().map_err(|error| *error)?, (topic.stream.id, slot));
-    let follows_unclaimed = lock(&connection.keeper).follows_unclaimed(slot_id, &session.rooms.retries);
+    let terms = lock(&connection.keeper).terms(slot_id, &session.rooms.retries);
     let (mut kept, refusal) = {
         let mut keeper = lock(&connection.keeper);
         let mut kept = keeper.begin(slot_id);
@@ -365,27 +371,25 @@ async fn append_and_keep(
             if has_room { keeper.refusal_of(&kept) } else { Some(ResponseError::NotEnoughReplicas) };
         (kept, refusal)
     };
-    let has_strays = follows_unclaimed || !ours.strays().is_empty();
+    let has_strays = terms.may_be_refused() || !ours.strays().is_empty();
     let admitted = if let Some(refusal) = refusal.filter(|_| !kept.new.is_empty()) {
         Err(refusal.into())
     } else if !kept.new.is_empty() && redials::should_prompt(cx) {
         Err(ResponseError::NotLeaderOrFollower.into())
-    } else if follows_unclaimed {
-        ours.leave_unclaimed();
-        Ok(())
-    } else if ours.strays().is_empty() {
+    } else if terms.is_unclaimed || ours.strays().is_empty() {
         Ok(())
     } else {
         session.on_misplaced_keys(topic);
-        Box::pin(session.claims.make(&session.writer, topic, slot, &mut ours)).await
+        Box::pin(session.claims.make(&session.writer, topic, slot, &mut ours, allowance)).await
     };
     let mut keeper = lock(&connection.keeper);
     if admitted.is_ok() && !kept.new.is_empty() {
         ours.overtime = overtime;
-        let is_unclaimed = ours.is_unclaimed();
+        terms.impose_on(&mut ours);
+        let terms = Terms::of(&ours);
         keeper.queue(&mut kept, &topic.stream, ours);
-        if is_unclaimed {
-            keeper.on_unclaimed(&kept);
+        if terms.may_be_refused() {
+            keeper.on_terms(&kept, terms);
         }
     }
     keeper.keep(slot_id, overtime);

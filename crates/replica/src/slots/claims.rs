@@ -87,7 +87,8 @@ impl Claims {
                 return Ok(Some(ClaimStep::TAKEN));
             }
             records().for_each(|it| self.take_back((slots, slot), Side::Native, it.hash));
-            return Ok(Some(ClaimStep::ALL_TAKEN));
+            let may_have_taken_back = !batch.is_probe() || self.placer(slot).lists_any(Side::Native);
+            return Ok(Some(if may_have_taken_back { ClaimStep::ALL_TAKEN } else { ClaimStep::TAKEN }));
         }
         if !batch.is_probe() {
             let placer = self.placer(slot);

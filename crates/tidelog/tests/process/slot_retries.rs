@@ -262,7 +262,7 @@ async fn a_batch_that_was_contested_and_read_and_then_lost_is_not_stored_again()
     }
 }
 
-/// So it looks if its clock is ahead by as long as the outage has lasted, or if a client that is not known to has set its times afresh.
+/// So it looks if its row is lost and its clock is ahead by as long as the outage has lasted, or if a client that is not known to has set its times afresh.
 #[tokio::test]
 #[should_panic(expected = "a reader gets it twice")]
 async fn known_issue_a_batch_that_was_read_and_then_lost_is_not_stored_again_whatever_its_times() {

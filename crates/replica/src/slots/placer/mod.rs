@@ -158,6 +158,10 @@ impl Placer {
         }
     }
 
+    pub(super) fn lists_any(&self, side: Side) -> bool {
+        !self.list(side).is_empty()
+    }
+
     /// Whether the key is known to be that side's.
     pub(super) fn has(&self, side: Side, key: KeyHash) -> bool {
         self.list(side).contains(&key) || self.rest == Some(side) && !self.list(side.other()).contains(&key)

@@ -146,6 +146,7 @@ fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
         let writing = node.clone();
         let begin_write = Box::new(move || match writing.begin_write() {
             Some(write) => Ok(Box::new(write) as _),
+            None if writing.is_stopping() && writing.has_ended() => Err(TooLate::Ended),
             None if writing.is_stopping() => Err(TooLate::Stopping),
             None => Err(TooLate::Stale),
         });

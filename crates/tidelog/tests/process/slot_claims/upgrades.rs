@@ -94,8 +94,7 @@ async fn a_claim_to_a_key_that_the_read_has_taken_back_is_not_honoured() {
 
 /// The first read has taken the key back, and was interrupted before it revoked the claim.
 #[tokio::test]
-#[should_panic(expected = "a key is in two slots")]
-async fn known_issue_a_claim_is_revoked_though_the_native_records_expire_between_two_reads() {
+async fn a_claim_is_revoked_though_the_native_records_expire_between_two_reads() {
     let (cluster, topic, [ours, theirs @ ..]) = old_topic_with_short_lists().await;
     assert!(topic.takes_native(&ours).await);
     cluster.reshard(&format!("roll s {}", cluster.open()[0]["id"]));

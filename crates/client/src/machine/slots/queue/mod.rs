@@ -208,12 +208,12 @@ impl<T> Queue<T> {
             && batch.records.len() + self.unnumbered[place].records.len() <= JOINED_BYTES
             // Or it would be refused for another's keys, and its producer's next batch would pass it.
             && batch.has_unclaimed_keys == self.unnumbered[place].has_unclaimed_keys
+            && batch.claimed_in == self.unnumbered[place].claimed_in
             && let Some(next) = self.unnumbered.remove(place)
         {
             batch.joined.push((next.token, batch.count));
             batch.records.extend(next.records);
             batch.keepers.extend(next.keepers);
-            batch.claimed_in = batch.claimed_in.into_iter().chain(next.claimed_in).min();
             (batch.count, batch.deadline) = (batch.count + next.count, batch.deadline.min(next.deadline));
         }
         batch.sequence = self.own.0;
