@@ -388,6 +388,9 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A retry that comes a day late](bugs/a-retry-that-comes-a-day-late.md)
   - [KafkaJS gave requests up and stayed connected](bugs/kafkajs-gave-up-and-stayed-connected.md)
   - [A late first try doubled a KafkaJS record without a key](bugs/a-late-first-try-doubled-a-keyless-record.md)
+  - [A stopping node used up Sarama's retries](bugs/a-stopping-node-used-up-saramas-retries.md)
+  - [An undeclared backup killed idempotent librdkafka](bugs/an-undeclared-backup-killed-librdkafka.md)
+  - [A request's claims outlasted franz-go](bugs/stuck-claims-outlasted-franz-go.md)
   - [A Sarama that did not name itself was taken for KafkaJS](bugs/sarama-was-taken-for-kafkajs.md)
   - [A frozen node had Connect start a source again from an old offset](bugs/a-frozen-node-restarted-a-connect-source.md)
   - [A worker of Connect's hung as it stopped](bugs/a-worker-hung-as-it-stopped.md)

@@ -313,7 +313,6 @@ Some survived, since a later rule now covers the case that their scenario plays.
 
 - `known_issue_a_key_cannot_go_on_after_a_backup_…` no longer pins the refusal that its name describes.
 - The simulator's check of forced seals is off after `write_off_since`. Its check of objects that nothing names excuses more than it did in bfbccf96.
-- After a loss, the simulator takes `MayBeStored` for any Kafka batch with times, where the documents allow it only of a producer's first five. It then skips the check that a renumbered batch is in the log.
 
 ## A producer that reaches only a drill
 
@@ -340,3 +339,22 @@ These demanded a release while a voter was dead or had no store, which is [how r
 ## Groups that are made just after a loss
 
 A member no longer makes a group at the end in the week after a loss. So `go_back_twice` and `a_member_that_has_not_seen_its_group_since_a_restore_does_not_undo_its_deletion` make theirs with `group reset` first, at the same place. Their faults and checks are as they were.
+
+## What the simulator lets a Kafka batch fail for
+
+A second reader rejected its check after a loss, which took `MayBeStored` for any batch with times. It now demands all that docs/kafka.md says: the producer is older than the loss, so are the batch's times unless a clock has been wrong,
+it has had nothing stored in the slot since, and fewer than five have failed. Any other must be in the log. Seed 218 and the first thousand pass.
+
+Across epochs the old assertion, that no stored batch fails, cannot hold: [to acknowledge it was a guess](../docs/kafka.md#what-an-idempotent-producer-is-told). Every run now demands the nearest that can.
+A batch may fail there only if a try of that very batch had no answer, where any that was open would do, and it must then be in the log once.
+
+Four scenarios about forgotten producers and jumps now play franz-go as well as Java. Java begins an epoch at a gap, so five mutants had survived them.
+
+## A stopping node's port
+
+It [stays open while a write is under way](bugs/a-stopping-node-used-up-saramas-retries.md). `test_a_node_that_stops_stores_what_java_sends_…` knew that the stop had begun by the closed port, and now does by Java's being turned away. It demands the same.
+The expected failure about that port now holds the node with a request in place of a pause, and demands an answer, where a connection would do.
+
+## Sarama's number zero
+
+`saramas_number_zero_proves_nothing_…` demanded that another record is stored at once behind an unanswered number zero of two. A row [cannot tell it from the second of those](bugs/saramas-wrong-numbers.md#from-the-middle-of-a-batch), so it now demands the error for that one, and stores the other once the doubt has ended.

@@ -122,3 +122,19 @@ That would close the case, as it does for Sarama. But it would fail five batches
 The bug needs a clock that is wrong by just the outage, leaves the log right, and gives a reader one repeat. So the change was withdrawn. Nothing narrower can be exact: that retry and a new batch from a true clock are the same bytes at the same moment.
 
 `known_issue_a_lost_batch_with_new_times_is_not_stored_again_behind_five_others` shows what is left of KafkaJS and Sarama.
+
+## A clock that has been ahead
+
+A row has the times of its last five batches, and when each was stored. If any was over a second in the future, the producer's times are no longer believed after a loss. So a clock that is steadily ahead is doubted whatever the outage, and a true one pays nothing.
+`a_producers_clock_that_has_been_ahead_is_not_believed_after_a_loss` fails without it. That leaves a clock that was set ahead since, and a producer whose row was lost too, as all are where no replica survives.
+
+## Two attempts that stop clients for good
+
+Both were built, and run with real clients across a forced seal of a partition that they wrote to. Each breaks the promise that producers carry on.
+
+| the attempt | without it | with it |
+|---|---|---|
+| Believe no times, so that every producer from before the loss has five batches fail | A Kafka Streams application, idle until 20 s after the seal, copied all its eight new records | It died at the first, in state `ERROR`, and copied none |
+| Fail all that KafkaJS and Sarama send under an id from before the loss | Five sends fail | All 200 of KafkaJS's failed. It never asks for another id |
+
+Nothing between those and the present rules is exact. The retry and a new batch are the same bytes at the same moment, and KafkaJS may retry behind any number of other sends.

@@ -10,5 +10,5 @@
 | Two replicas without a vote were moved, and their partition waited for ever | Only voters told the leader that a branch was due | Every node does | `two_replicas_that_have_no_vote_are_moved` |
 
 **Cost.** Nothing tells a move from an old backup that is put back file by file without a word, so that is now taken for a move too. Its offsets still jump.
-But a key whose later readings it lacks is refused with the number expected, where it used to jump. So is a running idempotent Kafka producer, which is fatal to librdkafka. And a reader can get a reading again that was in doubt. To refuse is better than to guess. `--restored` says which it is.
+But a key whose later readings it lacks is refused with the number expected, where it used to jump. So was a running idempotent Kafka producer, [until that was mended](an-undeclared-backup-killed-librdkafka.md). And a reader can get a reading again that was in doubt. To refuse is better than to guess. `--restored` says which it is.
 The map has one more kind of change, and a folder one more note.

@@ -17,5 +17,4 @@ It now goes on storing their writes while it cannot end anyway: `test_a_node_tha
 
 A Java that rests for all of that time, and sends two batches for one slot within a round trip of the hang-up. A broker can say nothing unasked, and the node must end. That is the README's issue of a slot that moves.
 
-A client that is not yet connected finds the port closed for that time, and Sarama fails a record after 0.3 s of that. For the others to stop naming the node would move slots that have batches in flight, which is what the wait prevents.
-`test_a_node_that_waits_for_java_is_not_named_while_its_port_is_closed` is expected to fail.
+A client that was not yet connected found the port closed for that time. [That is fixed](a-stopping-node-used-up-saramas-retries.md).

@@ -22,3 +22,7 @@ A third tester found that the request could be given up during that wait, and th
 A proxy that acknowledges the answers and holds them, while it passes requests on. The node then sees what it would if the answer was read and the same records were sent again a timeout later, as a heartbeat does.
 So it does if `requestTimeout` is under 2.5 s and the stall ends before that, or if KafkaJS's own process is frozen for longer than that timeout while an answer comes.
 `test_a_kafkajs_retry_without_a_key_is_stored_once_if_a_proxy_has_held_only_the_answer` is expected to fail.
+
+**An attempt to take its choice of slot away failed.** Only the next number in the same slot tells that retry from a heartbeat. KafkaJS puts records without keys only in slots whose leader's id is not negative.
+So all slots but one were given the leader -2, at the same address. Keyless records then kept their slot, but a send with several keys went to two brokers that it took for one: 4,368 acknowledged records were lost in 6,855 sends, and none without the change.
+At two addresses it would [drop or repeat the part whose broker has moved](kafkajs-doubled-a-record-at-a-kill.md). To fail every like request instead would fail heartbeats with no fault. With keys, an error that was heard and one that was not leave it with the same numbers, so the same holds one try later.

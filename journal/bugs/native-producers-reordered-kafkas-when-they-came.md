@@ -23,12 +23,19 @@ Ten topics had keys out of order before the fix, and none after. No record was l
 **By reading:** turns only refuse, so they cannot have a record taken for a retry, and they lapse 4 s after a refusal. A batch that follows an unclaimed one is checked by its slot like any from a gateway that has yet to hear of native producers.
 There is one more cost, which was not measured. Where unclaimed and other batches without an id alternate in a slot, as librdkafka's and Java's may, they are not joined, and only five are in flight at a time.
 
-## What is left
+## Two races, and lost claims
 
-- Clients whose retries a node does not know. A turn is kept for records that come back unchanged. `test_any_producer_without_an_id_keeps_its_order_when_native_producers_first_come` is expected to fail.
-- A batch that the node refuses itself, for want of room or to prompt its client, while the slot's refusal of an earlier one is on its way. It gets the earlier turn. That is from reading.
-- The 4 s run from when the connection next writes to the slot, and not from when its producer hears of the refusal. If that answer waits longer behind a stuck partition's, the turns lapse. That is from reading too.
-- A batch whose claims were lost or revoked is refused in the same way, and can still be overtaken. This fix does not carry over: the batches behind it may have later claims, or need none, and are then stored. No other was tried.
+That reading left three cases, which are now fixed.
+
+| what happened | fix | test |
+|---|---|---|
+| The node refused a batch itself while the slot's refusal of an earlier one was on its way, and gave it the earlier turn | What a slot refuses goes first | `a_batch_that_its_slot_refuses_goes_ahead_of_a_later_one_that_was_refused_first` |
+| The 4 s ran from the connection's next write, though the refusal was still waiting behind a stuck partition's answer | They run once a refusal has been sent | `test_a_refused_batch_keeps_its_turn_while_its_answer_waits_for_a_stuck_partition` |
+| A batch whose claims were lost or revoked was passed by one with later claims, or none | What is queued behind it takes the date of its claims, and so shares its fate | `test_a_batch_whose_claims_are_lost_is_not_overtaken` |
+
+**Cost.** Batches without an id whose claims have different dates are no longer joined, and only five are in flight for a slot.
+
+## What is left
 
 Other clients' batches are now queued again by the node, which waits a second for that. After one such wait in vain, it waits for none for 30 s:
 `test_a_producer_without_an_id_keeps_its_order_when_native_producers_come_just_after_a_stall` is expected to fail. To wait each time would hold every slot of the connection for one that is stuck.

@@ -182,6 +182,9 @@ A fleet from before version 3 still fills the lists, since release 0.2 lost its 
 Only a topic's records say whose an old key is, and to read them takes as long as its history is. A write of an unknown key that comes meanwhile must wait for the read, or go unjudged. To wait would stop a fleet for hours.
 To read first and switch afterwards changes nothing for such a write, which version 2 does not judge either. So in any design that keeps writes flowing, an old key is guarded only once the command has ended.
 
+**To refuse was tried.** An unread topic was treated as one that has forgotten both kinds' keys, so that each slot refused those which it did not know. The audit's `rolling-upgrade` then failed, with no fault at all:
+282 records were refused for good, and 103 were left out of order. So it breaks the promise that an upgrade loses nothing, for every topic, to end a few minutes sooner what version 2 has always allowed.
+
 **Also left,** and found by reading. A kind that fills a slot's list gets all that the other has not listed, and the read cannot take those back: it does not know which of them that kind has written meanwhile. It counts them as written by both.
 After a loss, a gathering that meets a list which has overflowed does the same to old native keys. The next section narrows both.
 
@@ -235,10 +238,10 @@ A third reader found nothing wrong in the restored warning, by reading only.
 
 ### A claim can outlive an interrupted read
 
-A command that is run again revokes only if it still finds a native record in that slot. If those have all expired, a claim that a gateway remembers is honoured until its home next rolls, though native producers have the key again.
-`known_issue_a_claim_is_revoked_though_the_native_records_expire_between_two_reads` shows it.
+A command that was run again revoked only if it still found a native record in that slot. If those had all expired, a claim that a gateway remembered was honoured until its home next rolled, though native producers had the key again.
 
-**Open, and no fix was tried.** It was found too late. The read could ask every slot whether Kafka's producers have the rest of its keys, and not only those with native records. It would then also roll topics that only they write.
+**Fix.** The read now asks every slot. One that lists any native key, while Kafka's producers have its rest, has its claims revoked. So a topic that only they write is not rolled.
+`a_claim_is_revoked_though_the_native_records_expire_between_two_reads` was expected to fail. It costs one more claim for each slot.
 
 ## A reading of those four fixes
 

@@ -16,8 +16,19 @@ A batch that begins an epoch is compared by its first record, with up to eight t
 
 **Cost.** Any Sarama has more sends fail after a lost answer, once it has raised its epoch.
 
+## From the middle of a batch
+
+With 937 lost answers and 496 late requests among 8,128 records, two were still doubled and two out of order. One came from the middle of a stored batch, as number 0 of a later epoch.
+
+**Fix.** If an unanswered number 0 had several records, any batch that begins an epoch behind it fails as probably stored. `test_a_record_from_the_middle_of_a_batch_that_sarama_sends_as_number_zero_is_stored_once` was expected to fail.
+In one run of each build, with about 3,200 lost answers among 27,000 records, two were doubled before and none after.
+
+**Cost.** Up to 16 batches of any Sarama's fail in such a slot. In those runs 57% of the sends failed before, and 58% after.
+
 ## What is left
 
-With 937 lost answers and 496 late requests among 8,128 records, two were still doubled and two out of order, and none was lost. One came from the middle of a stored batch, as number 0 of a later epoch.
-The other kept number 1, which happened to be next there. To know those, a row would need a mark of every record. And nothing in two batches that are both number 0 says which was made first.
-To refuse that Sarama an id would leave it with retries that always double. `test_a_record_from_the_middle_of_a_batch_that_sarama_sends_as_number_zero_is_stored_once` is expected to fail.
+Three records were out of order in the first of those runs, and four in the second. It sends a record that it has held back as number 0 of a new epoch, ahead of older ones that it is still retrying with new times.
+A sound Sarama sends the same bytes for records that were made in that order, so no node can tell. To fail all that follows a raised epoch would stop either for good, and to refuse it an id would leave it with retries that always double.
+
+A stored record can also keep its old number under a new epoch, where that happens to be next. A sound Sarama sends the same for an equal reading. To fail that would raise the epoch again, and so fail a steady value at that number in every epoch.
+`test_a_record_that_sarama_sends_again_with_its_old_number_under_a_new_epoch_is_stored_once` is expected to fail.

@@ -55,15 +55,19 @@ def test_a_first_try_without_a_key_is_not_stored_after_its_producer_has_gone_on_
     expect(site, topic, ["once", "next"])
 
 
-@known_issue("a slot knows Sarama's batches by their first records")
-def test_a_record_from_the_middle_of_a_batch_that_sarama_sends_as_number_zero_is_stored_once(site):
-    topic = site.create("middle", 1)
+@known_issue("the node sees the same when a sound Sarama sends two new records")
+def test_a_record_that_sarama_sends_again_with_its_old_number_under_a_new_epoch_is_stored_once(site):
+    topic = site.create("old-number", 1)
     old, new = (Connection(site.nodes, it).name_library("sarama") for it in (0, 1))
     producer = old.producer_id()
-    assert old.produce(topic, batch(["a", "b"], producer, 0, 1, timestamp=1000))[0] == 0
-    for epoch, value in [(2, "a"), (3, "b")]:
-        new.produce(topic, batch(value, producer, 0, epoch))
-    expect(site, topic, ["a", "b"])
+    for connection, epoch, first, value in [
+        (old, 1, 0, "a"),
+        (old, 1, 1, "b"),
+        (new, 2, 0, "c"),
+        (new, 2, 1, "b"),
+    ]:
+        connection.produce(topic, batch(value, producer, first, epoch))
+    expect(site, topic, ["a", "b", "c"])
 
 
 @known_issue("to wait for each batch would hold all of a connection's slots for one that is stuck")

@@ -310,6 +310,16 @@ def test_equal_records_that_sarama_sends_as_number_zero_are_not_given_one_offset
     assert errors == [0, OUT_OF_ORDER_SEQUENCE_NUMBER, UNKNOWN_SERVER_ERROR]
 
 
+def test_a_record_from_the_middle_of_a_batch_that_sarama_sends_as_number_zero_is_stored_once(site):
+    topic = site.create("middle", 1)
+    old, new = (Connection(site.nodes, it).name_library("sarama") for it in (0, 1))
+    producer = old.producer_id()
+    assert old.produce(topic, batch(["a", "b"], producer, 0, 1, timestamp=1000))[0] == 0
+    for epoch, value in [(2, "a"), (3, "b")]:
+        new.produce(topic, batch(value, producer, 0, epoch))
+    assert values(site, topic) == ["a", "b"]
+
+
 def test_kafkajs_is_not_told_to_retry_more_stored_batches_than_a_slot_remembers(site):
     """Each request's batch for the second slot leaves a gap."""
     topic, connection = site.create("crowded", 2), Connection(site.nodes)

@@ -1,6 +1,8 @@
 //! A leader's view of its slots: the committed table, and its own entries that are in flight.
 
-use tidelog_protocol::wire::{AckStatus, Batch, Caution, ClaimStep, Jump, Look, Sequence, Times, Writers};
+use tidelog_protocol::wire::{
+    AckStatus, Batch, Caution, ClaimStep, Jump, Library, Look, Sequence, Times, Writers,
+};
 use tidelog_protocol::{FastMap, Record, Records, Slots, Timestamp, codec, marks};
 
 use super::checks::{Check, Contents, Logged, Proof, Taken};
@@ -133,8 +135,11 @@ impl Stamper {
         claim.caution.may_be_given_up |= request.is_some_and(|it| accepted.contains(&it));
         let next = sequence.after(count).first;
         let is_before_a_jump = |row: &Row| table.slot(slot).next.saturating_sub(row.rank().0) >= Jump::LEAST;
-        let is_before_a_loss =
-            |row: &Row| is_before_a_jump(row) && spec.heir.is_none_or(|heir| heir.may_follow_a_loss);
+        // These never overtake themselves, and could not get past a gap. So it shows a loss that nobody has declared.
+        let is_in_order = matches!(caution.library, Library::Librdkafka | Library::KafkaJs);
+        let is_before_a_loss = |row: &Row| {
+            is_before_a_jump(row) && (is_in_order || spec.heir.is_none_or(|heir| heir.may_follow_a_loss))
+        };
         let judged = claim.judge(known.as_ref(), if known.is_none() { forgotten() } else { 0 });
         let may_be_given_up = match judged {
             Ok(Decision::Repeat(at) | Decision::Renumber(at)) => at < table.slot(slot).lost_below,
@@ -182,7 +187,9 @@ impl Stamper {
             && loss.before > 0
             && is_from_before
             && sequence.producer <= spec.forgotten_producers.lowest(slots.range(slot))
-            && (!has_own_times || Records(batch.records).flatten().all(may_be_older))
+            && (!has_own_times
+                || known.as_ref().is_some_and(|row| row.has_run_ahead(MAX_AHEAD_MS))
+                || Records(batch.records).flatten().all(may_be_older))
             && self.doubts.refuses(row_key, attempt, (slots, &table.slot(slot).refused))
         {
             self.checks.placers.extend(self.doubts.new.drain(..).filter(|_| drafting.has_safeguards));
@@ -323,9 +330,9 @@ fn measure(batch: &Batch<'_>, slots: Slots) -> Result<(u32, u32), &'static str> 
 #[cfg(test)]
 mod tests {
     use tidelog_protocol::ProducerId;
-    use tidelog_protocol::wire::Library;
 
     use super::*;
+    use crate::Heir;
     use crate::slots::placer::tests::{Partition, batch, partition, record_in, spec, vans};
 
     /// How many of a hundred producers have this van's record stored under this number.
@@ -361,6 +368,26 @@ mod tests {
         assert_eq!(vans.iter().filter(|van| is_stored(van, 1)).count(), 49);
         assert!(!is_stored(&vans[0], 2), "it is stored twice");
         assert!(is_stored(&vans[79], 200), "by now they have been given up");
+    }
+
+    /// A backup that is put back without a word is taken for a move.
+    #[test]
+    fn only_a_client_that_never_overtakes_itself_jumps_where_no_loss_is_known() {
+        let (mut old, vans) = (partition(true), vans(2));
+        assert_eq!(count_stored(&mut old, (0, &vans[0]), false), 100);
+        let mut heir = partition(true);
+        heir.table = SlotTable::new(0..1, 1 << 32);
+        heir.table.adopt(&old.table.rows_for(0..1, 0..100), 1 << 32, true);
+        let spec = Spec { heir: Some(Heir { may_follow_a_loss: false, epoch: 2 }), ..spec() };
+        let record = record_in(0, &vans[1]);
+        let clients =
+            [(1, Library::Librdkafka), (2, Library::KafkaJs), (3, Library::Java), (4, Library::Other)];
+        let are_stored = clients.map(|(id, library)| {
+            let batch = Batch { producer: ProducerId(id), first_seq: 5, ..batch(&record) }
+                .with_caution(Caution { library, ..Caution::default() });
+            heir.entry(|stamper, table, drafting| stamper.place(&batch, (&spec, table), drafting).is_ok())
+        });
+        assert_eq!(are_stored, [true, true, false, false]);
     }
 
     #[test]

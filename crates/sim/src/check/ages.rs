@@ -29,6 +29,8 @@ pub(crate) struct Clocks {
     pub key_life: Option<Duration>,
     /// A slot remembers a producer for this long, even if keys expire sooner.
     pub least_producer_life: Duration,
+    /// A node's or a client's, so that a record's time may seem to be in the future.
+    pub have_been_wrong: bool,
     ever_wrong: BTreeSet<usize>,
     is_past_outvoting: bool,
     /// The furthest that any node's clock has been out.

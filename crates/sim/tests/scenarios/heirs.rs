@@ -1,7 +1,7 @@
 //! After a forced seal or a restore, numbers go on from the log that is kept, and Kafka's consumers reach the end.
 
 use tidelog_protocol::wire::AdminChange;
-use tidelog_sim::{Answer, Sending, WriteId};
+use tidelog_sim::{Answer, Habits, Sending, WriteId};
 
 use crate::object_store::archiving;
 use crate::script::*;
@@ -235,13 +235,13 @@ fn a_batch_that_was_stored_before_a_forced_seal_is_known_after_it() {
 }
 
 /// The survivor has the producer's first batches, or none of them.
-fn lose_a_producers_last_batches(s: &mut Stage, has_first: bool) {
+fn lose_a_producers_last_batches(s: &mut Stage, has_first: bool, habits: Habits) {
     let ([a, b, c], voters) = (s.members(P1), s.members::<3>(METADATA));
     s.assume(!voters.contains(&a) || !voters.contains(&b));
     if !has_first {
         s.hold(appends(P1).to(c));
     }
-    let producer = s.add_idempotent_producer(Sending { loss: 0.0, ..LOSSY });
+    let producer = s.add_idempotent_producer(Sending { loss: 0.0, habits, ..LOSSY });
     s.save_in_every_slot();
     s.wait(ms(100));
     s.hold(appends(P1).to(c));
@@ -260,12 +260,46 @@ fn lose_a_producers_last_batches(s: &mut Stage, has_first: bool) {
 
 #[test]
 fn a_producer_jumps_over_the_batches_that_a_forced_seal_lost() {
-    Scenario::of(7, 1).with_slots(2).losing_records().play(|s| lose_a_producers_last_batches(s, true));
+    for habits in [Habits::Java, Habits::Franz] {
+        Scenario::of(7, 1)
+            .with_slots(2)
+            .losing_records()
+            .play(|s| lose_a_producers_last_batches(s, true, habits));
+    }
 }
 
 #[test]
 fn a_producer_carries_on_though_a_forced_seal_lost_all_its_batches() {
-    Scenario::of(7, 1).with_slots(2).losing_records().play(|s| lose_a_producers_last_batches(s, false));
+    for habits in [Habits::Java, Habits::Franz] {
+        Scenario::of(7, 1)
+            .with_slots(2)
+            .losing_records()
+            .play(|s| lose_a_producers_last_batches(s, false, habits));
+    }
+}
+
+/// By the time of the retries, the true time has caught up with their records'.
+#[test]
+fn a_producers_clock_that_has_been_ahead_is_not_believed_after_a_loss() {
+    let doubt = "a batch may have been read before a loss";
+    Scenario::of(7, 1).with_slots(1).losing_records().reaches(doubt).play(|s| {
+        let ([a, b, c], voters) = (s.members(P1), s.members::<3>(METADATA));
+        s.assume(!voters.contains(&a) || !voters.contains(&b));
+        let producer = s.add_idempotent_producer(Sending { loss: 0.0, habits: Habits::Librdkafka, ..LOSSY });
+        s.skew_clock(producer, 20_000);
+        s.wait(secs(1));
+        s.save_in_every_slot();
+        s.hold(appends(P1).to(c));
+        s.wait(ms(100));
+        [a, b].into_iter().for_each(|node| s.cut_power(node));
+        s.wait(ms(100));
+        s.pause(producer);
+        s.wait(secs(14));
+        s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
+        s.wait(secs(7));
+        s.resume(producer);
+        s.save_in_every_slot();
+    });
 }
 
 #[test]

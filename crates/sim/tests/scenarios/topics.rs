@@ -135,26 +135,30 @@ fn a_topic_is_cut_only_between_slots() {
 
 #[test]
 fn a_second_batch_does_not_overtake_a_first_that_was_refused() {
-    Scenario::of(3, 1).with_slots(16).reaches("batch left a gap in a slot").play(|s| {
-        s.add_idempotent_producer(Sending { pause: ms(1), loss: 0.5, ..LOSSY });
-        s.save_in_every_slot();
-    });
+    for habits in [Habits::Java, Habits::Franz] {
+        Scenario::of(3, 1).with_slots(16).reaches("batch left a gap in a slot").play(|s| {
+            s.add_idempotent_producer(Sending { pause: ms(1), loss: 0.5, habits, ..LOSSY });
+            s.save_in_every_slot();
+        });
+    }
 }
 
 #[test]
 fn a_producer_carries_on_after_its_row_has_expired() {
-    let scenario = Scenario::of(3, 1).with_slots(2).with_stream(|it| it.key_expiry = Some(secs(2)));
-    scenario.reaches("slot forgot an idle producer").play(|s| {
-        s.let_keys_expire(secs(2));
-        let producer = s.add_idempotent_producer(Sending { loss: 0.0, ..LOSSY });
-        s.save_in_every_slot();
-        s.pause(producer);
-        s.wait(secs(6));
-        // The child must know what its parent forgot.
-        s.rolled(P1);
-        s.resume(producer);
-        carries_on_in_its_epoch(s);
-    });
+    for habits in [Habits::Java, Habits::Franz] {
+        let scenario = Scenario::of(3, 1).with_slots(2).with_stream(|it| it.key_expiry = Some(secs(2)));
+        scenario.reaches("slot forgot an idle producer").play(|s| {
+            s.let_keys_expire(secs(2));
+            let producer = s.add_idempotent_producer(Sending { loss: 0.0, habits, ..LOSSY });
+            s.save_in_every_slot();
+            s.pause(producer);
+            s.wait(secs(6));
+            // The child must know what its parent forgot.
+            s.rolled(P1);
+            s.resume(producer);
+            carries_on_in_its_epoch(s);
+        });
+    }
 }
 
 #[test]

@@ -235,6 +235,14 @@ impl Row {
         batch.first == 0 && !self.recent.iter().skip(2).any(|it| it == batch)
     }
 
+    /// Whether any of its last batches had times that were more than `margin_ms` after it was stored.
+    pub fn has_run_ahead(&self, margin_ms: u64) -> bool {
+        self.recent.iter().any(|batch| {
+            let stored_by_ms = (u64::from(batch.second) + 1) * 1000;
+            matches!(batch.proof, Proof::Contents(it) if it.earliest_ms > stored_by_ms + margin_ms)
+        })
+    }
+
     /// Any batch that it has had so far may have been in a partition that is given up.
     pub fn note_gap(&mut self) {
         self.since_gap = 1;

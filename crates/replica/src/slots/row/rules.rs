@@ -137,6 +137,8 @@ impl Claim<'_> {
             Proof::Numbers => false,
             _ if self.likeness(it) == Likeness::Same => true,
             _ if library != Library::Sarama || !row.may_come_as_zero(it) => false,
+            // Every record that it has held back has number zero, so any of them may come first now.
+            _ if it.count() > 1 => true,
             Proof::Contents(theirs) if theirs.last_record == self.contents.last_record => true,
             _ => self.likeness(it) == Likeness::ButForTimes,
         };

@@ -334,11 +334,10 @@ fn saramas_number_zero_proves_nothing_and_its_retry_is_known_in_a_new_epoch_howe
     (slot.time, slot.caution.connection) = (300, 2);
     assert_eq!(slot.send(0, "ab"), MAY_BE_STORED);
     slot.epoch = 1;
-    assert_eq!(
-        [slot.send(0, "a"), slot.send(0, "abc"), slot.send(0, "c")],
-        [MAY_BE_STORED, MAY_BE_STORED, APPEND]
-    );
-    slot.epoch = 2;
+    assert_eq!([slot.send(0, "a"), slot.send(0, "abc"), slot.send(0, "b")], [MAY_BE_STORED; 3]);
+    slot.caution.doubts_new_epochs = false;
+    assert_eq!(slot.send(0, "c"), APPEND);
+    (slot.epoch, slot.caution.doubts_new_epochs) = (2, true);
     assert_eq!(slot.send(0, "a"), MAY_BE_STORED, "an epoch has come between");
     slot.caution.doubts_new_epochs = false;
     assert_eq!(slot.send(0, "a"), APPEND);

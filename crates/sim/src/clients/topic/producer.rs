@@ -97,6 +97,10 @@ struct SlotQueue {
     /// From the oldest that has no final answer. The others may have one.
     window: VecDeque<Open>,
     has_had_refusal: bool,
+    /// The highest offset that it has been given.
+    saved_at: u64,
+    /// Where the offsets went on after a loss, and how many of its batches have failed for that.
+    doubted: (u64, usize),
 }
 
 struct Open {
@@ -109,7 +113,9 @@ struct Open {
     send_at: Instant,
     first_gap_at: Option<Instant>,
     is_settled: bool,
-    /// It was open when an epoch began. No other may fail for being stored.
+    /// A try of it has had no answer.
+    was_unanswered: bool,
+    /// That was so when an epoch began. No other may fail for being stored.
     is_renumbered: bool,
 }
 
@@ -117,7 +123,13 @@ impl SlotProducer {
     pub fn start(host: Host, mut endpoints: Endpoints, topic: &Stream, sending: Sending) -> Self {
         let next = sending.id.map(|(producer, first)| Sequence { producer, epoch: 0, first });
         let queues = (0..topic.hash.max_partitions())
-            .map(|_| SlotQueue { next, window: VecDeque::new(), has_had_refusal: false })
+            .map(|_| SlotQueue {
+                next,
+                window: VecDeque::new(),
+                has_had_refusal: false,
+                saved_at: 0,
+                doubted: (0, 0),
+            })
             .collect();
         let (random, writer) = (endpoints.random().fork(), SlotWriter::new(endpoints, usize::MAX));
         Self {
@@ -155,6 +167,7 @@ impl SlotProducer {
             send_at,
             first_gap_at: None,
             is_settled: false,
+            was_unanswered: false,
             is_renumbered: false,
         });
     }
@@ -218,8 +231,18 @@ impl SlotProducer {
         let follows_a_gap =
             checker.lineage.has_a_gap(self.topic.id, checker.topic.slots().range(slot).first());
         let range = checker.topic.slots().range(slot);
-        let has_had_a_loss = checker.may_have_forced_the_topic()
-            && checker.lineage.map.last_loss(self.topic.id, range).get(range.first()).before > 0;
+        let loss = *checker.lineage.map.last_loss(self.topic.id, range).get(range.first());
+        if queue.doubted.0 != loss.start {
+            queue.doubted = (loss.start, 0);
+        }
+        // As docs/kafka.md has it.
+        let may_have_been_lost = checker.may_have_forced_the_topic()
+            && open.sequence.is_some_and(|it| it.producer <= loss.last_producer)
+            && open.made_at.is_some_and(|at| at.0 < loss.before || checker.clocks.have_been_wrong)
+            && queue.saved_at < loss.start
+            && queue.doubted.1 < REMEMBERED_BATCHES;
+        queue.saved_at = queue.saved_at.max(*answer.as_ref().unwrap_or(&0));
+        open.was_unanswered |= answer == Err(AppendError::TimedOut) || is_saved && is_lost;
         open.is_settled = match (answer, open.sequence) {
             (Ok(base), sequence) => {
                 checker.on_batch_saved(id, Some(base)).map(|()| sequence.is_none() || !is_lost)?
@@ -233,8 +256,8 @@ impl SlotProducer {
                 checker.on_batch_doubted(id).map(|()| true)?
             }
             // Its records have times, so a forced seal doubts it, even if that turns out to have lost nothing. It need not be stored.
-            (Err(AppendError::MayBeStored), Some(_)) if open.made_at.is_some() && has_had_a_loss => {
-                queue.has_had_refusal = true;
+            (Err(AppendError::MayBeStored), Some(_)) if may_have_been_lost => {
+                (queue.has_had_refusal, queue.doubted.1) = (true, queue.doubted.1 + 1);
                 true
             }
             // No two of its batches are alike, so it is. The producer fails it, and raises its epoch.
@@ -315,7 +338,8 @@ impl SlotQueue {
             marks::reached("sim: a stuck producer began a new epoch");
             (self.next, self.has_had_refusal) = (self.next.map(next_epoch), false);
             for open in self.window.iter_mut().filter(|open| !open.is_settled) {
-                (open.sequence, open.first_gap_at, open.is_renumbered) = (self.next, None, true);
+                (open.sequence, open.first_gap_at) = (self.next, None);
+                open.is_renumbered = open.was_unanswered;
                 self.next = self.next.map(|it| it.after(open.count));
             }
         }
@@ -335,7 +359,10 @@ impl TopicClient for SlotProducer {
             self.finish();
         }
         let open = self.queues.iter_mut().flat_map(|queue| &mut queue.window);
-        open.filter(|open| !open.is_settled).for_each(|open| open.send_at = Instant(0));
+        for open in open.filter(|open| !open.is_settled) {
+            open.was_unanswered |= open.send_at == Instant::NEVER;
+            open.send_at = Instant(0);
+        }
     }
 
     fn finish(&mut self) {

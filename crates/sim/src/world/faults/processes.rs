@@ -126,6 +126,7 @@ impl World {
     pub fn skew_clock(&mut self, host: Host, skew_ms: i64) {
         tracing::info!("{host}'s wall clock is {skew_ms} ms out");
         self.cpu(host).wall_skew_ms = skew_ms;
+        self.checker.clocks.have_been_wrong |= skew_ms.abs() >= 500;
         if let Host::Node(node) = host {
             self.checker.clocks.on_skew(
                 node,

@@ -1,0 +1,17 @@
+# A stopping node used up Sarama's retries
+
+**Found by** two testers. With syncs of 0.1 s, about one planned stop in six failed some of Sarama's records. So did one at which it had to dial a node that was waiting for Java. None of them was stored.
+
+**Cause.** The others name a stopping node until it has ended, and Sarama has three retries, 0.1 s apart. The node refused writes at once while its last ones ended, and had closed its port at the signal.
+
+**Fix.** A refusal waits until the node's loop has ended, which is when the others see it go. The port stays open for as long as a write keeps the node running. Java alone is turned away there, before its first answer, since there would be no time to have it pause.
+
+**Tests.** `test_a_node_that_stops_refuses_a_write_only_once_the_others_can_see_it_go`, and `test_a_node_that_waits_for_java_is_not_named_while_its_port_is_closed`, which was expected to fail.
+The tester's script had no record fail in its two forms, in about 30 stops.
+
+**Cost.** A refusal can come a second later.
+
+## A stale request on a stopping node
+
+**Found by** reading. A request that had lain through a long pause counted as stale only if its node was not stopping. So there it could still delete a topic, or store Java's records a second time.
+Staleness now comes first: `a_request_that_has_lain_through_a_pause_is_stale_on_a_stopping_node_too`.
