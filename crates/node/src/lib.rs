@@ -69,7 +69,7 @@ pub use departure::GivenUp;
 pub use health::{LONG_TURN, ReadBudget};
 pub use identity::DuplicateNode;
 pub use metrics::{Counters, Metrics, ReplicaView};
-pub use node::Node;
+pub use node::{Node, Suspended};
 pub use salvage::{Salvage, SalvageError, SalvageReport};
 pub use tidelog_consensus::{Group, Purpose};
 pub use tidelog_replica::{Phase, Signal, Tuning};

@@ -200,7 +200,13 @@ impl Peers {
         self.follow_transport();
     }
 
-    /// The same, at a start.
+    /// Closes every link. Each is dialled again when it is wanted.
+    pub fn hang_up(&mut self, net: &mut dyn Network) {
+        self.transport.disconnect_all(net);
+        self.follow_transport();
+    }
+
+    /// Never links with `nodes`.
     pub fn shutting_out(mut self, nodes: &BTreeSet<NodeId>) -> Self {
         self.transport.shut_out.clone_from(nodes);
         self

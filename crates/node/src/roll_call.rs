@@ -1,4 +1,4 @@
-//! Whom a node hears at its start, before any of its groups goes on.
+//! Whom a node hears at its start, or after a long sleep, before any of its groups goes on.
 //!
 //! The cluster may have left its history meanwhile. So it compares maps with each voter that answers. It does without
 //! the others, since writes go on while the metadata group is down.
@@ -24,6 +24,7 @@ pub(crate) struct RollCall {
     /// The voters whose maps it has yet to compare with its own, each with the index that it first gave.
     voters: BTreeMap<NodeId, Option<u64>>,
     voters_until: Instant,
+    has_hung_up: bool,
     /// Present while it may be the only voter, and has yet to hear everybody.
     others: Option<BTreeMap<Address, Other>>,
     /// The seeds at which the map has had a node. From then on it says whether that is to be heard, and where.
@@ -46,14 +47,21 @@ struct Other {
 impl RollCall {
     pub fn load(store: &Store) -> Self {
         let known = store.note(KNOWN_NOTE).and_then(|it| codec::decode(&it).ok()).unwrap_or_default();
-        let (voters, others, is_upgrade, probes, probed) = Default::default();
-        Self { voters, voters_until: Instant::NEVER, others, known, is_upgrade, probes, probed }
+        let (voters, has_hung_up, others, is_upgrade, probes, probed) = Default::default();
+        Self { voters, voters_until: Instant::NEVER, has_hung_up, others, known, is_upgrade, probes, probed }
     }
 
     /// It `is_alone` if only a disk that is in doubt says that some group has no other voter.
     pub fn begin(&mut self, is_alone: bool, map: &Map, me: NodeId) {
         let voters = map.voters().iter().filter(|voter| **voter != me && map.has_safeguards());
         (self.voters, self.others) = (voters.map(|it| (*it, None)).collect(), is_alone.then(BTreeMap::new));
+    }
+
+    /// After a long sleep. It has just hung up on the voters, so they get their time even if they count as down.
+    pub fn begin_again(&mut self, map: &Map, me: NodeId) {
+        let others = self.others.take();
+        self.begin(false, map, me);
+        (self.others, self.voters_until, self.has_hung_up) = (others, Instant::NEVER, true);
     }
 
     pub fn is_over(&self) -> bool {
@@ -138,7 +146,8 @@ impl RollCall {
         }
         self.voters.retain(|voter, index| {
             let is_compared = index.is_some_and(|index| index <= map.index()) || has_forked(*voter);
-            !is_compared && cx.peers.health().is_reachable(*voter) && cx.now.instant < self.voters_until
+            let may_answer = self.has_hung_up || cx.peers.health().is_reachable(*voter);
+            !is_compared && may_answer && cx.now.instant < self.voters_until
         });
     }
 

@@ -52,7 +52,7 @@ pub use identity_file::IdentityFile;
 pub use kafka::{KafkaConnection, KafkaNode, KafkaService};
 pub use salvage::salvage;
 pub use startup::run;
-pub use tidelog_node::Config as NodeConfig;
+pub use tidelog_node::{Config as NodeConfig, Suspended};
 
 /// How a node is run.
 #[derive(Debug)]

@@ -4,9 +4,9 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tidelog_node::{Node, Wait};
+use tidelog_node::{Node, Suspended, Wait};
 use tidelog_protocol::net::Endpoint;
-use tidelog_protocol::timing::{POLL, RECENT, REQUEST_TIMEOUT};
+use tidelog_protocol::timing::{HEARTBEAT, POLL, RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::{Instant, Now};
 use tidelog_storage::Job;
 
@@ -79,6 +79,9 @@ impl NodeLoop {
             if let Some(duplicate) = self.node().duplicate() {
                 return Err(duplicate.clone().into());
             }
+            if let Some(suspended) = self.node().suspended() {
+                return self.end_after(suspended);
+            }
             if let Some(given_up) = self.node().given_up() {
                 return Err(given_up.into());
             }
@@ -100,6 +103,13 @@ impl NodeLoop {
             }
             due = due.min(now.instant + POLL);
         }
+    }
+
+    /// A signal to stop may have waited for the process to be resumed, and must not be lost in its next start.
+    fn end_after(&mut self, suspended: Suspended) -> Result<()> {
+        std::thread::sleep(HEARTBEAT);
+        let is_told_to_stop = self.commands.try_iter().any(|it| matches!(it, Command::Stop));
+        if is_told_to_stop || self.is_stopping() { Ok(()) } else { Err(suspended.into()) }
     }
 
     /// Says when the node wants the next.

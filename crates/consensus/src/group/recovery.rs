@@ -35,6 +35,14 @@ impl Group {
         self.start_with(Trust::Doubted, now);
     }
 
+    /// The process has been suspended for long, so it asks where the members stand, as after a restart.
+    pub fn on_woken(&mut self, now: Instant) {
+        self.forget_leader();
+        if !self.is_in_doubt() {
+            self.start_with(Trust::Restarted, now);
+        }
+    }
+
     /// These may be members, whatever its disk says.
     pub fn hear_of(&mut self, nodes: &[NodeId]) {
         if let Some(inquiry) = &mut self.inquiry {

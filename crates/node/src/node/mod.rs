@@ -6,6 +6,7 @@ mod doubts;
 mod histories;
 mod inspect;
 mod scouting;
+mod waking;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use tidelog_protocol::timing::{ACK_TIMEOUT, HEARTBEAT};
 use tidelog_protocol::{Headroom, Instant, Member, Now, Random, frame};
 use tidelog_storage::{Disk, Done, Fatal, Job, OpenError, SLOW_SYNC, Store};
 
+pub use self::waking::Suspended;
 use crate::admission::{Admission, Budget, Pace};
 use crate::batching::{Aligned, Batcher};
 use crate::clients::Clients;
@@ -71,6 +73,7 @@ pub struct Node {
     laggards: Laggards,
     seed_check: SeedCheck,
     roll_call: RollCall,
+    sleep: waking::Sleep,
     /// When a peer was last heard to have no newer map, or else when this node started.
     map_compared_at: Instant,
     was_reluctant: bool,
@@ -127,6 +130,7 @@ impl Node {
             laggards: Laggards::default(),
             seed_check: SeedCheck::default(),
             roll_call: RollCall::load(&store),
+            sleep: Default::default(),
             map_compared_at: now.instant,
             cx: Context {
                 me: me.id,
@@ -202,6 +206,11 @@ impl Node {
         net: &mut dyn Network,
     ) {
         self.set_time(now);
+        let was_of_a_peer = self.cx.peers.transport().owns(conn);
+        self.wake(net);
+        if self.suspended().is_some() || was_of_a_peer && !self.cx.peers.transport().owns(conn) {
+            return;
+        }
         if let Some(departure) = &mut self.departure {
             departure.on_frame(now.instant, conn, body, &mut self.cx.store, net);
         } else if self.clients.contains(conn) {
@@ -262,6 +271,7 @@ impl Node {
     }
 
     fn set_time(&mut self, now: Now) {
+        self.sleep.on_time(now, self.config.strict_recovery);
         (self.cx.now, self.cx.is_overloaded) = (now, self.load.is_overloaded(now.instant));
         self.cx.peers.set_time(now.instant);
         self.batcher.set_time(now);
@@ -444,6 +454,10 @@ impl Endpoint for Node {
 
     fn turn(&mut self, now: Now, net: &mut dyn Network) -> Instant {
         self.set_time(now);
+        self.wake(net);
+        if self.suspended().is_some() {
+            return Instant::NEVER;
+        }
         if let Some(departure) = &mut self.departure {
             return departure.turn(now.instant, &mut self.cx.store);
         }

@@ -271,6 +271,12 @@ impl Transport {
         conns.into_iter().flatten().for_each(|conn| self.close(conn, net));
     }
 
+    pub fn disconnect_all(&mut self, net: &mut dyn Network) {
+        let mut conns = Vec::from_iter(self.conns.keys().copied());
+        conns.sort_unstable();
+        conns.into_iter().for_each(|conn| self.close(conn, net));
+    }
+
     pub fn forget(&mut self, node: NodeId, net: &mut dyn Network) {
         let Some(link) = self.links.remove(&node) else { return };
         self.ready.retain(|listed| *listed != node);

@@ -33,8 +33,8 @@ impl World {
 
     /// The same, but it forces no seal.
     pub fn begin_giving_up(&mut self, node: usize) -> Checked<Result<Stakes, String>> {
-        let (running, mut waits) =
-            (self.nodes().filter(|it| self.is_running(*it)).collect::<Vec<_>>(), Vec::new());
+        let (mut running, mut waits) = (self.nodes().collect::<Vec<_>>(), Vec::new());
+        running.retain(|node| self.is_running(*node) && !self.cpu(Host::Node(*node)).is_paused);
         for other in &running {
             self.connect_operator(Some(*other));
             waits.extend(if let Ok(Response::Waits(it)) = self.ask(Request::Waits)? {

@@ -293,6 +293,11 @@ impl World {
             let id = process.id;
             self.servers[index].yielded_as = (!is_misaddressed).then_some(id);
             self.kill(index);
+        } else if let Some(suspended) = process.node.suspended() {
+            tracing::info!("starts again: {suspended}");
+            let is_stopping = process.is_stopping;
+            self.kill(index);
+            return if is_stopping { Ok(()) } else { self.start(index) };
         } else if let Some(given_up) = process.node.given_up() {
             require!(Sanity, self.given_up.contains(&process.id), "n{index} stopped: {given_up}");
             tracing::info!("stops: {given_up}");

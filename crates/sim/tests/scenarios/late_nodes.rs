@@ -21,7 +21,7 @@ fn saved_write(s: &mut Stage) -> WriteId {
 }
 
 /// Rolls the stream's one partition until its replicas are `wanted`.
-fn roll_until(s: &mut Stage, mut open: PartitionId, wanted: impl Fn(&[usize]) -> bool) -> PartitionId {
+pub fn roll_until(s: &mut Stage, mut open: PartitionId, wanted: impl Fn(&[usize]) -> bool) -> PartitionId {
     let suits = |s: &Stage, id| matches!(s.map().standing(id), Standing::Open(it) if wanted(&s.nodes_of(&it.replicas)));
     for _ in 0..12 {
         if !suits(s, open) {

@@ -87,6 +87,7 @@ mod untimely_give_ups;
 mod upgrades;
 mod votes_and_zones;
 mod waiting_heirs;
+mod waking;
 mod witnesses;
 mod writes;
 mod zones;

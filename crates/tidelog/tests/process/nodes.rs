@@ -201,3 +201,22 @@ fn slow_disks_stand_in_the_way_of_a_stop_unless_they_are_accepted() {
         (status["healthy"] == true && status["warnings"].to_string().contains(SLOW_DISKS)).then_some(())
     });
 }
+
+#[test]
+fn with_strict_recovery_a_suspended_process_starts_again_unless_it_is_told_to_stop() {
+    let mut cluster = TestCluster::planned(2);
+    cluster.nodes_mut().iter_mut().for_each(|node| node.flags.push("--strict-recovery".into()));
+    cluster.up().unwrap();
+    let pid = cluster.pid(0);
+    (0..2).for_each(|node| cluster.pause(node).unwrap());
+    std::thread::sleep(Duration::from_millis(3500));
+    cluster.signal(1, Signal::TERM).unwrap();
+    (0..2).for_each(|node| cluster.resume(node).unwrap());
+    eventually("it starts again", || {
+        cluster.log(0).split_once("starting again").is_some_and(|it| it.1.contains("started")).then_some(())
+    });
+    eventually("the other stops", || cluster.pid(1).is_none().then_some(()));
+    assert_eq!(cluster.pid(0), pid);
+    cluster.start(1).unwrap();
+    cluster.tidelog("stream create s --replicas 1 --timeout 60").succeeds();
+}

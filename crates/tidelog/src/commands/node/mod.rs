@@ -4,6 +4,7 @@ mod give_up;
 mod membership;
 
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -74,7 +75,7 @@ pub struct Args {
     #[arg(long, env = "TIDELOG_TRUST_DISK", value_parser = BoolishValueParser::new())]
     #[arg(conflicts_with = "strict_recovery")]
     trust_disk: bool,
-    /// After any restart, hear the other replicas before voting. It guards against snapshots that include memory
+    /// After any restart or suspension, hear the other replicas before voting. It guards against snapshots that include memory
     #[arg(long, env = "TIDELOG_STRICT_RECOVERY", value_parser = BoolishValueParser::new())]
     strict_recovery: bool,
     /// The disk was put back from a snapshot, so catch up before voting. Give it for one start only
@@ -138,7 +139,22 @@ pub fn run(mut args: Args) -> Result<()> {
     let routes = routes(&client, identity, memory_bytes, names);
     let is_restart = options.dir.join("manifest-0").exists();
     let service = tidelog_kafka::Service::new(&client, identity, memory_bytes, is_restart);
-    tidelog_server::run(options, routes, kafka(Arc::new(service)))
+    match tidelog_server::run(options, routes, kafka(Arc::new(service))) {
+        Err(why) if why.is::<tidelog_server::Suspended>() => start_again(why),
+        ended => ended,
+    }
+}
+
+/// The process keeps its id, so whatever supervises it notices nothing. It returns only if that fails.
+fn start_again(why: anyhow::Error) -> Result<()> {
+    tracing::warn!("{why}: starting again, for --strict-recovery");
+    crate::log_queue::LogQueue::drain();
+    let args = Vec::from_iter(std::env::args_os());
+    // The program's file may have been replaced meanwhile.
+    for program in std::env::current_exe().into_iter().chain(["/proc/self/exe".into()]) {
+        let _ = std::process::Command::new(program).arg0(&args[0]).args(&args[1..]).exec();
+    }
+    Err(why.context("start this node again"))
 }
 
 fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
