@@ -25,7 +25,7 @@ fn kept(disk: &MemoryDisk) -> String {
     String::from_utf8(disk.read(FileName::Dropped(0), 0, usize::MAX).unwrap()).unwrap()
 }
 
-/// Seals, copies and snapshots are in the same lane, and each job has two syncs.
+/// Each job has two syncs.
 #[test]
 fn the_tails_of_many_logs_do_not_queue_up_on_a_slow_disk() {
     let disk = Arc::new(MemoryDisk::new());
@@ -34,7 +34,7 @@ fn the_tails_of_many_logs_do_not_queue_up_on_a_slow_disk() {
         replace(&mut store, id);
         store.take_jobs(&mut jobs).unwrap();
     }
-    assert_eq!(jobs.iter().filter(|job| job.lane() == Lane::Write).count(), 1);
+    assert_eq!(jobs.iter().filter(|job| matches!(job.lane(), Lane::Write | Lane::Wal)).count(), 1);
     jobs.into_iter().for_each(|job| store.finish(job.run()).unwrap());
     settle(&mut store);
     assert_eq!(kept(&disk).lines().count(), 200);
@@ -85,17 +85,40 @@ fn a_tail_that_is_dropped_on_a_full_disk_is_kept_once_there_is_room() {
     assert_eq!(kept(&disk).lines().count(), 1);
 }
 
-/// The write that replaces the tail does not wait for the copy.
+/// The process dies with one of the jobs that it has been given undone, whichever that is.
 #[test]
-#[should_panic(expected = "the tail is nowhere")]
-fn known_issue_a_crash_just_after_a_tail_is_dropped_leaves_no_copy() {
+fn a_crash_just_after_a_tail_is_dropped_leaves_the_tail_or_its_copy() {
+    for (is_removed, undone) in [false, true].into_iter().flat_map(|it| (0..4).map(move |n| (it, n))) {
+        let (disk, log) = (Arc::new(MemoryDisk::new()), LogId::Partition(PartitionId(0)));
+        let (mut store, mut jobs) = (with_tails(&disk, 1, &entries(1, 1, 10, &mut seeded(0))), Vec::new());
+        if is_removed {
+            store.keep_tail(PartitionId(0), None);
+            store.remove(log);
+        } else {
+            replace(&mut store, 0);
+        }
+        let mut numbers = 0..;
+        for _ in 0..4 {
+            store.take_jobs(&mut jobs).unwrap();
+            let done = jobs.drain(..).filter(|_| numbers.next() != Some(undone));
+            done.for_each(|job| store.finish(job.run()).unwrap());
+        }
+        drop(store);
+        let mut store = with_tails(&disk, 0, &[]);
+        assert!(store.log(log).term(1) == Some(1) || !kept(&disk).is_empty(), "the tail is nowhere");
+    }
+}
+
+#[test]
+fn a_copy_that_is_refused_is_made_once_there_is_room() {
     let disk = Arc::new(MemoryDisk::new());
-    let (mut store, mut jobs) = (with_tails(&disk, 1, &entries(1, 1, 10, &mut seeded(0))), Vec::new());
+    let mut store = with_tails(&disk, 1, &entries(1, 1, 10, &mut seeded(0)));
+    disk.set_capacity(Some(disk.used_bytes()));
     replace(&mut store, 0);
-    store.take_jobs(&mut jobs).unwrap();
-    jobs.into_iter().filter(|job| job.lane() != Lane::Write).for_each(|job| drop(job.run()));
-    drop(store);
-    let mut store = with_tails(&disk, 0, &[]);
-    let is_replaced = store.log(LogId::Partition(PartitionId(0))).term(1) == Some(2);
-    assert!(!is_replaced || !kept(&disk).is_empty(), "the tail is nowhere");
+    settle(&mut store);
+    assert!(kept(&disk).is_empty());
+    disk.set_capacity(None);
+    store.tick();
+    settle(&mut store);
+    assert_eq!(kept(&disk).lines().count(), 1);
 }

@@ -2,7 +2,7 @@
 //!
 //! Nearly always they were not: any failover can leave such a tail. But if another node's disk has gone back unnoticed
 //! they may have been saved, and nothing here tells the two apart. So they are kept as a process keeps its log files. They
-//! raise no warning, nothing waits for them, and the oldest give way to later ones.
+//! raise no warning, and the oldest give way to later ones. The write that drops them waits for their copy, unless the disk is full.
 
 use bytes::Bytes;
 use tidelog_protocol::{LogId, LogPosition, PartitionId, marks};
@@ -21,6 +21,13 @@ pub(super) struct DroppedTails {
     blocks: Vec<(PartitionId, Bytes)>,
     bytes: u64,
     has_job: bool,
+}
+
+impl DroppedTails {
+    /// Whether the next write must wait, since it may drop a tail that is nowhere else yet.
+    pub fn are_being_copied(&self) -> bool {
+        self.has_job
+    }
 }
 
 impl Store {
@@ -44,13 +51,20 @@ impl Store {
         if waiting.blocks.is_empty() || waiting.has_job || is_full {
             return;
         }
-        let DroppedTails { blocks, .. } = std::mem::take(waiting);
+        let DroppedTails { blocks, bytes, .. } = std::mem::take(waiting);
         self.dropped_tails.has_job = true;
         let (disk, room_bytes) = (self.shared.disk.clone(), self.free_bytes() / 2);
-        let work = move || write(&*disk, &blocks, file_bytes, room_bytes);
-        self.spawn(Lane::Write, work, |store, result| {
+        let work = move || (write(&*disk, &blocks, file_bytes, room_bytes), blocks);
+        // In the other lanes it would wait behind seals and copies.
+        self.spawn(Lane::Wal, work, move |store, (result, blocks)| {
             store.dropped_tails.has_job = false;
-            store.counters.file_bytes += store.unless_full(result)?.unwrap_or(0);
+            match store.unless_full(result)? {
+                Some(written) => store.counters.file_bytes += written,
+                None => {
+                    store.dropped_tails.blocks.splice(..0, blocks);
+                    store.dropped_tails.bytes += bytes;
+                }
+            }
             Ok(())
         });
     }
@@ -75,7 +89,7 @@ fn write(
         let left = (room_bytes - (at - start)).min(lines.len() as u64) as usize;
         let fitting =
             &lines[..lines[..left].iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1)];
-        disk.write(NEWER, at, fitting).or_else(|error| disk.resize(NEWER, at).and(Err(error)))?;
+        disk.write(NEWER, at, fitting).or_else(|error| disk.resize(NEWER, start).and(Err(error)))?;
         at += fitting.len() as u64;
         records += fitting.windows(2).filter(|end| end == b"}\n").count();
         if at >= file_bytes || fitting.len() < lines.len() {

@@ -47,7 +47,8 @@ impl Store {
     }
 
     pub(super) fn start_wal_write(&mut self) {
-        let Some(mut writer) = self.writer.take_if(|_| !self.room.wal_refused) else { return };
+        let must_wait = self.room.wal_refused || self.dropped_tails.are_being_copied();
+        let Some(mut writer) = self.writer.take_if(|_| !must_wait) else { return };
         let Some((mut batch, bytes)) = self.shared.wal.borrow_mut().take() else {
             self.writer = Some(writer);
             return;
