@@ -559,6 +559,11 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Nodes saved records in a history that would not last](bugs/two-histories-both-saved-records.md)
   - [A snapshot that was shown up late vouched for the others](bugs/a-snapshot-vouched-for-the-others.md)
   - [A sole voter misjudged its seeds](bugs/a-sole-voter-misjudged-its-seeds.md)
+  - [A resumed process went on as if it had never stopped](bugs/a-resumed-process-went-on-as-it-was.md)
+  - [A dropped tail was copied too late, or not at all](bugs/a-dropped-tail-was-copied-too-late.md)
+  - [A backup left out records that every copy had](bugs/a-backup-left-out-records-after-an-election.md)
+  - [A dead replica held a partition that had to jump](bugs/a-dead-replica-held-a-partition-that-must-jump.md)
+  - [The simulator's checker lost track of a backup's partitions](bugs/the-checker-lost-track-of-a-backup.md)
   - [A backup lost the partitions that other nodes had ended since](bugs/a-backup-lost-what-later-nodes-had-ended.md)
   - [An upgrade split a cluster of two builds](bugs/an-upgrade-split-a-cluster-of-two-builds.md)
   - [Retention overtook a start from a time](bugs/retention-overtook-a-start-from-a-time.md)

@@ -292,6 +292,13 @@ A failed upload of the empty object must go, as before, so the sweep now deletes
 |---|---|
 | `copies_wait_for_an_operator_if_a_node_knows_of_later_changes` | It asked the halted leader for routes, to see that its log had not branched. No client is served there now, so it looks at that log's map. Its mutant is still killed. |
 | `only_a_folder_that_has_a_map_and_no_note_takes_a_strange_seed_for_known` | This unit test demanded [the bug](bugs/a-sole-voter-misjudged-its-seeds.md). Two scenarios take its place, one for each kind of folder. |
+| `the_tails_of_many_logs_do_not_queue_up_on_a_slow_disk` | It counts the jobs of two lanes, since the copy has moved to the write-ahead log's. It still allows one. |
+| `known_issue_a_crash_just_after_a_tail_is_dropped_leaves_no_copy` | Now a plain test. It left one lane's jobs undone, and now leaves each job undone in turn, for a log that is deleted too. |
+| `a_file_that_only_the_lost_history_had_moved_is_kept_as_unchecked` | Its variant with a file that was sealed before the backup demanded that the records leave the stream. `a_partition_whose_holders_had_all_handed_it_on_is_read_again` demands that they are read. |
+| `known_issue_a_partition_whose_holders_had_all_handed_it_on_cannot_be_read` | That is its plain form. It first rolls the child off the node that is drained, since an open partition there is what `known_issue_an_open_partition_…` still shows. |
+| `known_issue_a_key_cannot_go_on_after_a_backup_…` | Stricter: it pins the refusal again. For that, the check of a key's last number leaves out the writes that a script has written off, as the check of readers does. |
+| the simulator's check of forced seals | [Stricter](bugs/the-checker-lost-track-of-a-backup.md): it stays on after `write_off_since`, and forks do not excuse it. A declared backup now counts as a cause, beside a copy. |
+| the simulator's `give_up` | It does not ask a node that is paused, as the command does without one that is silent. |
 
 ## What a second reader said of the native and Kinesis tests
 
@@ -311,8 +318,7 @@ Some survived, since a later rule now covers the case that their scenario plays.
 
 ## Left as second readers found them
 
-- `known_issue_a_key_cannot_go_on_after_a_backup_…` no longer pins the refusal that its name describes.
-- The simulator's check of forced seals is off after `write_off_since`. Its check of objects that nothing names excuses more than it did in bfbccf96.
+- The simulator's check of objects that nothing names excuses more than it did in bfbccf96.
 
 ## A producer that reaches only a drill
 

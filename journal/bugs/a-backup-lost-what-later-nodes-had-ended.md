@@ -22,4 +22,7 @@ With `--restored`, `give-up` is still refused beside a running node, and now say
 A tester then drained a node after the backup. The node that had taken its files set them aside whole, and a replay doubled the half that was in the stream. The part of another sealed file that the partition may have now goes to `unchecked-*`.
 By reading, such a node deleted a file that was sealed before the backup, though the holders in the backup's map might have handed on every copy. It now keeps those records there too. The test is `a_file_that_only_the_lost_history_had_moved_…`.
 
-They are not put back in the stream. That would take a holder that the map does not name, and was not built: `known_issue_a_partition_whose_holders_had_all_handed_it_on_cannot_be_read`.
+A file that was sealed before the backup is now put back instead. The node keeps it, through any restart, and asks the controller to make it a holder. The others then copy it, and the spare holder is dropped as after any move.
+That is one more request between nodes, and one more note. The test is `a_partition_whose_holders_had_all_handed_it_on_is_read_again`.
+
+One that was still open is not. Its forced seal would have to count a file on a node that is no replica, and that was not built: `known_issue_an_open_partition_whose_replicas_had_all_handed_it_on_cannot_be_read`.

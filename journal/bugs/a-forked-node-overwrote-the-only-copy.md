@@ -68,8 +68,8 @@ A second reader found three faults in that, each with a test in [`dropped_tails.
 `tidelog dump` also called such a file damaged and empty, and now says that it is not a partition's.
 The files are not emptied by retention or by a stream's deletion, which the limits now say. Their lines name only a partition, and a node's map forgets those.
 
-**Left.** Nothing warns: `known_issue_a_fork_after_the_last_known_commit_is_not_reported`. Later tails push the records out in the end. None are kept if the node dies between dropping
-and copying them: `known_issue_a_crash_just_after_a_tail_is_dropped_leaves_no_copy`.
+**Left.** Nothing warns: `known_issue_a_fork_after_the_last_known_commit_is_not_reported`. Later tails push the records out in the end. A crash between dropping
+and copying them, and a copy that was refused, [were fixed later](a-dropped-tail-was-copied-too-late.md). The next two paragraphs are from before that.
 
 A full disk used to keep none either. A file's worth now waits in memory until there is room: `a_tail_that_is_dropped_on_a_full_disk_is_kept_once_there_is_room`. One whose write is itself refused is still lost.
 A second reader found no fault in that, by reading only: what waits is bounded as before, nothing waits for it, and no job is started while the disk is full.

@@ -22,8 +22,12 @@ The mutant of a holder in doubt that passes nothing on survived its old test for
 The record is still lost if the tail does not come in that time: `known_issue_a_snapshot_loses_a_record_whose_only_holder_can_neither_lead_nor_pass_it_on`. Some limit there must be.
 B and C have the same disks and inputs as when no disk went back and the entry was never committed, and then they must go on within five seconds.
 
-Three narrower cases were not tried. A tail that would overwrite entries is not taken once a later term has begun, and none is passed beyond a change of the metadata group's members.
-And a replica asks only while its inquiry lasts, so one whose memory came back from long after its start asks nobody.
+**No limit was then tried.** The known issue's record was kept, but the group waited for as long as the tail could not come, which may be for ever. Three scenarios in which no disk goes back had no write answered in five seconds:
+`a_leader_can_neither_read_nor_repair_what_its_only_follower_lacks`, `a_longer_log_reaches_a_majority_only_with_one_that_is_longer_still` and `a_tail_that_was_asked_for_arrives_after_the_election`. It was undone.
+What stays is that only requests which bring nothing are counted, so a long tail is no longer cut off after three pieces: `a_long_tail_is_waited_for_while_it_comes`.
+
+Three narrower cases are left, and the first two would need that same wait. A tail that would overwrite entries is not taken once a later term has begun, and none is passed beyond a change of the metadata group's members.
+And a replica asks only while its inquiry lasts, so one whose memory came back from long after its start asks nobody, unless [its clock shows the gap](a-resumed-process-went-on-as-it-was.md).
 `known_issue_a_snapshot_whose_inquiry_is_over_asks_no_holder_for_its_tail` shows that.
 
 ## A second reading

@@ -12,3 +12,9 @@
 **Cost.** Nothing tells a move from an old backup that is put back file by file without a word, so that is now taken for a move too. Its offsets still jump.
 But a key whose later readings it lacks is refused with the number expected, where it used to jump. So was a running idempotent Kafka producer, [until that was mended](an-undeclared-backup-killed-librdkafka.md). And a reader can get a reading again that was in doubt. To refuse is better than to guess. `--restored` says which it is.
 The map has one more kind of change, and a folder one more note.
+
+## After an earlier loss
+
+Where a stream has had a real loss before, a move still drops the numbered readings that are in doubt, and lets each key jump over them. A record says only that it is in doubt, and not since when.
+It may be one that the earlier loss took and that readers have had, so to store it could have it counted twice. Left to try: have the record name the partition in which its doubt began, which changes the clients' protocol.
+`known_issue_a_move_drops_a_reading_in_doubt_where_there_has_been_a_loss` shows it.

@@ -31,7 +31,7 @@ The cost is that such a partition is neither written nor read while one of its r
 
 Nodes that reach no node of the other history go on saving in their own. They have the same disks and inputs as when the metadata group is merely down, and writes must go on then.
 `known_issue_late_nodes_that_are_cut_off_save_in_the_history_that_was_given_up` shows it.
-Nodes that were suspended do the same until they have compared maps. A roll call after a long pause would end that, and has not been tried.
+Nodes that were suspended [now compare maps first](a-resumed-process-went-on-as-it-was.md), if their clocks show that.
 
 Nor does anything tell snapshots of every node from a loss of power, after which offsets must stay dense: `known_issue_snapshots_of_every_node_use_offsets_again`.
 They also go on if another node shows them up, but the map has not changed since. That could be told, and no fix has been tried.

@@ -30,7 +30,7 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 /// A member that has not asked again by then has caught up, or has gone.
 pub(crate) const DEMAND_LASTS: Duration = ASK_EVERY.saturating_mul(5);
 
-/// How often it asks for the tail of a member that cannot lead, before it does without. That may never have been committed.
+/// How often it asks in vain for the tail of a member that cannot lead, before it does without. That may never have been committed.
 const TAIL_REQUESTS: u8 = 4;
 
 /// More terms than a disk is likely to have forgotten. The number is drawn, since it may have forgotten a skip too.
@@ -128,6 +128,8 @@ pub(crate) struct Inquiry {
     /// The term that it moves the others on to, if it must do without some of them.
     fence: Option<u64>,
     tail_requests: u8,
+    /// Where its own log ended when it last asked.
+    asked_from: LogPosition,
     /// Enough members have answered for the replica to follow a leader.
     pub concluded: bool,
 }
@@ -159,6 +161,7 @@ impl Inquiry {
             vouched_by: None,
             fence: None,
             tail_requests: 0,
+            asked_from: LogPosition::default(),
             concluded: false,
         }
     }
@@ -391,8 +394,12 @@ impl Inquiry {
         self.members().filter(has_tail).collect()
     }
 
-    /// Whom to ask for a tail in this round of questions, given that its log ends at `own`.
-    pub fn ask_for_tails(&mut self, own: LogPosition, peers: &dyn Peers) -> Vec<NodeId> {
+    /// Whom to ask for a tail in this round of questions, given that its log ends at `own`. A long one comes in pieces, and
+    /// is waited for while they do. What a leader sends is no such piece.
+    pub fn ask_for_tails(&mut self, own: LogPosition, is_led: bool, peers: &dyn Peers) -> Vec<NodeId> {
+        if std::mem::replace(&mut self.asked_from, own) < own && !is_led {
+            self.tail_requests = 0;
+        }
         let holders = self.tails_beyond(own, peers);
         self.tail_requests += u8::from(!holders.is_empty());
         holders

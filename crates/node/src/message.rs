@@ -76,7 +76,7 @@ pub(crate) struct Envelope {
 
 /// Tells apart the builds that have spoken [`Version::SAFEGUARDS`] before its release. Raise it when their messages change.
 /// It is mixed into the low bits of each envelope's `to`, so that no other edition takes what that holds to be meant for it.
-const EDITION: u64 = 1;
+const EDITION: u64 = 2;
 const EDITIONS: u64 = 64;
 
 impl Envelope {
@@ -248,6 +248,8 @@ pub(crate) enum ControllerRequest {
     ReportWithWaits(Report, Vec<tidelog_control::Wait>),
     /// Open partitions that wait for a jump, since their logs may have gone back in time. Since [`Version::SAFEGUARDS`].
     Copied(Vec<PartitionId>),
+    /// Sealed files that a node has from a history which is left, and is to be a holder of. Since [`Version::SAFEGUARDS`].
+    HandedOn(NodeId, Vec<PartitionId>),
 }
 
 impl ControllerRequest {

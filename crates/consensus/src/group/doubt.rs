@@ -103,7 +103,7 @@ impl Group {
     }
 
     /// What it waits for, if doubt of some member's disk is why the group commits nothing.
-    pub fn wait(&self, now: Instant, peers: &dyn Peers) -> Option<Wait> {
+    pub fn wait(&self, now: Instant, misgivings: &Misgivings, peers: &dyn Peers) -> Option<Wait> {
         let answers =
             || self.inquiry.iter().flat_map(|it| it.members().filter_map(|node| it.answer_of(node)));
         let is_led_elsewhere = |inquiry: &Inquiry| {
@@ -118,7 +118,9 @@ impl Group {
         // A follower cannot tell whether its leader has a majority.
         let follows = self.leader().is_some_and(|leader| leader != self.me);
         if !self.is_in_doubt() && !follows && self.members.iter().any(|member| self.is_deaf(member, now)) {
-            silent.clone_from(&self.members.voters);
+            // That member's word may be from before a node was given up. If it still waits for that, it says so itself.
+            silent =
+                self.members.voters.iter().copied().filter(|it| !misgivings.given_up.contains(it)).collect();
         }
         // A witness must save that it has met this run.
         let is_witness = |node| self.inquiry.iter().flat_map(Inquiry::awaited_witnesses).any(|it| it == node);

@@ -209,7 +209,7 @@ impl Group {
         }
         let asked = inquiry.ask(around.now.instant);
         if !asked.is_empty() {
-            for holder in inquiry.ask_for_tails(self.last(), around.peers) {
+            for holder in inquiry.ask_for_tails(self.last(), self.leader().is_some(), around.peers) {
                 self.ask_for_tail(holder, around.peers);
             }
         }

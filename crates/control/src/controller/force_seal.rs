@@ -162,7 +162,7 @@ fn awaits_what_was_given_up(survey: &Survey, id: PartitionId) -> bool {
     };
     replicas.iter().any(|node| liveness.given_up.contains(node))
         && replicas.iter().all(|node| liveness.given_up.contains(node) || survey.is_up(*node))
-        && replicas.iter().any(is_waiting)
+        && (map.is_stale(id) || replicas.iter().any(is_waiting))
 }
 
 fn risk(survey: &Survey, id: PartitionId) -> Option<Risk> {

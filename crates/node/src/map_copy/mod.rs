@@ -7,7 +7,7 @@ mod spreading;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tidelog_control::{Change, Kinship, Map, Point};
+use tidelog_control::{Change, Kinship, Map, Point, Standing};
 use tidelog_protocol::{LogId, LogPosition, PartitionId, codec, marks};
 use tidelog_storage::{Entry, Log, Snapshot, Store};
 
@@ -31,8 +31,9 @@ pub(crate) struct Touched {
     pub left_behind: Option<Vec<PartitionId>>,
     /// And those that both had, and that the second has open again.
     pub reopened: ReopenedFiles,
-    /// And the sealed ones that the first had moved, so that their holders in the second may have nothing.
-    pub moved: Vec<PartitionId>,
+    /// And the sealed ones that the first had moved, so that their holders in the second may have nothing. Each
+    /// says whether it is the same file in both.
+    pub moved: Vec<(PartitionId, bool)>,
 }
 
 /// A peer's map is further on than this node's, and of another history.
@@ -160,7 +161,10 @@ impl MapCopy {
                 .left_behind
                 .get_or_insert_default()
                 .extend(self.map.planned_after(parted_at).chain(others));
-            touched.moved.extend(map.moved_since(&self.map));
+            let ending =
+                |map: &Map, id| if let Standing::Sealed(it) = map.standing(id) { it.ending } else { None };
+            let is_same = |id| map.planned_at(id) <= parted_at && ending(&map, id) == ending(&self.map, id);
+            touched.moved.extend(map.moved_since(&self.map).map(|id| (id, is_same(id))));
             touched.reopened.extend(same.into_iter().map(|id| (id, survivor_by(&self.map, id))));
         }
         (self.recent_after, self.spreading.relayed) = (map.index(), map.index());

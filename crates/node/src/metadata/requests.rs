@@ -17,7 +17,9 @@ impl MetadataHost {
     /// Gives `request` to the controller, or moves it one step closer.
     pub fn ask(&mut self, hops: u8, request: ControllerRequest, map: &Map, cx: &mut Context) {
         // No leader is coming, and the operator needs to hear why.
-        if self.group().is_some_and(|group| group.wait(cx.now.instant, &cx.peers).is_some())
+        if self
+            .group()
+            .is_some_and(|group| group.wait(cx.now.instant, &cx.suspicion.misgivings, &cx.peers).is_some())
             && matches!(request, ControllerRequest::Call(_, Request::Admin(AdminRequest::Status)))
         {
             return do_without_controller(request, map, cx);
@@ -97,6 +99,13 @@ impl MetadataHost {
                 office.controller.on_survivors(node, boot, logs)
             }
             ControllerRequest::Copied(partitions) => office.controller.on_copied(partitions),
+            ControllerRequest::HandedOn(node, files) => {
+                let is_news = |id: &_| map.node(node).is_some() && !map.should_hold(node, *id);
+                let add = Vec::from_iter(files.into_iter().filter(is_news).map(|id| (id, node)));
+                if !add.is_empty() {
+                    orders.push(Order::Propose(Change::MoveFiles { add, drop: Vec::new() }));
+                }
+            }
             ControllerRequest::Notices(node, notices) => _ = cx.notices.post(now.instant, node, notices),
             ControllerRequest::GivenUp(nodes) => cx.suspicion.said_to_be_given_up.extend(nodes),
             ControllerRequest::Commits(shard, index, commits) => {

@@ -169,7 +169,7 @@ impl Node {
         let (cx, map) = (&self.cx, self.map());
         let members = |nodes: Vec<NodeId>| nodes.into_iter().map(|node| self.member(node)).collect();
         let waiting = |group: &Group| {
-            let wait = group.wait(cx.now.instant, &cx.peers)?;
+            let wait = group.wait(cx.now.instant, &cx.suspicion.misgivings, &cx.peers)?;
             let to_seal = if let LogId::Partition(id) = group.id() { to_seal(id, map) } else { None };
             let (silent, cut_short) = (members(wait.silent), members(wait.cut_short));
             Some(WaitingGroup { log: group.id(), to_seal, silent, cut_short, last_index: wait.last_index })
@@ -189,7 +189,26 @@ impl Node {
             cut_short: Vec::new(),
             last_index: self.metadata.group().map_or(0, |it| it.applied().index + it.entries_in_flight()),
         });
-        let groups: Vec<_> = self.groups().filter_map(waiting).chain(halted).chain(alone).collect();
+        // These have no replicas running, and their offsets jump only once every member is there or has been given up.
+        let is_away = |node: &NodeId| {
+            cx.suspicion.misgivings.given_up.contains(node)
+                || map.silent().contains(node) && *node != cx.me && !cx.peers.health().is_connected(*node)
+        };
+        let stale =
+            map.placed_on(cx.me).filter(|id| map.is_stale(*id) && !map.is_condemned(*id)).filter_map(|id| {
+                let Standing::Open(open) = map.standing(id) else { return None };
+                let silent = members(open.replicas.iter().copied().filter(is_away).collect());
+                let (log, to_seal) = (id.into(), to_seal(id, map));
+                (!silent.is_empty()).then(|| WaitingGroup {
+                    log,
+                    to_seal,
+                    silent,
+                    cut_short: Vec::new(),
+                    last_index: 0,
+                })
+            });
+        let groups: Vec<_> =
+            self.groups().filter_map(waiting).chain(halted).chain(alone).chain(stale).collect();
         let silent: BTreeSet<_> = groups.iter().flat_map(|group| &group.silent).map(|it| it.id).collect();
         let is_only_copy = |id: &PartitionId| matches!(map.standing(*id), Standing::Open(it) | Standing::Sealed(it) if it.replicas.len() == 1);
         let count = |node| (node, map.placed_on(node).filter(is_only_copy).count() as u64);

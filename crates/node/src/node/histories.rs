@@ -15,6 +15,7 @@ use super::doubts::to_seal;
 use crate::message::{ControllerRequest, MapUpdate, PeerMessage};
 
 const CAUSES_NOTE: &str = "causes";
+const FILES_AN_OFFER: usize = 1024;
 pub(super) const HELD: &str =
     "this node's map may be of a history that the cluster does not follow: see `tidelog status`";
 
@@ -160,6 +161,14 @@ impl Node {
             Vec::from_iter(self.partitions.left_behind().filter_map(|id| Some(to_seal(id, self.map())?.1)));
         if !partitions.is_empty() {
             self.cx.ask_controller(ControllerRequest::Copied(partitions));
+        }
+    }
+
+    /// So may it alone have a sealed file that only the lost history had moved.
+    pub(super) fn offer_files(&mut self) {
+        let files = Vec::from_iter(self.partitions.handed_on().take(FILES_AN_OFFER));
+        if !files.is_empty() {
+            self.cx.ask_controller(ControllerRequest::HandedOn(self.cx.me, files));
         }
     }
 

@@ -369,6 +369,7 @@ impl Node {
             self.mind_copies();
             self.tell_causes();
             self.ask_for_jumps();
+            self.offer_files();
             // What it lacks must be as of the index that it gives.
             self.follow_map();
             self.partitions.report_survivors(&mut self.cx);

@@ -8,13 +8,17 @@ use std::collections::BTreeSet;
 use tidelog_protocol::{PartitionId, codec};
 use tidelog_storage::Store;
 
-const NOTE: &str = "left behind";
+pub(super) const LEFT_BEHIND: &str = "left behind";
+/// The sealed files that both histories have, and that the map's holders may all have handed on. Each is kept instead, until
+/// this node has been made a holder too.
+pub(super) const HANDED_ON: &str = "handed on";
 
-pub(super) struct LeftBehind(BTreeSet<PartitionId>);
+/// The partitions, and the name of their note.
+pub(super) struct LeftBehind(BTreeSet<PartitionId>, &'static str);
 
 impl LeftBehind {
-    pub fn load(store: &Store) -> Self {
-        Self(store.note(NOTE).and_then(|note| codec::decode(&note).ok()).unwrap_or_default())
+    pub fn load(name: &'static str, store: &Store) -> Self {
+        Self(store.note(name).and_then(|note| codec::decode(&note).ok()).unwrap_or_default(), name)
     }
 
     pub fn add(&mut self, ids: Vec<PartitionId>, store: &mut Store) {
@@ -38,6 +42,6 @@ impl LeftBehind {
     }
 
     fn save(&self, store: &mut Store) {
-        store.set_note(NOTE, codec::encode(&self.0).into());
+        store.set_note(self.1, codec::encode(&self.0).into());
     }
 }

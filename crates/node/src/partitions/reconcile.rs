@@ -24,9 +24,10 @@ impl Partitions {
                 |id: &PartitionId| cx.store.has_log(LogId::Partition(*id)) || cx.store.has_sealed(*id);
             ids.retain(|id| is_here(id) || map.should_hold(cx.me, *id));
             touched.reopened.retain(|id, _| is_here(id) || map.should_hold(cx.me, *id));
-            ids.extend(
-                touched.moved.iter().filter(|id| cx.store.has_sealed(**id) && !map.should_hold(cx.me, **id)),
-            );
+            touched.moved.retain(|(id, _)| cx.store.has_sealed(*id) && !map.should_hold(cx.me, *id));
+            let moved = |is_same| touched.moved.iter().filter(move |it| it.1 == is_same).map(|it| it.0);
+            ids.extend(moved(false));
+            self.handed_on.add(moved(true).filter(|id| !ids.contains(id)).collect(), &mut cx.store);
             for (id, file) in &touched.reopened {
                 self.files.archive.forget(*id);
                 // Nothing says any more where that file ends.
@@ -36,7 +37,7 @@ impl Partitions {
             self.reopened.add(touched.reopened, &mut cx.store);
         }
         if touched.everything {
-            touched.partitions.extend(self.left_behind());
+            touched.partitions.extend(self.left_behind().chain(self.handed_on()));
             let logs = cx.store.logs().into_iter();
             touched
                 .partitions
@@ -69,8 +70,13 @@ impl Partitions {
         if has_ended {
             self.reopened.remove(id, &mut cx.store);
         }
+        let has_holders = matches!(map.standing(id), Standing::Sealed(it) if it.ending.is_some_and(|end| end.position.index > 0) && !it.replicas.is_empty());
+        if is_placed_here || !has_file || !has_holders || self.left_behind.contains(id) {
+            self.handed_on.remove(id, &mut cx.store);
+        }
         match map.standing(id) {
             Standing::Unborn => {}
+            _ if self.handed_on.contains(id) => {}
             _ if has_ended
                 && !is_placed_here
                 && !self.left_behind.contains(id)
@@ -145,6 +151,11 @@ impl Partitions {
     /// The partitions that it has from a history which the cluster has left, and has yet to let go of or to seal.
     pub fn left_behind(&self) -> impl Iterator<Item = PartitionId> + use<> {
         Vec::from_iter(self.left_behind.iter().chain(self.reopened.iter())).into_iter()
+    }
+
+    /// The sealed files that it keeps, since the map's holders may have none.
+    pub fn handed_on(&self) -> impl Iterator<Item = PartitionId> + use<> {
+        Vec::from_iter(self.handed_on.iter()).into_iter()
     }
 
     /// A start takes a sealed file to have replaced its partition's log. So if that was not ours, a log may be lost.

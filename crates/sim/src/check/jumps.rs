@@ -2,13 +2,19 @@
 
 use std::collections::BTreeSet;
 
-use tidelog_control::{Map, Standing};
+use tidelog_control::{Kinship, Map, Standing};
 use tidelog_protocol::{Address, NodeId, PartitionId};
 
 #[derive(Clone, Default)]
 pub(crate) struct Jumps {
     /// The machines whose folders have been put back file by file, since the cluster was last healthy with them.
     pub copies: BTreeSet<Address>,
+    /// The same, for those that were declared to be backups.
+    pub declared: BTreeSet<Address>,
+    /// An operator has let a halted controller go on.
+    pub has_gone_back: bool,
+    /// The partitions that a history which was left had ended, or was resharding.
+    reopened: BTreeSet<PartitionId>,
     /// How often the ids had jumped when a takeover was last asked for.
     takeover_after: Option<usize>,
 }
@@ -18,18 +24,41 @@ impl Jumps {
         self.takeover_after = Some(map.skipped_partitions().len());
     }
 
-    /// Whether `id` was there before a takeover's branch, or is in a reshard with a partition that rests on copies.
+    /// `map` is the next after `old`, in its history or another.
+    pub fn on_map(&mut self, old: &Map, map: &Map) {
+        if map.branched_at() != old.branched_at() && map.kinship(old.point()) != Kinship::Past {
+            let has_gone_on = |id: &PartitionId| match old.standing(*id) {
+                Standing::Open(_) | Standing::Reserved(..) => {
+                    old.intent_of(*id).is_some() || old.is_condemned(*id)
+                }
+                Standing::Sealed(_) | Standing::Paged | Standing::Gone => true,
+                Standing::Unborn => false,
+            };
+            let open = map.streams().flat_map(|stream| map.open_partitions(stream.id));
+            self.reopened.extend(open.flat_map(|it| map.entangled(it.id)).filter(has_gone_on));
+        }
+    }
+
+    /// Whether `id` was there before a takeover's branch, or one that was known to go back. Or else it must be in a
+    /// reshard with a partition that has been reopened, or rests on copies.
     pub fn allow(&self, id: PartitionId, map: &Map) -> bool {
+        let id = if let Standing::Reserved(intent, _) = map.standing(id) { intent.coordinator } else { id };
         let jump = self.takeover_after.and_then(|jumps| map.skipped_partitions().get(jumps));
-        let is_copy = |node: &&NodeId| map.member(**node).is_some_and(|it| self.copies.contains(&it.address));
+        let is_in =
+            |set: &BTreeSet<_>, node: NodeId| map.member(node).is_some_and(|it| set.contains(&it.address));
+        let may_be_old = |node: &&NodeId| is_in(&self.copies, **node) || is_in(&self.declared, **node);
         let rests_on_copies = |id| {
             let replicas = match map.standing(id) {
                 Standing::Open(it) | Standing::Sealed(it) => &it.replicas[..],
                 Standing::Reserved(_, child) => &child.replicas,
                 Standing::Unborn | Standing::Paged | Standing::Gone => &[],
             };
-            replicas.len() > 1 && 2 * replicas.iter().filter(is_copy).count() > replicas.len()
+            replicas.len() > 1
+                && replicas.iter().any(|node| is_in(&self.copies, *node))
+                && 2 * replicas.iter().filter(may_be_old).count() > replicas.len()
         };
-        jump.is_some_and(|ids| id.0 < *ids.start()) || map.entangled(id).into_iter().any(rests_on_copies)
+        jump.is_some_and(|ids| id.0 < *ids.start())
+            || self.has_gone_back && map.entangled(id).into_iter().any(|id| map.is_stale(id))
+            || map.entangled(id).into_iter().any(|id| self.reopened.contains(&id) || rests_on_copies(id))
     }
 }

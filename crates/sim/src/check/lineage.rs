@@ -41,6 +41,10 @@ pub(crate) struct Lineage {
     pub have_voters_changed: bool,
     /// The operator has asked for a forced seal.
     pub is_force_allowed: bool,
+    /// Disks may have been put back, so a partition may be of a history that is left.
+    pub has_gone_back: bool,
+    /// The partitions that were sealed by force, unasked and without cause. No fork excuses that.
+    pub without_cause: Vec<PartitionId>,
     pub jumps: super::jumps::Jumps,
     /// The partitions that were condemned unasked, and with cause.
     jumped: BTreeSet<PartitionId>,
@@ -73,6 +77,7 @@ impl Lineage {
             let are_same = (self.map.voters(), self.map.coordinator_shards())
                 == (map.voters(), map.coordinator_shards());
             self.have_voters_changed |= !are_same && self.map.bootstrap().is_some();
+            self.jumps.on_map(&self.map, map);
             self.map = map.clone();
             let newer = std::iter::successors(Some(self.last_id), |id| Some(next_id(*id, map)))
                 .skip(1)
@@ -81,11 +86,7 @@ impl Lineage {
             self.last_id = ids.iter().copied().fold(self.last_id, PartitionId::max);
             for id in ids.iter().filter(|id| map.is_condemned(**id)) {
                 if self.condemned.insert(*id) && !self.is_force_allowed {
-                    require!(
-                        Saved,
-                        self.jumps.allow(*id, map),
-                        "p{id} is sealed by force, unasked and without cause"
-                    );
+                    self.without_cause.extend((!self.jumps.allow(*id, map)).then_some(*id));
                     self.jumped.insert(*id);
                 }
             }
@@ -150,7 +151,9 @@ impl Lineage {
         known.fate = match (known.fate, map.stream(known.partition.stream)) {
             (Fate::Reserved | Fate::Opened, None) => Fate::Deleted,
             (Fate::Reserved, Some(_)) => Fate::Aborted,
-            (Fate::Opened, Some(_)) if self.is_force_allowed && is_skipped => Fate::Expired,
+            (Fate::Opened, Some(_)) if (self.is_force_allowed || self.has_gone_back) && is_skipped => {
+                Fate::Expired
+            }
             (Fate::Opened, Some(stream)) => {
                 let retention = stream.settings.retention;
                 let has_retention = retention != Default::default();

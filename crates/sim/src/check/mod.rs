@@ -66,6 +66,12 @@ impl Checker {
     /// Some node's map has changed.
     pub fn observe_map(&mut self, now: Instant, map: &Map, store: &ObjectStore) -> Checked {
         let checked = self.lineage.observe(now, map, &mut self.stored.pages(&store.state().objects));
+        let forced = &self.lineage.without_cause;
+        crate::require!(
+            Saved,
+            forced.is_empty(),
+            "{forced:?} are sealed by force, unasked and without cause"
+        );
         checked.or_else(|broken| self.unless_forked(broken))
     }
 

@@ -33,7 +33,10 @@ impl Checker {
     pub fn check_last_key_seq(&self, key: &[u8], asked_at: Instant, last: Option<u64>) -> Checked {
         let numbered = self.history.writes().iter().filter(|write| write.reading.key_seq.is_some());
         let own: Vec<_> = numbered.filter(|write| write.reading.van.key() == key).collect();
-        let saved = own.iter().filter(|write| write.saved_in().is_some() && write.answered_at < asked_at);
+        let kept =
+            self.history.iter().filter(|(id, _)| !self.written_off.contains(id)).map(|(_, write)| write);
+        let kept = kept.filter(|write| write.reading.key_seq.is_some() && write.reading.van.key() == key);
+        let saved = kept.filter(|write| write.saved_in().is_some() && write.answered_at < asked_at);
         let saved = saved.filter_map(|write| write.reading.key_seq).max();
         let was_sent = last.is_none() || own.iter().any(|write| write.reading.key_seq == last);
         let mut copies = own.iter().filter(|write| write.reading.key_seq == saved);

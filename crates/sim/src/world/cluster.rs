@@ -324,6 +324,7 @@ impl World {
         for node in self.nodes().filter(|node| all.is_empty() && self.is_running(*node)).collect::<Vec<_>>() {
             let address = self.address_of(node);
             self.checker.lineage.jumps.copies.remove(&address);
+            self.checker.lineage.jumps.declared.remove(&address);
         }
         // The operator finishes the upgrade. No key here is written by both kinds of producer, so it has none to claim.
         if let Some(topic) = self.checker.topic.stream.as_ref().filter(|_| self.checker.topic.is_old)

@@ -48,6 +48,8 @@ impl World {
             Ok(stakes) => stakes,
             Err(refusal) => return Ok(Err(refusal.to_string())),
         };
+        let is_halted = waits.iter().flat_map(|it| &it.groups).any(|group| group.last_index == u64::MAX);
+        self.checker.lineage.jumps.has_gone_back |= is_halted;
         tracing::info!("n{node} is given up: {stakes:?}");
         for what in &stakes.what {
             self.given_up.extend(if let GiveUp::Node(id) = what { Some(*id) } else { None });

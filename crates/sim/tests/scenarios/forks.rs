@@ -446,6 +446,37 @@ fn expect_the_record(s: &mut Stage, through: usize) {
     );
 }
 
+/// It takes more pieces than a replica asks for in vain.
+#[test]
+fn a_long_tail_is_waited_for_while_it_comes() {
+    Scenario::of(3, 1).with_nodes(|node| node.storage = Default::default()).play(|s| {
+        let [a, b, c] = s.members(P1);
+        s.allow_forks();
+        s.write_through(a);
+        s.kill(c);
+        let (backup, acks) = (s.back_up(b), s.hold(acks(P1)));
+        let reading = Reading { padding_bytes: 200_000, ..Van(1).into() };
+        let writes = Vec::from_iter((0..6).map(|_| s.send(reading)));
+        s.wait(ms(60));
+        s.release(acks);
+        writes.into_iter().for_each(|write| _ = s.saved(write));
+        s.kill(a);
+        s.restore(b, &backup, Restoration::Blocks);
+        s.start(a);
+        s.wait(secs(2));
+        s.stall_disk(a, secs(60));
+        [b, c].into_iter().for_each(|node| s.start(node));
+        s.write_through(b);
+        let write = s.send(Van(2));
+        let answer = s.answer_to(write);
+        s.expect(
+            Promise::Saved,
+            matches!(answer, Answer::Saved(P1, Some(6))),
+            format_args!("it is {answer:?}"),
+        );
+    });
+}
+
 #[test]
 fn a_holder_that_is_linked_to_too_few_passes_a_saved_record_on() {
     for linked in 0..3 {

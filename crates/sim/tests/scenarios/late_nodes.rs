@@ -367,50 +367,98 @@ fn a_partition_that_must_jump_saves_nothing_while_a_replica_is_down() {
     });
 }
 
-/// In either case the node that has it is none of the backup's holders, which may have all of it or nothing.
+#[test]
+fn a_partition_that_must_jump_goes_on_once_its_dead_replica_is_given_up() {
+    Scenario::of(4, 1).losing_records().play(|s| {
+        let id = roll_until(s, P1, |on| !on.contains(&3));
+        let kept = saved_write(s);
+        let backups = back_up(s);
+        let (_, used) = next_place(s);
+        s.create("lost");
+        s.wait(secs(1));
+        put_back(s, &backups[..3], Restoration::Rebooted);
+        s.start(3);
+        s.wait(secs(5));
+        let leader = s.leader(METADATA);
+        let dead = 1 + leader % 2;
+        s.cut_power(dead);
+        s.wait(secs(3));
+        s.give_up(leader).unwrap().unwrap();
+        s.write_through(leader);
+        crate::giving_up::waits_for(s, dead);
+        s.give_up(dead).unwrap().unwrap();
+        let (child, offset) = next_place(s);
+        s.expect(Promise::Checkpoints, child != id && offset > used, format_args!("{offset} follows {used}"));
+        s.wipe(dead);
+        s.start(dead);
+        s.until_healthy();
+        expect_readable(s, kept);
+    });
+}
+
+/// The node that has it is none of the backup's holders, which have a part of it.
 #[test]
 fn a_file_that_only_the_lost_history_had_moved_is_kept_as_unchecked() {
-    for was_sealed in [true, false] {
-        let replicas = if was_sealed { 1 } else { 3 };
-        Scenario::of(5, 1).with_stream(|stream| stream.replicas = replicas).losing_records().play(|s| {
-            let id = roll_until(s, P1, |on| on.contains(&3) && !on.contains(&4));
-            s.save(Van(1));
-            if was_sealed {
-                s.rolled(id);
-            }
-            let backups = back_up(s);
-            s.save(Van(1));
-            s.administer(AdminChange::Drain(Host::Node(3).address()));
-            s.wait(secs(10));
-            s.assume([3, 4].map(|node| s.map().should_hold(s.id_of(node).unwrap(), id)) == [false, true]);
-            put_back(s, &backups[..3], Restoration::DeclaredBlocks);
-            // The loss of power may have undone its deletion, and that file would be a survivor.
-            s.assume(s.back_up(3).size(FileName::Sealed(id)).unwrap() == 0);
-            s.give_up(0).unwrap().unwrap();
-            (3..5).for_each(|node| s.start(node));
-            s.wait(secs(10));
-            let unchecked = s.back_up(4).read(FileName::Unchecked(id), 0, usize::MAX).unwrap();
-            let lines = unchecked.iter().filter(|byte| **byte == b'\n').count();
-            s.expect(Promise::Saved, lines == 1, format_args!("{lines} records are unchecked"));
-            expect_set_aside(s, 4, id, usize::from(!was_sealed));
+    Scenario::of(5, 1).losing_records().play(|s| {
+        let id = roll_until(s, P1, |on| on.contains(&3) && !on.contains(&4));
+        s.save(Van(1));
+        go_back_from_a_drain(s, id, false);
+        let unchecked = s.back_up(4).read(FileName::Unchecked(id), 0, usize::MAX).unwrap();
+        let lines = unchecked.iter().filter(|byte| **byte == b'\n').count();
+        s.expect(Promise::Saved, lines == 1, format_args!("{lines} records are unchecked"));
+        expect_set_aside(s, 4, id, 1);
+    });
+}
+
+/// The fourth node hands `id` on to the fifth after the backup. That `restarts` before it has told anybody.
+fn go_back_from_a_drain(s: &mut Stage, id: PartitionId, restarts: bool) {
+    let backups = back_up(s);
+    s.save(Van(1));
+    s.administer(AdminChange::Drain(Host::Node(3).address()));
+    s.wait(secs(10));
+    s.assume([3, 4].map(|node| s.map().should_hold(s.id_of(node).unwrap(), id)) == [false, true]);
+    put_back(s, &backups[..3], Restoration::DeclaredBlocks);
+    // The loss of power may have undone its deletion, and that file would be a survivor.
+    s.assume(s.back_up(3).size(FileName::Sealed(id)).unwrap() == 0);
+    s.give_up(0).unwrap().unwrap();
+    (3..5).for_each(|node| s.start(node));
+    if restarts {
+        s.comes_true(secs(10), |world| world.map_on(4).is_some_and(|map| map.has_branched_since(0)));
+        s.isolate(4);
+        s.wait(secs(1));
+        s.kill(4);
+        s.reconnect_all();
+        s.start(4);
+    }
+    s.wait(secs(10));
+}
+
+#[test]
+fn a_partition_whose_holders_had_all_handed_it_on_is_read_again() {
+    for restarts in [false, true] {
+        Scenario::of(5, 1).with_stream(|stream| stream.replicas = 1).losing_records().play(|s| {
+            let id = roll_until(s, P1, |on| on == [3]);
+            let write = saved_write(s);
+            let child = s.rolled(id);
+            roll_until(s, child, |on| on[0] < 3);
+            go_back_from_a_drain(s, id, restarts);
+            expect_readable(s, write);
+            expect_set_aside(s, 4, id, 0);
+            let copies =
+                (3..5).filter(|node| s.back_up(*node).size(FileName::Sealed(id)).unwrap() > 0).count();
+            s.expect(Promise::Recovery, copies == 1, format_args!("its file has {copies} copies"));
         });
     }
 }
 
+/// Only a replica's log or file counts towards a forced seal.
 #[test]
 #[should_panic(expected = "reads on")]
-fn known_issue_a_partition_whose_holders_had_all_handed_it_on_cannot_be_read() {
+fn known_issue_an_open_partition_whose_replicas_had_all_handed_it_on_cannot_be_read() {
     Scenario::of(5, 1).with_stream(|stream| stream.replicas = 1).losing_records().play(|s| {
         let id = roll_until(s, P1, |on| on == [3]);
         let write = saved_write(s);
-        s.rolled(id);
-        let backups = back_up(s);
-        s.administer(AdminChange::Drain(Host::Node(3).address()));
-        s.wait(secs(10));
-        put_back(s, &backups[..3], Restoration::DeclaredBlocks);
-        s.give_up(0).unwrap().unwrap();
-        (3..5).for_each(|node| s.start(node));
-        s.wait(secs(10));
+        go_back_from_a_drain(s, id, false);
         expect_readable(s, write);
     });
 }

@@ -1,6 +1,7 @@
 //! Most of a partition's folders are copied at once, to move them or to put a backup back.
 
 use tidelog_control::Standing;
+use tidelog_node::Purpose;
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::wire::AdminChange;
 use tidelog_sim::Damage;
@@ -132,6 +133,26 @@ fn a_declared_backup_keeps_what_most_of_its_copies_have() {
     }
 }
 
+#[test]
+fn a_declared_backup_keeps_what_its_copies_had_before_an_election() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        let [leader, ..]: [_; 3] = s.members(P1);
+        let writes = Vec::from_iter((0..3).map(|_| s.send(Van(1))));
+        writes.iter().for_each(|write| _ = s.saved(*write));
+        s.wait(ms(10));
+        let votes = s.hold(raft_to(Purpose::Vote, P1));
+        s.kill(leader);
+        s.wait(ms(200));
+        s.nodes().for_each(|node| s.kill(node));
+        s.lift(votes);
+        let backups = Vec::from_iter(s.nodes().map(|node| s.back_up(node)));
+        put_back(s, &backups, Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        s.wait(secs(1));
+        expect_end(s, P1, 3);
+    });
+}
+
 /// In a backup its records may have been replaced since, and readers may have had the others.
 #[test]
 fn what_only_one_copy_has_is_kept_in_a_move_and_set_aside_in_a_declared_backup() {
@@ -160,7 +181,7 @@ fn what_only_one_copy_has_is_kept_in_a_move_and_set_aside_in_a_declared_backup()
 
 /// It has the same disks as a move, in which the reading before would be one that the van has yet to send.
 #[test]
-#[should_panic(expected = "last number is given as Some(1)")]
+#[should_panic(expected = "is refused, and not stored")]
 fn known_issue_a_key_cannot_go_on_after_a_backup_that_is_taken_for_a_move() {
     Scenario::of(3, 1).losing_records().play(|s| {
         s.save(numbered(1, 1));
@@ -169,6 +190,24 @@ fn known_issue_a_key_cannot_go_on_after_a_backup_that_is_taken_for_a_move() {
         put_back(s, &backups, Restoration::Files);
         s.write_through(0);
         expect_outcome(s, numbered(1, 3), "stored");
+    });
+}
+
+/// A record that is in doubt does not say since when, so it may be one that the earlier loss took and readers have had.
+#[test]
+#[should_panic(expected = "is unknown, and not stored")]
+fn known_issue_a_move_drops_a_reading_in_doubt_where_there_has_been_a_loss() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        let backups = crate::histories::back_up(s);
+        put_back(s, &backups, Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        s.write_through(0);
+        s.save(numbered(1, 1));
+        s.wait(secs(3));
+        s.nodes().for_each(|node| s.stop(node));
+        copy_folders(s, 0..3);
+        s.nodes().for_each(|node| s.start(node));
+        expect_outcome(s, numbered(1, 2), "stored");
     });
 }
 

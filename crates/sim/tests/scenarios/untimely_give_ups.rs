@@ -35,6 +35,27 @@ fn giving_up_a_witness_forces_no_seal_on_slow_replicas() {
     give_up_a_witness(true);
 }
 
+/// The one that is sound still has the other's last word, that it waits.
+#[test]
+fn giving_up_a_witness_forces_no_seal_though_the_replicas_are_slow_to_hear_each_other() {
+    Scenario::of(7, 1).play(|s| {
+        let ([a, b, witness], voters) = (s.members(P1), s.members::<3>(METADATA));
+        s.assume([a, b, witness].iter().filter(|it| voters.contains(it)).count() <= 1);
+        s.save(Van(1));
+        s.kill(a);
+        s.stop(b);
+        s.cut_power(witness);
+        [a, b].into_iter().for_each(|node| s.start(node));
+        waits_for(s, witness);
+        let talk = s.hold(raft(P1));
+        s.give_up(witness).unwrap().unwrap();
+        s.release(talk);
+        s.expect(Promise::Saved, !s.map().is_condemned(P1), "its seal is forced");
+        s.save(Van(1));
+        s.wipe(witness);
+    });
+}
+
 fn give_up_a_witness(is_longer: bool) {
     Scenario::of(7, 1).on_seeds(if is_longer { 20 } else { 3 }).play(|s| {
         let ([a, b, witness], voters) = (s.members(P1), s.members::<3>(METADATA));

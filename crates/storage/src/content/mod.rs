@@ -98,6 +98,12 @@ impl Content {
         terms[..terms.partition_point(|first| first.index <= index)].last().map(|first| first.term)
     }
 
+    /// Its last entry, if that is of the latest term that it knows.
+    pub fn last_of_its_term(&self) -> Option<LogPosition> {
+        let (term, index) = (self.outline.hard_state.term, self.tail.last_index());
+        Some(LogPosition { term, index }).filter(|last| self.has(*last))
+    }
+
     pub fn has(&self, position: LogPosition) -> bool {
         self.term(position.index) == Some(position.term)
     }

@@ -28,6 +28,8 @@ pub struct Replay {
     pub stray_notes: BTreeMap<String, Bytes>,
     /// The chunks that were placed and not settled, which is where the out-of-line entries are.
     pub placed: BTreeMap<LogId, Vec<Chunk>>,
+    /// The last entry that each log had while it knew of no later term, as of its latest change of term.
+    pub had_in_its_term: BTreeMap<LogId, LogPosition>,
     /// Logs whose list of chunks has a gap. To go on would mean reading every later chunk into memory.
     cut_off: BTreeSet<LogId>,
 }
@@ -90,6 +92,8 @@ impl Replay {
                 self.append(log, previous_term, committed, entries)
             }
             Op::HardState(log, hard_state) => {
+                self.had_in_its_term
+                    .extend(self.logs.get(&log).and_then(|it| Some((log, it.last_of_its_term()?))));
                 self.change(log, |content| content.outline.hard_state = hard_state)
             }
             Op::Demoted(log, demoted) => self.change(log, |content| content.outline.demoted = demoted),
@@ -149,6 +153,7 @@ impl Replay {
         self.logs.remove(&log);
         self.placed.remove(&log);
         self.cut_off.remove(&log);
+        self.had_in_its_term.remove(&log);
     }
 
     /// An op for an unknown log is from before its checkpoint, unless that was in a lost write.

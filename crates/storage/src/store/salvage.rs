@@ -268,10 +268,11 @@ fn refill_logs(disk: &Arc<dyn Disk>, replay: &mut Replay) -> Result<bool, Fatal>
 fn accepted(replay: &Replay) -> Accepted {
     let of_log = |(id, content): (&LogId, &Content)| {
         let LogId::Partition(partition) = id else { return None };
-        let index = content.tail.last_index();
-        let term = content.term(index).filter(|term| *term == content.outline.hard_state.term)?;
+        // An election that began afterwards takes nothing from that.
+        let before_an_election = || replay.had_in_its_term.get(id).copied().filter(|it| content.has(*it));
+        let last = content.last_of_its_term().or_else(before_an_election)?;
         let is_sound = !content.outline.demoted && !replay.is_touched(*id);
-        is_sound.then_some((*partition, LogPosition { term, index }))
+        is_sound.then_some((*partition, last))
     };
     replay.logs.iter().filter_map(of_log).collect()
 }

@@ -121,7 +121,9 @@ impl World {
     pub fn restore(&mut self, node: usize, backup: &MemoryDisk, how: Restoration) {
         // Where most folders are copies, the controller forces seals by itself.
         let address = self.address_of(node);
-        self.checker.lineage.jumps.copies.extend((how == Restoration::Files).then_some(address));
+        let jumps = &mut self.checker.lineage.jumps;
+        jumps.copies.extend((how == Restoration::Files).then_some(address.clone()));
+        jumps.declared.extend((how == Restoration::DeclaredBlocks).then_some(address));
         self.put_disk_in(node, backup, how);
     }
 
@@ -152,7 +154,7 @@ impl World {
         let lost = Vec::from_iter(stored.map(|(id, ..)| id));
         self.checker.written_off.extend(lost);
         self.checker.forget_seals();
-        (self.checker.allows_forks, self.checker.lineage.is_force_allowed) = (true, true);
+        (self.checker.allows_forks, self.checker.lineage.has_gone_back) = (true, true);
     }
 
     /// Makes a new machine from a backup of `node`, with the same settings but for its address. It is not started.
