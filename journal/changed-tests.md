@@ -364,3 +364,8 @@ The expected failure about that port now holds the node with a request in place 
 ## Sarama's number zero
 
 `saramas_number_zero_proves_nothing_…` demanded that another record is stored at once behind an unanswered number zero of two. A row [cannot tell it from the second of those](bugs/saramas-wrong-numbers.md#from-the-middle-of-a-batch), so it now demands the error for that one, and stores the other once the doubt has ended.
+
+## A start that is refused for a nameless file
+
+`plant_each_write_ahead_file` moves the planted file away if [the start names it](bugs/a-nameless-file-passed-after-a-gap.md), and then demands what it did. `a_lost_start_costs_no_write_ahead_file_of_the_run_before_or_after`
+starts the old build once more if it is told to, which it allows only if that ran last.

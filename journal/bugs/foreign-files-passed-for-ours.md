@@ -39,4 +39,4 @@ At first a gap excused it only if another file showed damage, and [that lost sav
 
 **Left,** as a `known_issue_…` test beside those: a file of release 0.2 whose numbers fit among those that 0.2 wrote here. One of 210 plantings did. If they fit exactly, no byte tells it from the node's own. If they leave a small gap, so does a lost write, and a file that
 is wrongly disowned takes the node's own last entries with it.
-For that reason one also passes among this build's writes, if a write is missing before it: `known_issue_an_old_builds_write_ahead_file_passes_for_ours_after_a_small_gap`. The gap demotes the logs.
+For that reason one also passed among this build's writes, if a write was missing before it. [That now stops the start](a-nameless-file-passed-after-a-gap.md).

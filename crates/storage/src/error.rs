@@ -46,6 +46,12 @@ pub enum OpenError {
     /// The folder has been used at a cluster version that this build does not speak.
     #[error(transparent)]
     ClusterVersion(#[from] tidelog_protocol::UnsupportedVersion),
+    /// Nothing tells whether this write-ahead file is another node's, or has this one's last records.
+    #[error(
+        "{0} does not say whose it is, and a write before it is lost. If it came from another folder, move it away. If this node \
+         last ran release 0.2, start that here once more"
+    )]
+    DoubtfulFile(crate::FileName),
     /// There is no room even to record the start.
     #[error("the disk is full. Make some room, then start the node again")]
     Full,

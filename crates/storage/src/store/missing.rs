@@ -65,6 +65,11 @@ impl Store {
         Some(self.watch.changes.0) == self.watch.changes.1
     }
 
+    /// Has the log do without its writes so far. Another node's file could pass for one whose writes name nobody.
+    pub(super) fn renew_now(&mut self) {
+        self.watch.renewed_at_bytes = [Some(self.shared.wal.borrow().travelled_bytes()); 2];
+    }
+
     /// A job's way to find what is missing.
     pub(super) fn plan_search(&mut self) -> impl FnOnce() -> Result<Missing, Fatal> + use<> {
         self.watch.ticks = (self.watch.ticks + 1) % TICKS_A_RENEWAL;

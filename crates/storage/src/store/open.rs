@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidelog_protocol::{BootId, LogId, NodeId, Random, codec};
+use tidelog_protocol::{BootId, LogId, NodeId, Random, Version, codec};
 
 use super::Store;
 use super::missing::Watch;
@@ -70,6 +70,8 @@ impl Store {
     ) -> Result<Self, OpenError> {
         let (proof, lost_ends, ends) = (salvage.proof(), salvage.lost_ends(&*disk), salvage.ends());
         let accepted = std::mem::take(&mut salvage.accepted);
+        let follows_an_old_build =
+            options.versions.newest >= Version::SAFEGUARDS && salvage.scan.ends_nameless()?;
         let (basics, boot) = begin_boot(&mut salvage, BootId::random(random));
         let (writer, wal) =
             with_spare_room(&*disk, || record_boot(&disk, &options, &salvage, &basics, boot.first_write))?;
@@ -127,6 +129,9 @@ impl Store {
                 .remember(Tally { last: store.watermark(), last_with_entries: store.last_with_entries })?;
         }
         store.resume_erasing();
+        if follows_an_old_build {
+            store.renew_now();
+        }
         store.sweep_folder()?;
         if store.shared.disk.list()?.iter().any(|file| matches!(file, FileName::Orphan(..))) {
             store.keep_files_of_orphans();

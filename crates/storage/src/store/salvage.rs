@@ -52,6 +52,13 @@ impl Salvage {
         };
         make_durable(&**disk, &files, &wal_files)?;
         let (scan, mut replay, strangers) = replay_own(disk, options, &mut wal_files, &mut loaded)?;
+        if let Some((manifest, _)) = &loaded
+            && options.versions.newest >= Version::SAFEGUARDS
+            && !replay.has_named_writes
+            && let Some(file) = scan.doubtful(manifest.node)?
+        {
+            return Err(OpenError::DoubtfulFile(file.name()));
+        }
         if !strangers.is_empty() {
             // A shared file stays where it is, for any stubs that refer to it.
             make_orphans(&**disk, &Vec::from_iter(strangers.iter().map(WalFile::name).filter(is_recycled)))?;

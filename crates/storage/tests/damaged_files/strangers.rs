@@ -1,5 +1,7 @@
 //! Files of another node's, or of another cluster's, have been put in the folder.
 
+use tidelog_storage::OpenError;
+
 use super::*;
 
 #[test]
@@ -66,9 +68,29 @@ fn an_old_builds_write_ahead_file_does_not_pass_for_part_of_a_run_of_this_build(
 
 /// One write is missing before it, which could have been a start of the old build.
 #[test]
-#[should_panic(expected = "passes for ours")]
-fn known_issue_an_old_builds_write_ahead_file_passes_for_ours_after_a_small_gap() {
-    plant_each_write_ahead_file(NOT_UPGRADED, OLD_BUILD, [493]);
+fn an_old_builds_write_ahead_file_after_a_small_gap_stops_the_start_until_it_is_moved_away() {
+    assert!(plant_each_write_ahead_file(NOT_UPGRADED, OLD_BUILD, [493]) > 0);
+}
+
+/// Any of those files could be replaced by one whose numbers fit.
+#[test]
+fn the_files_that_an_old_build_wrote_are_soon_done_without() {
+    let (disk, entries) = (folder_of(1, OLD_BUILD, ID, &log_entries()[..493]), log_entries());
+    let before = disk.copy();
+    let mut store = open(&disk, SMALL_LOG, &mut seeded(3));
+    store.raise_version(NOT_UPGRADED.1);
+    (0..3).for_each(|_| _ = ticks(&mut store));
+    drop(store);
+    let mut untouched = 0;
+    for file in before.list().unwrap().into_iter().filter(|it| matches!(it, FileName::Wal(_))) {
+        if contents(&before, file) == contents(&disk, file) {
+            disk.tamper(file, |bytes| bytes.fill(0));
+            untouched += 1;
+        }
+    }
+    let mut store = open(&disk, SMALL_LOG, &mut seeded(4));
+    assert!(untouched > 0 && !store.was_damaged(), "it rests on files that name nobody");
+    assert_eq!(store.log(LogId::Partition(ID)).last_index(), entries[492].index);
 }
 
 /// Nameless writes then follow named ones, and named ones follow those.
@@ -100,6 +122,12 @@ fn a_lost_start_costs_no_write_ahead_file_of_the_run_before_or_after() {
             fill(&mut store, ID, &entries[length..length + more]);
             drop(store);
             disk.tamper(file, |file| file[start].fill(byte));
+            if let Err(OpenError::DoubtfulFile(_)) =
+                Store::open(Arc::new((*disk).clone()), SMALL_LOG, &mut seeded(3))
+            {
+                assert_eq!(newest, OLD_BUILD.0, "it is asked though the old build did not run last");
+                open(&disk, options, &mut seeded(4));
+            }
             let left = open(&disk, SMALL_LOG, &mut seeded(3)).log(LogId::Partition(ID)).last_index();
             if disk.list().unwrap().iter().any(|it| matches!(it, FileName::Orphan(Orphaned::Wal, ..))) {
                 disowned.push((newest, length + more, left));
@@ -180,8 +208,13 @@ fn folder_of(seed: u64, (newest, version): Release, id: PartitionId, entries: &[
     disk
 }
 
-/// Our folder has each of these `lengths` in turn, in entries.
-fn plant_each_write_ahead_file(ours: Release, theirs: Release, lengths: impl IntoIterator<Item = usize>) {
+/// Our folder has each of these `lengths` in turn, in entries. Says how many starts were refused until the file had been moved away.
+fn plant_each_write_ahead_file(
+    ours: Release,
+    theirs: Release,
+    lengths: impl IntoIterator<Item = usize>,
+) -> usize {
+    let mut refused = 0;
     let (entries, files) = (log_entries(), |disk: &MemoryDisk| disk.list().unwrap().into_iter());
     let theirs = folder_of(2, theirs, PartitionId(2), &entries);
     for length in lengths {
@@ -189,11 +222,19 @@ fn plant_each_write_ahead_file(ours: Release, theirs: Release, lengths: impl Int
             let ours = folder_of(1, ours, ID, &entries[..length]);
             let Some(last) = files(&ours).rfind(|file| matches!(file, FileName::Wal(_))) else { panic!() };
             ours.tamper(last, |file| *file = theirs.read(stray, 0, usize::MAX).unwrap());
+            if let Err(OpenError::DoubtfulFile(file)) =
+                Store::open(Arc::new((*ours).clone()), SMALL_LOG, &mut seeded(3))
+            {
+                assert_eq!(file, last);
+                ours.lose(file);
+                refused += 1;
+            }
             let logs = open(&ours, SMALL_LOG, &mut seeded(3)).logs();
             assert!(!logs.contains(&LogId::Partition(PartitionId(2))), "{stray} passes for ours");
             assert!(length > 1 || logs == [LogId::Partition(ID)], "{stray} hides ours");
         }
     }
+    refused
 }
 
 /// The same entries, with other bytes in each record's value.

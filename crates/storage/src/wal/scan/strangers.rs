@@ -24,12 +24,25 @@ impl Scan {
 
     /// A file that names nobody and is not `node`'s, before version 3.
     pub fn stray(&self, node: NodeId) -> Result<Option<WalFile>, Fatal> {
-        self.out_of_place(node)?.map_or_else(|| self.nameless_in_a_named_run(node), |file| Ok(Some(file)))
+        self.out_of_place(node)?
+            .map_or_else(|| self.nameless_in_a_named_run(node, false), |file| Ok(Some(file)))
+    }
+
+    /// One that is not `node`'s, unless a write that is lost was the start of a build that names nobody.
+    pub fn doubtful(&self, node: NodeId) -> Result<Option<WalFile>, Fatal> {
+        self.nameless_in_a_named_run(node, true)
+    }
+
+    /// Whether the last whole write names nobody.
+    pub fn ends_nameless(&self) -> Result<bool, Fatal> {
+        Ok(self
+            .find(self.found())?
+            .is_some_and(|(it, _)| it.ops.last().is_none_or(|op| op.owner().is_none())))
     }
 
     /// The node may have gone back to a build that names nobody, but not without a start. So a nameless write is another's if
     /// its number is from a run that named `node`.
-    fn nameless_in_a_named_run(&self, node: NodeId) -> Result<Option<WalFile>, Fatal> {
+    fn nameless_in_a_named_run(&self, node: NodeId, past_gaps: bool) -> Result<Option<WalFile>, Fatal> {
         let mut ends = self.first_in_each_file(self.writes())?;
         ends.extend(self.first_in_each_file(self.writes().rev())?);
         let naming = Op::naming(node, Version::NONE);
@@ -45,7 +58,7 @@ impl Scan {
                 let (first, last) = (*write.min(other), *write.max(other));
                 // A start after the last basics would be in a write that is lost, and zeros leave no sign of damage.
                 if basics.is_one_run(first, last)
-                    && self.has_all(first.max(noted_at)..last)?
+                    && (past_gaps && write > other || self.has_all(first.max(noted_at)..last)?)
                     && !self.names(*file, node)?
                 {
                     return Ok(Some(*file));
