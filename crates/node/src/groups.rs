@@ -28,7 +28,7 @@ pub(crate) fn surviving_commits(store: &mut Store, map: &Map) -> Vec<(u32, (u64,
         if !store.has_log(id) {
             continue;
         }
-        replay_uncommitted(&store.log(id), u64::MAX, |entry| match entry {
+        let last = replay_uncommitted(&store.log(id), u64::MAX, |entry| match entry {
             Committed::Snapshot(bytes) => state = codec::decode(bytes).unwrap_or_default(),
             Committed::Entry { position, command, .. } => {
                 codec::decode(command).iter().for_each(|command| drop(state.apply(position.index, command)))
@@ -36,7 +36,9 @@ pub(crate) fn surviving_commits(store: &mut Store, map: &Map) -> Vec<(u32, (u64,
         });
         // A restored cluster's shard may have yet to take in its groups.
         if state.0.first_fence() > 0 || map.bootstrap().is_none_or(|it| it.restore_from.is_none()) {
-            found.push((number, state.0.commits()));
+            let (index, commits) = state.0.commits();
+            let progress = tidelog_tiering::salvage::progress_of_a_log(last.term, index);
+            found.push((number, (if map.has_safeguards() { progress } else { index }, commits)));
         }
     }
     found

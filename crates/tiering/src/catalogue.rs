@@ -140,14 +140,41 @@ pub(crate) fn none_found() -> Error {
     )
 }
 
+/// Marks how far a shard had got as having a term too, above its index.
+const HAS_TERM: u64 = 1 << 63;
+const INDEX_BITS: u32 = 40;
+
+/// How far a salvaged log has got. Its end may be a deposed leader's, which is no later for being longer.
+pub fn progress_of_a_log(term: u64, index: u64) -> u64 {
+    let fits = index >> INDEX_BITS == 0 && term < HAS_TERM >> INDEX_BITS;
+    if fits { HAS_TERM | term << INDEX_BITS | index } else { index }
+}
+
+/// Two salvaged logs are in Raft's order. A running shard's word is committed, and has only an index.
+fn is_later(theirs: u64, ours: u64) -> bool {
+    let index = |it: u64| if it < HAS_TERM { it } else { it % (1 << INDEX_BITS) };
+    if theirs.min(ours) >= HAS_TERM { theirs > ours } else { (index(theirs), theirs) > (index(ours), ours) }
+}
+
 /// Keeps the later word of each shard.
 pub(crate) fn merge(ours: &mut Shards, theirs: Shards) {
     for (shard, (index, commits)) in theirs {
         match ours.get_mut(&shard) {
-            Some(known) if known.0 >= index => {}
+            Some(known) if !is_later(index, known.0) => {}
             // The last catalogue shares these.
             Some(known) if known.1 == commits => known.0 = index,
             _ => _ = ours.insert(shard, (index, commits)),
         }
     }
+}
+
+#[test]
+fn a_deposed_leaders_longer_log_hides_no_commits_in_whatever_order_folders_are_salvaged() {
+    let (catalogued, deposed, saved) = (10, progress_of_a_log(2, 14), progress_of_a_log(3, 12));
+    for words in [[catalogued, deposed, saved], [catalogued, saved, deposed], [12, saved, deposed]] {
+        let mut shards = Shards::new();
+        words.into_iter().for_each(|it| merge(&mut shards, [(0, (it, Arc::default()))].into()));
+        assert_eq!(shards[&0].0, saved);
+    }
+    assert!(is_later(13, saved) && !is_later(saved, 13), "an old folder overrules the running cluster");
 }

@@ -9,6 +9,7 @@ use tidelog_protocol::wire::Commits;
 use tidelog_protocol::{ClusterId, Ending, PartitionId, Timestamp};
 use tidelog_storage::{Accepted, Export};
 
+pub use crate::catalogue::progress_of_a_log;
 use crate::catalogue::{self, Shards};
 use crate::name::SALVAGE;
 use crate::uploads::{self, Failure};
