@@ -15,7 +15,7 @@ use crate::catalogue::{self, Shards};
 use crate::horizon::Horizon;
 use crate::lost_objects::LostObjects;
 use crate::name::DATA;
-use crate::{Bucket, Catalogue, Error, Name, Options, Stored, salvage, unlisted};
+use crate::{Bucket, Catalogue, Error, Name, Options, Stored, choice, salvage, unlisted};
 
 /// How many writes race for one name. Some stores honour the condition only when they are not busy.
 const RACERS: usize = 8;
@@ -38,7 +38,7 @@ pub(crate) async fn prepare(
     let bytes_to_read = CHUNKS_READ_BACK * options.chunk_bytes as u64;
     let mut lost = LostObjects::new(*claim, bytes_to_read);
     for _ in 0..CLAIM_TRIES {
-        let mut horizons = Vec::new();
+        let (mut horizons, mut has_chosen) = (Vec::new(), false);
         let (number, draft) = match Catalogue::newest(bucket).await? {
             // A cluster's id is that of its nodes, whether or not it is a restored one.
             Some((_, ours))
@@ -48,11 +48,13 @@ pub(crate) async fn prepare(
                     "a restore onto these nodes has begun: finish it with --restore, or give another prefix";
                 return Err(Error::Failed(why.into()));
             }
-            Some((_, ours)) if ours.cluster == bootstrap.cluster => return Ok(ours.restored),
+            Some((_, ours)) if ours.cluster == bootstrap.cluster => {
+                return choice::check(bucket, ours.cluster, after_gaps).await.map(|()| ours.restored);
+            }
             Some((number, old)) if is_restore => {
-                let (draft, ended_at) =
+                let (draft, ended_at, had_a_choice) =
                     restore(bucket, old, bootstrap, racer.1, after_gaps, &mut lost).await?;
-                horizons = ended_at;
+                (horizons, has_chosen) = (ended_at, had_a_choice);
                 (number, draft)
             }
             Some((_, other)) => return Err(belongs_to(other.cluster)),
@@ -76,6 +78,9 @@ pub(crate) async fn prepare(
         }
         for horizon in horizons {
             horizon.write(bucket).await?;
+        }
+        if has_chosen {
+            choice::note(bucket, bootstrap.cluster, after_gaps).await?;
         }
         match draft.append(bucket, number).await {
             Err(Error::Taken(_)) => marks::reached("a claim lost a race"),
@@ -109,7 +114,7 @@ async fn restore(
     now: Timestamp,
     after_gaps: AfterGaps,
     lost: &mut LostObjects,
-) -> Result<(Catalogue, Vec<Horizon>), Error> {
+) -> Result<(Catalogue, Vec<Horizon>, bool), Error> {
     let (mut lists, catalogued) = (salvage::lists(bucket, old.cluster).await?, old.map()?);
     lists.retain(|list| !salvage::is_of_a_copy(&list.map, &catalogued));
     if catalogued.bootstrap().is_none() && lists.is_empty() {
@@ -131,9 +136,11 @@ async fn restore(
     // The new cluster's shards start their logs afresh, and their first word must replace these.
     let shards: Shards = old.shards.into_iter().map(|(shard, (_, commits))| (shard, (0, commits))).collect();
     // Older nodes could not be told of either choice.
-    if after_gaps == AfterGaps::Refuse && bootstrap.version >= Version::SAFEGUARDS {
-        refuse_to_choose(&map, bootstrap, &folders, now)?;
-    }
+    let has_a_choice = bootstrap.version >= Version::SAFEGUARDS
+        && match refuse_to_choose(&map, bootstrap, &folders, now) {
+            Err(refusal) if after_gaps == AfterGaps::Refuse => return Err(refusal),
+            result => result.is_err(),
+        };
     let commits = shards.values().map(|(_, commits)| &**commits).collect();
     let horizons = Horizon::of(&map);
     let (map, mut losses) = map.restored(bootstrap, (commits, &folders), now, after_gaps == AfterGaps::Keep);
@@ -143,7 +150,7 @@ async fn restore(
     losses.extend(earlier.filter(|loss| map.stream_named(&loss.stream).is_some()));
     let restored = Restored { cluster: old.cluster, catalogued_at: old.written_at, salvaged_nodes, losses };
     let claim = Catalogue::new(bootstrap.cluster, now, &map, shards);
-    Ok((Catalogue { restored: Some(restored), ..claim }, horizons(&map)))
+    Ok((Catalogue { restored: Some(restored), ..claim }, horizons(&map), has_a_choice))
 }
 
 /// Fails if the store has records that only a restore with gaps would keep. Neither kind can be taken back.

@@ -23,6 +23,7 @@ mod bad_objects;
 mod bucket;
 mod catalogue;
 mod cataloguer;
+mod choice;
 mod claim;
 #[cfg(test)]
 mod golden;

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, Commits, Loss};
-use tidelog_protocol::{Ending, Intent, PartitionId, Timestamp, marks};
+use tidelog_protocol::{Ending, Intent, Member, NodeId, PartitionId, Timestamp, marks};
 
 use super::reshard::participants;
 use super::salvage::{Completeness, Folder, Salvage, Salvaged};
@@ -67,11 +67,11 @@ impl Map {
             self.jump_for_a_restore(at);
         }
         let start = start.max(self.floor(at).unwrap_or(0));
-        let mut nodes = bootstrap.voters.iter().map(|voter| voter.id).cycle();
+        let mut nodes = bootstrap.voters.iter().cycle();
         for (id, ending) in endings {
             let stream = self.entry(id).and_then(|entry| self.stream(entry.partition.stream));
             let count = stream.map_or(1, |it| it.settings.replicas.into()).min(bootstrap.voters.len());
-            let replicas: Vec<_> = nodes.clone().take(count).collect();
+            let replicas = apart(nodes.clone().take(bootstrap.voters.len()).collect(), count);
             nodes.next();
             self.succeed(id, &ending, (start, &replicas), at, applied);
         }
@@ -217,6 +217,19 @@ impl Map {
             old.bootstrap.inspect(|parent| self.note_parent(parent.cluster, archive.url.as_deref()));
         }
     }
+}
+
+/// The first `count` of `nodes` that share as few machines as may be. Two on one could be a majority that a single disk takes away.
+fn apart(mut nodes: Vec<&Member>, count: usize) -> Vec<NodeId> {
+    let mut chosen = Vec::<&Member>::new();
+    while chosen.len() < count {
+        let neighbours = |it: &usize| {
+            chosen.iter().filter(|other| other.address.host() == nodes[*it].address.host()).count()
+        };
+        let Some(furthest) = (0..nodes.len()).min_by_key(neighbours) else { break };
+        chosen.push(nodes.remove(furthest));
+    }
+    chosen.iter().map(|it| it.id).collect()
 }
 
 /// The most that the store has of a partition.

@@ -493,3 +493,17 @@ fn a_second_restore_has_the_keys_of_a_range_that_has_been_quiet_since_the_first(
         expect_outcome(s, numbered(1, 2), "repeat");
     });
 }
+
+#[test]
+fn a_restore_has_the_keys_of_a_range_that_has_been_quiet_since_a_forced_seal() {
+    archiving(6, 1).with_stream(|it| it.retention.age = Some(secs(30))).losing_records().play(|s| {
+        (0..3).for_each(|key_seq| _ = s.save(numbered(1, key_seq)));
+        s.wait(secs(2));
+        let leader = lose_the_followers(s, P1);
+        s.connect_operator(Some(leader));
+        crate::forced_seals::force(s, P1);
+        s.wait(secs(70));
+        restore(s, 0);
+        expect_outcome(s, numbered(1, 2), "repeat");
+    });
+}

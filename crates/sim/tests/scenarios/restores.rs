@@ -3,9 +3,15 @@
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{Bootstrap, Request, Response, StorePlan};
 use tidelog_protocol::{ClusterId, Versions};
+use std::collections::BTreeSet;
+
+use tidelog_protocol::wire::{
+    Act, AdminChange, AdminRequest, Bootstrap, Consent, Nonce, Request, Response, StorePlan,
+};
+use tidelog_protocol::{ClusterId, Member, NodeId, Timestamp};
 use tidelog_sim::Service;
 
-use crate::object_store::archiving;
+use crate::object_store::{archiving, until_released};
 use crate::script::*;
 
 fn lose_the_cluster(s: &mut Stage) {
@@ -145,5 +151,41 @@ fn a_restore_below_version_3_uses_no_offset_again() {
         let stream = s.map().stream_named(STREAM).unwrap().id;
         let heir = s.map().open_partitions(stream).next().unwrap().id;
         s.expect(Promise::Checkpoints, start(s, heir) > lost_from + 1000, "offsets are used again");
+#[test]
+fn a_restore_puts_no_two_replicas_on_one_machine() {
+    archiving(3, 8).losing_records().play(|s| {
+        s.save_everywhere();
+        let machines = ["a:1", "a:2", "b:1", "b:2", "c:1"].into_iter().zip(1..);
+        let voters =
+            machines.map(|(address, id)| Member { id: NodeId(id), address: address.into() }).collect();
+        let bootstrap = Bootstrap { voters, ..s.map().bootstrap().unwrap().clone() };
+        let (map, _) = s.map().clone().restored(&bootstrap, Default::default(), Timestamp(0), false);
+        for heir in map.open_partitions(map.stream_named(STREAM).unwrap().id) {
+            let machines = BTreeSet::from_iter(heir.replicas.iter().map(|it| it.0.div_ceil(2)));
+            s.expect(
+                Promise::Saved,
+                machines.len() == 3,
+                format_args!("p{} is on {:?}", heir.id, heir.replicas),
+            );
+        }
+    });
+}
+
+/// Nothing is lost by that, but readers from the start never get past it, and the cluster is never healthy.
+#[test]
+#[should_panic(expected = "cannot be given up")]
+fn known_issue_a_released_partition_whose_object_is_gone_cannot_be_given_up() {
+    archiving(3, 1).with_nodes(|config| config.control.page_partitions = 1000).losing_records().play(|s| {
+        s.save_everywhere();
+        s.rolled(P1);
+        until_released(s, P1);
+        let name = s.object_of(P1).unwrap();
+        s.replace_object(&name, None);
+        s.read(ReaderOptions::default());
+        s.wait(secs(15));
+        let consent = Box::new(Consent { act: Act::GiveUpHistory, lost: Vec::new(), partitions: None });
+        let change = AdminChange::ForceSealAsAgreed(STREAM.into(), P1, consent);
+        let answer = s.ask(Request::Admin(AdminRequest::Change(Nonce(7), change, None))).unwrap();
+        s.expect(Promise::Recovery, answer.is_ok(), format_args!("it cannot be given up: {answer:?}"));
     });
 }

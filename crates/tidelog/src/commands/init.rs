@@ -146,7 +146,8 @@ fn print_for_people(Restored { cluster, catalogued_at, salvaged_nodes, losses }:
     let (unlikely, certain): (Vec<_>, Vec<_>) = losses.into_iter().partition(|it| it.has_majority);
     print_losses(
         "`tidelog stream describe --lineage` shows which partitions have no records now. Any objects of theirs stay, for \
-         `tidelog dump`.\nAny records that these hashes had from these offsets on may be lost:",
+         `tidelog dump`.\nAny records that these hashes had from these offsets on may be lost, in this restore or an \
+         earlier one. Some may be kept, so this does not say what to replay:",
         &certain,
     )?;
     print_losses(

@@ -68,7 +68,8 @@ pub fn run(Args { dirs, object_store, restored, json }: Args) -> Result<()> {
         for (file, records) in tails {
             output::line(format_args!(
                 "{} has {records} record(s) that a restore keeps only if most of the partition's folders, or copies of them, have them too. \
-                 It lists the offset from which it may have lost any: leave out the lines below that. \
+                 Afterwards, leave out the lines whose `offset` is below their partition's `end_offset` in \
+                 `tidelog stream describe STREAM --lineage --json`, whatever the restore lists. \
                  `tidelog produce STREAM < FILE` reads it, but replaying it can double and reorder them.",
                 file.display()
             ))?;

@@ -42,3 +42,32 @@ fn what_dump_prints_is_stored_whatever_its_keys_have_done_since() {
     new.tidelog("produce s").input(readings(6..7)).succeeds();
     assert_eq!(values(&new, "s"), [0, 1, 2, 5, 0, 1, 2, 6]);
 }
+
+/// The restore lists an earlier one's loss, and with half of the folders its own, from below the end of what it has kept.
+#[test]
+fn a_replay_from_where_a_salvaged_partition_ends_doubles_nothing() {
+    let (mut old, store) = archiving(2, "--replicas 2");
+    old.tidelog("produce s").input(readings(0..10)).succeeds();
+    old.kill_all().unwrap();
+    let folder = &old.nodes()[0].dir;
+    let said = old.tidelog(&format!("salvage {}", folder.display())).succeeds();
+    let files = std::fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    let files = Vec::from_iter(
+        files.filter(|it| it.file_name().unwrap().to_string_lossy().starts_with("set-aside-")),
+    );
+    assert!(files.is_empty() || said.contains("`end_offset`"), "{said}");
+    let mut new = TestCluster::planned(2);
+    new.up_with(&["--restore".into(), format!("file://{}", store.display())]).unwrap();
+    let lineage = new.tidelog("stream describe s --lineage --json").json();
+    let is_left_out = |line: &&str| {
+        let line: serde_json::Value = serde_json::from_str(line).unwrap();
+        let partition =
+            lineage["partitions"].as_array().unwrap().iter().find(|it| it["id"] == line["partition"]);
+        line["offset"].as_u64() >= partition.unwrap()["end_offset"].as_u64()
+    };
+    let lines = String::from_iter(files.iter().map(|it| std::fs::read_to_string(it).unwrap()));
+    new.tidelog("produce s")
+        .input(String::from_iter(lines.split_inclusive('\n').filter(is_left_out)))
+        .succeeds();
+    assert_eq!(values(&new, "s"), Vec::from_iter(0..10));
+}

@@ -537,6 +537,9 @@ fn a_partition_whose_holder_has_just_died_is_given_up_or_restored_past() {
         let mut heir = TestCluster::planned(3);
         heir.up_with(&["--restore".into(), format!("file://{}", store.display()), "--accept-gaps".into()])
             .unwrap();
+        let again = format!("init --restore file://{}", store.display());
+        heir.tidelog(&format!("{again} --drop-after-gaps")).fails(1, "cannot be taken back");
+        ["", " --accept-gaps"].iter().for_each(|flag| _ = heir.tidelog(&format!("{again}{flag}")).succeeds());
         let (kept, _) = heir.read_numbers(None);
         assert!(
             !(0..100).all(|it| kept.contains(&it)) && (100..200).all(|it| kept.contains(&it)),
