@@ -549,6 +549,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A partition took another stream's records](bugs/a-partition-took-another-streams-records.md)
   - [Going on after a loss used ids, fences and offsets again](bugs/going-on-after-a-loss-used-ids-again.md)
   - [A survivor kept nothing of a log with one damaged chunk](bugs/a-survivor-kept-nothing-of-a-damaged-log.md)
+  - [What an erasure left](bugs/what-an-erasure-left.md)
   - [What else a restore got wrong](bugs/what-else-a-restore-got-wrong.md)
   - [A salvage kept a deposed leader's commits](bugs/a-salvage-kept-a-deposed-leaders-commits.md)
   - [Another node's file of release 0.2 passed for ours after a gap](bugs/a-nameless-file-passed-after-a-gap.md)

@@ -17,10 +17,9 @@ It waits while the disk has less than 128 MiB free. No format has changed, but f
 
 ## What is left
 
-A line of `dropped-*` names a partition, and once that has left the map nothing says which stream it was of. The other lines may be last copies, so the files are not deleted unasked. `set-aside-*`, `unchecked-*` and `orphan-*` files are the operator's, as before.
+`set-aside-*`, `unchecked-*` and `orphan-*` files are the operator's, as before, and so are the shared files that an orphan refers to. [Three other leaks are closed](what-an-erasure-left.md).
 
 **A tester** found that this lost another stream's records. Shared files were emptied past a stub that could not be rebuilt, which had been so only of wasteful ones, and then deleted with the only good copies of its chunk's other entries.
 With rot in different records on each replica, 68 to 340 were lost. Emptying now waits for the repair, unless the waste is more than the disk has free:
-`a_shared_file_stays_while_a_chunk_that_is_partly_in_it_cannot_be_rebuilt`. So damage that nobody can repair holds up that node's erasures.
-
-The same tester saw a few deleted records stay in the write-ahead log of a node that had kept their partition after its folder went back. That is open.
+`a_shared_file_stays_while_a_chunk_that_is_partly_in_it_cannot_be_rebuilt`. So damage that nobody can repair holds up that node's erasures: `known_issue_damage_that_nobody_repairs_holds_up_an_erasure`.
+To go on with other partitions would free nothing that the damaged one spans, and would use up the room until its last good bytes had to go too. Left to try: copy that chunk's intact entries to a file of their own.

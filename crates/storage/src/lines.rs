@@ -59,6 +59,12 @@ pub(crate) fn offset_of(line: &[u8]) -> Option<Offset> {
     str::from_utf8(field).ok()?.parse().ok()
 }
 
+/// Its partition, likewise.
+pub(crate) fn partition_of(line: &[u8]) -> Option<PartitionId> {
+    let field = line.split(|byte| *byte == b',').next()?.strip_prefix(br#"{"partition":"#)?;
+    str::from_utf8(field).ok()?.parse().ok().map(PartitionId)
+}
+
 fn header(Header { name, value }: Header<'_>) -> String {
     let value = value.map_or(String::new(), |value| format!(",{}", field("value", value)));
     format!("{{{}{value}}}", field("name", name))

@@ -4,9 +4,9 @@ mod common;
 
 use std::sync::Arc;
 
-use common::{entries, open, read_all, records_of, seeded, settle, try_settle};
+use common::{entries, events, open, read_all, records_of, seeded, settle, try_settle};
 use tidelog_protocol::{BlockWriter, HashRange, KeyHash, LogId, PartitionId, Record, Timestamp};
-use tidelog_storage::{Disk, Entry, FileName, MemoryDisk, Options, Store};
+use tidelog_storage::{Disk, Entry, Event, FileName, MemoryDisk, Options, Store};
 
 const KEPT: PartitionId = PartitionId(1);
 const DELETED: PartitionId = PartitionId(2);
@@ -108,15 +108,48 @@ fn a_shared_file_stays_while_a_chunk_that_is_partly_in_it_cannot_be_rebuilt() {
     assert!(disk.list().unwrap().contains(&file), "the rest of that chunk has gone");
 }
 
+/// Others' shared files could be emptied, but nothing says that it would free any room.
 #[test]
-#[should_panic(expected = "its tail stays")]
-fn known_issue_a_deleted_streams_dropped_tail_stays() {
-    let disk = Arc::new(MemoryDisk::new());
-    let mut store = open(&disk, SHARING, &mut seeded(2));
-    store.log(LogId::Partition(DELETED)).append(deleted());
-    store.log(LogId::Partition(DELETED)).append(vec![Entry { index: 1, term: 2, ..Entry::default() }]);
-    store.remove(LogId::Partition(DELETED));
-    store.erase_deleted();
-    assert!(run(&mut store));
-    assert_eq!(disk.size(FileName::Dropped(0)).unwrap(), 0, "its tail stays");
+#[should_panic(expected = "deleted records stay")]
+fn known_issue_damage_that_nobody_repairs_holds_up_an_erasure() {
+    let (disk, mut store) = after_a_deletion(SHARING);
+    disk.write(FileName::Shared(3), 128 << 10, &[0x5a; 8192]).unwrap();
+    assert!((0..10).all(|_| run(&mut store)));
+    assert!(files_with_deleted_records(&disk).is_empty(), "deleted records stay");
+}
+
+#[test]
+fn a_deleted_streams_dropped_tail_goes_and_anothers_stays_through_any_crash() {
+    for changes in 0..12 {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut store = open(&disk, SHARING, &mut seeded(2));
+        for id in [DELETED, KEPT] {
+            store.log(LogId::Partition(id)).append(deleted());
+            store.log(LogId::Partition(id)).append(vec![Entry { index: 1, term: 2, ..Entry::default() }]);
+        }
+        store.remove(LogId::Partition(DELETED));
+        store.erase_deleted();
+        settle(&mut store);
+        let lines_of = |id: PartitionId| {
+            let text = String::from_utf8(disk.read(FileName::Dropped(0), 0, usize::MAX).unwrap()).unwrap();
+            text.matches(&format!(r#"{{"partition":{id},"#)).count() as u64
+        };
+        let is_listed = |store: &mut Store| {
+            store.tick();
+            events(store).iter().any(|it| matches!(it, Event::DroppedTails(ids) if ids.contains(&DELETED)))
+        };
+        assert!((0..30).any(|_| is_listed(&mut store)) && lines_of(DELETED) == ENTRIES);
+        disk.fail_after(changes);
+        store.erase_dropped_tails(vec![DELETED]);
+        _ = try_settle(&mut store);
+        drop(store);
+        disk.crash(&mut seeded(changes));
+        let mut store = open(&disk, SHARING, &mut seeded(3));
+        if (0..30).any(|_| is_listed(&mut store)) {
+            store.erase_dropped_tails(vec![DELETED]);
+            settle(&mut store);
+        }
+        assert_eq!([DELETED, KEPT].map(lines_of), [0, ENTRIES], "after {changes} changes");
+        assert!(!disk.list().unwrap().contains(&FileName::Dropped(2)));
+    }
 }

@@ -182,6 +182,7 @@ impl Partitions {
                 }
                 Event::Searched(id) => self.reconcile(id, map, cx),
                 Event::SetAside(id) => self.on_set_aside(id, map, cx),
+                Event::DroppedTails(ids) => Self::on_dropped_tails(ids, map, cx),
                 Event::Disowned(id) => self.on_disowned(id, map, cx),
                 Event::Damaged(id) => self.files.archive.on_damaged(id),
                 Event::Upkeep(upkeep) => {

@@ -45,12 +45,18 @@ impl Partitions {
             touched.partitions.extend(cx.store.sealed().chain(map.placed_on(cx.me)));
             touched.partitions.extend(self.files.archive.lacking());
         }
+        let mut has_spared_a_log = false;
         if registered_at(map, &cx.store).is_some() {
+            // Its stream may have been deleted, and any erasure for that has come too soon.
+            has_spared_a_log = self.spared.iter().any(|id| map.standing(*id) == Standing::Gone);
             touched.partitions.append(&mut self.spared);
         }
         touched.partitions.sort_unstable();
         touched.partitions.dedup();
         touched.partitions.into_iter().for_each(|id| self.reconcile(id, map, cx));
+        if has_spared_a_log {
+            cx.store.erase_deleted();
+        }
         if !map.streams().map(|it| it.id).eq(self.streams.iter().copied()) {
             let earlier = std::mem::replace(&mut self.streams, map.streams().map(|it| it.id).collect());
             if earlier.iter().any(|id| map.has_deleted(*id)) {
@@ -156,6 +162,17 @@ impl Partitions {
     /// The sealed files that it keeps, since the map's holders may have none.
     pub fn handed_on(&self) -> impl Iterator<Item = PartitionId> + use<> {
         Vec::from_iter(self.handed_on.iter()).into_iter()
+    }
+
+    /// Has the lines of those partitions erased whose logs it would delete.
+    pub(super) fn on_dropped_tails(mut ids: Vec<PartitionId>, map: &Map, cx: &mut Context) {
+        let is_skipped = |id: &PartitionId| map.skipped_partitions().iter().any(|ids| ids.contains(&id.0));
+        ids.retain(|id| {
+            map.standing(*id) == Standing::Gone && map.kept_ending(*id).is_none() && !is_skipped(id)
+        });
+        if !cx.suspicion.spares_files(map, &cx.store) {
+            cx.store.erase_dropped_tails(ids);
+        }
     }
 
     /// A start takes a sealed file to have replaced its partition's log. So if that was not ours, a log may be lost.

@@ -199,3 +199,28 @@ fn a_deletion_has_every_node_replace_its_write_ahead_files() {
         s.expect(Promise::Recovery, !s.nodes().any(|it| has_its_first(s, it)), "an old file stays");
     });
 }
+
+#[test]
+fn a_deletion_takes_a_deposed_leaders_tail_out_of_its_dropped_files() {
+    use tidelog_storage::{Disk, FileName};
+
+    Scenario::of(3, 1).play(|s| {
+        let leader = s.leader(P1);
+        s.write_through(leader);
+        s.save(Van(1));
+        let lag = s.hold(appends(P1).from(leader));
+        s.send(Van(1));
+        s.wait(ms(100));
+        s.kill(leader);
+        s.lift(lag);
+        s.write_through((leader + 1) % 3);
+        s.save(Van(2));
+        s.start(leader);
+        s.wait(secs(3));
+        let has_tail = |s: &Stage| s.back_up(leader).size(FileName::Dropped(0)).unwrap() > 0;
+        s.assume(has_tail(s));
+        s.administer(tidelog_protocol::wire::AdminChange::DeleteStream(STREAM.into()));
+        s.wait(secs(15));
+        s.expect(Promise::Recovery, !has_tail(s), "its tail stays");
+    });
+}

@@ -4,16 +4,21 @@
 //! they may have been saved, and nothing here tells the two apart. So they are kept as a process keeps its log files. They
 //! raise no warning, and the oldest give way to later ones. The write that drops them waits for their copy, unless the disk is full.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use tidelog_protocol::{LogId, LogPosition, PartitionId, marks};
 
-use super::Store;
+use super::merging::READ_BYTES;
 use super::setting_aside::last_shared_index;
-use crate::lines::append_lines_to_resend;
+use super::{Event, Store};
+use crate::lines::{append_lines_to_resend, partition_of};
 use crate::{Disk, FileName, Lane, WriteError};
 
 const NEWER: FileName = FileName::Dropped(0);
 const OLDER: FileName = FileName::Dropped(1);
+/// One of those, while it is being written again.
+const DRAFT: FileName = FileName::Dropped(2);
 
 /// Blocks that wait for their job, or for room. There is one job at a time, or a failover of many logs would fill the lane with syncs.
 #[derive(Default)]
@@ -36,6 +41,43 @@ impl Store {
         if let Some(state) = self.logs.get(&LogId::Partition(partition)).map(|log| log.state()) {
             state.keep_tail(end.map_or(0, |end| last_shared_index(&state.content, end)), &self.shared);
         }
+    }
+
+    /// Finds whose lines the files have. Only the owner knows which of those partitions are gone.
+    pub(super) fn list_dropped_tails(&mut self) {
+        let disk = self.shared.disk.clone();
+        let work = move || {
+            let mut ids = BTreeSet::new();
+            for file in [NEWER, OLDER] {
+                read_lines(&*disk, file, |lines| {
+                    ids.extend(each(lines).filter_map(partition_of));
+                    Ok(())
+                })?;
+            }
+            Ok(ids)
+        };
+        self.spawn(Lane::Write, work, |store, result| {
+            let mut ids = store.unless_full(result)?.unwrap_or_default();
+            ids.extend(store.dropped_tails.blocks.iter().map(|(id, _)| *id));
+            store.events.extend((!ids.is_empty()).then(|| Event::DroppedTails(ids.into_iter().collect())));
+            Ok(())
+        });
+    }
+
+    /// Takes the lines of these partitions out of the `dropped` files.
+    pub fn erase_dropped_tails(&mut self, ids: Vec<PartitionId>) {
+        if ids.is_empty() {
+            return;
+        }
+        let (disk, ids) = (self.shared.disk.clone(), BTreeSet::from_iter(ids));
+        self.dropped_tails.blocks.retain(|(id, _)| !ids.contains(id));
+        let work = move || [NEWER, OLDER].into_iter().try_for_each(|file| leave_out(&*disk, file, &ids));
+        self.spawn(Lane::Write, work, |store, result| {
+            if store.unless_full(result)?.is_none() {
+                store.erase_deleted();
+            }
+            Ok(())
+        });
     }
 
     pub(super) fn write_dropped_tails(&mut self) {
@@ -68,6 +110,45 @@ impl Store {
             Ok(())
         });
     }
+}
+
+fn each(lines: &[u8]) -> impl Iterator<Item = &[u8]> {
+    lines.split_inclusive(|byte| *byte == b'\n')
+}
+
+/// Hands `take` the file in runs of whole lines. The last may be torn.
+fn read_lines(
+    disk: &dyn Disk,
+    file: FileName,
+    mut take: impl FnMut(&[u8]) -> Result<(), WriteError>,
+) -> Result<(), WriteError> {
+    let mut held = Vec::new();
+    for at in (0..disk.size(file)?).step_by(READ_BYTES) {
+        held.extend(disk.read(file, at, READ_BYTES)?);
+        let whole = held.iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1);
+        take(held.drain(..whole).as_slice())?;
+    }
+    take(&held)
+}
+
+fn leave_out(disk: &dyn Disk, file: FileName, ids: &BTreeSet<PartitionId>) -> Result<(), WriteError> {
+    let mut at = 0;
+    disk.remove(DRAFT)?;
+    let copied = read_lines(disk, file, |lines| {
+        let kept = each(lines).filter(|line| partition_of(line).is_none_or(|id| !ids.contains(&id)));
+        let kept = Vec::from_iter(kept).concat();
+        let from = at;
+        at += kept.len() as u64;
+        if kept.is_empty() { Ok(()) } else { disk.write(DRAFT, from, &kept) }
+    });
+    copied.or_else(|error| disk.remove(DRAFT).map_err(WriteError::from).and(Err(error)))?;
+    if at == 0 {
+        disk.remove(file)?;
+    } else {
+        disk.sync(DRAFT)?;
+        disk.rename(DRAFT, file)?;
+    }
+    Ok(disk.sync_folder()?)
 }
 
 /// A file ends with the block that brings it to `file_bytes`. The start of a tail is the likeliest to have been saved.

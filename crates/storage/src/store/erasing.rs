@@ -67,6 +67,7 @@ impl Store {
         let may_begin =
             matches!(stage, Stage::Idle | Stage::Emptying(..)) && rest_ticks == 0 && !has_lost_files;
         if may_begin && wanted.is_some_and(|write| write <= self.durable()) && self.may_share() {
+            self.list_dropped_tails();
             self.add_files();
         }
     }

@@ -105,6 +105,8 @@ pub enum Event {
     Searched(PartitionId),
     /// The answer to [`Store::set_aside`].
     SetAside(PartitionId),
+    /// An erasure has found lines of these partitions in the `dropped` files. See [`Store::erase_dropped_tails`].
+    DroppedTails(Vec<PartitionId>),
     /// The partition's sealed file was not this cluster's, and is now an orphan.
     Disowned(PartitionId),
     /// Part of the partition's file cannot be read, and should be repaired from another replica.

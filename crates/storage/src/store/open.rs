@@ -155,7 +155,7 @@ impl Store {
                 | FileName::Orphan(..)
                 | FileName::SetAside(_)
                 | FileName::Unchecked(_)
-                | FileName::Dropped(_)
+                | FileName::Dropped(0 | 1)
                 | FileName::Spare
                 | FileName::Salvaged
                 | FileName::TailsOfSalvage => true,
@@ -164,7 +164,10 @@ impl Store {
                 FileName::Wal(_) => self.writer.as_ref().is_some_and(|writer| writer.files.has(file)),
                 FileName::Snapshot(_) => snapshots.contains(&file),
                 FileName::Segment(partition) => self.has_log(LogId::Partition(partition)),
-                FileName::Incoming(_) | FileName::SettingAside(_) | FileName::UncheckedDraft(_) => false,
+                FileName::Dropped(_)
+                | FileName::Incoming(_)
+                | FileName::SettingAside(_)
+                | FileName::UncheckedDraft(_) => false,
             };
             if !is_used {
                 disk.remove(file)?;

@@ -43,6 +43,8 @@ struct Listing {
     manifest: Manifest,
     /// How many files have been made ready.
     added: usize,
+    /// New files that a copy on disk may not list yet.
+    unsaved: Vec<WalFile>,
     /// Shared files that the manifest has dropped, though a copy on disk may still list them.
     retiring: Vec<WalFile>,
     /// Recycled files that count as lost, and are to be deleted once no copy lists them.
@@ -51,7 +53,8 @@ struct Listing {
 
 impl Growth {
     pub fn new(disk: Arc<dyn Disk>, wal_bytes: u64, manifest: Manifest) -> Self {
-        let listing = Listing { manifest, added: 0, retiring: Vec::new(), replaced: Vec::new() };
+        let listing =
+            Listing { manifest, added: 0, unsaved: Vec::new(), retiring: Vec::new(), replaced: Vec::new() };
         Self {
             disk,
             wal_bytes,
@@ -130,12 +133,13 @@ impl Growth {
         let added = wanted.map(|wanted| self.make_file(manifest, wanted)).transpose()?;
         // A file stays listed even if saving fails half way, since one copy may list it already.
         manifest.files.extend(added);
-        if added.is_some() || !listing.retiring.is_empty() {
+        listing.unsaved.extend(added);
+        if !listing.unsaved.is_empty() || !listing.retiring.is_empty() {
             manifest.revision += 1;
             manifest.save(&*self.disk)?;
         }
-        listing.added += usize::from(added.is_some());
-        lock(&self.ready).extend(added);
+        listing.added += listing.unsaved.len();
+        lock(&self.ready).append(&mut listing.unsaved);
         // The writer asks for none, and would not know what to do with them.
         Ok(if change.retire_below > 0 { std::mem::take(&mut listing.retiring) } else { Vec::new() })
     }
@@ -205,4 +209,19 @@ fn take_spare(disk: &dyn Disk, name: FileName, least_bytes: u64) -> Result<WalFi
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// The log could never finish with a file that it has not taken up, so no erasure would end.
+#[test]
+fn a_file_that_there_was_no_room_to_list_is_taken_up_with_the_next() {
+    let (disk, node) = (Arc::new(crate::MemoryDisk::new()), tidelog_protocol::NodeId(1));
+    let manifest = Manifest { version: Version::NONE, revision: 0, node, files: Vec::new(), next_shared: 0 };
+    let growth = Growth::new(disk.clone(), 1 << 20, manifest);
+    let change =
+        Change { add: Some(NewFile { is_shared: false, least_bytes: 0 }), known: 0, retire_below: 0 };
+    disk.set_capacity(Some(least_file_bytes(1 << 20)));
+    assert!(matches!(growth.change(change), Err(WriteError::Full)) && growth.take_ready().is_empty());
+    disk.set_capacity(None);
+    assert!(growth.change(change).is_ok());
+    assert_eq!(growth.take_ready(), lock(&growth.listing).manifest.files);
 }
