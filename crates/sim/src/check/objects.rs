@@ -28,8 +28,6 @@ pub(crate) struct Stored {
     pages: BTreeMap<Attempt, Arc<MapPage>>,
     /// For each object with records that has been named, their digest.
     digests: BTreeMap<Name, Digest>,
-    /// The attempts that were begun for a sealed partition while it had records.
-    pub uploads_of_records: BTreeSet<Name>,
     /// For each restore that has led to this cluster, the uploads that the old one began too late for it.
     pub later_attempts: Vec<RangeInclusive<u64>>,
 }
@@ -78,8 +76,8 @@ impl Stored {
 
     /// An object that nothing names. One is kept if a restore has emptied its partition, since no other has its records.
     /// So is one that the old cluster wrote after the map that was restored.
-    /// But that must go if this cluster `has_deleted` its partition. Of one that `is_emptied` by force, so does an upload of
-    /// the records that it had.
+    /// But that must go if this cluster `has_deleted` its partition. Of one that `is_emptied` by force, an object that has records
+    /// is kept too.
     pub fn orphan(
         &mut self,
         objects: &Objects,
@@ -88,15 +86,12 @@ impl Stored {
         is_emptied: impl Fn(PartitionId) -> bool,
     ) -> Checked<Option<String>> {
         let (named, later) = (self.check_names(map, objects, "the map")?, self.later_attempts.clone());
-        let with_records = self.uploads_of_records.clone();
         let mut pages = self.pages(objects);
         let is_orphan = |text: &&String| match Name::parse(text) {
             Some(Name::Catalogue(_) | Name::CatalogueCopy(_)) | None => false,
             Some(Name::Data(id, _)) if matches!(map.recall(id, &mut pages), Ok(Some((_, None)))) => false,
-            Some(name @ Name::Data(id, _))
-                if is_emptied(id)
-                    && !has_deleted(id)
-                    && (with_records.contains(&name) || has_records(id, &objects[*text])) =>
+            Some(Name::Data(id, _))
+                if is_emptied(id) && !has_deleted(id) && has_records(id, &objects[*text]) =>
             {
                 false
             }
@@ -127,12 +122,6 @@ impl Stored {
 
     /// Notes what a map names and this store has been given, even if another cluster has the store by now.
     fn note_objects(&mut self, store: &State, map: &Map) {
-        for (id, upload) in map.uploads() {
-            if matches!(map.standing(id), Standing::Sealed(it) if it.ending.is_some_and(|end| end.bytes > 0))
-            {
-                self.uploads_of_records.insert(Name::Data(id, upload.attempt));
-            }
-        }
         for (_, id) in map.unarchived() {
             if let (Standing::Sealed(partition), Some(object)) = (map.standing(id), map.object(id))
                 && let Some(ending) = partition.ending.filter(|it| it.bytes > 0)
