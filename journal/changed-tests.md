@@ -276,6 +276,9 @@ The expected failure about a reader that passes a gap asked that it stop. Reads 
 A second reader found that `check/objects.rs` excused every object of a partition that was emptied by force, where the argument covered only a last copy. It now excuses only an object that has records, or an attempt that it saw begun while that partition had some.
 A failed upload of the empty object must go, as before, so the sweep now deletes one that is no larger than that.
 
+The second excuse has since been taken out too, and 1,500 seeds need none. An object that nothing names may stay only if it has records of a partition that was emptied, which
+`an_object_that_was_never_reported_outlasts_the_giving_up_of_its_partition` demands.
+
 ## Backups beside later nodes
 
 | test | what was done |
@@ -319,6 +322,9 @@ Some survived, since a later rule now covers the case that their scenario plays.
 ## Left as second readers found them
 
 - The simulator's check of objects that nothing names excuses more than it did in bfbccf96.
+
+- The simulator's check of forced seals is off after `write_off_since`.
+- After a loss, the simulator takes `MayBeStored` for any Kafka batch with times, where the documents allow it only of a producer's first five. It then skips the check that a renumbered batch is in the log.
 
 ## A producer that reaches only a drill
 

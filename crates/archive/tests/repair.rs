@@ -128,6 +128,7 @@ impl Cluster {
                 | Event::Fetched(_)
                 | Event::Disowned(_)
                 | Event::Searched(_)
+                | Event::DroppedTails(_)
                 | Event::History { .. }
                 | Event::Compared(..)
                 | Event::SetAside(_) => {

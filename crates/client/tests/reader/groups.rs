@@ -239,6 +239,27 @@ fn the_start_applies_to_a_new_group_only_and_the_end_to_the_whole_group() {
     assert_eq!(group.sink.borrow().output.count, 30);
 }
 
+/// Below version 3 a shard cannot say that it may have lost a group, so only the jump tells.
+#[test]
+fn a_member_makes_its_group_again_where_it_was_if_offsets_have_jumped() {
+    let mut group = Group::new(1, 1, 64);
+    let member = group.join_with(GroupOptions { start: Start::Latest, ..Default::default() });
+    group.world.run_ms(2000);
+    let now = group.world.now;
+    let cluster = &mut group.world.cluster;
+    cluster.shard = Default::default();
+    cluster.elect(now);
+    cluster.lineage.jump(1 << 41);
+    cluster.lineage.write(30);
+    group.sink.borrow_mut().fences = RangeMap::default();
+    group.world.app(member).busy = true;
+    group.world.run_ms(3000);
+    group.world.app(member).busy = false;
+    group.world.run_ms(10_000);
+    let committed = group.world.cluster.shard.groups().count();
+    assert_eq!((committed, group.sink.borrow().output.count), (1, 30));
+}
+
 #[test]
 fn the_groups_of_a_deleted_stream_go_away() {
     let mut group = Group::new(1, 2, 64);

@@ -48,7 +48,8 @@ impl Partitions {
         let mut has_spared_a_log = false;
         if registered_at(map, &cx.store).is_some() {
             // Its stream may have been deleted, and any erasure for that has come too soon.
-            has_spared_a_log = self.spared.iter().any(|id| map.standing(*id) == Standing::Gone);
+            let mut logs = self.spared.iter().filter(|id| cx.store.has_log(LogId::Partition(**id)));
+            has_spared_a_log = logs.any(|id| map.standing(*id) == Standing::Gone);
             touched.partitions.append(&mut self.spared);
         }
         touched.partitions.sort_unstable();

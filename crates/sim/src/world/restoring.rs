@@ -210,8 +210,6 @@ impl World {
         checker.stored.awaits_claim = false;
         checker.stored.later_attempts =
             self.predecessor.iter().flat_map(|old| old.checker.stored.later_attempts.clone()).collect();
-        checker.stored.uploads_of_records =
-            self.predecessor.iter().flat_map(|old| old.checker.stored.uploads_of_records.clone()).collect();
         let restored_through = map.last_attempt().0 - tidelog_control::JUMP;
         checker.stored.later_attempts.push(restored_through + 1..=map.last_attempt().0);
         checker.lineage = Lineage::restored(&map, &mut checker.stored.pages(&state.objects))?;

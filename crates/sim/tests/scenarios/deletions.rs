@@ -224,3 +224,28 @@ fn a_deletion_takes_a_deposed_leaders_tail_out_of_its_dropped_files() {
         s.expect(Promise::Recovery, !has_tail(s), "its tail stays");
     });
 }
+
+/// Two folders go back to before the deletion, and hear of it from the third.
+#[test]
+fn a_node_that_has_spared_a_deleted_streams_log_erases_once_it_lets_that_go() {
+    use tidelog_storage::{Disk, FileName};
+
+    Scenario::of(3, 1).losing_records().play(|s| {
+        s.save(Reading { padding_bytes: 200, ..Van(1).into() });
+        let backups = crate::histories::back_up(s);
+        s.administer(tidelog_protocol::wire::AdminChange::DeleteStream(STREAM.into()));
+        s.wait(secs(1));
+        s.nodes().for_each(|node| s.kill(node));
+        (0..2).for_each(|node| s.restore(node, &backups[node], Restoration::DeclaredBlocks));
+        s.nodes().for_each(|node| s.start(node));
+        s.wait(secs(25));
+        let files = |s: &Stage| {
+            let files = s.back_up(0).list().unwrap().into_iter();
+            Vec::from_iter(files.filter(|it| matches!(it, FileName::Wal(_))))
+        };
+        let before = files(s);
+        s.give_up(0).unwrap().unwrap();
+        s.wait(secs(25));
+        s.expect(Promise::Recovery, !files(s).iter().any(|it| before.contains(it)), "an old file stays");
+    });
+}

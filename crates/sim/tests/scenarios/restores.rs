@@ -1,14 +1,12 @@
 //! A restore is cut short or repeated, and still says all that is lost.
 
-use tidelog_control::Standing;
-use tidelog_protocol::wire::{Bootstrap, Request, Response, StorePlan};
-use tidelog_protocol::{ClusterId, Versions};
 use std::collections::BTreeSet;
 
+use tidelog_control::Standing;
 use tidelog_protocol::wire::{
     Act, AdminChange, AdminRequest, Bootstrap, Consent, Nonce, Request, Response, StorePlan,
 };
-use tidelog_protocol::{ClusterId, Member, NodeId, Timestamp};
+use tidelog_protocol::{ClusterId, Member, NodeId, Timestamp, Versions};
 use tidelog_sim::Service;
 
 use crate::object_store::{archiving, until_released};
@@ -151,6 +149,9 @@ fn a_restore_below_version_3_uses_no_offset_again() {
         let stream = s.map().stream_named(STREAM).unwrap().id;
         let heir = s.map().open_partitions(stream).next().unwrap().id;
         s.expect(Promise::Checkpoints, start(s, heir) > lost_from + 1000, "offsets are used again");
+    });
+}
+
 #[test]
 fn a_restore_puts_no_two_replicas_on_one_machine() {
     archiving(3, 8).losing_records().play(|s| {

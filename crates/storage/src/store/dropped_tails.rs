@@ -141,7 +141,7 @@ fn leave_out(disk: &dyn Disk, file: FileName, ids: &BTreeSet<PartitionId>) -> Re
         at += kept.len() as u64;
         if kept.is_empty() { Ok(()) } else { disk.write(DRAFT, from, &kept) }
     });
-    copied.or_else(|error| disk.remove(DRAFT).map_err(WriteError::from).and(Err(error)))?;
+    copied.or_else(|error| disk.remove(DRAFT).and(Err(error)))?;
     if at == 0 {
         disk.remove(file)?;
     } else {

@@ -102,6 +102,19 @@ fn forked_after(shared: usize) -> Vec<Entry> {
     theirs
 }
 
+/// The lines, and whether they are said to be all.
+fn dump(disk: &MemoryDisk, file: FileName) -> (BTreeSet<String>, bool) {
+    let mut all = BTreeSet::new();
+    let read = |beside: Option<FileName>, at, bytes| disk.read(beside.unwrap_or(file), at, bytes);
+    let print = |lines: &[u8]| {
+        all.extend(str::from_utf8(lines).unwrap().lines().map(String::from));
+        Ok(())
+    };
+    let dumped =
+        tidelog_storage::dump(ID, disk.size(file).unwrap(), &disk.list().unwrap(), read, print).unwrap();
+    (all, dumped.is_whole())
+}
+
 fn damage_last_chunk(disk: &MemoryDisk) {
     disk.tamper(FileName::Segment(ID), |file| *file.iter_mut().nth_back(20_000).unwrap() ^= 1);
 }

@@ -30,19 +30,6 @@ fn another_partitions_shared_files_are_no_fork_and_are_not_set_aside() {
     }
 }
 
-/// The lines, and whether they are said to be all.
-fn dump(disk: &MemoryDisk, file: FileName) -> (BTreeSet<String>, bool) {
-    let mut all = BTreeSet::new();
-    let read = |beside: Option<FileName>, at, bytes| disk.read(beside.unwrap_or(file), at, bytes);
-    let print = |lines: &[u8]| {
-        all.extend(str::from_utf8(lines).unwrap().lines().map(String::from));
-        Ok(())
-    };
-    let dumped =
-        tidelog_storage::dump(ID, disk.size(file).unwrap(), &disk.list().unwrap(), read, print).unwrap();
-    (all, dumped.is_whole())
-}
-
 /// Says whether it gives all of the file's own.
 fn dump_beside_other_files(file: FileName, id: PartitionId, keeps_its_own: bool, options: Options) -> bool {
     let make = if file == FileName::Sealed(ID) { sealed_store } else { store_with };

@@ -11,6 +11,7 @@ mod copying;
 mod dates;
 mod disks;
 mod drills;
+mod dump;
 mod earlier_build;
 mod failing_calls;
 mod faults;
