@@ -19,8 +19,7 @@ And it stopped the readers and groups of a restored cluster that had gone back t
 
 - An earlier build's checkpoint has only the first fix, and only in a reader that is no member: `known_issue_a_place_in_a_drill_of_days_before_is_accepted`. Nothing in it can tell.
   So has one that is taken in a cluster which an earlier build restored. Kafka's and Kinesis's consumers are not checked, nor release 0.2's readers.
-- A cluster keeps its name when it goes back to a backup. If it goes back again, to one with more records, a reader that has passed the first jump skips those: `known_issue_a_reader_skips_what_only_the_second_of_two_backups_has`.
-  To name the history would refuse every reader after a second try with the same backup. Left to try: a token could carry the last gap that it has passed, and be refused where that has records.
+- The same goes for [a later backup](a-later-backup-made-readers-skip.md).
 
 **A tester** then had a reader's own place refused. One that stopped within a batch put every hash at that batch's offset, even those of another partition, which had jumped further.
 They now stay where they were: `a_place_within_a_batch_puts_no_other_hash_in_its_jump`, which fails if they do not. An earlier build's `consume` can still leave such a checkpoint, which is then refused.

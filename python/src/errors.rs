@@ -39,6 +39,7 @@ pub fn raise(error: Error) -> PyErr {
         | Error::OtherRange { .. }
         | Error::BeyondEnd { .. }
         | Error::TakenInAnotherRestore
+        | Error::GapHasRecords { .. }
         | Error::OtherRestore { .. } => BadCheckpoint::new_err(message),
         Error::Left => Closed::new_err(message),
         Error::Expelled => Replaced::new_err(message),

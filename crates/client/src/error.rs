@@ -109,6 +109,18 @@ pub enum Error {
          cluster has. Start from a checkpoint that is older than that restore, or from a time"
     )]
     TakenInAnotherRestore,
+    /// The reader has passed a gap in another history of this cluster, and this one has records there.
+    #[error(
+        "the reader has passed a gap at offset {from} of hashes {range}, but this cluster has since gone on from a later backup, \
+         which has records there. It would skip them. Start from a checkpoint that is older than the first backup's return, or \
+         from a time"
+    )]
+    GapHasRecords {
+        /// The first hashes that were found to have some.
+        range: HashRange,
+        /// Where the gap began.
+        from: Offset,
+    },
     /// There is no place yet for a start at that time.
     #[error(
         "that time has yet to come, so records that are saved before it could not be left out. Check its time zone, and this machine's clock"

@@ -8,6 +8,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
+use crate::gap_starts::GapStarts;
 use crate::{ClusterId, HashRange, KeyHash, Offset, RangeMap, Stream, StreamId, Timestamp, codec};
 
 /// Names the format, and keeps a token from starting with `-` and being taken for a flag.
@@ -17,7 +18,7 @@ const DATE_FIRST_PREFIX: &str = "tl2_";
 /// Any other has that time as a needless edge between two runs of one offset, which that release reads and ignores.
 const DATE_EDGES: Range<u64> = 1 << 40..1 << 44;
 /// A [`RestoreMark`] is such an edge too.
-const MARK_EDGES: Range<u64> = 1 << 62..1 << 63;
+const MARK_EDGES: Range<u64> = 1 << 62..(1 << 62) + (1 << 53);
 
 /// As much of a restored cluster's name as a token has room for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,7 +26,7 @@ pub struct RestoreMark(u64);
 
 impl From<ClusterId> for RestoreMark {
     fn from(cluster: ClusterId) -> Self {
-        Self(MARK_EDGES.start + cluster.0 % MARK_EDGES.start)
+        Self(MARK_EDGES.start + cluster.0 % (MARK_EDGES.end - MARK_EDGES.start))
     }
 }
 
@@ -48,12 +49,22 @@ pub struct Checkpoint {
     /// Only tokens carry it.
     #[serde(skip)]
     pub taken_in: Option<RestoreMark>,
+    /// Where the last gap that its reader has passed began. Only tokens carry it.
+    #[serde(skip)]
+    pub gap_starts: GapStarts,
 }
 
 impl Checkpoint {
     /// The place before the first record there ever was.
     pub fn origin(stream: StreamId, range: HashRange) -> Self {
-        Self { stream, range, next: RangeMap::default(), stream_created_at: None, taken_in: None }
+        Self {
+            stream,
+            range,
+            next: RangeMap::default(),
+            stream_created_at: None,
+            taken_in: None,
+            gap_starts: GapStarts::default(),
+        }
     }
 
     /// The part of `next` that speaks for `range`.
@@ -73,6 +84,12 @@ impl Checkpoint {
         Self { stream_created_at: Some(stream.created_at), taken_in, ..Self::of(stream.id, range, next) }
     }
 
+    /// The same place, of a reader that has passed these.
+    #[must_use]
+    pub fn past(self, gaps: &GapStarts) -> Self {
+        Self { gap_starts: gaps.for_a_token(self.range), ..self }
+    }
+
     /// Whether it is a place in this very stream, as far as it says.
     pub fn is_of(&self, stream: &Stream) -> bool {
         self.stream == stream.id && self.stream_created_at.is_none_or(|at| at == stream.created_at)
@@ -83,6 +100,7 @@ impl Checkpoint {
     #[must_use]
     pub fn towards(&self, later: &Self, range: HashRange, offset: Offset) -> Self {
         let mut between = Self { taken_in: later.taken_in, ..self.clone() };
+        between.gap_starts.copy(range, &later.gap_starts);
         let runs = self.range.intersection(range).into_iter().flat_map(|range| later.next.within(range));
         runs.for_each(|(run, next)| between.next.raise(run, offset.min(*next)));
         between
@@ -105,15 +123,13 @@ impl Checkpoint {
 
     fn with_edges_read(self) -> Self {
         let runs = self.runs();
-        let needless = |among: Range<u64>| {
-            runs.windows(2)
-                .find(|pair| pair[0].1 == pair[1].1 && among.contains(&pair[1].0.0))
-                .map(|pair| pair[1].0.0)
-        };
+        let edges = runs.windows(2).filter(|pair| pair[0].1 == pair[1].1).map(|pair| pair[1].0.0);
+        let needless = |among: Range<u64>| edges.clone().find(|edge| among.contains(edge));
         let stream_created_at = self.stream_created_at.or(needless(DATE_EDGES).map(Timestamp));
+        let gap_starts = GapStarts::from_edges(edges.clone(), self.range);
         let mut next = RangeMap::default();
         next.copy(HashRange::ALL, &self.next);
-        Self { next, stream_created_at, taken_in: needless(MARK_EDGES).map(RestoreMark), ..self }
+        Self { next, stream_created_at, gap_starts, taken_in: needless(MARK_EDGES).map(RestoreMark), ..self }
     }
 }
 
@@ -126,6 +142,7 @@ impl fmt::Display for Checkpoint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut runs = self.runs();
         self.taken_in.inspect(|mark| _ = self.add_edge(&mut runs, KeyHash(mark.0)));
+        self.gap_starts.edges().for_each(|edge| _ = self.add_edge(&mut runs, KeyHash(edge)));
         let (prefix, mut bytes) = match self.stream_created_at {
             Some(at) if !(DATE_EDGES.contains(&at.0) && self.add_edge(&mut runs, KeyHash(at.0))) => {
                 (DATE_FIRST_PREFIX, codec::encode(&(at, self.stream, self.range, runs)))
@@ -196,6 +213,18 @@ mod tests {
             next.copy(theirs.range, &theirs.next);
             assert_eq!((theirs.stream, theirs.range, &next), (ours.stream, ours.range, &ours.next));
             assert_eq!(token.parse(), Ok(ours));
+        }
+    }
+
+    #[test]
+    fn a_token_keeps_where_its_gaps_began_whatever_its_range() {
+        let range = |first, last| HashRange::new(KeyHash(first), KeyHash(last)).unwrap();
+        for range in [HashRange::ALL, range(7, 7), range((1 << 62) + 5, u64::MAX), range(u64::MAX, u64::MAX)]
+        {
+            let mut gaps = GapStarts::default();
+            gaps.note(range, |_| 1 << 47);
+            let place = Checkpoint { range, ..with_edges(&[]) }.past(&gaps);
+            assert_eq!((place.gap_starts.iter().count(), place.to_string().parse()), (1, Ok(place)));
         }
     }
 

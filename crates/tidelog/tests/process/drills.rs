@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{fs, process, thread};
 
 use crate::object_store::archiving;
-use crate::support::{TestCluster, eventually, numbered};
+use crate::support::{Ran, TestCluster, eventually, numbered};
 
 fn copy(from: &Path, name: &str) -> PathBuf {
     let to = from.with_file_name(name);
@@ -73,8 +73,8 @@ fn a_checkpoint_of_a_drill_is_valid_only_there_and_in_what_is_restored_from_that
 }
 
 /// The cluster goes back to a backup with the numbers below 10, and a reader passes that jump. It then goes back to one with
-/// the numbers below `end`. This gives what the reader gets next.
-fn after_two_backups(mut cluster: TestCluster, end: u32) -> Vec<u32> {
+/// the numbers below `end`. This gives the reader's next run.
+fn after_two_backups(mut cluster: TestCluster, end: u32) -> Ran {
     let mut back_up = |numbers, name: &str| {
         cluster.save_numbers(numbers);
         cluster.kill_all().unwrap();
@@ -83,7 +83,7 @@ fn after_two_backups(mut cluster: TestCluster, end: u32) -> Vec<u32> {
         backups
     };
     let backups = [back_up(0..10, "first"), back_up(10..end, "second")];
-    let mut go_back = |backups: &[PathBuf], numbers, place: Option<&str>| {
+    let mut go_back = |backups: &[PathBuf], numbers, flags: &str| {
         cluster.kill_all().unwrap();
         for (node, backup) in backups.iter().enumerate() {
             copy(backup, &format!("node-{node}"));
@@ -92,10 +92,10 @@ fn after_two_backups(mut cluster: TestCluster, end: u32) -> Vec<u32> {
         let give_up = format!("node give-up {} --accept-loss", cluster.nodes()[0].address());
         eventually("it goes on", || (cluster.tidelog(&give_up).run().code == Some(0)).then_some(()));
         cluster.save_numbers(numbers);
-        cluster.read_numbers(place)
+        cluster.tidelog(&format!("consume s --json --until-end {flags}")).run()
     };
-    let (_, place) = go_back(&backups[0], 20..30, None);
-    go_back(&backups[1], 30..40, Some(&place)).0
+    let last = go_back(&backups[0], 20..30, "").succeeded().json().pop().unwrap();
+    go_back(&backups[1], 30..40, &format!("--checkpoint {}", last["checkpoint"].as_str().unwrap()))
 }
 
 /// Its place is then in a jump that was given up, just as one of a drill's would be.
@@ -105,12 +105,13 @@ fn a_reader_goes_on_when_a_restored_cluster_has_gone_back_to_a_backup_twice() {
     restore(&mut cluster, &store);
     cluster.tidelog("stream delete s").succeeds();
     cluster.tidelog("stream create s --partitions 1").succeeds();
-    assert_eq!(after_two_backups(cluster, 10), Vec::from_iter(30..40));
+    let lines = after_two_backups(cluster, 10).succeeded().json();
+    assert!(lines.iter().filter_map(|it| it["value"].as_str()?.parse::<u32>().ok()).eq(30..40));
 }
 
-/// Its checkpoint does not say where the first backup ended.
+/// Only one of the partitions has more.
 #[test]
-#[should_panic(expected = "it has skipped records")]
-fn known_issue_a_reader_skips_what_only_the_second_of_two_backups_has() {
-    assert!(after_two_backups(TestCluster::with_stream(3, 1), 20).contains(&10), "it has skipped records");
+fn a_reader_does_not_skip_what_only_the_second_of_two_backups_has() {
+    let ran = after_two_backups(TestCluster::with_stream(3, 4), 11);
+    assert!(ran.code == Some(1) && ran.stderr.contains("later backup"), "{ran:?}");
 }

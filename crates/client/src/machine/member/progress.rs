@@ -3,7 +3,7 @@
 //! Only the application's own calls change this. Whatever the member hears in the background, it stays
 //! true of the events that the application has taken, so a batch in hand always has its checkpoints.
 
-use tidelog_protocol::{Checkpoint, HashRange, Offset, RangeMap, RestoreMark, Stream};
+use tidelog_protocol::{Checkpoint, GapStarts, HashRange, Offset, RangeMap, RestoreMark, Stream};
 
 /// A change of owner that the application has taken. It comes into force at the application's next call.
 #[derive(Debug)]
@@ -12,6 +12,8 @@ pub(super) enum OwnerChange {
         range: HashRange,
         /// The hashes for which the application has given a place of its own.
         restored: RangeMap<bool>,
+        /// Those of the furthest of its places.
+        gap_starts: GapStarts,
     },
     Lost(HashRange),
 }
@@ -58,7 +60,11 @@ impl Progress {
         self.owned.set(from.range, true);
         self.handed_out.copy(from.range, &from.next);
         self.processed.copy(from.range, &from.next);
-        self.change = Some(OwnerChange::Gained { range: from.range, restored: RangeMap::default() });
+        self.change = Some(OwnerChange::Gained {
+            range: from.range,
+            restored: RangeMap::default(),
+            gap_starts: GapStarts::default(),
+        });
     }
 
     pub fn on_lost(&mut self, range: HashRange) {
@@ -84,11 +90,15 @@ impl Progress {
     /// The first place that speaks for a gained hash replaces the group's commit. Of several, the furthest
     /// counts: a sink keeps places under ranges that have since been split and joined, in no order.
     pub fn start_from(&mut self, place: &Checkpoint) {
-        let Some(OwnerChange::Gained { range, restored }) = &mut self.change else { return };
+        let Some(OwnerChange::Gained { range, restored, gap_starts }) = &mut self.change else { return };
         let Some(range) = range.intersection(place.range) else { return };
         let fresh: Vec<_> = RangeMap::from_iter([range]).without(restored).collect();
         fresh.into_iter().for_each(|fresh| self.handed_out.set(fresh, 0));
-        place.next.within(range).for_each(|(run, next)| self.handed_out.raise(run, *next));
+        for (run, next) in place.next.within(range) {
+            let behind = self.handed_out.within(run).filter(|(_, so_far)| *so_far < next);
+            behind.for_each(|(run, _)| gap_starts.copy(run, &place.gap_starts));
+            self.handed_out.raise(run, *next);
+        }
         restored.set(range, true);
         self.has_uncommitted = true;
     }

@@ -118,6 +118,7 @@ impl Session {
             }
             GroupEvent::Gained { from, .. } => {
                 self.progress.on_gained(from);
+                self.walk.recall_gaps(from.range, &from.gap_starts);
                 self.membership.on_reading(from.range);
             }
             GroupEvent::Lost(range) => {
@@ -142,7 +143,7 @@ impl Session {
     }
 
     pub fn checkpoints(&self, mark: Option<RestoreMark>) -> impl Iterator<Item = Checkpoint> {
-        self.progress.checkpoints(&self.stream, mark)
+        self.progress.checkpoints(&self.stream, mark).map(|it| it.past(self.walk.gap_starts()))
     }
 
     pub fn is_settled(&self) -> bool {
@@ -271,8 +272,9 @@ impl Session {
     fn take_consent(&mut self, endpoints: &mut Endpoints) {
         self.commit_if_automatic();
         match self.progress.complete_change() {
-            Some(OwnerChange::Gained { range, .. }) => {
+            Some(OwnerChange::Gained { range, gap_starts, .. }) => {
                 self.walk.adopt(range, self.progress.handed_out(), endpoints);
+                self.walk.recall_gaps(range, &gap_starts);
                 if let Some(finish) = &mut self.finish {
                     let place = Checkpoint::in_stream(
                         &self.stream,

@@ -8,7 +8,7 @@ use tidelog_protocol::wire::{CallId, LineagePage, Refusal, Request, Response};
 use tidelog_protocol::{HashRange, Instant, PartitionId, RangeMap, marks};
 
 use super::position::Position;
-use super::strays::Stray;
+use super::strays::{Doubt, Stray};
 use crate::Error;
 use crate::machine::{Answer, Endpoints};
 
@@ -36,7 +36,7 @@ struct Lookup {
     after: Option<PartitionId>,
     is_of_earlier_history: bool,
     /// Its answer has come, and is held while the call asks about this.
-    held: Option<(LineagePage, Stray)>,
+    held: Option<(LineagePage, Doubt)>,
 }
 
 impl Lookups {
@@ -85,21 +85,22 @@ impl Lookups {
             let answered = calls.find_map(|(index, it)| Some((index, endpoints.take_answer(it.call)?)));
             let Some((index, mut answer)) = answered else { return Ok(None) };
             let Lookup { range, after, is_of_earlier_history, held, .. } = self.open.remove(index);
-            if let Some((page, stray)) = held {
+            if let Some((page, doubt)) = held {
                 // Nobody can read a parent that is in a bad page, and the reader will hear of a deletion anyway.
                 if !matches!(&answer, Err(it) if it.is_of_a_bad_page() || matches!(it, Refusal::UnknownStream(_)))
                 {
-                    stray.judge(answer)?;
+                    doubt.judge(answer)?;
                 }
                 answer = Ok(Response::Lineage(page));
             } else if let Ok(Response::Lineage(page)) = &answer
-                && self.minds_strays
                 && after.is_none()
-                && endpoints.is_restored()
-                && let Some(stray) = Stray::find(page, range, position.next())
+                && let Some(doubt) = Doubt::of_gaps(page, range, position).or_else(|| {
+                    let is_minded = self.minds_strays && endpoints.is_restored();
+                    is_minded.then(|| Stray::find(page, range, position.next()))?.map(Doubt::Stray)
+                })
             {
-                let call = endpoints.call(stray.question(position.checkpoint(range).stream));
-                let held = Some((page.clone(), stray));
+                let call = endpoints.call(doubt.question(position));
+                let held = Some((page.clone(), doubt));
                 self.open.push(Lookup { call, range, after, is_of_earlier_history, held });
                 continue;
             }

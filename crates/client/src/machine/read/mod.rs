@@ -93,7 +93,10 @@ impl Reader {
     /// Covers exactly the records that have been handed out. There is none until it has opened.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         let (bounds, walk) = self.open.as_ref()?;
-        Some(Checkpoint::in_stream(&bounds.stream, self.endpoints.mark(), self.options.range, walk.next()))
+        Some(
+            Checkpoint::in_stream(&bounds.stream, self.endpoints.mark(), self.options.range, walk.next())
+                .past(walk.gap_starts()),
+        )
     }
 
     /// The gaps that it has passed since this was last asked.
@@ -125,8 +128,11 @@ impl Reader {
             if self.options.start == Start::Earliest {
                 walk.follow_floor(bounds.open.clone());
             }
-            if matches!(&self.options.start, Start::Checkpoint(place) if place.taken_in.is_none()) {
-                walk.mind_strays();
+            if let Start::Checkpoint(place) = &self.options.start {
+                walk.recall_gaps(self.options.range, &place.gap_starts);
+                if place.taken_in.is_none() {
+                    walk.mind_strays();
+                }
             }
             if self.options.skips_expired {
                 walk.skip_expired();

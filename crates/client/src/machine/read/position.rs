@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::wire::{LineagePage, Succession};
 use tidelog_protocol::{
-    Checkpoint, HashRange, Located, Member, Offset, PartitionId, RangeMap, StreamId, marks,
+    Checkpoint, GapStarts, HashRange, Located, Member, Offset, PartitionId, RangeMap, StreamId, marks,
 };
 
 use super::Records;
@@ -77,6 +77,8 @@ pub(super) struct Position {
     pub skips_expired: bool,
     /// Present if its reader is to be told of them.
     pub gaps: Option<Gaps>,
+    /// Kept only for such a reader.
+    pub gap_starts: GapStarts,
 }
 
 impl Position {
@@ -92,12 +94,14 @@ impl Position {
             follows_floor: None,
             skips_expired: false,
             gaps: None,
+            gap_starts: GapStarts::default(),
         }
     }
 
     /// Starts reading `range` from `next`.
     pub fn adopt(&mut self, range: HashRange, next: &RangeMap<Offset>) {
         self.next.copy(range, next);
+        self.gap_starts.copy(range, &GapStarts::default());
         self.at.set(range, UNPLACED);
         self.reading.set(range, true);
     }
@@ -304,6 +308,9 @@ impl Position {
         if let Some(gaps) = self.gaps.as_mut().filter(|_| from < known.start) {
             let (over, has_one_parent) =
                 (Gap { range, offsets: from..known.start }, known.parents.len() == 1);
+            if has_one_parent && known.start - from >= GapStarts::LEAST_JUMP {
+                self.gap_starts.note(range, |hash| from.max(*self.next.get(hash)));
+            }
             match finished.zip(parent) {
                 Some(_) if has_one_parent => gaps.note(over),
                 Some((_, parent)) if parent.has_log || parent.end > Some(parent.start) => {}

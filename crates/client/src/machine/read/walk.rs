@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{NodeFrame, Push, Refusal, Response, SubscriptionId};
-use tidelog_protocol::{HashRange, Instant, Offset, PartitionId, RangeMap, Stream, marks};
+use tidelog_protocol::{GapStarts, HashRange, Instant, Offset, PartitionId, RangeMap, Stream, marks};
 
 use super::feed::{Feed, Supplies};
 use super::gaps::{Gap, Gaps};
@@ -115,6 +115,16 @@ impl Walk {
     pub fn adopt(&mut self, range: HashRange, next: &RangeMap<Offset>, endpoints: &mut Endpoints) {
         self.position.adopt(range, next);
         self.start_afresh(range, endpoints);
+    }
+
+    /// Where the last gaps that its hashes have passed began.
+    pub fn gap_starts(&self) -> &GapStarts {
+        &self.position.gap_starts
+    }
+
+    /// The place that `range` has just been adopted from was beyond these.
+    pub fn recall_gaps(&mut self, range: HashRange, passed: &GapStarts) {
+        self.position.gap_starts.copy(range, passed);
     }
 
     /// Stops reading `range`. Its offsets stay in [`next`](Self::next).

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 pub use cluster::TestCluster;
 pub use load::Load;
 pub use numbers::numbered;
-pub use run::{PROGRAM, Run, Running, tidelog};
+pub use run::{PROGRAM, Ran, Run, Running, tidelog};
 
 /// How long anything may take that has no promised time. It only keeps a failure from hanging.
 pub const PATIENCE: Duration = Duration::from_secs(90);
