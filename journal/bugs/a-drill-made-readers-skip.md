@@ -13,11 +13,14 @@ And it stopped the readers and groups of a restored cluster that had gone back t
 
 **Tests.** `a_checkpoint_of_a_drill_is_valid_only_there_and_in_what_is_restored_from_that` and `a_reader_goes_on_when_a_restored_cluster_has_gone_back_to_a_backup_twice`. Of the first fix, `a_place_in_a_drill_is_an_error_in_the_real_restore`.
 
+**A tester** found that `consume` printed such a checkpoint with the real cluster's name before it refused it, so that the next run skipped. And `group reset` and a member's `start_from` took it unchecked.
+Now a place gets the name only once it has passed, and both of those check it: `a_drills_checkpoint_from_an_earlier_build_is_not_passed_on_as_a_valid_one`.
+
 **Cost.** A restored cluster's tokens are about 20 characters longer. A reader gets the error even if the drill had kept as much as the real restore, since nothing says what it had.
 
 ## What is left
 
-- An earlier build's checkpoint has only the first fix, and only in a reader that is no member: `known_issue_a_place_in_a_drill_of_days_before_is_accepted`. Nothing in it can tell.
+- An earlier build's checkpoint has only the first fix, and none if an earlier build resets a group to it: `known_issue_a_place_in_a_drill_of_days_before_is_accepted`. Nothing in it can tell.
   So has one that is taken in a cluster which an earlier build restored. Kafka's and Kinesis's consumers are not checked, nor release 0.2's readers.
 - The same goes for [a later backup](a-later-backup-made-readers-skip.md).
 

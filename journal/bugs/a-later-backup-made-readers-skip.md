@@ -14,6 +14,6 @@ If this cluster has records in that gap, it fails. A member does the same with a
 
 ## What is left
 
-- A checkpoint that an earlier build has taken or passed on says nothing of gaps, nor does one that `group describe` prints. `group reset --checkpoint` does not check one.
+- A checkpoint that an earlier build has taken or passed on says nothing of gaps, nor does one that `group describe` prints.
 - Only the last gap counts, so a forced seal between the two backups hides the first for its hashes. So does a second backup that has a jump of its own before its further records.
 - Partitions narrower than a thousandth of the hashes are only sampled.

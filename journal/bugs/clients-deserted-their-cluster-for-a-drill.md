@@ -23,6 +23,9 @@ The list also keeps a client from going back to an earlier try at a restore. `in
 
 **Cost.** After a real restore from a replica of the bucket, running clients wait for that command. A restored map has nine more bytes for each restore. No request is new: a call's id says that its sender can read the longer answer.
 
+**A tester** then had a long-lived `Client` make another producer, which joined the drill, since each producer and reader remembered its cluster alone. They now share that: `a_running_clients_next_producer_does_not_join_a_drill`.
+So each later one waits a round trip for its node's name before its first call, and a `Client` that outlives a cluster which is made anew must be made anew too.
+
 ## What is left
 
 - A copy can have the original's URL, on other machines or at another endpoint. Its bytes and its name are then the real store's, and only the old cluster could tell, which is out of reach: `known_issue_a_producer_joins_a_drill_whose_copy_of_the_store_has_the_same_url`.

@@ -8,7 +8,7 @@ use tidelog_protocol::{Address, Random};
 use tidelog_security::Credentials;
 
 use crate::Error;
-use crate::machine::{Endpoints, PoolOptions};
+use crate::machine::{Endpoints, PoolOptions, SharedHome};
 
 /// How a [`Client`] behaves.
 #[derive(Clone, Debug)]
@@ -27,12 +27,13 @@ impl Default for ClientOptions {
     }
 }
 
-/// A way into one cluster. It is cheap to clone, and connects only when there is something to do.
+/// A way into one cluster, the first that it meets. It is cheap to clone, and connects only when there is something to do.
 #[derive(Clone, Debug)]
 pub struct Client {
     seeds: Arc<[Address]>,
     options: ClientOptions,
     is_pinned: bool,
+    home: SharedHome,
 }
 
 impl Client {
@@ -44,7 +45,12 @@ impl Client {
     /// As [`new`](Self::new), with options.
     pub fn with_options(cluster: &str, options: ClientOptions) -> Result<Self, Error> {
         let seeds: Option<_> = cluster.split(',').map(Address::parse).collect();
-        Ok(Self { seeds: seeds.ok_or_else(|| Error::BadAddress(cluster.into()))?, options, is_pinned: false })
+        Ok(Self {
+            seeds: seeds.ok_or_else(|| Error::BadAddress(cluster.into()))?,
+            options,
+            is_pinned: false,
+            home: SharedHome::default(),
+        })
     }
 
     /// A client of the same cluster, with other options.
@@ -74,7 +80,7 @@ impl Client {
         if self.is_pinned {
             return Endpoints::pinned(self.seeds[0].clone(), fresh_random());
         }
-        Endpoints::new(self.seeds.clone(), fresh_random())
+        Endpoints::new(self.seeds.clone(), fresh_random()).sharing(self.home.clone())
     }
 }
 

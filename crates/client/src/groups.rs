@@ -143,8 +143,8 @@ impl Admin {
             (self.client.options().call_timeout, ReaderOptions { start, until_end, ..Default::default() });
         let timed_out =
             |_| Error::TimedOut { waited, trouble: "the place to move to could not be found".into() };
-        let reader =
-            tokio::time::timeout(waited, self.client.reader(stream, options)).await.map_err(timed_out)??;
+        let opening = async { self.client.reader(stream, options).await?.vetted().await };
+        let reader = tokio::time::timeout(waited, opening).await.map_err(timed_out)??;
         let Checkpoint { stream, next, .. } = reader.checkpoint();
         drop(reader);
         let reset = GroupChange::Reset(Nonce(fresh_random().random()), next);

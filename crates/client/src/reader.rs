@@ -61,6 +61,12 @@ impl Reader {
         self.driver.poll(poll, |reader, _| reader.wants_turn()).await
     }
 
+    /// Waits until its start is known to be no place in another history.
+    pub(crate) async fn vetted(self) -> Result<Self, Error> {
+        self.driver.poll(|reader, _| reader.vetted(), |_, _| false).await?;
+        Ok(self)
+    }
+
     /// Covers exactly the records that have been handed out so far.
     pub fn checkpoint(&self) -> Checkpoint {
         self.driver.peek(machine::Reader::checkpoint).expect("a reader that has opened has a checkpoint")

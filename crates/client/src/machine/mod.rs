@@ -13,6 +13,7 @@ mod stakes;
 mod timing;
 
 pub use bootstrap::bootstrap_for;
+pub(crate) use endpoints::SharedHome;
 pub use endpoints::{Answer, Endpoints, Score};
 pub use member::{GroupEvent, GroupOptions, Member};
 pub use pool::{Full, Pool, PoolOptions, PoolStats, ProducerHandle};

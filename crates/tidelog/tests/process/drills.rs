@@ -5,6 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, process, thread};
 
+use tidelog_client::{Client, ClientOptions};
+use tidelog_protocol::Checkpoint;
+
 use crate::object_store::archiving;
 use crate::support::{Ran, TestCluster, eventually, numbered};
 
@@ -114,4 +117,34 @@ fn a_reader_goes_on_when_a_restored_cluster_has_gone_back_to_a_backup_twice() {
 fn a_reader_does_not_skip_what_only_the_second_of_two_backups_has() {
     let ran = after_two_backups(TestCluster::with_stream(3, 4), 11);
     assert!(ran.code == Some(1) && ran.stderr.contains("later backup"), "{ran:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_clients_next_producer_does_not_join_a_drill() {
+    let (mut cluster, store) = lost_cluster(1, |_| {});
+    cluster.up().unwrap();
+    let options = ClientOptions { call_timeout: Duration::from_secs(3), ..Default::default() };
+    let client = Client::new(&cluster.addresses()).unwrap();
+    drop(client.producer("s").await.unwrap());
+    cluster.kill_all().unwrap();
+    restore(&mut cluster, &copy(&store, "copy"));
+    let refusal = client.with(options).producer("s").await.expect_err("it has joined the drill");
+    assert!(refusal.to_string().contains("as a drill is"), "{refusal}");
+    restore(&mut cluster, &store);
+    client.producer("s").await.unwrap();
+}
+
+/// Whoever resumes from the last checkpoint that was printed must be refused again.
+#[test]
+fn a_drills_checkpoint_from_an_earlier_build_is_not_passed_on_as_a_valid_one() {
+    let (mut cluster, store) = lost_cluster(1, |_| {});
+    restore(&mut cluster, &copy(&store, "copy"));
+    let mut place = Checkpoint { taken_in: None, ..cluster.place_at_end("s") }.to_string();
+    restore(&mut cluster, &store);
+    for _ in 0..2 {
+        let ran =
+            cluster.tidelog(&format!("consume s --json --checkpoint {place}")).fails(1, "another restore");
+        place = ran.json().pop().map_or(place, |last| last["checkpoint"].as_str().unwrap().into());
+    }
+    cluster.tidelog(&format!("group reset s g --checkpoint {place}")).fails(1, "another restore");
 }

@@ -9,12 +9,14 @@
 //! So the other nodes must also have all been tried in vain since it was seen, and it must show a stream that the client knows,
 //! with the same id and time of birth.
 
+use std::sync::{Arc, Mutex, PoisonError};
+
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{Bootstrap, CallId, Forebear, Request, Response};
-use tidelog_protocol::{Address, ClusterId, Instant, RestoreMark, Stream, StreamId, Timestamp};
+use tidelog_protocol::{Address, Checkpoint, ClusterId, Instant, RestoreMark, Stream, StreamId, Timestamp};
 
-use super::Answer;
 use super::directory::Directory;
+use super::{Answer, Endpoints};
 
 /// The question that each connection begins with.
 pub(super) const IDENTITY_CALL: CallId = CallId::WITH_FOREBEARS;
@@ -56,8 +58,21 @@ impl Theirs {
     }
 }
 
+/// What all the producers, readers and administrators of one [`Client`](crate::Client) know of its cluster.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct SharedHome(Arc<Mutex<Known>>);
+
+/// As [`Home`] has them.
+#[derive(Clone, Debug, Default)]
+struct Known {
+    cluster: Option<ClusterId>,
+    is_restored: bool,
+    forebears: Option<Vec<Forebear>>,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Home {
+    pub shared: Option<SharedHome>,
     cluster: Option<ClusterId>,
     pub is_restored: bool,
     /// As [`Theirs`] has them. It is empty too if the only node to answer has refused to say who it is.
@@ -101,6 +116,28 @@ struct Trial {
 impl Home {
     pub fn is_known(&self) -> bool {
         self.cluster.is_some()
+    }
+
+    /// Takes over the cluster that another user of its client has met, if it has met none itself.
+    pub fn recall(&mut self) {
+        if let (Some(SharedHome(shared)), None) = (&self.shared, self.cluster) {
+            let Known { cluster, is_restored, forebears } =
+                shared.lock().unwrap_or_else(PoisonError::into_inner).clone();
+            (self.cluster, self.is_restored, self.forebears) = (cluster, is_restored, forebears);
+        }
+    }
+
+    /// Passes its cluster on to later users, unless the client has meanwhile gone on from the one that it had `before`.
+    fn share(&self, before: Option<ClusterId>) {
+        let Some(SharedHome(shared)) = &self.shared else { return };
+        let mut known = shared.lock().unwrap_or_else(PoisonError::into_inner);
+        if [None, before, self.cluster].contains(&known.cluster) {
+            *known = Known {
+                cluster: self.cluster,
+                is_restored: self.is_restored,
+                forebears: self.forebears.clone(),
+            };
+        }
     }
 
     /// Whether a node must be asked again who it is, before any checkpoint is judged or taken.
@@ -218,14 +255,16 @@ impl Home {
                  if it has taken the old one's place, start the client again"
             ));
         }
+        let before = self.cluster;
         (self.cluster, self.sighting, self.is_restored) = (Some(cluster), None, true);
         (self.forebears, self.rejection) = (forebears, None);
+        self.share(before);
         Ok(())
     }
 
     /// Takes in what a node says of its cluster. If it is not to be used, this says why.
     pub fn admit(&mut self, Theirs { bootstrap, forebears }: Theirs, say: Say) -> Result<(), String> {
-        let theirs = bootstrap.as_ref();
+        let (theirs, before) = (bootstrap.as_ref(), self.cluster);
         match (self.cluster, theirs) {
             (None, _) => {}
             _ if say == Say::Final => {}
@@ -245,6 +284,46 @@ impl Home {
         (self.cluster, self.sighting) = (theirs.map(|bootstrap| bootstrap.cluster), None);
         (self.rejection, self.is_stranded) = (None, false);
         self.is_restored = theirs.is_some_and(|bootstrap| bootstrap.restore_from.is_some());
+        self.share(before);
         Ok(())
+    }
+}
+
+/// Its cluster.
+impl Endpoints {
+    /// It keeps to the cluster of the others that have `shared`.
+    pub(crate) fn sharing(mut self, shared: SharedHome) -> Self {
+        self.home.shared = Some(shared);
+        self
+    }
+
+    /// Whether the client's cluster began with a restore.
+    pub fn is_restored(&self) -> bool {
+        self.home.is_restored
+    }
+
+    /// Why it does not use a restored cluster that it has met, while its own is out of reach.
+    pub(crate) fn rejection(&self) -> Option<&str> {
+        self.home.rejection.as_deref()
+    }
+
+    /// Whether it began in a drill that has gone, and another restore is in its place.
+    pub(crate) fn is_stranded(&self) -> bool {
+        self.home.is_stranded
+    }
+
+    pub(crate) fn may_be_a_drill(&self) -> bool {
+        self.home.may_be_a_drill()
+    }
+
+    /// What a checkpoint that is taken now says of its cluster.
+    pub(crate) fn mark(&self) -> Option<RestoreMark> {
+        self.home.mark()
+    }
+
+    /// Fails if `place` was taken in a restored cluster that the client's does not descend from.
+    pub(crate) fn check_descent(&self, place: &Checkpoint) -> Result<(), crate::Error> {
+        let is_valid = place.taken_in.is_none_or(|mark| self.home.descends_from(mark));
+        if is_valid { Ok(()) } else { Err(crate::Error::TakenInAnotherRestore) }
     }
 }

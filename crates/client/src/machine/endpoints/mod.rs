@@ -30,7 +30,7 @@ use bytes::Bytes;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::{ACK_TIMEOUT, RECENT};
 use tidelog_protocol::wire::{AdminResponse, CallId, ClientFrame, NodeFrame, Refusal, Request, Response};
-use tidelog_protocol::{Address, Checkpoint, Instant, Now, PartitionId, Random, RestoreMark, codec, marks};
+use tidelog_protocol::{Address, Instant, Now, PartitionId, Random, codec, marks};
 
 pub use calls::Answer;
 use calls::Calls;
@@ -38,6 +38,7 @@ use detours::Detours;
 use directory::Directory;
 pub use directory::Score;
 use entry::{Discovery, Entry, MEMBERS_CALL};
+pub(crate) use home::SharedHome;
 use home::{Home, IDENTITY_CALL, PROOF_CALL, Say, Theirs};
 use links::{Links, Purpose};
 use trickles::Trickles;
@@ -186,6 +187,7 @@ impl Endpoints {
         }
         let is_waiting = is_writing || !self.calls.is_empty();
         if is_waiting && self.entry.dial_due() <= now {
+            self.home.recall();
             self.entry.dial(now, &mut self.directory, &mut self.links, &mut self.random, net);
         }
         self.links.await_writes(self.entry.conn.filter(|_| is_waiting), is_writing);
@@ -249,36 +251,6 @@ impl Endpoints {
         }
         link.is_identified = true;
         self.has_changed |= link.has_spoken;
-    }
-
-    /// Whether the client's cluster began with a restore.
-    pub fn is_restored(&self) -> bool {
-        self.home.is_restored
-    }
-
-    /// Why it does not use a restored cluster that it has met, while its own is out of reach.
-    pub(crate) fn rejection(&self) -> Option<&str> {
-        self.home.rejection.as_deref()
-    }
-
-    /// Whether it began in a drill that has gone, and another restore is in its place.
-    pub(crate) fn is_stranded(&self) -> bool {
-        self.home.is_stranded
-    }
-
-    pub(crate) fn may_be_a_drill(&self) -> bool {
-        self.home.may_be_a_drill()
-    }
-
-    /// What a checkpoint that is taken now says of its cluster.
-    pub(crate) fn mark(&self) -> Option<RestoreMark> {
-        self.home.mark()
-    }
-
-    /// Fails if `place` was taken in a restored cluster that the client's does not descend from.
-    pub(crate) fn check_descent(&self, place: &Checkpoint) -> Result<(), crate::Error> {
-        let is_valid = place.taken_in.is_none_or(|mark| self.home.descends_from(mark));
-        if is_valid { Ok(()) } else { Err(crate::Error::TakenInAnotherRestore) }
     }
 
     /// Whether the node on `conn` cannot be of another cluster than the client's. Until then, its pushes must be held.

@@ -120,7 +120,7 @@ impl Member {
 
     /// For each range that the application has been told it owns, what has been handed out.
     pub fn checkpoints(&self) -> Vec<Checkpoint> {
-        self.session.iter().flat_map(|it| it.checkpoints(self.endpoints.mark())).collect()
+        self.session.iter().flat_map(|it| it.checkpoints(&self.endpoints)).collect()
     }
 
     /// For each hash, the offset below which the group is known to have accepted this member's commits.

@@ -7,7 +7,7 @@ use std::task::Poll;
 
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::GroupKey;
-use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, RangeMap, RestoreMark, Stream, marks};
+use tidelog_protocol::{Checkpoint, HashRange, Instant, Offset, RangeMap, Stream, marks};
 
 use super::creation::Creation;
 use super::finish::Finish;
@@ -49,6 +49,8 @@ pub(super) struct Session {
     last_polled: Instant,
     /// When the application was last done with more records. It is not stuck, though it may not be asking for more.
     last_progress: Instant,
+    /// It has just been given a place that does not say where it was taken.
+    has_unmarked_place: bool,
     stay: Stay,
     creation: Option<Creation>,
     landmark: Landmark,
@@ -76,6 +78,7 @@ impl Session {
             commit_seq: 0,
             last_polled: now,
             last_progress: now,
+            has_unmarked_place: false,
             stay: Stay::Staying,
             creation: None,
             landmark: Landmark::default(),
@@ -139,10 +142,12 @@ impl Session {
         }
         endpoints.check_descent(place)?;
         self.progress.start_from(place);
+        self.has_unmarked_place |= place.taken_in.is_none();
         Ok(())
     }
 
-    pub fn checkpoints(&self, mark: Option<RestoreMark>) -> impl Iterator<Item = Checkpoint> {
+    pub fn checkpoints(&self, endpoints: &Endpoints) -> impl Iterator<Item = Checkpoint> {
+        let mark = self.walk.mark(endpoints).filter(|_| !self.has_unmarked_place);
         self.progress.checkpoints(&self.stream, mark).map(|it| it.past(self.walk.gap_starts()))
     }
 
@@ -275,6 +280,9 @@ impl Session {
             Some(OwnerChange::Gained { range, gap_starts, .. }) => {
                 self.walk.adopt(range, self.progress.handed_out(), endpoints);
                 self.walk.recall_gaps(range, &gap_starts);
+                if std::mem::take(&mut self.has_unmarked_place) {
+                    self.walk.mind_strays();
+                }
                 if let Some(finish) = &mut self.finish {
                     let place = Checkpoint::in_stream(
                         &self.stream,

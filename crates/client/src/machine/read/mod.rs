@@ -73,6 +73,13 @@ impl Reader {
         }
     }
 
+    /// Ready once nothing can show any more that its start is a place in another history.
+    pub(crate) fn vetted(&self) -> Poll<Result<(), Error>> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        let is_sure = self.open.as_ref().is_some_and(|(_, walk)| !walk.is_in_doubt(&self.endpoints));
+        if is_sure { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
     /// The next records, or `None` at the end of a read [`until_end`](ReaderOptions::until_end).
     /// An error is final.
     pub fn poll(&mut self) -> Poll<Result<Option<Records>, Error>> {
@@ -94,8 +101,13 @@ impl Reader {
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         let (bounds, walk) = self.open.as_ref()?;
         Some(
-            Checkpoint::in_stream(&bounds.stream, self.endpoints.mark(), self.options.range, walk.next())
-                .past(walk.gap_starts()),
+            Checkpoint::in_stream(
+                &bounds.stream,
+                walk.mark(&self.endpoints),
+                self.options.range,
+                walk.next(),
+            )
+            .past(walk.gap_starts()),
         )
     }
 

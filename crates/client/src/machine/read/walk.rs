@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, VecDeque};
 use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::wire::{NodeFrame, Push, Refusal, Response, SubscriptionId};
-use tidelog_protocol::{GapStarts, HashRange, Instant, Offset, PartitionId, RangeMap, Stream, marks};
+use tidelog_protocol::{
+    GapStarts, HashRange, Instant, Offset, PartitionId, RangeMap, RestoreMark, Stream, marks,
+};
 
 use super::feed::{Feed, Supplies};
 use super::gaps::{Gap, Gaps};
@@ -50,6 +52,7 @@ pub(crate) struct Walk {
     buffered_bytes: usize,
     max_ahead_feeds: usize,
     checks_ends: bool,
+    is_listed: bool,
     key_seqs_may_repeat: bool,
     must_replan: bool,
     sweep_at: Instant,
@@ -73,6 +76,7 @@ impl Walk {
             buffered_bytes: 0,
             max_ahead_feeds: (buffer_bytes / BUFFER_BYTES_PER_AHEAD_FEED).clamp(1, MAX_AHEAD_FEEDS),
             checks_ends: false,
+            is_listed: false,
             key_seqs_may_repeat: stream.may_forget_keys(),
             must_replan: false,
             sweep_at: Instant::NEVER,
@@ -99,6 +103,17 @@ impl Walk {
     /// Has it fail if its first place seems to be [in another restore](super::strays).
     pub fn mind_strays(&mut self) {
         self.lookups.minds_strays = true;
+    }
+
+    /// What its checkpoints may say of where they were taken. One that is still to be checked must be checked again.
+    pub fn mark(&self, endpoints: &Endpoints) -> Option<RestoreMark> {
+        endpoints.mark().filter(|_| !self.lookups.minds_strays)
+    }
+
+    /// Whether its first listing may yet show that its place is of another history.
+    pub fn is_in_doubt(&self, endpoints: &Endpoints) -> bool {
+        let may_stray = self.lookups.minds_strays && endpoints.is_restored();
+        !self.is_listed && (may_stray || self.position.gap_starts.iter().next().is_some())
     }
 
     /// For a walk whose reader is to [hear](Self::take_gaps) of the gaps that it passes.
@@ -281,6 +296,7 @@ impl Walk {
                 Ok(Response::Lineage(page)) => {
                     // Had retention deleted an object, the page would have said so.
                     self.position.on_lineage(page, places)?;
+                    self.is_listed |= places.is_some();
                     self.lookups.minds_strays &= !self.is_placed();
                     places
                         .filter(|_| self.lookups.bad_page().is_none())
