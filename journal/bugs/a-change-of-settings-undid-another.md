@@ -29,15 +29,16 @@ Without the metadata group, `credential list` and a description of an unknown st
 
 There the change was still blind, since a leader of release 0.2 can be told nothing but the new settings. To refuse it would leave no way to shorten a retention during a rolling upgrade.
 
-**Fix.** That release makes only one change under each nonce. So [the client](../../crates/client/src/amend.rs) takes its nonce from the stream, the settings that it read, and a count. Of all changes from the same settings, one is made.
-Each reads back. If the settings are another's, it edits those. If they are as they were, that nonce had been used before, and it takes the next.
+**Fix.** That release gives all requests under one nonce the first one's answer. So [the client](../../crates/client/src/amend.rs) works out a nonce from the stream, the settings that it read, and a count, and claims that turn with settings that must be refused.
+The refusal names the winner's own nonce, under which that makes its change. A loser uses that nonce up, so that the winner's change has been made or never will be. It then reads again, and edits the new settings or takes the next turn.
 
-**Test.** `below_version_3_a_change_does_not_undo_one_that_came_after_its_read`.
+**The first fix** sent the change itself under the shared nonce, and read back. A tester showed that to have lost looks just like having won and been overtaken, so a short retention was set again over a later change, and deleted records.
 
-**Cost.** One more read, and two more calls for each time that the stream has lately had the same settings.
+**Tests.** `below_version_3_a_change_does_not_undo_one_that_came_after_its_read` and `below_version_3_a_change_is_not_made_again_over_a_later_one`.
 
-**Left.** A refusal is remembered too, and may be another's. So the client checks what it can by itself, and falls back on a blind change in two cases: after sixteen refusals, or after one if it changes the number of replicas.
-A Kinesis call keeps its own nonce, since that is what stops an SDK's late retry.
+**Cost.** One more call, and three more for each time that the stream has lately had the same settings. The words of that refusal must not change.
+
+**Left.** A Kinesis call keeps its own nonce, since that is what stops an SDK's late retry.
 
 ## Clients of release 0.2
 

@@ -74,3 +74,24 @@ async fn below_version_3_a_change_does_not_undo_one_that_came_after_its_read() {
         admin.configure_stream("s", first.clone()).await.unwrap();
     }
 }
+
+/// Another puts the old setting back before the first has its answer.
+#[tokio::test(flavor = "multi_thread")]
+async fn below_version_3_a_change_is_not_made_again_over_a_later_one() {
+    use tidelog_protocol::wire::{AdminResponse, NodeFrame, Response};
+    let cluster = crate::slot_claims::at_version_2().await;
+    cluster.tidelog("stream create s --replicas 1 --retention 1d").succeeds();
+    let undo = format!("stream configure s --retention 1d --cluster {}", cluster.addresses());
+    let once = std::sync::Arc::new(std::sync::Once::new());
+    let slow = crate::stale_entry::proxy(cluster.addresses(), move |frame| {
+        if let NodeFrame::Reply(_, Ok(Response::Admin(AdminResponse::Done))) = frame {
+            once.call_once(|| _ = crate::support::tidelog(&undo).succeeds());
+        }
+    });
+    let admin = tidelog_client::Client::new(&slow).unwrap().pinned().admin();
+    let first = admin.stream_afresh("s").await.unwrap().settings;
+    let mut short = first.clone();
+    short.retention.age = Some(std::time::Duration::from_secs(2));
+    admin.configure_stream("s", short).await.unwrap();
+    assert_eq!(admin.stream_afresh("s").await.unwrap().settings, first, "it was made twice");
+}
