@@ -325,7 +325,9 @@ pub(crate) fn at_start(disk: &dyn Disk, store: &Store, map: &Map) -> Result<(), 
 fn doubt_tails(disk: &dyn Disk, store: &Store, map: &Map) -> Result<(), OpenError> {
     for file in disk.list()? {
         let FileName::SetAside(id) = file else { continue };
-        if store.has_log(LogId::Partition(id)) && !map.is_condemned(id) {
+        // A forced seal sets nothing aside until it has chosen an ending.
+        let is_unsealed = matches!(map.standing(id), Standing::Open(_) | Standing::Reserved(..));
+        if store.has_log(LogId::Partition(id)) && (is_unsealed || !map.is_condemned(id)) {
             store.doubt_set_aside(id)?;
         }
     }

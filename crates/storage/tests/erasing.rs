@@ -108,6 +108,27 @@ fn a_shared_file_stays_while_a_chunk_that_is_partly_in_it_cannot_be_rebuilt() {
     assert!(disk.list().unwrap().contains(&file), "the rest of that chunk has gone");
 }
 
+#[test]
+fn such_a_shared_file_stays_on_a_full_disk_too() {
+    let (disk, mut store) = after_a_deletion(Options { reserve_bytes: 8 << 20, ..SHARING });
+    let file = FileName::Shared(3);
+    disk.write(file, 128 << 10, &[0x5a; 8192]).unwrap();
+    assert!(run(&mut store));
+    disk.set_capacity(Some(disk.used_bytes() * 13 / 10));
+    assert!(run(&mut store));
+    assert!(disk.list().unwrap().contains(&file), "the rest of that chunk has gone");
+}
+
+#[test]
+fn such_a_shared_file_stays_though_the_stub_is_lost_too() {
+    let (disk, mut store) = after_a_deletion(SHARING);
+    let (file, segment) = (FileName::Shared(3), FileName::Segment(KEPT));
+    disk.write(file, 128 << 10, &[0x5a; 8192]).unwrap();
+    disk.write(segment, 320 << 10, &[0; 128 << 10]).unwrap();
+    assert!(run(&mut store));
+    assert!(disk.list().unwrap().contains(&file), "the rest of that chunk has gone");
+}
+
 /// Others' shared files could be emptied, but nothing says that it would free any room.
 #[test]
 #[should_panic(expected = "deleted records stay")]

@@ -1,8 +1,9 @@
 //! A restore from salvaged folders keeps a prefix of each key, and says what it may have lost.
 
+use tidelog_control::Standing;
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::wire::AdminChange;
-use tidelog_sim::{Damage, Service, World};
+use tidelog_sim::{Damage, Restoration, Service, World};
 use tidelog_storage::{Disk, FileName, MemoryDisk};
 
 use crate::object_store::archiving;
@@ -264,6 +265,28 @@ fn a_salvage_that_is_withdrawn_leaves_nothing_to_replay() {
         s.rolled(P1);
         s.wait(secs(20));
         s.expect(Promise::Saved, !has(s, FileName::SetAside(P1)), "records of the file are set aside");
+    });
+}
+
+#[test]
+fn a_salvage_that_is_withdrawn_during_the_seal_of_a_move_leaves_nothing_to_replay() {
+    disaster(3, 1).play(|s| {
+        let has_any = |s: &Stage| s.nodes().any(|node| !lines(s, node, FileName::SetAside(P1)).is_empty());
+        stop_with_a_tail(s);
+        for node in s.nodes() {
+            let copy = s.back_up(node);
+            s.restore(node, &copy, Restoration::Files);
+        }
+        s.nodes().for_each(|node| s.start(node));
+        s.until("its seal has begun", |world| world.map().is_condemned(P1));
+        s.wait(ms(5));
+        s.assume(matches!(s.map().standing(P1), Standing::Open(_)));
+        cut_all_power(s);
+        s.nodes().for_each(|node| s.salvage_and_keep(node).unwrap());
+        s.assume(has_any(s));
+        s.nodes().for_each(|node| s.start(node));
+        s.wait(secs(20));
+        s.expect(Promise::Saved, !has_any(s), "records of the log are set aside");
     });
 }
 

@@ -48,7 +48,10 @@ pub fn rewrite(
                 Some(finder) => finder,
                 none => none.insert(Finder::beside(file, first)?),
             };
-            rebuilt.extend(find(file, finder, previous.as_ref(), chunk)?.map(|bytes| (chunk.region, bytes)));
+            match find(file, finder, previous.as_ref(), chunk)? {
+                Some(bytes) => rebuilt.push((chunk.region, bytes)),
+                None => done.damaged_at = Some(chunk.region.at),
+            }
         }
         (done.end, previous) = (chunk.region.end(), Some(*chunk));
     }

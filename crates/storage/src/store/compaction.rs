@@ -58,11 +58,8 @@ impl Store {
     /// Whether shared files are used well below the share for which they are begun, or waste more than is free.
     fn is_wasteful(&self) -> bool {
         let (held, live) = (self.sharing.retired_bytes, self.sharing.live_bytes);
-        live * 100 < held * self.shared.options.least_shared_percent * 3 / 4 || self.needs_the_room()
-    }
-
-    fn needs_the_room(&self) -> bool {
-        self.sharing.retired_bytes.saturating_sub(self.sharing.live_bytes) > self.free_bytes()
+        live * 100 < held * self.shared.options.least_shared_percent * 3 / 4
+            || held.saturating_sub(live) > self.free_bytes()
     }
 
     /// Who holds on to the oldest retired file, and from where. A job of its log may be making stubs.
@@ -127,8 +124,8 @@ impl Store {
     fn on_rewritten(&mut self, partition: PartitionId, done: &Rewritten, reason: Reason) {
         self.counters.file_bytes += done.bytes;
         done.damaged_at.map(|at| self.on_damage(partition, at));
-        // The shared files may have the only good copies of that chunk's other entries, so they wait for its repair.
-        let awaits_repair = done.damaged_at.is_some() && !self.needs_the_room();
+        // The shared files may have the only good copies of that chunk's other entries, so they wait for its repair, even on a full disk.
+        let awaits_repair = done.damaged_at.is_some();
         self.compaction.is_stuck |= awaits_repair && reason == Reason::Room;
         self.change_references(partition, |references| {
             references.bytes = references.bytes.saturating_sub(done.bytes);
