@@ -11,4 +11,4 @@ except when the room was needed, which it is on any full disk. Nor did it wait i
 
 **Tests.** `such_a_shared_file_stays_on_a_full_disk_too` and `such_a_shared_file_stays_though_the_stub_is_lost_too`. Each fails without its fix.
 
-**Cost.** Damage that no replica can repair keeps that node's shared files from being emptied, so its disk may stay full. `status` names the damage. A forced seal of that partition ends the wait.
+**Cost.** Damage that no replica can repair keeps that node's shared files from being emptied, so its disk may stay full. The cluster is not healthy meanwhile.
