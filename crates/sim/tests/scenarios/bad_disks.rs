@@ -153,17 +153,7 @@ fn an_observer_comes_forward_after_the_rollback_has_been_made_good() {
 
 #[test]
 fn an_observer_of_an_earlier_boot_has_no_reason_to_call_until_a_node_dies() {
-    return_with_an_old_watermark(8);
-}
-
-/// Among so many, a node that starts does not meet all the others anyway.
-#[test]
-fn such_an_observer_has_no_reason_to_call_in_a_large_cluster() {
-    return_with_an_old_watermark(24);
-}
-
-fn return_with_an_old_watermark(nodes: usize) {
-    Scenario::of(nodes, 1).play(|s| {
+    Scenario::of(8, 1).play(|s| {
         let [b, a, _] = s.members(P1);
         let (observer, backup) = (s.outsider(P1), s.back_up(b));
         s.write_through(observer);

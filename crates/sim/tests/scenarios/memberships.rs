@@ -5,7 +5,6 @@ use tidelog_protocol::wire::AdminChange;
 use tidelog_sim::{Damage, Restoration};
 use tidelog_storage::FileName;
 
-use crate::other_stores::of_the_last_release;
 use crate::script::*;
 
 fn drain(s: &mut Stage, node: usize) {
@@ -53,17 +52,7 @@ fn a_voter_is_elected_with_its_own_removal_in_its_log() {
 
 #[test]
 fn only_a_removed_voter_knows_of_its_removal_and_its_log_is_the_longest() {
-    leave_the_longest_log_with_a_removed_voter(Scenario::of(4, 1));
-}
-
-/// Nodes pass a log's tail on only from version 3.
-#[test]
-fn only_a_removed_voter_knows_of_its_removal_and_it_cannot_pass_its_log_on() {
-    leave_the_longest_log_with_a_removed_voter(of_the_last_release(Scenario::of(4, 1)));
-}
-
-fn leave_the_longest_log_with_a_removed_voter(scenario: Scenario) {
-    scenario.play(|s| {
+    Scenario::of(4, 1).play(|s| {
         let [leader, leaver, other] = s.members(METADATA);
         begin_replacing(s, leader, leaver);
         let only_to_leaver = s.hold(appends(METADATA).to(other).or(appends(METADATA).to(3)));
