@@ -368,6 +368,10 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [KafkaJS's and Sarama's members skipped the start of a topic that was made again](bugs/members-without-epochs-skipped-a-topic-made-again.md)
   - [A restore changed every topic's id](bugs/a-restore-changed-every-topics-id.md)
   - [Many topics could not be made in one request](bugs/many-topics-could-not-be-made-at-once.md)
+  - [librdkafka called a healthy slot unknown for five minutes](bugs/librdkafka-called-a-slot-unknown.md)
+  - [An SDK's retry after a quarter of an hour is stored again](bugs/a-kinesis-retry-after-a-quarter-of-an-hour.md)
+  - [A forwarded signal could be sent again for free](bugs/a-forwarded-signal-could-be-replayed-for-free.md)
+  - [A member's id from before version 3 stands for its rights](bugs/a-members-id-stands-for-its-rights.md)
   - [A restore stopped a group that had missed nothing](bugs/a-restore-stopped-a-group-that-had-missed-nothing.md)
   - [The upgrade locked a member out of an older Kafka group](bugs/the-upgrade-locked-a-member-out-of-an-older-group.md)
   - [A paused node carried out Kafka's calls that their clients had given up](bugs/late-kafka-calls-undid-later-ones.md)

@@ -20,4 +20,5 @@ Now records, and a member's commits, wait for the answer as the end does: `a_rea
 ## What is left
 
 A fetch of Kafka's and a `GetRecords` have records or an error, and nothing else. An error would stop those consumers at a loss that was accepted so that they could go on, or move them by their reset policy.
+Nor can it be said just once: Java throws it out of `poll`, and an application that then starts again comes on a new connection with the same request. `test_a_consumer_is_told_that_it_passes_a_gap` is expected to fail for both.
 And a reader that starts before a partition which was given up is told nothing once retention has dropped that, until the next one goes. Its records would have expired by then.

@@ -6,11 +6,13 @@ import time
 import pytest
 from by_hand import Connection, batch
 from programs import wait_for
+from shards import Consumer
 from test_answers import values
-from test_known_issues import expect, known_issue
+from test_fetches import fetch_until
+from test_known_issues import WrongLog, expect, known_issue
 from test_partitioners import child_of, force_seal, is_listening
 
-UNKNOWN_SERVER_ERROR = -1
+UNKNOWN_SERVER_ERROR, POLICY_VIOLATION = -1, 44
 
 
 def lose_a_batch(site, name, has_latest_time):
@@ -85,3 +87,18 @@ def test_a_lost_batch_is_not_stored_again_by_a_sarama_with_api_versions_off(site
     time.sleep(2)
     send_unannounced(site, topic, batch("read", producer, 0))
     expect(site, topic, ["other"])
+
+
+@known_issue("an answer has records or an error, and an error would stop it at a loss that was accepted")
+@pytest.mark.parametrize("api", ["kafka", "kinesis"])
+def test_a_consumer_is_told_that_it_passes_a_gap(site, api):
+    topic, _ = lose_a_batch(site, api, has_latest_time=True)
+    assert send_unannounced(site, topic, batch("later")) == 0
+    if api == "kafka":
+        answers = fetch_until(Connection(site.nodes), [(topic, 0, 0)], lambda it: it[topic, 0].has_records)
+        if all(it[topic, 0].error != POLICY_VIOLATION for it in answers):
+            raise WrongLog("it is taken across in silence")
+    elif [
+        it["Data"] for it in Consumer(site.nodes.kinesis(retries={"total_max_attempts": 10}), topic).drain()
+    ] == [b"later"]:
+        raise WrongLog("it is taken across in silence")

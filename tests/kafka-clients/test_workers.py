@@ -12,51 +12,59 @@ from test_frameworks import TASKS, Worker
 NOT_COORDINATOR = 16
 
 
-def coordinator(site, client_id, asked=0):
-    """Its place among the nodes."""
-    port = int.from_bytes(Connection(site.nodes, asked, client_id=client_id).ask(10, 0, text("any"))[-4:])
+def java(site, client_id, node=0):
+    """Each node sees it at another address, as it would behind proxies."""
+    connection = Connection(site.nodes, node, source=f"127.0.0.{node + 1}", client_id=client_id)
+    return connection.name_library("apache-kafka-java")
+
+
+def place_of(site, port):
     return [int(it["kafka"].split(":")[1]) for it in site.nodes.nodes].index(port)
+
+
+def coordinator(site, client_id, asked=0):
+    return place_of(site, int.from_bytes(java(site, client_id, asked).ask(10, 0, text("any"))[-4:]))
 
 
 def wait_until_healthy(site):
     wait_for(lambda: site.nodes.json("status")[0]["healthy"], lambda: site.nodes.json("status"))
 
 
-def test_a_worker_is_never_shown_its_coordinator(site):
+def test_only_a_worker_is_not_shown_its_coordinator(site):
     """It would ask that for another, though it is frozen."""
 
-    def shown():
-        worker = Connection(site.nodes, client_id="worker").name_library("apache-kafka-java")
-        answer = worker.ask(3, 7, pack("i", -1) + b"\0")[4:]
-        brokers = list(struct.iter_unpack(">ih9sih", answer[4:][: 21 * int.from_bytes(answer[:4])]))
-        ports = [int(it["kafka"].split(":")[1]) for it in site.nodes.nodes]
-        return sorted([ports.index(it[3]) for it in brokers] + [coordinator(site, "worker")])
+    def shown(client_id, asked):
+        answer = java(site, client_id, asked).ask(3, 7, pack("i", -1) + b"\0")[4:]
+        brokers = struct.iter_unpack(">ih9sih", answer[4:][: 21 * int.from_bytes(answer[:4])])
+        return [place_of(site, it[3]) for it in brokers]
 
-    wait_for(lambda: shown() == [0, 1, 2], shown, 30)
+    def views():
+        workers = [(f"connect-{n}", asked) for n in range(5) for asked in range(3)]
+        lists = [[*shown(worker, asked), coordinator(site, worker)] for worker, asked in workers]
+        return {tuple(sorted(it)) for it in [*lists, shown("consumer-of-a-pattern", 0)]}
+
+    wait_for(lambda: views() == {(0, 1, 2)}, views, 30)
 
 
 def test_only_a_worker_is_sent_back_to_its_first_coordinator(site):
-    def join(kind):
-        connection = Connection(site.nodes, coordinator(site, "member"), client_id="member")
-        group = text(f"of-{kind}")
-        request = group + pack("i", 120_000) + text("") + text(kind) + array([text("one") + blob(b"")])
-        answer = connection.ask(11, 0, request)
-        assert answer[:2] == b"\0\0"
-        member, _ = take_text(take_text(answer[6:])[1])
-        speaker = group + answer[2:6] + text(member)
-        assert connection.ask(14, 0, speaker + array([]))[:2] == b"\0\0"
-        return speaker
+    connection, protocols = java(site, "any"), array([text("one") + blob(b"")])
+    answer = connection.ask(
+        11, 0, text("moved") + pack("i", 120_000) + text("") + text("connect") + protocols
+    )
+    assert answer[:2] == b"\0\0"
+    speaker = text("moved") + answer[2:6] + text(take_text(take_text(answer[6:])[1])[0])
+    assert connection.ask(14, 0, speaker + array([]))[:2] == b"\0\0"
 
-    def errors(speaker):
-        answers = [Connection(site.nodes, it, client_id="member").ask(12, 0, speaker) for it in range(3)]
-        return list(map(int.from_bytes, answers))
+    def errors(client_id):
+        """Of three heartbeats at each node."""
+        connections = [java(site, client_id, it) for it in range(3)]
+        return [[int.from_bytes(it.ask(12, 0, speaker)) for _ in range(3)] for it in connections]
 
     def wanted():
-        return [NOT_COORDINATOR * (it != coordinator(site, "member")) for it in range(3)]
+        return [[0, 0, NOT_COORDINATOR * (it != coordinator(site, "connect-1"))] for it in range(3)]
 
-    worker, consumer = join("connect"), join("consumer")
-    wait_for(lambda: errors(worker) == wanted(), lambda: errors(worker), 30)
-    assert errors(consumer) == [0, 0, 0]
+    wait_for(lambda: errors("connect-1") == wanted(), lambda: errors("connect-1"), 30)
+    assert errors("consumer-1") == [[0, 0, 0]] * 3
 
 
 def test_a_source_is_stored_once_though_its_workers_coordinator_is_frozen(site):

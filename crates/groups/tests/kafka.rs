@@ -461,3 +461,16 @@ fn a_kafka_group_without_offsets_is_open_only_to_rights_that_cover_its_makers() 
     shard.rights = only(&["invoices", "refunds"]);
     assert_eq!(shard.join("b"), Ok(Answer::Wait));
 }
+
+/// Release 0.2 describes a group without offsets to any consumer, with its members' ids.
+#[test]
+#[should_panic(expected = "a stranger has taken the group")]
+fn known_issue_a_stranger_who_learnt_a_members_id_before_the_safeguards_can_take_its_group() {
+    let mut shard = Shard::new();
+    shard.rights = Rights::Only(vec!["vans".into()]);
+    shard.join("a").unwrap();
+    shard.coordinator.set_safeguards(true);
+    shard.rights = Rights::Only(vec!["alerts".into()]);
+    _ = shard.ask(Action::Heartbeat(speaker("a", 1)));
+    assert_eq!(shard.join("stranger"), Err(Error::Unauthorized), "a stranger has taken the group");
+}

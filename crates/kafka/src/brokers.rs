@@ -147,12 +147,15 @@ impl Cluster {
     }
 
     /// Takes the client's first choice out of what it is shown, unless no other can be used. That is its coordinator.
+    /// All the rest are shown, or it could be left with a single broker long after the others had come back.
     pub fn leave_out_coordinator(&mut self) {
         if self.has_first_choice && self.brokers.len() > 1 && self.entry_nodes.len() <= ENTRY_NODES {
             self.brokers.remove(0);
             self.own = self.own.and_then(|own| own.checked_sub(1));
             self.entry_nodes = self.entry_nodes.iter().filter_map(|place| place.checked_sub(1)).collect();
         }
+        let others = std::mem::take(&mut self.unusable).into_iter().skip(usize::from(!self.has_first_choice));
+        self.brokers.extend(others.map(|(broker, _)| broker));
     }
 
     /// Has this node lead every slot, if it can be used. The client has shown that it can reach it.
@@ -262,7 +265,8 @@ mod tests {
             let others = Vec::from_iter((0..nodes).filter(|it| *it != first));
             assert_eq!(shown(nodes, &[]), others.iter().copied().collect());
             assert_eq!(shown(nodes, &[first]), shown(nodes, &[]));
-            assert_eq!(shown(nodes, &others), [first].into());
+            assert_eq!(shown(nodes, &others), (0..nodes).collect());
+            assert!(nodes == 2 || shown(nodes, &others[..1]) == shown(nodes, &[]));
         }
     }
 

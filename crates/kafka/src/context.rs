@@ -90,9 +90,14 @@ impl Context {
 
     /// The cluster as this client is to see it. It waits for the node to join one.
     pub async fn cluster(&self) -> Cluster {
+        self.cluster_from(self.connection.peer).await
+    }
+
+    /// The same, were the client at this address.
+    pub async fn cluster_from(&self, peer: IpAddr) -> Cluster {
         loop {
             match (self.connection.find_brokers)().await {
-                Some(brokers) => return Cluster::new(brokers, self.connection.peer, &self.client_id),
+                Some(brokers) => return Cluster::new(brokers, peer, &self.client_id),
                 None => tokio::time::sleep(RETRY).await,
             }
         }

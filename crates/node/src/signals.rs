@@ -93,7 +93,9 @@ pub(crate) fn on_forwarded(client: Caller, bytes: &[u8], copy: &MapCopy, cx: &mu
                 cx.peers.post(node, PeerMessage::Forwarder(client));
                 cx.peers.post(node, PeerMessage::Signal(to, signal.clone()));
             }
-            if let Some(changes) = copy.changes_after(map_index) {
+            if let Some(changes) =
+                cx.forwarding.pace_changes(cx.now.instant, || copy.changes_after(map_index))
+            {
                 forward(client, sender, Forwarded::Map(changes), map, cx);
             }
         }

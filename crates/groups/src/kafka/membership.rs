@@ -18,8 +18,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::MAX_NAME_BYTES;
 use tidelog_protocol::wire::kafka_group::{
-    Answer, CONNECT, Error, Join, Joined, MemberDescription, MemberName, Phase, Profile, Speaker, Summary,
-    Synced, Ticket,
+    Answer, Error, Join, Joined, MemberDescription, MemberName, Phase, Profile, Speaker, Summary, Synced,
+    Ticket,
 };
 use tidelog_protocol::{codec, marks};
 
@@ -28,6 +28,8 @@ use super::takers::Takers;
 
 /// Clients have at most four.
 const MAX_PROTOCOLS: usize = 16;
+/// The protocol type of a group of Connect's workers.
+const CONNECT: &str = "connect";
 /// A worker of Connect's leaves a frozen node only at its session timeout. Were it expelled then, another might run its tasks too.
 const WORKERS_GRACE: Duration = Duration::from_secs(5);
 

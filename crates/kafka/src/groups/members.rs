@@ -24,8 +24,7 @@ pub(crate) async fn join(cx: &Context, mut request: JoinGroupRequest) -> JoinGro
     let response = JoinGroupResponse::default().with_member_id(request.member_id.clone());
     if request.member_id.is_empty() {
         let prefix = request.group_instance_id.as_ref().unwrap_or(&cx.client_id);
-        let (id, mark) = (Uuid::from_u128(rand::random()), workers::mark(&request.protocol_type));
-        (request.member_id, is_new) = (format!("{prefix}-{id}{mark}").into(), true);
+        (request.member_id, is_new) = (format!("{prefix}-{}", Uuid::from_u128(rand::random())).into(), true);
         // If it joined now and the answer were lost, it would join again, and leave a member that nobody speaks for.
         if cx.version >= 4 && request.group_instance_id.is_none() {
             lock(&cx.connection.groups).new_member = Some(request.member_id.clone());
@@ -124,7 +123,7 @@ pub(crate) async fn heartbeat(cx: &Context, request: HeartbeatRequest) -> Heartb
     let mut answer = ask(cx, &request.group_id, Action::Heartbeat(speaker)).await;
     if answer.is_ok() && outdated::must_join_again(cx, &request.member_id) {
         answer = Err(ResponseError::RebalanceInProgress);
-    } else if answer.is_ok() && workers::should_move_back(cx, &request.member_id).await {
+    } else if answer.is_ok() && workers::should_move_back(cx).await {
         answer = Err(ResponseError::NotCoordinator);
     }
     HeartbeatResponse::default().with_error_code(code(&answer))

@@ -47,7 +47,10 @@ pub(crate) async fn find_coordinator(
     };
     let found = match request.key_type {
         GROUP_KEY => {
-            let entry_node = cx.cluster().await.entry_node().clone();
+            let entry_node = match workers::cluster(cx).await {
+                Some(cluster) => cluster.entry_node().clone(),
+                None => cx.cluster().await.entry_node().clone(),
+            };
             Coordinator::default()
                 .with_node_id(entry_node.id)
                 .with_host(entry_node.host)

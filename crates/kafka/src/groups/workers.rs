@@ -4,30 +4,33 @@
 //! A source then starts again from an old offset. It asks any broker that it has been shown, and would wait 40 s for a frozen one.
 //! So it is never shown the node that is its first choice of coordinator, and it is sent back to that once all are well.
 
-use kafka_protocol::messages::MetadataRequest;
-use tidelog_protocol::wire::kafka_group::CONNECT;
+use std::net::Ipv4Addr;
 
+use crate::brokers::Cluster;
 use crate::context::Context;
 use crate::lock;
 use crate::software::Software;
 
-/// It ends a worker's member id. A heartbeat on a new connection has nothing else to tell one by.
-const MARK: &str = "-worker";
+/// By default the rest of a worker's `client.id` is its address. Nothing else tells its first request from a consumer's.
+const PREFIX: &str = "connect-";
+/// If two nodes disagree about a third, each sends it to the other. It is then at rest for most of the time.
+const HEARTBEATS_BEFORE_A_MOVE: u8 = 2;
 
-pub(super) fn mark(protocol_type: &str) -> &'static str {
-    if protocol_type == CONNECT { MARK } else { "" }
-}
-
-/// A worker asks about every topic. So does Java's consumer of a pattern, which can do without one broker.
-pub(crate) fn may_be_asking(cx: &Context, request: &MetadataRequest) -> bool {
-    request.topics.is_none() && *lock(&cx.connection.software) == Software::Java
+/// The cluster as a worker is to see it, if this is one. Behind proxies each node sees it at another address, so that does not count.
+pub(crate) async fn cluster(cx: &Context) -> Option<Cluster> {
+    if !cx.client_id.starts_with(PREFIX) || *lock(&cx.connection.software) != Software::Java {
+        return None;
+    }
+    Some(cx.cluster_from(Ipv4Addr::UNSPECIFIED.into()).await)
 }
 
 /// Whether this node is a worker's coordinator in place of one that is back. It must ask some broker, so none may be frozen.
-pub(super) async fn should_move_back(cx: &Context, member_id: &str) -> bool {
-    if !member_id.ends_with(MARK) {
-        return false;
-    }
-    let cluster = cx.cluster().await;
-    cluster.unusable.is_empty() && cluster.own().is_some_and(|own| own != cluster.entry_node().id)
+/// Below version 3 that one may choose otherwise.
+pub(super) async fn should_move_back(cx: &Context) -> bool {
+    let Some(cluster) = cluster(cx).await.filter(|_| (cx.connection.has_safeguards)()) else { return false };
+    let heartbeats = &mut lock(&cx.connection.groups).heartbeats;
+    *heartbeats = heartbeats.saturating_add(1);
+    *heartbeats > HEARTBEATS_BEFORE_A_MOVE
+        && cluster.unusable.is_empty()
+        && cluster.own().is_some_and(|own| own != cluster.entry_node().id)
 }

@@ -50,7 +50,10 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
     } else if is_stuck {
         lock(&cx.connection.prompts).led_at = Some(Instant::now());
         cluster.lead_from_here();
-    } else if workers::may_be_asking(cx, &request) {
+    } else if request.topics.is_none()
+        && let Some(of_a_worker) = workers::cluster(cx).await
+    {
+        cluster = of_a_worker;
         cluster.leave_out_coordinator();
     }
     lock(&cx.connection.groups).lister = Some(cluster.lister);

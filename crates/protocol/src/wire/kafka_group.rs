@@ -15,8 +15,6 @@ use crate::StreamId;
 
 /// The longest text that may be committed with an offset, as in Kafka.
 pub const MAX_METADATA_BYTES: usize = 4096;
-/// The protocol type of a group of Connect's workers.
-pub const CONNECT: &str = "connect";
 
 /// Something to do to one group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

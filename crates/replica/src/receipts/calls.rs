@@ -204,6 +204,12 @@ mod tests {
         assert!(doubted(&pushed_out(0..100_000), 100_000..110_000) < 250);
     }
 
+    /// That is why a filter is not kept for good.
+    #[test]
+    fn most_other_calls_are_doubted_after_a_million() {
+        assert!(doubted(&pushed_out(0..1_000_000), 1_000_000..1_010_000) > 8000);
+    }
+
     #[test]
     fn no_call_is_missed_whatever_the_filters_size() {
         for bytes in [0, 1000, usize::MAX] {

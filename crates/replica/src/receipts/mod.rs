@@ -277,6 +277,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "its retry is stored again")]
+    fn known_issue_a_call_whose_receipt_has_expired_is_not_in_doubt() {
+        let mut table = ReceiptTable::default();
+        add(&mut table, 0..1);
+        table.forget(Instant(0), usize::MAX);
+        table.forget(table.wake_at(), usize::MAX);
+        let is_known = table.get(0).is_some() || table.calls.may_have_lost_a_row(Call::of(0));
+        assert!(is_known, "its retry is stored again");
+    }
+
+    #[test]
     fn a_row_that_is_inherited_twice_takes_one_place() {
         let mut table = ReceiptTable::default();
         (0..2).for_each(|_| add(&mut table, 0..3));
