@@ -27,3 +27,4 @@ pub use report::{
     AT_ODDS_ON_THE_STORE, Capacity, Lack, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY, OUTVOTED_ON_THE_STORE,
     PartitionReport, Remains, Report, STRAYS_FROM_THE_STORE, Survivor, Wait,
 };
+pub use tails::leads_to;

@@ -15,7 +15,7 @@ pub(crate) fn meet_every_majority(sound: usize, replicas: usize) -> bool {
 
 /// Whether `log` is the start of the one with the `real` ending. It is if its last entry is from the same leader.
 /// One that has just the same records will do too: a later leader may have added an entry after the seal.
-pub(crate) fn leads_to(log: &Remains, real: &Ending) -> bool {
+pub fn leads_to(log: &Remains, real: &Ending) -> bool {
     let last = log.ending.position;
     let has_the_same_records = (log.ending.offset, log.ending.digest) == (real.offset, real.digest);
     has_the_same_records || last.term == real.position.term && last <= real.position

@@ -34,6 +34,18 @@ pub struct Inheritance {
     pub commits: Arc<Commits>,
 }
 
+/// The longest start of a sealed partition that has been salvaged, from folders that are older than its seal.
+fn stored_start(entry: &Entry, logs: &[&Salvaged]) -> Option<(Ending, Object)> {
+    let (start, real) = (entry.partition.start, entry.partition.ending?);
+    let is_a_start = |log: &&&Salvaged| {
+        log.remains.start == Some(start)
+            && (start + 1..real.offset).contains(&log.remains.ending.offset)
+            && (log.tail_records() == 0 || crate::leads_to(&log.remains, &real))
+    };
+    let starts = logs.iter().filter(is_a_start).filter_map(|log| Some((log.remains.ending, log.object?)));
+    starts.max_by_key(|(ending, _)| ending.offset)
+}
+
 /// A map that has been restored: its last partition and attempt, and the children of the reshards that were rolled back.
 pub type RestoredFrom = (PartitionId, super::Attempt, Vec<PartitionId>);
 
@@ -152,13 +164,16 @@ impl Map {
             };
             let short_parents = entry.partition.parents.iter().filter(|it| cut_short.contains(*it)).count();
             let logs = salvage.logs(id);
-            let kept = stored(entry, &logs).filter(|_| short_parents == 0);
+            let all = stored(entry, &logs);
+            let start =
+                stored_start(entry, &logs).filter(|_| all.is_none() && !unpublished.contains_key(&id));
+            let kept = all.or(start).filter(|_| short_parents == 0);
             let ending = kept.map_or(Ending::empty_at(entry.partition.start), |(ending, _)| ending);
             let is_empty = entry.partition.ending.is_some_and(|it| it.offset == entry.partition.start);
             let completeness = match unpublished.get(&id) {
                 _ if short_parents > 0 => Completeness::MayBeShort,
                 Some(completeness) => *completeness,
-                None if kept.is_some() || is_empty => Completeness::Whole,
+                None if all.is_some() || is_empty => Completeness::Whole,
                 None => Completeness::MayBeShort,
             };
             let is_whole = completeness != Completeness::MayBeShort;
@@ -172,6 +187,7 @@ impl Map {
             // The loss of a partition whose parents were all cut short has been told with theirs.
             if completeness != Completeness::Whole && short_parents < entry.partition.parents.len().max(1) {
                 let log = kept.and_then(|(_, object)| logs.iter().find(|log| log.object == Some(object)));
+                let log = log.filter(|_| start.is_none());
                 let sure =
                     log.filter(|log| !salvage.is_committed(&log.remains)).map_or(ending, |log| log.committed);
                 let (range, since) = (entry.partition.range, sure.last_saved_at.max(entry.opened_at));

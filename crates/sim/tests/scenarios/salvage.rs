@@ -438,6 +438,34 @@ fn a_tail_that_only_one_of_three_old_copies_has_is_not_kept() {
     });
 }
 
+#[test]
+fn a_salvage_of_a_backup_that_was_taken_node_by_node_keeps_the_start_of_a_sealed_partition() {
+    disaster(5, 1).losing_records().play(|s| {
+        let id = crate::late_nodes::roll_until(s, P1, |on| !on.contains(&0));
+        let holders: [_; 3] = s.members(id);
+        s.save(Van(1));
+        let early = crate::histories::back_up(s);
+        s.save(Van(1));
+        s.hold_store_requests("", secs(3600));
+        s.rolled(id);
+        let late = crate::histories::back_up(s);
+        cut_all_power(s);
+        s.calm();
+        for node in s.nodes() {
+            s.restore(
+                node,
+                if holders.contains(&node) { &early[node] } else { &late[node] },
+                Restoration::Files,
+            );
+            s.salvage(node).unwrap();
+        }
+        s.restore_beside(3);
+        crate::forced_seals::expect_end(s, id, 1);
+        let is_listed = s.restored().unwrap().losses.iter().any(|it| it.from == 1);
+        s.expect(Promise::Saved, is_listed, "the loss is not listed from there");
+    });
+}
+
 /// The two that had the last record are a majority, but one of them is missing.
 #[test]
 #[should_panic(expected = "is not restored")]

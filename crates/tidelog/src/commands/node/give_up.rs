@@ -48,7 +48,8 @@ fn explain(address: &Address, stakes: &Stakes) -> Vec<String> {
         )
     } else {
         format!(
-            "The folders of {} node(s), among them {address}, may lack saved records. If a later one can be found, start its node with that.",
+            "The folders of {} node(s), among them {address}, may lack saved records. If a later one can be found, start its node with that. \
+             A sealed partition of which they all have only a start ends there.",
             stakes.what.len()
         )
     }];
