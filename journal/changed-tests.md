@@ -312,7 +312,17 @@ The second excuse has since been taken out too, and 1,500 seeds need none. An ob
 
 ## A whole run of the mutants
 
-Some survived, since a later rule now covers the case that their scenario plays. No scenario was weakened: each such mutant has a new test, in which only its own rule helps.
+At dec1571d, 625 of 648 were killed. Most of the others survived since a later rule now covers the case that their scenario plays, and one since its quote had come to match another line.
+No scenario was weakened. Those that were mended have a new test, in which only their own rule helps. These are left:
+
+| mutant | why |
+|---|---|
+| a removed voter says what it knows to be committed; an observer comes forward unasked | Their scenarios pass without them, also at version 2 and with 24 nodes |
+| a client is told that the controller is holding its call; a node that was down is told who was given up; a read of a topic tells its slots where they ended; pieces beyond the brake's limit lower it too | The same. No other scenario has been tried |
+| three about light callers in a flood | Their scenarios fail with no mutant, at seeds 9, 16 and 21 of 30, with waits of 5.2 to 5.6 s. That is [a known issue](bugs/a-light-write-was-refused-for-its-company.md). bfbccf96 passes all 90 seeds, with much the same median wait, so a fix since then may have made it commoner. To take out the wait for a probe on a new connection does not help |
+| no leader is moved for balance while its partition is overloaded | Its 30 seeds took over ten minutes on a busy machine |
+
+Two other things were changed, and a second reader finds the check as strict as it was:
 
 | | |
 |---|---|
