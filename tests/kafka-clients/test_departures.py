@@ -61,6 +61,25 @@ def test_a_node_that_has_come_back_lets_its_stand_in_store_earlier_batches(site)
     assert time.monotonic() - began >= 0.5
 
 
+def test_a_node_that_has_come_back_counts_that_time_from_when_the_partition_answers(site):
+    """On slow disks a handover takes longer than all of it."""
+    topic = site.create("slow", 1, "--replicas", 1)
+    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
+    back = (holder + 1) % 3
+    site.nodes.kill(back)
+    wait_for(lambda: not is_open(site.nodes.nodes[back]["kafka"]), lambda: "it is still running")
+    site.nodes.up()
+    wait_for(lambda: Connection(site.nodes, back).produce(topic, batch("any"))[0] == 0, lambda: "refused")
+    connection = Connection(site.nodes, back)
+    with paused(site.nodes.nodes[holder]):
+        began = time.monotonic()
+        connection.begin_produce(topic, batch("later"))
+        time.sleep(0.7)
+    connection.produced()
+    assert time.monotonic() - began >= 1.2
+
+
 def test_a_client_that_was_led_to_one_node_is_soon_made_to_ask_again(site):
     """If that node froze, no other could prompt it."""
     topic, connection = site.create("led", 12), Connection(site.nodes)

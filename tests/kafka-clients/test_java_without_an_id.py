@@ -38,7 +38,7 @@ def test_a_node_that_stops_stores_what_java_sends_and_has_it_pause_before_it_han
     time.sleep(0.3)
     connection.socket.sendall(request[-1:])
     error, *_, throttle_ms = struct.unpack(">hqqqi", connection.receive()[-30:])
-    assert error == 0 and throttle_ms > 0
+    assert error == 0 and throttle_ms >= 3000
     with pytest.raises(ConnectionError):
         connection.receive()
     assert values(site, topic) == ["first", "second"]

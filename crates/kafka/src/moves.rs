@@ -8,17 +8,22 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use kafka_protocol::messages::ProduceRequest;
-use tidelog_protocol::timing::{BACKOFF, POLL, REQUEST_TIMEOUT};
+use tidelog_protocol::timing::{BACKOFF, POLL, RECENT, REQUEST_TIMEOUT};
+use tidelog_protocol::wire::ClaimStep;
 
 use crate::context::Context;
 use crate::records::Batch;
 use crate::software::Software;
+use crate::topic::Topic;
 use crate::wire::Label;
 use crate::{TooLate, lock};
 
 /// A client keeps its stand-in until it next asks who leads. By default that is within five minutes, or ten for Sarama.
 const MOVES_BACK_WITHIN: Duration = Duration::from_secs(11 * 60);
+/// What is left of a stop by the time that a client has moved.
+const LONGEST_HANDOVER: Duration = Duration::from_millis(2500);
 
 /// By then, whatever Java had sent before its last answer has come, and it is still pausing.
 const QUIET: Duration = Duration::from_millis(400);
@@ -55,11 +60,11 @@ impl Stay {
         lock(&self.quiet_since).is_none()
     }
 
-    /// For how long its client should send nothing.
+    /// For how long its client should send nothing. That is as long as a stop can take, or it would go on while slow answers are due.
     pub fn throttle_ms(&self) -> i32 {
         let is_ending = self.is_ending.load(Relaxed);
         self.is_told.store(is_ending, Relaxed);
-        if is_ending { REQUEST_TIMEOUT.as_millis() as i32 } else { 0 }
+        if is_ending { RECENT.as_millis() as i32 } else { 0 }
     }
 
     /// Ends when it is time to hang up.
@@ -102,11 +107,19 @@ pub(crate) async fn let_clients_leave(restarted_at: Instant) {
 }
 
 /// Holds a connection's first write. What makes a client move back is often the next node's stop, so its last batch at
-/// the stand-in may be waiting for a handover.
+/// the stand-in may be waiting for a handover. That takes as long as the disks do, so the time runs once every partition answers.
 pub(crate) async fn let_earlier_batches_land(cx: &Context, request: &ProduceRequest) {
     if cx.connection.may_be_moving_back.swap(false, Relaxed) && needs_order(request) {
+        let asking = join_all(request.topic_data.iter().map(|it| ask_every_partition(cx, &it.name)));
+        _ = tokio::time::timeout(LONGEST_HANDOVER, Box::pin(asking)).await;
         tokio::time::sleep(BACKOFF).await;
     }
+}
+
+async fn ask_every_partition(Context { session, .. }: &Context, topic: &str) {
+    let Ok(Topic { stream, slots, routes, .. }) = session.topic(topic).await else { return };
+    let firsts = routes.iter().map(|(range, _)| slots.of_hash(range.first()));
+    join_all(firsts.map(|it| session.writer.claim(&stream, (it, &[]), ClaimStep::Ask, LONGEST_HANDOVER))).await;
 }
 
 /// Whether a stopping node should serve a new connection that has begun with these bytes. Java may just have been hung up on, and

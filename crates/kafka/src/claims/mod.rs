@@ -38,8 +38,8 @@ pub(crate) struct Allowance {
 }
 
 impl Allowance {
-    pub fn of(batches: usize) -> Self {
-        Self { until: Instant::now() + PATIENCE, batches: batches.max(1) as u32 }
+    pub fn of(arrived_at: Instant, batches: usize) -> Self {
+        Self { until: arrived_at + PATIENCE, batches: batches.max(1) as u32 }
     }
 
     fn for_a_batch(self) -> Duration {
