@@ -60,7 +60,8 @@ The changed test is as strict: its old steps and its demand are kept as `[5]`, w
 - A node whose buffer is over a quarter full.
 - A producer that has another request in flight for the slot, as a busy one always has. See above.
 - Up to five batches that were on their way to the leader when it went. They are sent again, since the leader may have stored them and only a resend can find that out.
-  If it has, no node can tell the retry at another node from a new record. If it has not, they could be held too, but they share their numbers with other connections' batches, which would all have to wait. That was not built.
+  If it has, no node can tell the retry at another node from a new record. If it has not, they could be held too, but they share their numbers with other connections' batches, which all have to wait.
+  That was built: the record was then stored once, but another producer waited 26 s for a partition that was well again, where it had waited 4 ms. So it was withdrawn.
   `test_a_batch_that_timed_out_is_not_stored_beside_a_retry_that_the_node_cannot_know` shows it, and is still expected to fail.
 - A slot that moves back within 4 s of the last timeout.
 - A record that its application has sent afresh within 4 s.

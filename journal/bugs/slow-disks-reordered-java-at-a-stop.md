@@ -8,7 +8,7 @@ And Java was told to pause for a second. It then sent more while earlier answers
 **Fix.** The half second runs once every partition of the request's topics has answered. Java is told to pause for as long as a stop can take.
 
 **Tests.** `test_a_node_that_has_come_back_counts_that_time_from_when_the_partition_answers`, and `test_a_node_that_stops_stores_what_java_sends_…`, which now demands the whole pause.
-With syncs of 0.2 s the tester's script had 22 records doubled and two stops of 11 out of order before. RESULT
+With syncs of 0.2 s the tester's script had 22 records doubled and two stops of 11 out of order before. Now it had none of either in 26 stops, nor in 17 with syncs of 0.1 s.
 
 **Cost.** For eleven minutes after a restart, a connection's first such write waits up to 3 s if any partition of its topic is down.
 
