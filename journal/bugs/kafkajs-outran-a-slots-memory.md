@@ -21,3 +21,6 @@ To have the slot refuse a 65th was rejected: batches that were given up stay asi
 **Tests.** `a_row_displaces_no_more_batches_than_it_can_remember_until_their_retries` and `nor_do_batches_that_were_given_up_push_out_one_that_may_come_a_second_time`.
 
 **Cost.** Such a producer gets `KAFKA_STORAGE_ERROR` in that slot for up to two minutes.
+
+**A tester of that fix** shut a slot with no fault. A producer connected for each send, and 49 sends each had a good record and one that was too large. The good ones were stored, and no later connection knew that their sends had failed for good.
+Now, but for a producer's first connection, nothing is stored of a request that has such a record: `test_sends_that_fail_for_good_do_not_shut_a_slot_to_a_kafkajs_that_connects_for_each`.

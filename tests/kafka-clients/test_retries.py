@@ -31,6 +31,21 @@ def test_a_kafkajs_record_that_differs_from_a_failed_one_only_in_its_time_is_sto
     assert values(site, topic) == ["parked", "parked"]
 
 
+def test_sends_that_fail_for_good_do_not_shut_a_slot_to_a_kafkajs_that_connects_for_each(site):
+    topic = site.create("poison", 2)
+    script = """
+        const refused = { partition: 1, key: "k".repeat(1025), value: "" }, errors = new Set();
+        for (let n = 0; n < 60; n++) {
+          await send({ key: "van", value: `${n}` }, refused).catch((it) => errors.add(it.type));
+          await producer.disconnect();
+          await producer.connect();
+        }
+        await send({ key: "van", value: "last" });
+        console.log(...errors);"""
+    assert kafkajs(site, site.nodes.nodes[0]["kafka"], topic, script).finish().lines() == ["INVALID_RECORD"]
+    assert values(site, topic)[-1] == "last"
+
+
 @pytest.mark.parametrize("times", ["undefined", "1000 + n"], ids=["set at each try", "given"])
 def test_kafkajs_stores_each_of_many_sends_once_when_answers_are_lost(site, times):
     topic = site.create(f"lossy-{len(times)}", 3)

@@ -119,7 +119,8 @@ pub(crate) async fn let_earlier_batches_land(cx: &Context, request: &ProduceRequ
 async fn ask_every_partition(Context { session, .. }: &Context, topic: &str) {
     let Ok(Topic { stream, slots, routes, .. }) = session.topic(topic).await else { return };
     let firsts = routes.iter().map(|(range, _)| slots.of_hash(range.first()));
-    join_all(firsts.map(|it| session.writer.claim(&stream, (it, &[]), ClaimStep::Ask, LONGEST_HANDOVER))).await;
+    join_all(firsts.map(|it| session.writer.claim(&stream, (it, &[]), ClaimStep::Ask, LONGEST_HANDOVER)))
+        .await;
 }
 
 /// Whether a stopping node should serve a new connection that has begun with these bytes. Java may just have been hung up on, and

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::ProduceResponse;
 use kafka_protocol::messages::produce_request::TopicProduceData;
+use kafka_protocol::messages::produce_response::PartitionProduceResponse;
 use tidelog_client::{AppendError, Sequence};
 use tidelog_protocol::wire::{Caution, Look, Unheard};
 use tidelog_protocol::{Fingerprint, Fingerprints, Record, Timestamp};
@@ -20,6 +22,8 @@ use crate::stalls::{Numbers, Turn};
 use crate::topic::Topic;
 use crate::{PATIENCE, lock};
 
+pub(super) const SPARED: ResponseError = ResponseError::NotEnoughReplicas;
+
 /// What a request has for one topic.
 struct Share {
     topic: Topic,
@@ -33,6 +37,8 @@ struct Share {
     numbers: Vec<Numbers>,
     /// Its records' latest time.
     made_at: Option<Timestamp>,
+    /// The slots whose batches will be refused for good.
+    bad: Vec<i32>,
 }
 
 /// What has been made of a request.
@@ -43,9 +49,26 @@ pub(super) struct Judged {
     pub is_listening: bool,
     turn: Option<Turn>,
     is_keyless: bool,
+    /// Each by its topic's place and its slot.
+    bad: BTreeSet<(usize, i32)>,
 }
 
 impl Judged {
+    /// Whether this batch must not be stored, since another's refusal will fail the send. A later connection would not know
+    /// that, and its slot would await its retry.
+    pub fn spares(&self, place: usize, slot: i32) -> bool {
+        !self.bad.is_empty() && !self.bad.contains(&(place, slot))
+    }
+
+    /// KafkaJS goes by the first error, and a client that only looks like it retries the batches that were spared.
+    pub fn put_refusals_first(&self, response: &mut ProduceResponse) {
+        if !self.bad.is_empty() {
+            let is_spared = |it: &PartitionProduceResponse| it.error_code == SPARED.code();
+            response.responses.iter_mut().for_each(|it| it.partition_responses.sort_by_key(is_spared));
+            response.responses.sort_by_key(|it| it.partition_responses.iter().all(is_spared));
+        }
+    }
+
     /// Its answer is ready. The next request waits until this is dropped.
     pub async fn before_answer(&self, cx: &Context, has_failed: bool) {
         let (Some(turn), stalls) = (&self.turn, &cx.connection.stalls) else { return };
@@ -63,7 +86,13 @@ impl Judged {
 
 pub(super) async fn judge(cx: &Context, written: &[TopicProduceData]) -> Judged {
     let connection = &cx.connection;
-    let mut judged = Judged { requests: Ok(Vec::new()), is_listening: false, turn: None, is_keyless: false };
+    let mut judged = Judged {
+        requests: Ok(Vec::new()),
+        is_listening: false,
+        turn: None,
+        is_keyless: false,
+        bad: BTreeSet::new(),
+    };
     if cx.write.is_none() || !lock(&connection.contests).may_be_kafkajs(cx.version, true) {
         return judged;
     }
@@ -85,6 +114,11 @@ pub(super) async fn judge(cx: &Context, written: &[TopicProduceData]) -> Judged 
         lock(&connection.doubts).on_unanswered();
     }
     judged.is_keyless = shares.iter().flatten().any(|it| it.request.is_some());
+    for (place, share) in shares.iter().enumerate().filter_map(|(place, it)| Some((place, it.as_ref()?))) {
+        if lock(&connection.keyless).new_producer != Some(share.producer) {
+            judged.bad.extend(share.bad.iter().map(|slot| (place, *slot)));
+        }
+    }
     // Its retry may be stored already, in other slots, and its producer may have gone on from that.
     let has_left = || judged.is_keyless && connection.stalls.has_hung_up();
     if !has_left() {
@@ -132,7 +166,7 @@ impl Share {
     /// Unless it is not an idempotent KafkaJS's.
     async fn of(cx: &Context, data: &TopicProduceData) -> Result<Option<Self>> {
         let (mut request, mut lacks_a_key, mut batches, mut id) = (0u32, false, Vec::new(), None);
-        let (mut prints, mut numbers, mut made_at) = (BTreeSet::new(), Vec::new(), None);
+        let (mut prints, mut numbers, mut made_at, mut bad) = (BTreeSet::new(), Vec::new(), None, Vec::new());
         for slot in &data.partition_data {
             let Ok(batch) = Batch::decode(slot.records.as_deref().unwrap_or_default()) else { continue };
             let Some(sequence @ Sequence { producer, epoch: 0, first }) =
@@ -142,14 +176,15 @@ impl Share {
             };
             let mut all = Fingerprints::default();
             // A bad batch is refused when it is queued.
-            _ = batch.for_each::<ResponseError>(|record| {
+            let is_sound = batch.for_each::<ResponseError>(|record| {
                 all.add(&record);
                 made_at = made_at.max(record.created_at);
                 let timeless = Fingerprints::of_one(&Record { created_at: None, ..record });
                 (request, lacks_a_key) =
                     (request.wrapping_add(timeless.short() as u32), lacks_a_key || record.null_key);
-                Ok(())
+                record.is_within_limits().then_some(()).ok_or(ResponseError::InvalidRecord)
             });
+            bad.extend(is_sound.is_err().then_some(slot.index));
             id = Some(producer);
             numbers.push((slot.index as u32, first, sequence.after(batch.count as u32).first));
             let (records, times) = all.finish();
@@ -169,7 +204,7 @@ impl Share {
             .into_iter()
             .map(|(slot, first, next)| (((topic.stream.id, slot), producer), first, next))
             .collect();
-        Ok(Some(Self { topic, producer, batches, request, has_twins, numbers, made_at }))
+        Ok(Some(Self { topic, producer, batches, request, has_twins, numbers, made_at, bad }))
     }
 
     /// Fails if its records may be stored in other slots.

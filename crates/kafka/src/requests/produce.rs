@@ -87,7 +87,9 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         };
         let mut slots = Vec::with_capacity(data.partition_data.len());
         for slot in &data.partition_data {
-            slots.push((slot.index, queue_pieces(&cx, (&data.name, &topic), slot, sender).await));
+            let spared = judged.spares(place, slot.index).then(|| Err(kafkajs::SPARED.into()));
+            let topic = spared.as_ref().filter(|_| topic.is_ok()).unwrap_or(&topic);
+            slots.push((slot.index, queue_pieces(&cx, (&data.name, topic), slot, sender).await));
         }
         topics.push((TopicName(data.name.to_string().into()), slots));
     }
@@ -123,6 +125,7 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
                 .for_each(|it| *it = describe(it.index, Err(ResponseError::NotLeaderOrFollower.into())));
             verdicts.numbered.withdraw_refusals();
         }
+        judged.put_refusals_first(&mut response);
         let has_failed = verdicts.limit_retries(&cx, &mut response);
         judged.before_answer(&cx, has_failed).await;
         numbered::withhold_acks(&cx, &mut response, sequences);
