@@ -27,7 +27,11 @@ Entries at version 3 have a new variant, and such a batch has its turn in place 
 An idempotent kafka-python 2.2 sends the same bytes as KafkaJS, but through three connections, which took the turn from each other for ever: 600 records took 22 s.
 So a connection that has lost its turn three times takes no more. That client then has up to three retries on each (`test_a_client_that_only_looks_like_kafkajs_soon_writes_through_three_nodes_unhindered`). Its version 3 and aiokafka have none.
 
+**A tester of turns** still doubled records with one freeze of 15 s, at a `requestTimeout` of 3 s. Several requests lay in the old socket. The first was refused, but the second had the connection ask again, and so took the turn back.
+Now a request begins no turn if it came before the last one's answer, or within a second of a pause of its node. It goes on in the turn that its connection has, or is refused with an error that is retried.
+The tests are `test_requests_that_a_stall_has_held_do_not_take_the_turn_back` and `test_nor_does_one_that_has_lain_in_a_frozen_node`.
+
 ## What is left
 
-A first try that is its connection's first, and comes so late that it takes its turn after the producer has stored the retry and gone on from that, while its client's hang-up does not reach the node.
+A first try that is its connection's first, and that the network holds for so long that it takes its turn after the producer has stored the retry and gone on from that, unless the hang-up comes right behind it.
 It is then just what a new connection's repeat on purpose would be. And a connection of KafkaJS's that has lost its turn to three such tries.

@@ -273,6 +273,37 @@ def test_a_first_try_without_a_key_may_land_between_another_tasks_send_and_its_r
     assert (error, values(site, topic).count("once")) == (0 if has_asked else UNKNOWN_SERVER_ERROR, 1)
 
 
+def go_on_from(new, topic, producer, tries):
+    """The retries are stored in the last slot, and a later send follows them."""
+    for first, value in enumerate([*tries, "next"]):
+        records = batch(value, producer, first, key="van" * (value == "next"))
+        wait_for(lambda it=records: new.produce(topic, it, 7)[0] == 0, lambda: "refused")
+
+
+def test_requests_that_a_stall_has_held_do_not_take_the_turn_back(site):
+    topic, old, new = site.create("taken-back", 8), Connection(site.nodes, 0), Connection(site.nodes, 1)
+    producer = old.producer_id()
+    assert old.produce(topic, batch("before", producer, 0), 6)[0] == 0
+    go_on_from(new, topic, producer, "abcde")
+    stalled(old, topic, [(slot, batch(it, producer, 0, timestamp=1000)) for slot, it in enumerate("abcde")])
+    assert sorted(values(site, topic)) == sorted(["before", *"abcde", "next"])
+
+
+def test_nor_does_one_that_has_lain_in_a_frozen_node(site):
+    topic = site.create("frozen-turn", 8)
+    producer = Connection(site.nodes).producer_id()
+    old, new = Connection(site.nodes, 0), Connection(site.nodes, 1)
+    with paused(site.nodes.nodes[0]):
+        time.sleep(2)
+        old.begin_produce(topic, batch("a", producer, 0))
+        go_on_from(new, topic, producer, "a")
+    with contextlib.suppress(ConnectionError):
+        old.produced()
+    wait_for(lambda: site.nodes.json("status")[0]["healthy"], lambda: site.nodes.json("status"))
+    time.sleep(1)
+    assert values(site, topic) == ["a", "next"]
+
+
 def test_a_client_that_only_looks_like_kafkajs_soon_writes_through_three_nodes_unhindered(site):
     topic, connections = site.create("three-at-once", 3), [Connection(site.nodes, it) for it in range(3)]
     producer, errors = connections[0].producer_id(), []

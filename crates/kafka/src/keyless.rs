@@ -31,8 +31,11 @@ pub(crate) type Writer = (StreamId, u64);
 pub(crate) struct Keyless {
     /// It was issued here, so it has had no earlier connection.
     pub new_producer: Option<u64>,
-    /// Each with its turn.
-    asked: BTreeMap<Writer, u16>,
+    asked: BTreeSet<Writer>,
+    /// Those that it has begun, and not lost.
+    turns: BTreeMap<Writer, u16>,
+    /// As `new_producer`, but for good. Its turn is zero.
+    pub first_of: Option<u64>,
     lost_turns: u8,
     /// Each with its request, its slot and its records.
     suspects: BTreeSet<(Writer, u32, u32, u32)>,
@@ -42,11 +45,23 @@ pub(crate) struct Keyless {
 
 impl Keyless {
     pub fn should_ask(&self, writer: Writer) -> bool {
-        self.new_producer != Some(writer.1) && !self.asked.contains_key(&writer)
+        self.new_producer != Some(writer.1) && !self.asked.contains(&writer)
     }
 
     pub fn turn(&self, writer: Writer) -> u16 {
-        if self.takes_turns() { self.asked.get(&writer).copied().unwrap_or(0) } else { Caution::ANY_TURN }
+        if self.takes_turns() { self.turns.get(&writer).copied().unwrap_or(0) } else { Caution::ANY_TURN }
+    }
+
+    /// Whether it can write without beginning a turn, unless another connection has begun one.
+    pub fn has_a_turn(&self, writer: Writer) -> bool {
+        !self.takes_turns() || self.turns.contains_key(&writer) || self.first_of == Some(writer.1)
+    }
+
+    pub fn on_turn_begun(&mut self, writer: Writer, turn: u16) {
+        if self.turns.len() >= MAX_TOPICS && !self.turns.contains_key(&writer) {
+            self.turns.pop_first().inspect(|(it, _)| _ = self.asked.remove(it));
+        }
+        self.turns.insert(writer, turn);
     }
 
     pub fn takes_turns(&self) -> bool {
@@ -55,8 +70,9 @@ impl Keyless {
 
     /// A batch of this turn has been refused, since another connection has begun a later one.
     pub fn on_turn_lost(&mut self, writer: Writer, turn: u16) {
-        if !self.should_ask(writer) && self.turn(writer) == turn {
-            self.lost_turns = self.lost_turns.saturating_add(1);
+        if self.takes_turns() && self.turn(writer) == turn {
+            let had_it = self.turns.remove(&writer).is_some() | self.first_of.take().is_some();
+            self.lost_turns += u8::from(had_it);
             if self.takes_turns() {
                 self.on_given_up();
             }
@@ -69,11 +85,11 @@ impl Keyless {
     }
 
     /// The slots have told of the batches of earlier connections.
-    pub fn on_told(&mut self, now: Instant, (writer, turn): (Writer, u16), batches: &[(u32, Unheard)]) {
+    pub fn on_told(&mut self, now: Instant, writer: Writer, batches: &[(u32, Unheard)]) {
         if self.asked.len() >= MAX_TOPICS {
             self.asked.pop_first();
         }
-        self.asked.insert(writer, turn);
+        self.asked.insert(writer);
         batches.iter().for_each(|&(slot, batch)| self.on_unheard(now, (writer, slot), batch));
     }
 
@@ -137,7 +153,7 @@ mod tests {
         let mut keyless = Keyless::default();
         keyless.on_told(
             now,
-            (writer, 1),
+            writer,
             &Vec::from_iter((0..).zip(told.map(|(request, it)| batch(request, it)))),
         );
         let mut is_doubted = |request, batches: &[(u32, &str)]| {

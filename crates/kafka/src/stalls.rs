@@ -41,6 +41,8 @@ struct State {
     was_saved: bool,
     /// It showed that the one before was given up.
     had_overtaken: bool,
+    /// The next had begun to come when its answer was let go.
+    was_passed: bool,
     has_hung_up: bool,
     /// When its answer was let go, if that was held, and its records' latest time.
     held: Option<(Instant, Option<Timestamp>)>,
@@ -58,6 +60,8 @@ pub(crate) struct Turn {
     may_be_stale: bool,
     /// The last answer may not have been heard.
     pub is_in_doubt: bool,
+    /// It was sent before that answer, so it does not show that its producer is still here.
+    pub is_blind: bool,
 }
 
 impl Stalls {
@@ -66,6 +70,7 @@ impl Stalls {
         let state = State {
             last_at: Instant::now(),
             held: None,
+            was_passed: false,
             last,
             was_saved,
             had_overtaken,
@@ -84,6 +89,7 @@ impl Stalls {
     ) -> Option<Turn> {
         let (since, guard) = (Instant::now(), self.turn.clone().try_lock_owned().ok());
         batches.sort_unstable();
+        let is_blind = std::mem::take(&mut lock(&self.state).was_passed) || guard.is_none();
         let (may_be_stale, is_in_doubt) = {
             let mut state = lock(&self.state);
             let (mut goes_on, mut goes_back) = (false, false);
@@ -109,7 +115,7 @@ impl Stalls {
             Some(guard) => guard,
             None => self.turn.clone().lock_owned().await,
         };
-        Some(Turn { _guard, since, made_at, may_be_stale, is_in_doubt })
+        Some(Turn { _guard, since, made_at, may_be_stale, is_in_doubt, is_blind })
     }
 
     /// All of a request is about to be acknowledged.
@@ -145,6 +151,7 @@ impl Stalls {
                 let is_overtaken = is_reading();
                 (state.may_be_stale, state.held) = (is_overtaken, Some((Instant::now(), turn.made_at)));
                 state.had_overtaken |= is_overtaken;
+                state.was_passed = is_overtaken;
             }
         }
     }

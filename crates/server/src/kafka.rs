@@ -126,6 +126,11 @@ impl KafkaNode {
         self.writes.is_only_stopping(std::time::Instant::now())
     }
 
+    /// Whether it has just been paused, even briefly.
+    pub fn has_just_paused(&self) -> bool {
+        self.writes.has_just_paused(std::time::Instant::now())
+    }
+
     /// Whether its loop has ended, so that the other nodes are seeing it go.
     pub fn has_ended(&self) -> bool {
         self.standing.has_changed().is_err()

@@ -10,6 +10,8 @@ use tidelog_protocol::timing::REQUEST_TIMEOUT;
 
 /// Less than any of Kafka's clients waits by default.
 const LONG_PAUSE: Duration = Duration::from_secs(15);
+/// Longer than the loop ever rests.
+const SHORT_PAUSE: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Writes(Arc<Mutex<State>>);
@@ -25,6 +27,8 @@ struct State {
     turned_at: Option<Instant>,
     /// When it did so after a long pause. To refuse what was waiting takes far less than a second.
     woke_at: Option<Instant>,
+    /// The same for any pause.
+    stirred_at: Option<Instant>,
 }
 
 /// One that is under way.
@@ -50,7 +54,17 @@ impl Writes {
         if state.is_paused(now) {
             state.woke_at = Some(now);
         }
+        if state.turned_at.is_some_and(|at| now - at >= SHORT_PAUSE) {
+            state.stirred_at = Some(now);
+        }
         state.turned_at = Some(now);
+    }
+
+    /// Whether a request may have lain through a pause that only an impatient client gives up in.
+    pub fn has_just_paused(&self, now: Instant) -> bool {
+        let state = self.lock();
+        state.turned_at.is_some_and(|at| now - at >= SHORT_PAUSE)
+            || state.stirred_at.is_some_and(|at| now - at < REQUEST_TIMEOUT)
     }
 
     /// Lets no more begin, and says whether all have ended.

@@ -96,7 +96,7 @@ pub(super) async fn judge(cx: &Context, written: &[TopicProduceData]) -> Judged 
     if cx.write.is_none() || !lock(&connection.contests).may_be_kafkajs(cx.version, true) {
         return judged;
     }
-    let mut shares = Vec::new();
+    let (mut shares, has_just_paused) = (Vec::new(), (connection.has_just_paused)());
     for data in written {
         match Share::of(cx, data).await {
             Ok(share) => shares.push(share),
@@ -121,9 +121,10 @@ pub(super) async fn judge(cx: &Context, written: &[TopicProduceData]) -> Judged 
     }
     // Its retry may be stored already, in other slots, and its producer may have gone on from that.
     let has_left = || judged.is_keyless && connection.stalls.has_hung_up();
+    let may_be_given_up = has_just_paused || judged.turn.as_ref().is_some_and(|it| it.is_blind);
     if !has_left() {
         judged.is_listening = lock(&connection.contests).on_request();
-        judged.requests = judge_shares(cx, shares, judged.is_listening).await;
+        judged.requests = judge_shares(cx, shares, (judged.is_listening, may_be_given_up)).await;
     }
     if has_left() {
         judged.requests = Err(ResponseError::NotLeaderOrFollower.into());
@@ -134,12 +135,12 @@ pub(super) async fn judge(cx: &Context, written: &[TopicProduceData]) -> Judged 
 async fn judge_shares(
     cx: &Context,
     shares: Vec<Option<Share>>,
-    is_listening: bool,
+    (is_listening, may_be_given_up): (bool, bool),
 ) -> Result<Vec<Option<u32>>> {
     let count: usize = shares.iter().flatten().map(|it| it.batches.len()).sum();
     let verdict = async {
         for share in shares.iter().flatten() {
-            share.refuse_if_moved(cx, shares.len() > 1).await?;
+            share.refuse_if_moved(cx, shares.len() > 1, may_be_given_up).await?;
         }
         for share in shares.iter().flatten().filter(|_| count > 1 && !is_listening) {
             share.refuse_if_contested(cx).await?;
@@ -208,13 +209,18 @@ impl Share {
     }
 
     /// Fails if its records may be stored in other slots.
-    async fn refuse_if_moved(&self, cx: &Context, has_several_topics: bool) -> Result<()> {
+    async fn refuse_if_moved(
+        &self,
+        cx: &Context,
+        has_several_topics: bool,
+        may_be_given_up: bool,
+    ) -> Result<()> {
         let (Context { connection, .. }, Self { topic, producer, .. }) = (cx, self);
         let Some(request) = self.request else { return Ok(()) };
         let writer = (topic.stream.id, *producer);
         if lock(&connection.keyless).should_ask(writer) {
-            let (turn, told) = self.begin_turn(cx).await?;
-            lock(&connection.keyless).on_told(Instant::now(), (writer, turn), &told);
+            let told = self.ask_slots(cx, may_be_given_up).await?;
+            lock(&connection.keyless).on_told(Instant::now(), writer, &told);
         }
         let batches = self.batches.iter().map(|&(slot, _, records)| (slot, Unheard::new(request, records)));
         let batches = batches.filter(|_| !self.has_twins).collect();
@@ -233,18 +239,23 @@ impl Share {
         Err(Error::new(ResponseError::UnknownServerError, why))
     }
 
-    /// Gives the turn, and the batches of earlier ones that may have had no answer.
-    async fn begin_turn(&self, cx: &Context) -> Result<(u16, Vec<(u32, Unheard)>)> {
+    /// Begins a turn, and gives the batches of earlier ones that may have had no answer. A request that `may_be_given_up`
+    /// goes on in the turn that it has, since its producer may have left for a later one.
+    async fn ask_slots(&self, cx: &Context, may_be_given_up: bool) -> Result<Vec<(u32, Unheard)>> {
         let (writer, stream) = (&cx.session.writer, &self.topic.stream);
         let (mut slots, mut told) = (Vec::from_iter(0..self.topic.slots.count()), Vec::new());
         if !(cx.connection.has_safeguards)() {
-            return Ok((0, told));
+            return Ok(told);
         }
-        let turns = writer.look(stream, (&slots, self.producer), Look::Turn, PATIENCE).await?;
-        let last = turns.iter().map(|(_, it)| it.0).max().unwrap_or(0);
-        let turn = Look::turn_after(last, any_but_zero() as u16);
-        let first =
-            if lock(&cx.connection.keyless).takes_turns() { Look::Begin(turn) } else { Look::Request(0) };
+        let (keyless, own, mut first) =
+            (&cx.connection.keyless, (stream.id, self.producer), Look::Request(0));
+        if may_be_given_up && !lock(keyless).has_a_turn(own) {
+            return Err(ResponseError::NotEnoughReplicas.into());
+        } else if !may_be_given_up && lock(keyless).takes_turns() {
+            let turns = writer.look(stream, (&slots, self.producer), Look::Turn, PATIENCE).await?;
+            let last = turns.iter().map(|(_, it)| it.0).max().unwrap_or(0);
+            first = Look::Begin(Look::turn_after(last, any_but_zero() as u16));
+        }
         for look in [first].into_iter().chain((1..).map(Look::Request)) {
             let found = writer.look(stream, (&slots, self.producer), look, PATIENCE).await?;
             slots = found.iter().map(|(slot, _)| *slot).collect();
@@ -253,7 +264,10 @@ impl Share {
                 break;
             }
         }
-        Ok((turn as u16, told))
+        if let Look::Begin(turn) = first {
+            lock(keyless).on_turn_begun(own, turn as u16);
+        }
+        Ok(told)
     }
 
     /// Fails if a slot would [contest](crate::contests) its batch, for one that an earlier connection has left there.

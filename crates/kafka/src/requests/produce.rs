@@ -565,6 +565,7 @@ pub(super) async fn init_producer_id(cx: &Context, request: InitProducerIdReques
         }),
     };
     lock(&cx.connection.keyless).new_producer = issued.ok();
+    lock(&cx.connection.keyless).first_of = issued.ok();
     let response = InitProducerIdResponse::default();
     match issued {
         Ok(id) => {
