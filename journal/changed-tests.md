@@ -385,3 +385,9 @@ The expected failure about that port now holds the node with a request in place 
 
 `plant_each_write_ahead_file` moves the planted file away if [the start names it](bugs/a-nameless-file-passed-after-a-gap.md), and then demands what it did. `a_lost_start_costs_no_write_ahead_file_of_the_run_before_or_after`
 starts the old build once more if it is told to, which it allows only if that ran last.
+
+## Fifty batches in flight
+
+The idempotent form of `test_a_node_that_is_told_to_stop_answers_every_write_that_it_stores` failed in about one run of twenty on busy cores, on 207af5da too. Its one producer had 51 batches in flight, where Kafka allows five.
+When the handover had them sent again, those that the slot no longer remembered were called out of order. It now has the same 51 in flight, from eleven producers, and demands the same.
+It names a library, since an unnamed client that changes producers would be taken for KafkaJS and served one request at a time.

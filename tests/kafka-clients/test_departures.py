@@ -28,12 +28,14 @@ def site(tmp_path_factory, tmp_path):
 def test_a_node_that_is_told_to_stop_answers_every_write_that_it_stores(site, has_id):
     """A producer without an id would send the others again. A refusal could make it overtake itself."""
     topic, connection, saved = site.create("drained", 1), Connection(site.nodes), []
-    producer = connection.producer_id()
+    # No idempotent producer may have over five batches in flight for a slot.
+    producers = [connection.name_library("kgo").producer_id() for _ in range(11 * has_id)]
     with contextlib.suppress(ConnectionError):
         for n in range(10**6):
+            numbers = (producers[n % 11], n // 11) if has_id else ()
             # The node may be gone while its last answers are still unread.
             with contextlib.suppress(ConnectionError):
-                connection.begin_produce(topic, batch(str(n), producer, n) if has_id else batch(str(n)))
+                connection.begin_produce(topic, batch(str(n), *numbers))
             if n == 100:
                 os.kill(site.nodes.nodes[0]["pid"], signal.SIGTERM)
             if n >= 50:
