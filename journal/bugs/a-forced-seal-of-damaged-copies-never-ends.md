@@ -14,3 +14,9 @@ A node that reports any remains is a survivor.
 **Test.** `a_forced_seal_of_copies_that_are_damaged_alike_keeps_what_comes_before`.
 
 **Cost.** None. A replica that returns now makes the file itself, where it used to copy it.
+
+## What is left
+
+A tester damaged one record alike in every holder's shared file. That leaves the partition its leader, so a forced seal is refused, and readers wait there for good. So it is with a sealed file.
+Nothing more is lost, and no answer is wrong. Left to try: take the word of all the holders that they cannot repair it, cut the partition there, and set the rest aside.
+`known_issue_a_sealed_file_that_is_damaged_alike_everywhere_cannot_be_given_up_while_its_holders_are_up` shows it.

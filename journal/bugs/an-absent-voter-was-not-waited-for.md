@@ -19,3 +19,6 @@ The rule was also tried with no exception. One dead node of three then stops all
 `full_disks_let_files_go_though_a_voter_is_dead` fails so under its mutant. So a disk that is nine tenths full lets files go on one other voter's word, as before, and by then `status` has long warned.
 So does a partition that no holder can serve. The nodes that are up get the same answers whichever store they see, so no rule keeps both promises:
 `known_issue_full_disks_let_files_go_to_a_replica_of_the_bucket_that_every_voter_which_is_up_sees`. Nor can anything tell if all the voters see the replica. A voter of release 0.2 cannot be asked.
+
+**A tester of this fix** found that small partitions fill the map long before the disks. With one dead node of three, new streams and splits were refused, and the heap passed `--memory`.
+So the wait also ends while the map has half of its share: `a_dead_voter_does_not_make_the_map_outgrow_its_share_of_the_memory`. The warning had advised a drain, which three nodes refuse.

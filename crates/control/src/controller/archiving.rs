@@ -50,8 +50,9 @@ pub(super) fn absent_voters(survey: &Survey) -> impl Iterator<Item = NodeId> {
     others.filter(|node| !survey.is_up(*node) || !can_use_store(survey, *node))
 }
 
+/// None is waited for once the map is large, since all that nodes hold stays in it.
 fn awaited_voter(survey: &Survey) -> Option<NodeId> {
-    absent_voters(survey).find(|node| !survey.liveness.given_up.contains(node))
+    absent_voters(survey).find(|node| !survey.is_map_large && !survey.liveness.given_up.contains(node))
 }
 
 /// A voter that can use the store, if this leader has long been unable to. Only the leader writes catalogues.
@@ -142,8 +143,8 @@ pub(super) fn warnings(survey: &Survey) -> Vec<String> {
         let seconds = late.as_secs();
         let why = match awaited_voter(survey).and_then(|node| map.member(node)) {
             Some(Member { address, .. }) => format!(
-                "the voter {address} is down or cannot look for their objects. Mend it or drain it. Until then files go only from \
-                 disks that are nearly full"
+                "the voter {address} is down or cannot look for their objects. Mend it, or add a node to take its vote. Until \
+                 then files go only once disks or the map are getting full"
             ),
             None => "their objects are yet to be reread".into(),
         };

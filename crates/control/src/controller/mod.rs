@@ -278,7 +278,7 @@ impl Controller {
     }
 
     /// Whether a voter cannot look in the store. It then wishes to let go only of what cannot wait for that,
-    /// unless an operator has given that voter up.
+    /// unless an operator has given that voter up, or the map is large.
     pub fn lacks_a_voter(&self, now: Now, map: &Map) -> bool {
         let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
         archiving::absent_voters(&survey).next().is_some()
@@ -339,7 +339,8 @@ impl Controller {
     }
 
     fn keep_house(&mut self, now: Now, map: &Map, elapsed: Duration, orders: &mut Vec<Order>) {
-        let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
+        let mut survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
+        survey.is_map_large = weigh(&mut self.weight, &survey).is_large(&survey);
         if let Some(to) = archiving::successor(&survey, &mut self.store_failing_since) {
             tracing::warn!(%to, "handing over, since this node cannot use the object store");
             orders.push(Order::TransferLeader { log: LogId::Metadata, from: self.liveness.me, to });

@@ -21,6 +21,8 @@ pub(super) struct Survey<'a> {
     pub liveness: &'a Liveness,
     pub loads: &'a Loads,
     pub agenda: &'a Agenda,
+    /// The map is half way to its limit, if whoever looks has weighed it.
+    pub is_map_large: bool,
     /// The parents in plans that are on their way through the log.
     claimed: BTreeSet<PartitionId>,
     machines: OnceCell<usize>,
@@ -45,7 +47,19 @@ impl<'a> Survey<'a> {
     ) -> Self {
         let claimed = agenda.plans().flat_map(|plan| parents(plan.reshard)).collect();
         let (time, machines, sites) = (liveness.clock.read(now), OnceCell::new(), OnceCell::new());
-        Self { now: now.instant, time, map, policy, liveness, loads, agenda, claimed, machines, sites }
+        Self {
+            now: now.instant,
+            time,
+            map,
+            policy,
+            liveness,
+            loads,
+            agenda,
+            is_map_large: false,
+            claimed,
+            machines,
+            sites,
+        }
     }
 
     pub fn fitness(&self, node: NodeId) -> Fitness {

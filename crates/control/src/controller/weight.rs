@@ -128,6 +128,11 @@ impl Weight {
         self.map_bytes > survey.policy.memory_bytes / 4
     }
 
+    /// Half full. History must leave it by now, so that nothing is refused.
+    pub fn is_large(self, survey: &Survey) -> bool {
+        self.map_bytes > survey.policy.memory_bytes / 8
+    }
+
     /// Even history must now be made as slowly as it can be.
     pub fn is_overfull(self, survey: &Survey) -> bool {
         self.map_bytes > survey.policy.memory_bytes / 8 * 3

@@ -113,7 +113,23 @@ fn full_disks_let_files_go_though_a_voter_is_dead() {
     });
 }
 
-/// The same requests get the same answers as in the last test.
+#[test]
+fn a_dead_voter_does_not_make_the_map_outgrow_its_share_of_the_memory() {
+    const MEMORY_BYTES: usize = 400_000;
+    archiving(3, 1).with_nodes(|node| node.control.memory_bytes = MEMORY_BYTES).play(|s| {
+        let leader = s.leader(METADATA);
+        s.kill((leader + 1) % 3);
+        s.connect_operator(Some(leader));
+        (0..80).fold(P1, |open, _| {
+            s.wait(ms(400));
+            s.rolled(open)
+        });
+        s.expect(Promise::Overload, s.map().page_of(P1).is_some(), "all history stays in the map");
+        s.create("another");
+    });
+}
+
+/// The same requests get the same answers as when the disks are full and the store is the real one.
 #[test]
 #[should_panic(expected = "is released, and is not in the store")]
 fn known_issue_full_disks_let_files_go_to_a_replica_of_the_bucket_that_every_voter_which_is_up_sees() {

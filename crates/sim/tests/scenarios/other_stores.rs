@@ -60,6 +60,22 @@ fn an_object_that_vanishes_before_its_release_is_uploaded_again() {
     });
 }
 
+/// It is still listed, so only the reread can tell.
+#[test]
+fn an_object_that_is_damaged_before_its_release_is_uploaded_again() {
+    without_pages(3, 1).with_stream(|it| it.local_retention = secs(4)).play(|s| {
+        s.save_everywhere();
+        s.rolled(P1);
+        s.until("it is archived", |world| world.map().is_archived(P1));
+        let name = s.object_of(P1).unwrap();
+        let mut bytes = s.replace_object(&name, None);
+        bytes[9] ^= 1;
+        s.replace_object(&name, Some(bytes));
+        until_released(s, P1);
+        s.expect(Promise::Saved, s.object_of(P1) != Some(name), "it is released to a damaged object");
+    });
+}
+
 #[test]
 fn nothing_is_released_to_an_emptied_store_until_it_is_claimed_and_filled_again() {
     without_pages(3, 1).with_stream(|it| it.local_retention = secs(4)).play(|s| {
