@@ -7,7 +7,7 @@ A member that came back on new connections read the new topic from its old offse
 
 **Fix.** A commit also has the member's id, which a client takes anew from each join's answer. So such a member [is told an id](../../crates/kafka/src/groups/outdated.rs) that ends with the last stream made so far.
 A commit in a later stream is of a topic that has been made since it asked for its offsets. That commit puts every slot that has no offset at 0, and gets `REBALANCE_IN_PROGRESS`, as do its heartbeats.
-It joins again, and reads the new topic from the start, whatever its reset policy. Its other topics' offsets are stored. Any node can judge this, and nothing new is kept.
+It joins again, and reads the new topic from the start. Its other topics' offsets are stored. Any node can judge this, and nothing new is kept.
 
 **Rejected.** To begin a namesake above the old topic's offsets. Offsets would not be dense from zero, tools would show a size of trillions, and the map would have to remember every name that was ever deleted.
 
@@ -16,6 +16,9 @@ It joins again, and reads the new topic from the start, whatever its reset polic
 **Cost.** One commit fails, and what it was for is read again. The id that such a client logs has a suffix that `kafka-consumer-groups` does not show.
 
 ## What is left
+
+A member that is told first that it is out of range, or joins again first, finds no offsets and begins by its reset policy, as in Kafka. With `latest`, which is the default of both, real ones mostly did so, and skipped.
+kafka-python 2.0.2 was mended too. But 3.0.13 keeps its place through a join, and still skips: it got 200 of 300 records, with the fix and without. To expel it first, so that it loses its slots, is left to try.
 
 Until that commit, the member may be given records from its old offset on, ahead of the earlier ones. A consumer that is in no group, or commits nothing, is never told.
 Its fetch is the same bytes as that of one which means that offset of the new topic, so only the rejected way could tell them apart. The two expected failures in `test_fetches.py` show it.
