@@ -23,3 +23,5 @@
 What was saved between the copies is missing, while later records of the same keys may be there. Readers are told of the gap. Only a backup of one instant avoids that.
 A backup whose holders are not all declared old still waits for the file, and `--give-up-history` keeps nothing of a log that falls short. Left to try: have that command ask the holders in the same way.
 `known_issue_a_sealed_partition_is_given_up_whole_though_a_holder_has_its_start` shows it.
+
+`node give-up` is refused if some node's backup has a later map than every voter's log, as in one of twelve random runs. Nothing is lost by that: start the voters alone first, or salvage and restore.

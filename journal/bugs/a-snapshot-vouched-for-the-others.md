@@ -18,3 +18,9 @@ The first try had every exposed replica wait for a controller. Then one old disk
 **Cost.** While the controller is halted for that reason no client is served, even by partitions whose disks are all current: whichever way the operator goes on, some records that were saved meanwhile would be lost.
 
 **Left.** Until the leader has heard of the later map, and for two round trips more, the snapshots go on [as after a loss of power](two-histories-both-saved-records.md#what-has-no-fix).
+
+## Once the later node is silent
+
+A later tester rebooted the running node. If the snapshots had committed a change of their own by then, only their being in touch with it held them. So after 6 s they went on, and saved 400 records at used offsets.
+That is how the live side goes on once an operator has switched old disks off. Left to try: have the side whose disks were exposed jump first. The branch that does that today counts as an operator's choice, and would overrule the silent node, so it needs a cause of its own.
+`known_issue_snapshots_use_offsets_again_once_the_node_that_held_them_is_silent` shows it.

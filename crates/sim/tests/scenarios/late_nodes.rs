@@ -341,6 +341,21 @@ fn snapshots_that_nobody_shows_up_save_nothing_while_the_controller_is_halted() 
     });
 }
 
+/// To them it may have been the one with the old disk, which an operator has switched off.
+#[test]
+#[should_panic(expected = "is used again")]
+fn known_issue_snapshots_use_offsets_again_once_the_node_that_held_them_is_silent() {
+    Scenario::of(4, 1).losing_records().reaches("a node was held at a fork").play(|s| {
+        let (_, used) = start_snapshots(s, &[0, 1, 2], secs(3));
+        s.reconnect_all();
+        s.wait(secs(5));
+        s.cut_power(3);
+        s.wait(secs(10));
+        let (_, offset) = next_place(s);
+        s.expect(Promise::Checkpoints, offset > used, format_args!("offset {offset} is used again"));
+    });
+}
+
 #[test]
 fn a_partition_that_must_jump_saves_nothing_while_a_replica_is_down() {
     Scenario::of(4, 1).losing_records().play(|s| {
