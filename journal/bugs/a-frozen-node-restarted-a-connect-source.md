@@ -24,6 +24,7 @@ Now its address does not count, and only a connection's third heartbeat can send
 ## What is left
 
 A worker that has been given another `client.id` is not known for one: its first requests are a consumer's. It gets only the 5 s.
+By reading, a worker may still ask the frozen node if that is a stand-in: while another is unusable, for ten seconds after that is back, or for five minutes after its first choice was removed.
 
 A task that stops for another reason while a node is frozen cannot commit its offset either. That reason can be a second frozen node, or a worker that leaves.
 The copies are new records by every sign, and Kafka prevents them only with transactions. `test_a_connect_source_that_starts_again_from_an_old_offset_is_stored_once` sends them by hand, and is expected to fail.
