@@ -13,3 +13,9 @@ And every twelfth round it lists the objects that nodes still hold, unless a vot
 **Tests.** `a_bad_object_is_uploaded_again_once_a_holder_that_has_the_file_is_back` and `an_object_that_nobody_reads_is_missed_and_uploaded_again`.
 
 **Cost.** About one listing a minute for each thousand partitions that nodes hold.
+
+## What is left
+
+A tester of this fix took an object away for 30 s, whose only holder had rot that nobody had met. The new look made the map forget it, the upload failed, and to put it back no longer helped.
+So for a partition with one holder that look only has `status` name the object: `a_sole_holders_object_that_is_missed_is_named_and_can_be_put_back`. The look after an election, and the reread, forget it as they always did.
+Left to try: keep the old name until the new upload has worked. `known_issue_a_sole_holders_object_is_not_uploaded_again_before_an_election_or_its_release` is the test.

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_control::{Archival, Attempt, Change, Map, Superseded};
+use tidelog_control::{Archival, Attempt, Change, Map, Standing, Superseded};
 use tidelog_protocol::wire::{Bootstrap, Restored};
 use tidelog_protocol::{BootId, ClusterId, Digest, Instant, NodeId, Now, PartitionId, codec, marks};
 
@@ -94,6 +94,7 @@ pub(crate) enum Outcome {
     Checked(Arc<Written>, Result<Presence, Error>),
     CheckedAgain(Arc<Written>, Result<Presence, Error>),
     Refilled(Arc<Written>, Result<Presence, Error>),
+    Watched(Arc<Written>, Result<Presence, Error>),
     Reread(Arc<Written>, Vec<Stored>, Result<Presence, Error>),
     Swept(Result<String, Error>),
     PageWritten(Attempt, Result<(), Error>),
@@ -388,6 +389,14 @@ impl Cataloguer {
                 self.doubts_the_archived |= !presence.as_ref().is_ok_and(Presence::has_all);
                 return self.on_checked(&written.map, presence).missing;
             }
+            Outcome::Watched(written, mut presence) => {
+                // A sole holder's file may have rot that nobody has met, and the object could then not be put back.
+                let is_sole = |it: &mut Stored| matches!(written.map.standing(it.id), Standing::Sealed(it) if it.replicas.len() < 2);
+                let mut missing =
+                    Vec::from_iter(presence.iter_mut().flat_map(|it| it.missing.extract_if(.., is_sole)));
+                missing.extend(self.on_checked(&written.map, presence).missing);
+                return missing;
+            }
             Outcome::Refilled(written, presence) => {
                 self.is_refilling |= !presence.as_ref().is_ok_and(Presence::has_all);
                 return self.on_checked(&written.map, presence).missing;
@@ -473,12 +482,15 @@ impl Cataloguer {
         self.unwatched_rounds += 1;
         let is_due = self.unwatched_rounds >= MAX_PERIODS && !self.strays.is_disputed(&written.map);
         let is_refilling = std::mem::replace(&mut self.is_refilling, written.begins_a_chain);
-        if (is_refilling || self.is_agreed && std::mem::take(&mut self.doubts_the_archived) || is_due)
-            && written.map.all_held().next().is_some()
-        {
+        let has_doubts = !is_refilling && self.is_agreed && std::mem::take(&mut self.doubts_the_archived);
+        if (is_refilling || has_doubts || is_due) && written.map.all_held().next().is_some() {
             self.unwatched_rounds = 0;
-            let (written, outcome) =
-                (written.clone(), if is_refilling { Outcome::Refilled } else { Outcome::CheckedAgain });
+            let written = written.clone();
+            let outcome = match (is_refilling, has_doubts) {
+                (true, _) => Outcome::Refilled,
+                (_, true) => Outcome::CheckedAgain,
+                _ => Outcome::Watched,
+            };
             jobs.spawn_blocking(async move |bucket| {
                 let presence = presence::check_the_held(&*bucket, (&written.map, written.number)).await;
                 outcome(written, presence)

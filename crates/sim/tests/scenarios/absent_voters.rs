@@ -122,6 +122,8 @@ fn a_dead_voter_does_not_make_the_map_outgrow_its_share_of_the_memory() {
         s.connect_operator(Some(leader));
         (0..80).fold(P1, |open, _| {
             s.wait(ms(400));
+            let is_full = s.problems().unwrap().iter().any(|it| it.contains("the cluster's map needs"));
+            s.expect(Promise::Overload, !is_full, "the map is full");
             s.rolled(open)
         });
         s.expect(Promise::Overload, s.map().page_of(P1).is_some(), "all history stays in the map");

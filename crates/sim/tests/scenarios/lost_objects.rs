@@ -3,7 +3,7 @@
 use tidelog_sim::Damage;
 use tidelog_storage::FileName;
 
-use crate::object_store::archiving;
+use crate::object_store::{archiving, expect_problem};
 use crate::script::*;
 
 fn held_for_an_hour(nodes: usize, replicas: u8) -> Scenario {
@@ -33,7 +33,7 @@ fn expect_another_object(s: &mut Stage, old: &str) {
 
 #[test]
 fn an_object_that_nobody_reads_is_missed_and_uploaded_again() {
-    for (nodes, replicas) in [(1, 1), (3, 3)] {
+    for (nodes, replicas) in [(2, 2), (3, 3)] {
         held_for_an_hour(nodes, replicas).bootstrapped_by(nodes).variant(format!("{nodes} nodes")).play(
             |s| {
                 let name = archive(s);
@@ -42,6 +42,30 @@ fn an_object_that_nobody_reads_is_missed_and_uploaded_again() {
             },
         );
     }
+}
+
+/// The holder's file may have rot that nobody has met.
+#[test]
+fn a_sole_holders_object_that_is_missed_is_named_and_can_be_put_back() {
+    held_for_an_hour(3, 1).play(|s| {
+        let name = archive(s);
+        let bytes = s.replace_object(&name, None);
+        s.wait(secs(10));
+        s.expect(Promise::Saved, s.object_of(P1).as_ref() == Some(&name), "the map has forgotten it");
+        expect_problem(s, &name);
+        s.replace_object(&name, Some(bytes));
+        s.until_healthy();
+    });
+}
+
+#[test]
+#[should_panic(expected = "a restore would lack it")]
+fn known_issue_a_sole_holders_object_is_not_uploaded_again_before_an_election_or_its_release() {
+    held_for_an_hour(3, 1).play(|s| {
+        let name = archive(s);
+        s.replace_object(&name, None);
+        expect_another_object(s, &name);
+    });
 }
 
 /// A damaged one is still listed, so only the reread has seen what is wrong with it.

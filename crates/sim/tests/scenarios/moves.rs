@@ -133,6 +133,23 @@ fn a_move_that_has_damaged_each_copy_elsewhere_loses_nothing() {
     });
 }
 
+/// No copy can be read past its hole until it has been repaired, by when the seal is waiting for it.
+#[test]
+fn a_move_that_has_left_a_hole_in_each_copy_elsewhere_loses_nothing() {
+    Scenario::of(3, 1).play(|s| {
+        move_with(s, |s, node| {
+            let disk = s.back_up(node);
+            disk.tamper(FileName::Segment(P1), |file| {
+                let at = file.len() * (node + 1) / 4;
+                file[at..at + 2000].fill(0)
+            });
+            s.restore(node, &disk, Restoration::Files);
+        });
+        expect_end(s, P1, 150);
+        next_place(s);
+    });
+}
+
 /// No replica has saved that the last records are committed.
 #[test]
 fn a_declared_backup_keeps_what_most_of_its_copies_have() {

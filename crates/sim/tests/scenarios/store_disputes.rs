@@ -145,6 +145,27 @@ fn what_was_archived_in_a_replica_of_the_bucket_is_uploaded_again_once_the_voter
     }
 }
 
+/// That is sooner than the look which comes in every twelfth round.
+#[test]
+fn what_was_archived_in_a_replica_of_the_bucket_is_missed_as_soon_as_the_voters_agree() {
+    let scenario = without_pages(3, 1).with_stream(|it| it.local_retention = secs(3600));
+    scenario.with_nodes(|config| config.control.catalogue_every = secs(1)).play(|s| {
+        s.save_everywhere();
+        let leader = s.leader(METADATA);
+        let [one, other] = [1, 2].map(|place| (leader + place) % 3);
+        s.give_own_store(one, false);
+        s.give_store_of(one, other);
+        s.replace_object("none", None);
+        s.rolled(P1);
+        s.until("they have archived it", |world| world.map().is_archived(P1));
+        s.wait(secs(2));
+        let name = s.object_of(P1);
+        s.nodes().for_each(|node| s.share_store(node));
+        let is_missed = s.comes_true(secs(6), |world| world.object_of(P1) != name);
+        s.expect(Promise::Saved, is_missed, "it is called archived, and a restore would lack it");
+    });
+}
+
 #[test]
 fn what_was_archived_in_a_replica_of_the_bucket_is_looked_for_until_the_store_answers() {
     without_pages(3, 1).with_stream(|it| it.local_retention = secs(3600)).play(|s| {

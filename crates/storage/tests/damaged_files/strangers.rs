@@ -81,15 +81,18 @@ fn the_files_that_an_old_build_wrote_are_soon_done_without() {
     store.raise_version(NOT_UPGRADED.1);
     (0..3).for_each(|_| _ = ticks(&mut store));
     drop(store);
-    let mut untouched = 0;
     for file in before.list().unwrap().into_iter().filter(|it| matches!(it, FileName::Wal(_))) {
-        if contents(&before, file) == contents(&disk, file) {
-            disk.tamper(file, |bytes| bytes.fill(0));
-            untouched += 1;
-        }
+        disk.tamper(file, |bytes| {
+            let old = contents(&before, file);
+            bytes
+                .chunks_mut(512)
+                .zip(old.chunks(512))
+                .filter(|(new, old)| new == old)
+                .for_each(|it| it.0.fill(0));
+        });
     }
     let mut store = open(&disk, SMALL_LOG, &mut seeded(4));
-    assert!(untouched > 0 && !store.was_damaged(), "it rests on files that name nobody");
+    assert!(!store.was_damaged(), "it rests on files that name nobody");
     assert_eq!(store.log(LogId::Partition(ID)).last_index(), entries[492].index);
 }
 

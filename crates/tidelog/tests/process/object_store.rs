@@ -61,7 +61,7 @@ impl TestCluster {
     }
 }
 
-fn objects(store: &std::path::Path) -> Vec<PathBuf> {
+pub fn objects(store: &std::path::Path) -> Vec<PathBuf> {
     let mut paths: Vec<_> = fs::read_dir(store.join("data")).unwrap().map(|it| it.unwrap().path()).collect();
     paths.sort();
     paths
@@ -444,55 +444,6 @@ fn init_refuses_a_folder_that_each_machine_has_for_itself() {
     };
     let _nodes = [start(0), start(1)];
     cluster.tidelog("init --object-store file:///proc/self/cwd/store").fails(1, "must see the same store");
-}
-
-#[test]
-fn dump_reads_an_object_that_no_cluster_serves() {
-    let (cluster, store) = archiving(3, "");
-    cluster.save_numbers(0..100);
-    cluster.roll_all();
-    cluster.until_archived();
-    let files = Vec::from_iter(objects(&store).iter().map(|path| path.display().to_string()));
-    let lines = tidelog(&format!("dump {}", files.join(" "))).lines();
-    let mut numbers: Vec<u32> = lines.iter().filter_map(|it| it["value"].as_str()?.parse().ok()).collect();
-    numbers.sort_unstable();
-    assert_eq!(numbers, Vec::from_iter(0..100));
-
-    // Neither leaves a gap between the records that it gives.
-    let original = objects(&store).into_iter().max_by_key(|it| it.metadata().unwrap().len()).unwrap();
-    let (bytes, copy) =
-        (std::fs::read(&original).unwrap(), cluster.folder().join(original.file_name().unwrap()));
-    let without_a_start = [&[1; 16], &bytes[16..]].concat();
-    for (damaged, words) in [(&without_a_start[..], "should have"), (&bytes[..bytes.len() / 2], "cut short")]
-    {
-        std::fs::write(&copy, damaged).unwrap();
-        tidelog(&format!("dump {}", copy.display())).fails(1, words);
-    }
-
-    // Nor does a segment pass, even if nothing shows that it has been cut.
-    let name = original.file_name().unwrap().display();
-    let segment = cluster.folder().join(format!("orphan-segment-{name}"));
-    for (left, words) in [(&bytes[..bytes.len() / 2], "cut short"), (&[], "does not say where it ends")] {
-        std::fs::write(&segment, left).unwrap();
-        tidelog(&format!("dump {}", segment.display())).fails(1, words);
-    }
-}
-
-#[test]
-fn dump_tells_an_undamaged_segment_from_a_damaged_one() {
-    let (mut cluster, _store) = archiving(1, "--replicas 1");
-    let segment = eventually("a segment has a chunk", || {
-        cluster.save_numbers(0..5000);
-        let files = fs::read_dir(&cluster.nodes()[0].dir).unwrap().map(|it| it.unwrap().path());
-        files.filter(|it| it.file_name().unwrap().to_string_lossy().starts_with("segment-")).min()
-    });
-    cluster.save_numbers(0..1);
-    let dump = format!("dump {}", segment.display());
-    cluster.kill(0).unwrap();
-    tidelog(&dump).fails(3, "no damage was found");
-    let bytes = fs::read(&segment).unwrap();
-    fs::write(&segment, [&bytes[..], &vec![1; 1 << 20][..]].concat()).unwrap();
-    tidelog(&dump).fails(1, "Its end is damaged");
 }
 
 #[test]
