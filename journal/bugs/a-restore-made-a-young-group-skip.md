@@ -59,7 +59,7 @@ Otherwise it fails, and says to make the group with `group reset`.
 
 **Test.** `a_member_that_is_started_again_after_a_restore_does_not_guess_where_its_group_was`.
 
-**Cost.** In that week a group that is really new needs that command too, unless it starts at the earliest record. Making such a group takes one more call at any time, and two after a loss. One request is new, and only a node at version 3 is asked it.
+**Cost.** In that week a group that is really new needs that command too, unless it starts at the earliest record. Making such a group takes one more call at any time, and three after a loss. One request is new. An earlier build's node would hang up on it, as a tester found, so the member first asks for the build, and there begins the group as before.
 
 ## What has no fix
 

@@ -26,8 +26,11 @@ The list also keeps a client from going back to an earlier try at a restore. `in
 **A tester** then had a long-lived `Client` make another producer, which joined the drill, since each producer and reader remembered its cluster alone. They now share that: `a_running_clients_next_producer_does_not_join_a_drill`.
 So each later one waits a round trip for its node's name before its first call, and a `Client` that outlives a cluster which is made anew must be made anew too.
 
+A cluster without a store has no URL, and was always taken for replaced. It now is only if one of the salvaged folders is no copy: `copies_of_the_folders_of_a_cluster_without_a_store_are_restored_as_a_drill`.
+
 ## What is left
 
+- Snapshots of such a cluster's disks pass for the folders themselves, unless they are salvaged with `--restored`.
 - A copy can have the original's URL, on other machines or at another endpoint. Its bytes and its name are then the real store's, and only the old cluster could tell, which is out of reach: `known_issue_a_producer_joins_a_drill_whose_copy_of_the_store_has_the_same_url`.
   To have every restore wait for the operator's word would stop all clients after each real one.
 - A restore onto nodes of release 0.2 notes nothing, and that release's clients ask nothing.

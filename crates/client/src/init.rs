@@ -102,6 +102,12 @@ impl Nodes {
             let identity = node.identify().await?;
             nodes.push((node, identity));
         }
+        if nodes
+            .iter()
+            .all(|(_, it)| it.bootstrap.is_none() && it.versions.check(Version::SAFEGUARDS).is_ok())
+        {
+            admin.insist_on_one_build(admin.client.seeds().to_vec(), Version::SAFEGUARDS).await?;
+        }
         Ok(Self(nodes))
     }
 

@@ -76,7 +76,7 @@ pub(crate) struct Envelope {
 
 /// Tells apart the builds that have spoken [`Version::SAFEGUARDS`] before its release. Raise it when their messages change.
 /// It is mixed into the low bits of each envelope's `to`, so that no other edition takes what that holds to be meant for it.
-const EDITION: u64 = 2;
+pub(crate) const EDITION: u64 = 2;
 const EDITIONS: u64 = 64;
 
 impl Envelope {

@@ -13,9 +13,8 @@ impl Map {
         &self.safeguards.stamps.forebears
     }
 
-    /// It has just been restored from `parent`, whose store was at `url`. One that had none has been salvaged.
-    pub(super) fn note_parent(&mut self, parent: ClusterId, url: Option<&str>) {
-        let is_copy = url.is_some_and(|url| Some(url) != self.store_url());
+    /// It has just been restored from `parent`, from its own store or folders unless it `is_copy`.
+    pub(super) fn note_parent(&mut self, parent: ClusterId, is_copy: bool) {
         let forebears = &mut self.safeguards.stamps.forebears;
         forebears.push(Forebear { cluster: parent, is_replaced: true });
         forebears.iter_mut().for_each(|it| it.is_replaced &= !is_copy);

@@ -70,7 +70,12 @@ impl Map {
         let start = ends.max().unwrap_or(0).saturating_add(JUMP);
         let (endings, losses, gaps) = self.keep_what_is_stored(&salvage, &intents, accepts_gaps);
 
-        self.forget_the_old_cluster(bootstrap);
+        // A cluster that had no store has been salvaged, and no copy of a folder counts as intact.
+        let is_copy = match self.store_url() {
+            Some(url) => Some(url) != bootstrap.restore_from.as_deref(),
+            None => !folders.iter().any(|it| it.is_intact),
+        };
+        self.forget_the_old_cluster(bootstrap, is_copy);
         // Only now has it the new cluster's version.
         gaps.into_iter().for_each(|id| self.note_gap(id));
         self.inheritance =
@@ -207,7 +212,7 @@ impl Map {
         (endings, losses, gaps)
     }
 
-    fn forget_the_old_cluster(&mut self, bootstrap: &Bootstrap) {
+    fn forget_the_old_cluster(&mut self, bootstrap: &Bootstrap, is_copy: bool) {
         let old = std::mem::take(self);
         let Self { streams, names, mut partitions, mut forcing, keyring, archive, inheritance, .. } = old;
         partitions.values_mut().for_each(|entry| entry.partition.replicas.clear());
@@ -230,7 +235,7 @@ impl Map {
         // That may have raised the version.
         if self.has_safeguards() {
             self.safeguards.restored_from.push((old.last_partition, archive.last_attempt, Vec::new()));
-            old.bootstrap.inspect(|parent| self.note_parent(parent.cluster, archive.url.as_deref()));
+            old.bootstrap.inspect(|parent| self.note_parent(parent.cluster, is_copy));
         }
     }
 }

@@ -37,7 +37,9 @@ impl Clients {
             return cx.reply(call, Err(refusal));
         }
         match request {
-            Request::Identify if call.id == CallId::OF_THE_BUILD => cx.reply(call, Ok(Response::Build(1))),
+            Request::Identify if call.id == CallId::OF_THE_BUILD => {
+                cx.reply(call, Ok(Response::Build(crate::message::EDITION as u32)))
+            }
             Request::Identify => {
                 let (member, zone) = (self.me.clone(), self.bulletin.zone.clone());
                 let (bootstrap, versions) = (cx.peers.transport().bootstrap.clone(), cx.version.build);

@@ -86,7 +86,7 @@ pub async fn run(Args { store, take_over_store, session }: Args) -> Result<()> {
     restored.filter(|_| !session.json).map_or(Ok(()), |restored| print_for_people(&restored))?;
     if store.restore.is_some() && session.admin()?.may_be_a_drill().await.unwrap_or(false) {
         eprintln!(
-            "That store is a copy, at another URL than the first cluster's, so this may be a drill, and that cluster's running \
+            "That is a copy of the first cluster's store or folders, so this may be a drill, and that cluster's running \
              clients will not come to it. If it is the real one, run `tidelog init --take-over-store`."
         );
     }

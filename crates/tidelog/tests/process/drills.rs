@@ -9,7 +9,7 @@ use tidelog_client::{Client, ClientOptions};
 use tidelog_protocol::Checkpoint;
 
 use crate::object_store::archiving;
-use crate::support::{Ran, TestCluster, eventually, numbered};
+use crate::support::{Ran, TestCluster, eventually, numbered, tidelog};
 
 fn copy(from: &Path, name: &str) -> PathBuf {
     let to = from.with_file_name(name);
@@ -147,4 +147,20 @@ fn a_drills_checkpoint_from_an_earlier_build_is_not_passed_on_as_a_valid_one() {
         place = ran.json().pop().map_or(place, |last| last["checkpoint"].as_str().unwrap().into());
     }
     cluster.tidelog(&format!("group reset s g --checkpoint {place}")).fails(1, "another restore");
+}
+
+#[test]
+fn copies_of_the_folders_of_a_cluster_without_a_store_are_restored_as_a_drill() {
+    let mut old = TestCluster::with_stream(1, 1);
+    old.save_numbers(0..10);
+    old.kill_all().unwrap();
+    let folder = old.nodes()[0].dir.clone();
+    for (name, folder, is_drill) in [("drill", copy(&folder, "copy"), true), ("real", folder, false)] {
+        let url = format!("file://{}", old.folder().join(name).display());
+        tidelog(&format!("salvage {} --object-store {url}", folder.display())).succeeds();
+        let mut new = TestCluster::planned(1);
+        new.start(0).unwrap();
+        let said = new.tidelog(&format!("init --restore {url}")).run().succeeded().stderr;
+        assert_eq!(said.contains("may be a drill"), is_drill, "{said}");
+    }
 }

@@ -31,3 +31,17 @@ async fn an_upgrade_is_refused_beside_a_node_of_an_earlier_build() {
     assert_eq!(admin.status().await.unwrap().version, Version(2));
     admin.upgrade(Version(3)).await.unwrap();
 }
+
+#[test]
+fn so_is_a_new_cluster_of_two_builds() {
+    let mut cluster = crate::support::TestCluster::planned(2);
+    (0..2).for_each(|node| cluster.start(node).unwrap());
+    let [first, second] = [0, 1].map(|node| cluster.nodes()[node].listen.clone());
+    crate::support::eventually("it listens", || std::net::TcpStream::connect(&second).ok());
+    let earlier = proxy(second, |frame| {
+        if let NodeFrame::Reply(_, Ok(Response::Build(build))) = frame {
+            *build -= 1;
+        }
+    });
+    crate::support::tidelog(&format!("init --cluster {first},{earlier}")).fails(1, "runs an earlier build");
+}

@@ -185,7 +185,7 @@ impl Home {
             (_, None) if self.mark().is_none() => return Ok(()),
             (_, Some(all)) if all.is_empty() => "is still being restored",
             (Some(_), _) => {
-                "was restored from a copy of the store, as a drill is: if it has taken the old one's place, run \
+                "was restored from a copy, as a drill is: if it has taken the old one's place, run \
                  `tidelog init --take-over-store` there"
             }
             (None, _) => "was restored, but not from this client's: if that is gone, start the client again",

@@ -28,6 +28,8 @@ enum Step {
         start: RangeMap<Offset>,
         seems_lost: bool,
     },
+    /// Whether the node can be asked the next.
+    Build(RangeMap<Offset>),
     /// Whether that would have been lately.
     Lately(RangeMap<Offset>),
     Create,
@@ -59,13 +61,18 @@ impl Creation {
                     match self.former.take() {
                         Some(former) if may_be_lost => self.create(key, former.committed, endpoints),
                         None if may_be_lost => {
-                            let call = endpoints.call(Request::HasLatelyLostGroups(key.stream));
-                            self.step = Some((call, Step::Lately(start)));
+                            let call = endpoints.call_as(CallId::OF_THE_BUILD, Request::Identify);
+                            self.step = Some((call, Step::Build(start)));
                         }
                         _ => self.create(key, start, endpoints),
                     }
                 }
-                (Step::Lately(start), Ok(Response::HasLatelyLostGroups(false))) => {
+                (Step::Build(start), Ok(Response::Build(_))) => {
+                    let call = endpoints.call(Request::HasLatelyLostGroups(key.stream));
+                    self.step = Some((call, Step::Lately(start)));
+                }
+                (Step::Build(start), Ok(_))
+                | (Step::Lately(start), Ok(Response::HasLatelyLostGroups(false))) => {
                     self.create(key, start, endpoints)
                 }
                 (Step::Lately(_), Ok(_)) => {
