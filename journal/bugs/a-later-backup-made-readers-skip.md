@@ -12,8 +12,13 @@ If this cluster has records in that gap, it fails. A member does the same with a
 
 **Cost.** The token of a reader that has passed a gap is about twice as long, and earlier builds read it as before. One more lookup at each later gap, which needs the store if the last one is in a page of the map.
 
+**A tester** then had a sink stopped with no backup at all. Half of its hashes were past a jump and half were not, and a gap was noted for one that was, among its records.
+Now only a hash that jumps itself has one noted: `a_hash_that_is_already_past_a_gap_does_not_have_one_noted_among_its_records`.
+
 ## What is left
 
+- If the second backup has split the partition, only the child with the one hash is looked at: `known_issue_a_reader_skips_what_a_second_backup_has_only_in_one_child_of_a_split`.
+  Left to try: find that hash's partition at the gap's start first, and ask for all of its range.
 - A checkpoint that an earlier build has taken or passed on says nothing of gaps, nor does one that `group describe` prints.
 - Only the last gap counts, so a forced seal between the two backups hides the first for its hashes. So does a second backup that has a jump of its own before its further records.
 - Partitions narrower than a thousandth of the hashes are only sampled.

@@ -222,7 +222,7 @@ mod tests {
         for range in [HashRange::ALL, range(7, 7), range((1 << 62) + 5, u64::MAX), range(u64::MAX, u64::MAX)]
         {
             let mut gaps = GapStarts::default();
-            gaps.note(range, |_| 1 << 47);
+            gaps.note(range, |_| 1 << 47..1 << 48);
             let place = Checkpoint { range, ..with_edges(&[]) }.past(&gaps);
             assert_eq!((place.gap_starts.iter().count(), place.to_string().parse()), (1, Ok(place)));
         }

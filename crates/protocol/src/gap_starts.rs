@@ -9,6 +9,7 @@
 //! ```
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crate::{HashRange, KeyHash, Offset};
 
@@ -23,11 +24,14 @@ impl GapStarts {
     /// No more than the jump of a forced seal, and more than a merge leaves.
     pub const LEAST_JUMP: u64 = 1 << 31;
 
-    /// The hashes of `range` have passed a gap. `start_of` says where it began for one of them.
-    pub fn note(&mut self, range: HashRange, start_of: impl FnOnce(KeyHash) -> Offset) {
+    /// The hashes of `range` enter a partition. `jump_of` says what one of them passes over, which is nothing if it was there already.
+    pub fn note(&mut self, range: HashRange, jump_of: impl FnOnce(KeyHash) -> Range<Offset>) {
         let on_grid = range.first().0.checked_next_multiple_of(GRID).map(KeyHash);
         let hash = on_grid.filter(|it| range.contains(*it)).unwrap_or(range.first());
-        self.copy(range, &Self([(hash, start_of(hash))].into()));
+        let Range { start, end } = jump_of(hash);
+        if end.saturating_sub(start) >= Self::LEAST_JUMP {
+            self.copy(range, &Self([(hash, start)].into()));
+        }
     }
 
     /// Replaces those of `range`.

@@ -434,6 +434,29 @@ fn a_reader_is_told_of_a_gap_before_it_gets_a_record_beyond_it() {
     assert_eq!(world.app(reader).reader.take_gaps().len(), 1);
 }
 
+/// Two members had its hashes, and only the first had got past the jump.
+#[test]
+fn a_hash_that_is_already_past_a_gap_does_not_have_one_noted_among_its_records() {
+    let (mut lineage, mut place) = (Lineage::new(1, 1, 16), Checkpoint::origin(STREAM, ALL));
+    for start in [RESTORED, RESTORED + (1 << 40)] {
+        lineage.write(20);
+        lineage.jump(start);
+    }
+    lineage.write(20);
+    let mut world = World::new(1, lineage);
+    place.next.raise(ALL, 20);
+    place
+        .next
+        .raise(HashRange::new(ALL.first(), tidelog_protocol::KeyHash(u64::MAX / 2)).unwrap(), RESTORED + 10);
+    let first = world.read(from(place));
+    world.app(first).appetite = 1;
+    world.run_until(5000, |world| world.app(first).output.count > 0);
+    let mut place = world.app(first).reader.checkpoint().unwrap();
+    place.next.raise(ALL, RESTORED + 20);
+    let second = world.read(from(place));
+    assert_eq!(world.ending(second), Ok(()));
+}
+
 /// The drill may have kept only half of the first partition.
 #[test]
 fn a_place_in_a_drill_is_an_error_in_the_real_restore() {

@@ -2,13 +2,17 @@
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fs, process, thread};
 
 use tidelog_client::{Client, ClientOptions};
 use tidelog_protocol::Checkpoint;
+use tidelog_protocol::wire::{NodeFrame, Response};
 
 use crate::object_store::archiving;
+use crate::stale_entry::proxy;
 use crate::support::{Ran, TestCluster, eventually, numbered, tidelog};
 
 fn copy(from: &Path, name: &str) -> PathBuf {
@@ -76,16 +80,16 @@ fn a_checkpoint_of_a_drill_is_valid_only_there_and_in_what_is_restored_from_that
 }
 
 /// The cluster goes back to a backup with the numbers below 10, and a reader passes that jump. It then goes back to one with
-/// the numbers below `end`. This gives the reader's next run.
-fn after_two_backups(mut cluster: TestCluster, end: u32) -> Ran {
-    let mut back_up = |numbers, name: &str| {
-        cluster.save_numbers(numbers);
+/// what `second` has added. This gives the reader's next run.
+fn after_two_backups(mut cluster: TestCluster, second: impl Fn(&TestCluster)) -> Ran {
+    let mut back_up = |write: &dyn Fn(&TestCluster), name: &str| {
+        write(&cluster);
         cluster.kill_all().unwrap();
         let backups = [0, 1, 2].map(|node| copy(&cluster.nodes()[node].dir, &format!("{name}-{node}")));
         cluster.up().unwrap();
         backups
     };
-    let backups = [back_up(0..10, "first"), back_up(10..end, "second")];
+    let backups = [back_up(&|it| it.save_numbers(0..10), "first"), back_up(&second, "second")];
     let mut go_back = |backups: &[PathBuf], numbers, flags: &str| {
         cluster.kill_all().unwrap();
         for (node, backup) in backups.iter().enumerate() {
@@ -108,14 +112,14 @@ fn a_reader_goes_on_when_a_restored_cluster_has_gone_back_to_a_backup_twice() {
     restore(&mut cluster, &store);
     cluster.tidelog("stream delete s").succeeds();
     cluster.tidelog("stream create s --partitions 1").succeeds();
-    let lines = after_two_backups(cluster, 10).succeeded().json();
+    let lines = after_two_backups(cluster, |_| {}).succeeded().json();
     assert!(lines.iter().filter_map(|it| it["value"].as_str()?.parse::<u32>().ok()).eq(30..40));
 }
 
 /// Only one of the partitions has more.
 #[test]
 fn a_reader_does_not_skip_what_only_the_second_of_two_backups_has() {
-    let ran = after_two_backups(TestCluster::with_stream(3, 4), 11);
+    let ran = after_two_backups(TestCluster::with_stream(3, 4), |it| it.save_numbers(10..11));
     assert!(ran.code == Some(1) && ran.stderr.contains("later backup"), "{ran:?}");
 }
 
@@ -163,4 +167,39 @@ fn copies_of_the_folders_of_a_cluster_without_a_store_are_restored_as_a_drill() 
         let said = new.tidelog(&format!("init --restore {url}")).run().succeeded().stderr;
         assert_eq!(said.contains("may be a drill"), is_drill, "{said}");
     }
+}
+
+/// The one hash that stands for the first backup's partition is in the other child.
+#[test]
+#[should_panic(expected = "it has skipped records")]
+fn known_issue_a_reader_skips_what_a_second_backup_has_only_in_one_child_of_a_split() {
+    let ran = after_two_backups(TestCluster::with_stream(3, 1), |cluster| {
+        cluster.reshard(&format!("split s {} --at 0000000000000001", cluster.open()[0]["id"]));
+        cluster.save_numbers(10..20);
+    });
+    assert_eq!(ran.code, Some(1), "it has skipped records");
+}
+
+/// The proxy makes it a cluster that an earlier build has restored, which names no forebears.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_clients_next_producer_does_not_join_an_unrelated_restored_cluster() {
+    let [mut ours, theirs] = [(); 2].map(|()| TestCluster::with_stream(1, 1));
+    let is_up = Arc::new(AtomicBool::new(false));
+    let (was_up, real) = (is_up.clone(), ours.addresses());
+    let stranger = proxy(theirs.addresses(), move |frame| match frame {
+        _ if !was_up.load(Ordering::Relaxed) => *frame = NodeFrame::Goodbye("starting".into()),
+        NodeFrame::Reply(_, Ok(Response::Identify(it))) => {
+            it.bootstrap.as_mut().unwrap().restore_from = Some(String::new())
+        }
+        NodeFrame::Reply(_, Ok(Response::Members(it))) => it.contacts.clear(),
+        _ => {}
+    });
+    let client = Client::new(&format!("{real},{stranger}")).unwrap();
+    drop(client.producer("s").await.unwrap());
+    ours.kill_all().unwrap();
+    is_up.store(true, Ordering::Relaxed);
+    let hasty = client.with(ClientOptions { call_timeout: Duration::from_secs(4), ..Default::default() });
+    assert!(hasty.producer("s").await.is_err(), "it has joined a stranger");
+    ours.up().unwrap();
+    client.producer("s").await.unwrap();
 }

@@ -9,7 +9,7 @@
 //! So the other nodes must also have all been tried in vain since it was seen, and it must show a stream that the client knows,
 //! with the same id and time of birth.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{Bootstrap, CallId, Forebear, Request, Response};
@@ -68,6 +68,24 @@ struct Known {
     cluster: Option<ClusterId>,
     is_restored: bool,
     forebears: Option<Vec<Forebear>>,
+    landmarks: Vec<Landmark>,
+}
+
+type Landmark = (String, StreamId, Timestamp);
+
+fn note(landmarks: &mut Vec<Landmark>, Stream { name, id, created_at, .. }: &Stream) {
+    if let Some(known) = landmarks.iter_mut().find(|(known, ..)| known == name) {
+        (known.1, known.2) = (known.1, known.2).max((*id, *created_at));
+    } else if landmarks.len() < MAX_LANDMARKS {
+        landmarks.reserve_exact(1);
+        landmarks.push((name.clone(), *id, *created_at));
+    }
+}
+
+impl SharedHome {
+    fn lock(&self) -> MutexGuard<'_, Known> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -78,7 +96,7 @@ pub(super) struct Home {
     /// As [`Theirs`] has them. It is empty too if the only node to answer has refused to say who it is.
     forebears: Option<Vec<Forebear>>,
     /// Some streams that the client has looked up. The first is the next to be asked for.
-    landmarks: Vec<(String, StreamId, Timestamp)>,
+    landmarks: Vec<Landmark>,
     trial: Option<Trial>,
     /// Where a restored cluster has been seen, since a node last named the client's.
     sighting: Option<Sighting>,
@@ -120,23 +138,18 @@ impl Home {
 
     /// Takes over the cluster that another user of its client has met, if it has met none itself.
     pub fn recall(&mut self) {
-        if let (Some(SharedHome(shared)), None) = (&self.shared, self.cluster) {
-            let Known { cluster, is_restored, forebears } =
-                shared.lock().unwrap_or_else(PoisonError::into_inner).clone();
-            (self.cluster, self.is_restored, self.forebears) = (cluster, is_restored, forebears);
+        if let Some(known) = self.shared.as_ref().filter(|_| self.cluster.is_none()).map(SharedHome::lock) {
+            (self.cluster, self.is_restored) = (known.cluster, known.is_restored);
+            self.forebears.clone_from(&known.forebears);
         }
     }
 
     /// Passes its cluster on to later users, unless the client has meanwhile gone on from the one that it had `before`.
     fn share(&self, before: Option<ClusterId>) {
-        let Some(SharedHome(shared)) = &self.shared else { return };
-        let mut known = shared.lock().unwrap_or_else(PoisonError::into_inner);
+        let Some(mut known) = self.shared.as_ref().map(SharedHome::lock) else { return };
         if [None, before, self.cluster].contains(&known.cluster) {
-            *known = Known {
-                cluster: self.cluster,
-                is_restored: self.is_restored,
-                forebears: self.forebears.clone(),
-            };
+            (known.cluster, known.is_restored) = (self.cluster, self.is_restored);
+            known.forebears.clone_from(&self.forebears);
         }
     }
 
@@ -194,12 +207,12 @@ impl Home {
     }
 
     /// The client's own cluster has this stream.
-    pub fn note(&mut self, Stream { name, id, created_at, .. }: &Stream) {
-        if let Some(known) = self.landmarks.iter_mut().find(|(known, ..)| known == name) {
-            (known.1, known.2) = (known.1, known.2).max((*id, *created_at));
-        } else if self.landmarks.len() < MAX_LANDMARKS {
-            self.landmarks.reserve_exact(1);
-            self.landmarks.push((name.clone(), *id, *created_at));
+    pub fn note(&mut self, stream: &Stream) {
+        note(&mut self.landmarks, stream);
+        if let Some(mut known) =
+            self.shared.as_ref().map(SharedHome::lock).filter(|it| it.cluster == self.cluster)
+        {
+            note(&mut known.landmarks, stream);
         }
     }
 
@@ -233,6 +246,12 @@ impl Home {
     /// What the entry node must answer by `due`, if it is of a restored cluster that is not yet the client's.
     pub fn begin_trial(&mut self, conn: ConnId, theirs: &Theirs, due: Instant) -> Option<Request> {
         let cluster = self.rival(theirs.bootstrap.as_ref())?;
+        // One that names its forebears has shown enough to a client's new producer or reader.
+        if let Some(shared) =
+            self.shared.as_ref().filter(|_| self.landmarks.is_empty() && theirs.forebears.is_none())
+        {
+            self.landmarks.clone_from(&shared.lock().landmarks);
+        }
         let name = self.landmarks.first()?.0.clone();
         self.landmarks.rotate_left(1);
         self.trial = Some(Trial { conn, cluster, forebears: theirs.forebears.clone(), due });
@@ -284,7 +303,8 @@ impl Home {
         (self.cluster, self.sighting) = (theirs.map(|bootstrap| bootstrap.cluster), None);
         (self.rejection, self.is_stranded) = (None, false);
         self.is_restored = theirs.is_some_and(|bootstrap| bootstrap.restore_from.is_some());
-        self.share(before);
+        // A restored cluster that has shown nothing is not passed on.
+        self.share(before.filter(|_| self.forebears.is_some()));
         Ok(())
     }
 }

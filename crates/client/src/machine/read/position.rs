@@ -308,8 +308,8 @@ impl Position {
         if let Some(gaps) = self.gaps.as_mut().filter(|_| from < known.start) {
             let (over, has_one_parent) =
                 (Gap { range, offsets: from..known.start }, known.parents.len() == 1);
-            if has_one_parent && known.start - from >= GapStarts::LEAST_JUMP {
-                self.gap_starts.note(range, |hash| from.max(*self.next.get(hash)));
+            if has_one_parent {
+                self.gap_starts.note(range, |hash| from.max(*self.next.get(hash))..known.start);
             }
             match finished.zip(parent) {
                 Some(_) if has_one_parent => gaps.note(over),
