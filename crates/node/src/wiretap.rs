@@ -22,6 +22,8 @@ pub enum Gist {
     Signal(PartitionId, Signal),
     /// A reshard's outcome, on its way to the controller.
     Outcome,
+    /// A node's offer to hold sealed files again, on its way there too.
+    Offer,
     /// The controller's order to hand a leadership over.
     TransferLeadership,
     /// Some of the map.
@@ -69,6 +71,9 @@ fn gist(message: PeerMessage) -> Gist {
         PeerMessage::Answer(..) | PeerMessage::DirectAcks(_) => Gist::Answer,
         PeerMessage::Signal(to, signal) => Gist::Signal(to, signal),
         PeerMessage::Detour(.., encoded) => codec::decode(&encoded).map_or(Gist::Other, gist),
+        PeerMessage::ControllerRequest(_, request) if matches!(*request, ControllerRequest::HandedOn(..)) => {
+            Gist::Offer
+        }
         PeerMessage::ControllerRequest(_, request) if matches!(*request, ControllerRequest::Outcome(..)) => {
             Gist::Outcome
         }

@@ -456,8 +456,7 @@ fn a_long_tail_is_waited_for_while_it_comes() {
         s.kill(c);
         let (backup, acks) = (s.back_up(b), s.hold(acks(P1)));
         let reading = Reading { padding_bytes: 200_000, ..Van(1).into() };
-        let writes = Vec::from_iter((0..6).map(|_| s.send(reading)));
-        s.wait(ms(60));
+        let writes = Vec::from_iter((0..6).map(|_| (s.send(reading), s.wait(ms(10))).0));
         s.release(acks);
         writes.into_iter().for_each(|write| _ = s.saved(write));
         s.kill(a);

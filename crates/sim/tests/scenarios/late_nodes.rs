@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidelog_control::Standing;
+use tidelog_node::{Gist, Purpose};
 use tidelog_protocol::wire::{
     AdminChange, AdminRequest, AdminResponse, GroupChange, GroupKey, GroupRequest, Request, Response,
 };
@@ -324,6 +325,21 @@ fn expect_a_jump(s: &mut Stage, (id, used): (PartitionId, Offset)) {
     next_place(s);
 }
 
+/// No leader of the metadata group is there to hold them.
+#[test]
+fn snapshots_that_are_all_shown_up_wait_for_a_controller() {
+    Scenario::of(4, 1).losing_records().play(|s| {
+        let used = start_snapshots(s, &[], ms(0));
+        let elections = s.hold(raft_to(Purpose::Campaign, METADATA));
+        s.write_through(0);
+        let write = s.send(Van(1));
+        s.wait(secs(3));
+        s.expect(Promise::Checkpoints, s.answer(write).is_none(), "they go on at their old offsets");
+        s.lift(elections);
+        expect_a_jump(s, used);
+    });
+}
+
 #[test]
 fn a_snapshot_that_is_shown_up_late_does_not_free_the_others() {
     Scenario::of(4, 1).losing_records().play(|s| {
@@ -401,7 +417,9 @@ fn a_partition_that_must_jump_goes_on_once_its_dead_replica_is_given_up() {
         s.give_up(leader).unwrap().unwrap();
         s.write_through(leader);
         crate::giving_up::waits_for(s, dead);
+        let began_at = s.now();
         s.give_up(dead).unwrap().unwrap();
+        s.expect(Promise::Majority, s.now() - began_at < secs(2), "the command waits as for any dead node");
         let (child, offset) = next_place(s);
         s.expect(Promise::Checkpoints, child != id && offset > used, format_args!("{offset} follows {used}"));
         s.wipe(dead);
@@ -425,7 +443,7 @@ fn a_file_that_only_the_lost_history_had_moved_is_kept_as_unchecked() {
     });
 }
 
-/// The fourth node hands `id` on to the fifth after the backup. That `restarts` before it has told anybody.
+/// The fourth node hands `id` on to the fifth after the backup. That `restarts` before its offer of the file has been heard.
 fn go_back_from_a_drain(s: &mut Stage, id: PartitionId, restarts: bool) {
     let backups = back_up(s);
     s.save(Van(1));
@@ -438,11 +456,10 @@ fn go_back_from_a_drain(s: &mut Stage, id: PartitionId, restarts: bool) {
     s.give_up(0).unwrap().unwrap();
     (3..5).for_each(|node| s.start(node));
     if restarts {
-        s.comes_true(secs(10), |world| world.map_on(4).is_some_and(|map| map.has_branched_since(0)));
-        s.isolate(4);
-        s.wait(secs(1));
+        let offers = s.hold(Mail::about(|gist| matches!(gist, Gist::Offer)));
+        s.wait(secs(8));
         s.kill(4);
-        s.reconnect_all();
+        s.lift(offers);
         s.start(4);
     }
     s.wait(secs(10));

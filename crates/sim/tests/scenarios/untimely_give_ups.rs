@@ -41,14 +41,18 @@ fn giving_up_a_witness_forces_no_seal_though_the_replicas_are_slow_to_hear_each_
     Scenario::of(7, 1).play(|s| {
         let ([a, b, witness], voters) = (s.members(P1), s.members::<3>(METADATA));
         s.assume([a, b, witness].iter().filter(|it| voters.contains(it)).count() <= 1);
-        s.save(Van(1));
+        // It has to catch up, so the controller would take the partition for stuck.
         s.kill(a);
+        s.save(Van(1));
         s.stop(b);
         s.cut_power(witness);
         [a, b].into_iter().for_each(|node| s.start(node));
         waits_for(s, witness);
         let talk = s.hold(raft(P1));
-        s.give_up(witness).unwrap().unwrap();
+        let mut stakes = s.begin_giving_up(witness).unwrap().unwrap();
+        s.wait(ms(150));
+        stakes.reassess(&[a, b].map(|node| s.node(node).unwrap().waits()));
+        s.expect(Promise::Saved, stakes.partitions.is_empty(), "the command goes on to force its seal");
         s.release(talk);
         s.expect(Promise::Saved, !s.map().is_condemned(P1), "its seal is forced");
         s.save(Van(1));
