@@ -18,6 +18,7 @@ It joins again, and reads the new topic from the start. Its other topics' offset
 ## What is left
 
 A member that is told first that it is out of range, or joins again first, finds no offsets and begins by its reset policy, as in Kafka. With `latest`, which is the default of both, real ones mostly did so, and skipped.
+A tester found the same. A join has the old id too, so to put the group at the start there is left to try. `test_a_member_without_epochs_that_joins_again_first_finds_its_group_at_the_start` is expected to fail.
 kafka-python 2.0.2 was mended too. But 3.0.13 keeps its place through a join, and still skips: it got 200 of 300 records, with the fix and without. To expel it first, so that it loses its slots, is left to try.
 
 Until that commit, the member may be given records from its old offset on, ahead of the earlier ones. A consumer that is in no group, or commits nothing, is never told.

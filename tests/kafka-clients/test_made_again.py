@@ -239,3 +239,23 @@ def test_franz_go_commits_in_a_topic_that_was_made_again(site, consumer):
     reader.stop()
     if consumer(topic).committed([TopicPartition(topic, 0)], 60)[0].offset != 3:
         raise WrongLog(reader.complaint())
+
+
+@known_issue("only a commit puts its group at the start, so it goes by its reset policy")
+def test_a_member_without_epochs_that_joins_again_first_finds_its_group_at_the_start(site, consumer):
+    topic, member = site.create("joined-first", 1), Connection(site.nodes)
+
+    def join(member_id):
+        protocols = array([text("range") + blob(pack("h", 0) + array([text(topic)]) + blob(b""))])
+        request = text(topic) + pack("i", 120_000) + text(member_id) + text("consumer") + protocols
+        answer = member.ask(11, 0, request)
+        assert answer[:2] == b"\0\0"
+        return take_text(take_text(answer[6:])[1])[0]
+
+    consumer(topic).commit(offsets=[TopicPartition(topic, 0, 0)], asynchronous=False)
+    member_id = join("")
+    make_again(site, topic, 1, 3)
+    wait_for(lambda: member.offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
+    join(member_id)
+    if consumer(topic).committed([TopicPartition(topic, 0)], 60)[0].offset != 0:
+        raise WrongLog("with `latest` it skips three records")
