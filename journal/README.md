@@ -395,6 +395,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A stopping node used up Sarama's retries](bugs/a-stopping-node-used-up-saramas-retries.md)
   - [An undeclared backup killed idempotent librdkafka](bugs/an-undeclared-backup-killed-librdkafka.md)
   - [A request's claims outlasted franz-go](bugs/stuck-claims-outlasted-franz-go.md)
+  - [A jump in the offsets made a slot forget unanswered batches](bugs/a-jump-made-a-slot-forget-unanswered-batches.md)
   - [On slow disks a planned stop reordered and doubled Java](bugs/slow-disks-reordered-java-at-a-stop.md)
   - [A Sarama that did not name itself was taken for KafkaJS](bugs/sarama-was-taken-for-kafkajs.md)
   - [A frozen node had Connect start a source again from an old offset](bugs/a-frozen-node-restarted-a-connect-source.md)

@@ -374,7 +374,7 @@ Four scenarios about forgotten producers and jumps now play franz-go as well as 
 
 ## A stopping node's port
 
-It [stays open while a write is under way](bugs/a-stopping-node-used-up-saramas-retries.md). `test_a_node_that_stops_stores_what_java_sends_…` knew that the stop had begun by the closed port, and now does by Java's being turned away. It demands the same.
+It [stays open while the node waits for Java](bugs/a-stopping-node-used-up-saramas-retries.md). `test_a_node_that_stops_stores_what_java_sends_…` knew that the stop had begun by the closed port, and now does by Java's being turned away. It demands the same.
 The expected failure about that port now holds the node with a request in place of a pause, and demands an answer, where a connection would do.
 
 ## Sarama's number zero

@@ -4,12 +4,15 @@
 
 **Cause.** The others name a stopping node until it has ended, and Sarama has three retries, 0.1 s apart. The node refused writes at once while its last ones ended, and had closed its port at the signal.
 
-**Fix.** A refusal waits until the node's loop has ended, which is when the others see it go. The port stays open for as long as a write keeps the node running. Java alone is turned away there, before its first answer, since there would be no time to have it pause.
+**Fix.** A refusal waits until the node's loop has ended, which is when the others see it go. The port stays open for as long as the node waits for Java. Java alone is turned away there, before its first answer, since there would be no time to have it pause.
 
 **Tests.** `test_a_node_that_stops_refuses_a_write_only_once_the_others_can_see_it_go`, and `test_a_node_that_waits_for_java_is_not_named_while_its_port_is_closed`, which was expected to fail.
 The tester's script had no record fail in its two forms, in about 30 stops.
 
 **Cost.** A refusal can come a second later.
+
+At first the port stayed open while any write was under way. On a starved machine `five-clients-stops` then failed three of franz-go's records, since it does not retry if it is hung up on before its first answer.
+So an ordinary stop closes the port at once, as before. That can still happen to one that dials in the last moment of a wait for Java.
 
 ## A stale request on a stopping node
 

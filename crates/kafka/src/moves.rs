@@ -89,8 +89,13 @@ impl Stay {
 /// A write has been begun, or refused.
 pub(crate) fn on_write(cx: &mut Context, request: &ProduceRequest) {
     let stay = &cx.connection.stay;
-    if !stay.is_held() && *lock(&cx.connection.software) == Software::Java && needs_order(request) {
-        _ = cx.write.as_mut().map(|write| stay.write.set(std::mem::replace(write, Box::new(()))));
+    if !stay.is_held()
+        && *lock(&cx.connection.software) == Software::Java
+        && needs_order(request)
+        && let Some(write) = &mut cx.write
+    {
+        let write = std::mem::replace(write, Box::new(()));
+        _ = stay.write.set(Box::new((write, (cx.connection.keep_listening)())));
     }
     if cx.write.is_some() && stay.is_held() {
         cx.write = Some(Box::new(stay.writes.clone()));

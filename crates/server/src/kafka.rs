@@ -126,6 +126,11 @@ impl KafkaNode {
         self.writes.is_only_stopping(std::time::Instant::now())
     }
 
+    /// Keeps a stopping node's port open until the result is dropped.
+    pub fn keep_listening(&self) -> Arc<()> {
+        self.writes.keep_listening()
+    }
+
     /// Whether it has just been paused, even briefly.
     pub fn has_just_paused(&self) -> bool {
         self.writes.has_just_paused(std::time::Instant::now())
@@ -272,14 +277,15 @@ async fn serve(
 
 /// Links that are reset come back in a moment, and that is no reason to drop every client.
 ///
-/// The others name a stopping node until it has ended. So it lets clients in for as long as a write keeps it running.
+/// The others name a stopping node until it has ended. So it lets clients in while a connection keeps it running for long. Not otherwise,
+/// since franz-go fails its records if it is hung up on before its first answer.
 async fn until_unfit(standing: &mut watch::Receiver<Standing>, writes: &Writes) {
     while standing.wait_for(|it| *it != Standing::Sound).await.is_ok_and(|it| *it == Standing::Isolated) {
         if timeout(BACKOFF, standing.wait_for(|it| *it != Standing::Isolated)).await.is_err() {
             return;
         }
     }
-    while standing.has_changed().is_ok() && writes.has_any_under_way() {
+    while standing.has_changed().is_ok() && writes.is_listening() {
         tokio::time::sleep(POLL).await;
     }
 }

@@ -23,6 +23,7 @@ struct State {
     /// Whether it has begun to [wind down](Writes::wind_down), and how many writes from before that are still under way.
     is_winding_down: bool,
     early: usize,
+    listening: Arc<()>,
     /// The node's loop turns at least once a second.
     turned_at: Option<Instant>,
     /// When it did so after a long pause. To refuse what was waiting takes far less than a second.
@@ -84,8 +85,13 @@ impl Writes {
         !is_held && self.drain()
     }
 
-    pub fn has_any_under_way(&self) -> bool {
-        self.lock().under_way > 0
+    /// Keeps the port open through a stop, until the result is dropped.
+    pub fn keep_listening(&self) -> Arc<()> {
+        self.lock().listening.clone()
+    }
+
+    pub fn is_listening(&self) -> bool {
+        Arc::strong_count(&self.lock().listening) > 1
     }
 
     /// Whether it has been drained, and that is the only reason why none may begin.

@@ -1,5 +1,6 @@
 //! After a forced seal or a restore, numbers go on from the log that is kept, and Kafka's consumers reach the end.
 
+use tidelog_protocol::marks;
 use tidelog_protocol::wire::AdminChange;
 use tidelog_sim::{Answer, Habits, Sending, WriteId};
 
@@ -282,7 +283,7 @@ fn a_producer_carries_on_though_a_forced_seal_lost_all_its_batches() {
 #[test]
 fn a_producers_clock_that_has_been_ahead_is_not_believed_after_a_loss() {
     let doubt = "a batch may have been read before a loss";
-    Scenario::of(7, 1).with_slots(1).losing_records().reaches(doubt).play(|s| {
+    Scenario::of(7, 1).with_slots(1).losing_records().play(|s| {
         let ([a, b, c], voters) = (s.members(P1), s.members::<3>(METADATA));
         s.assume(!voters.contains(&a) || !voters.contains(&b));
         let producer = s.add_idempotent_producer(Sending { loss: 0.0, habits: Habits::Librdkafka, ..LOSSY });
@@ -297,8 +298,15 @@ fn a_producers_clock_that_has_been_ahead_is_not_believed_after_a_loss() {
         s.wait(secs(14));
         s.administer(AdminChange::ForceSeal(STREAM.into(), P1));
         s.wait(secs(7));
-        s.resume(producer);
-        s.save_in_every_slot();
+        let ((), reached) = marks::watch(|| {
+            s.resume(producer);
+            s.save_in_every_slot();
+        });
+        s.expect(
+            Promise::Resent,
+            reached.contains_key(doubt),
+            "a batch that may have been read is stored again",
+        );
     });
 }
 

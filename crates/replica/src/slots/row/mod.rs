@@ -1,12 +1,13 @@
 //! What a slot remembers of one producer. [`rules`] judges a batch by that.
 //!
-//! A row has its producer's last five batches. It sets three kinds *aside*, since their producer may have had no answer:
+//! A row has its producer's last five batches. It sets four kinds *aside*, since their producer may have had no answer:
 //!
 //! - When a request fails, KafkaJS gives its numbers to the next batch, and sends the failed one again under later ones. A
 //!   stored batch whose numbers are taken so is *displaced*.
 //! - Java writes through a slot's new node while the old one owes it answers. So it may send a batch again that it has
 //!   *overtaken* by any number of others. So may KafkaJS, if it sends one request to two nodes.
 //! - Sarama may send a batch that began an epoch again to begin a later one, even behind others.
+//! - Those from before a jump in the offsets are too far from the next to stay among the last five.
 
 mod rules;
 mod stored;
@@ -131,7 +132,7 @@ impl Row {
         let latest = Stored { first, next, slot_offset, proof, connection, second, standing };
         let in_epoch = known.filter(|it| it.epoch == epoch);
         let previous = in_epoch.filter(|it| it.next() == first);
-        // A repeat from four billion records ago is not given its offset.
+        // A snapshot has 32 bits for the step from one to the next.
         let is_near =
             |it: &&Self| (1..=u32::MAX.into()).contains(&slot_offset.saturating_sub(it.latest().slot_offset));
         let earlier = previous.filter(is_near).map_or(&[][..], |it| &it.recent);
@@ -155,7 +156,14 @@ impl Row {
         // An epoch's first new record shows that its producer has done with all of the earlier ones.
         if batch.epoch == self.epoch {
             batches = self.aside_for(batch.first, check.connection);
-            if let Some(oldest) = self.recent.get(REMEMBERED_BATCHES - 1)
+            if batch.slot_offset.saturating_sub(self.latest().slot_offset) > u32::MAX.into() {
+                // Their producer may have waited for any time.
+                let earlier = self.recent.iter().rev().filter(|_| batch.first == self.next());
+                let is_new = |it: &&Stored| batches.iter().all(|other| other.slot_offset != it.slot_offset);
+                let earlier =
+                    Vec::from_iter(earlier.filter(is_new).map(|it| Stored { second: check.second, ..*it }));
+                batches.extend(earlier);
+            } else if let Some(oldest) = self.recent.get(REMEMBERED_BATCHES - 1)
                 && check.may_be_overtaken
                 && self.recent.iter().any(|it| it.connection != check.connection)
             {

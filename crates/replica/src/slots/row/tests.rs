@@ -224,6 +224,19 @@ fn nor_do_batches_that_were_given_up_push_out_one_that_may_come_a_second_time() 
 }
 
 #[test]
+fn batches_from_before_a_jump_are_known_behind_the_first_after_it() {
+    let with = |known: Option<&Row>, first: u32, slot_offset, second| {
+        let placed = Placed { key: (0, 7), epoch: 1, first, next: first + 10, slot_offset };
+        let row = Row::with(known, placed, Some(Check { second, ..Check::default() }));
+        codec::decode::<Row>(&codec::encode(&row)).unwrap()
+    };
+    let before = with(Some(&with(None, 0, 0, 1)), 10, 10, 1);
+    let row = with(Some(&with(Some(&before), 20, 1 << 40, 9000)), 30, (1 << 40) + 10, 9001);
+    let verdicts = [0, 10, 20].map(|first| claim(1, first, 10).judge(Some(&row), 0));
+    assert_eq!(verdicts, [0, 10, 1 << 40].map(|it| Ok(Decision::Repeat(it))));
+}
+
+#[test]
 fn a_second_copy_without_keys_is_known_by_its_request() {
     let mut slot = Slot::of(Library::KafkaJs);
     (slot.caution.may_be_sent_twice, slot.caution.connection) = (true, 0);
