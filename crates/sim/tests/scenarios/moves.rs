@@ -140,11 +140,16 @@ fn a_move_that_has_left_a_hole_in_each_copy_elsewhere_loses_nothing() {
         move_with(s, |s, node| {
             let disk = s.back_up(node);
             disk.tamper(FileName::Segment(P1), |file| {
-                let at = file.len() * (node + 1) / 4;
-                file[at..at + 2000].fill(0)
+                let part = file.len() / 30;
+                (1..29).filter(|it| it % 3 == node).for_each(|it| file[it * part..][..part / 2].fill(0))
             });
             s.restore(node, &disk, Restoration::Files);
+            s.set_conditions(tidelog_sim::Conditions { latency: ms(100), ..tidelog_sim::Conditions::FAIR });
         });
+        s.set_conditions(tidelog_sim::Conditions::FAIR);
+        let has_ended =
+            s.comes_true(secs(10), |world| matches!(world.map().standing(P1), Standing::Sealed(_)));
+        s.expect(Promise::Recovery, has_ended, "the seal waits though the logs are repaired");
         expect_end(s, P1, 150);
         next_place(s);
     });
