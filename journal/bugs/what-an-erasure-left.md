@@ -10,3 +10,9 @@
 
 **Cost.** Each erasure reads the `dropped-*` files, and may write them again by way of `dropped-2`. It also takes out the lines of partitions that have expired.
 A node that comes back in doubt to find a partition gone makes one erasure, though that may only have expired.
+
+**A tester of these fixes** found two faults in the first.
+
+- A tail that was dropped while the file was being written again was lost with the old file, since its job had meanwhile moved to another lane. The jobs now share a lock, so such a failover's next write waits for that copy:
+  `a_tail_that_is_dropped_while_anothers_is_erased_stays`.
+- An erasure that went on after a loss of power left the lines, if the node was still sparing its files. It is now repeated until it is not: `a_node_that_comes_back_alone_after_a_loss_of_power_erases_that_tail_once_the_others_have`.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use common::{entries, events, open, read_all, records_of, seeded, settle, try_settle};
 use tidelog_protocol::{BlockWriter, HashRange, KeyHash, LogId, PartitionId, Record, Timestamp};
-use tidelog_storage::{Disk, Entry, Event, FileName, MemoryDisk, Options, Store};
+use tidelog_storage::{Disk, Entry, Event, FileName, Job, Lane, MemoryDisk, Options, Store};
 
 const KEPT: PartitionId = PartitionId(1);
 const DELETED: PartitionId = PartitionId(2);
@@ -172,5 +172,44 @@ fn a_deleted_streams_dropped_tail_goes_and_anothers_stays_through_any_crash() {
         }
         assert_eq!([DELETED, KEPT].map(lines_of), [0, ENTRIES], "after {changes} changes");
         assert!(!disk.list().unwrap().contains(&FileName::Dropped(2)));
+    }
+}
+
+/// The two jobs are in different lanes.
+#[test]
+#[allow(clippy::disallowed_methods, reason = "the bug takes two threads")]
+fn a_tail_that_is_dropped_while_anothers_is_erased_stays() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut store = open(&disk, SHARING, &mut seeded(2));
+    let drop_a_tail = |store: &mut Store, id| {
+        store.log(LogId::Partition(id)).append(deleted());
+        store.log(LogId::Partition(id)).append(vec![Entry { index: 1, term: 2, ..Entry::default() }]);
+        store.remove(LogId::Partition(id));
+    };
+    for round in 0..100 {
+        let (gone, living) = (PartitionId(10 + 2 * round), PartitionId(11 + 2 * round));
+        disk.remove(FileName::Dropped(0)).unwrap();
+        drop_a_tail(&mut store, gone);
+        settle(&mut store);
+        store.erase_dropped_tails(vec![gone]);
+        drop_a_tail(&mut store, living);
+        let mut jobs = Vec::new();
+        store.take_jobs(&mut jobs).unwrap();
+        let (wal, others): (Vec<_>, Vec<_>) = jobs.into_iter().partition(|it| it.lane() == Lane::Wal);
+        let barrier = std::sync::Barrier::new(2);
+        let done = std::thread::scope(|threads| {
+            let run = |jobs: Vec<Job>| {
+                let barrier = &barrier;
+                threads.spawn(move || {
+                    barrier.wait();
+                    Vec::from_iter(jobs.into_iter().map(|job| job.run()))
+                })
+            };
+            [run(wal), run(others)].map(|it| it.join().unwrap())
+        });
+        done.into_iter().flatten().for_each(|done| store.finish(done).unwrap());
+        settle(&mut store);
+        let text = String::from_utf8(disk.read(FileName::Dropped(0), 0, usize::MAX).unwrap()).unwrap();
+        assert_eq!(text.matches(&format!(r#"{{"partition":{living},"#)).count() as u64, ENTRIES);
     }
 }

@@ -190,6 +190,9 @@ impl Partitions {
         });
         if !cx.suspicion.spares_files(map, &cx.store) {
             cx.store.erase_dropped_tails(ids);
+        } else if !ids.is_empty() {
+            // The next erasure lists them again, even after a restart.
+            cx.store.erase_deleted();
         }
     }
 

@@ -202,6 +202,23 @@ fn a_deletion_has_every_node_replace_its_write_ahead_files() {
 
 #[test]
 fn a_deletion_takes_a_deposed_leaders_tail_out_of_its_dropped_files() {
+    delete_after_a_failover(|_, _| {});
+}
+
+/// Its erasure goes on at its start, while it still spares its files.
+#[test]
+fn a_node_that_comes_back_alone_after_a_loss_of_power_erases_that_tail_once_the_others_have() {
+    delete_after_a_failover(|s, leader| {
+        s.wait(ms(20));
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.start(leader);
+        s.wait(secs(5));
+        s.nodes().filter(|node| *node != leader).for_each(|node| s.start(node));
+        s.wait(secs(15));
+    });
+}
+
+fn delete_after_a_failover(then: impl Fn(&mut Stage, usize)) {
     use tidelog_storage::{Disk, FileName};
 
     Scenario::of(3, 1).play(|s| {
@@ -220,6 +237,7 @@ fn a_deletion_takes_a_deposed_leaders_tail_out_of_its_dropped_files() {
         let has_tail = |s: &Stage| s.back_up(leader).size(FileName::Dropped(0)).unwrap() > 0;
         s.assume(has_tail(s));
         s.administer(tidelog_protocol::wire::AdminChange::DeleteStream(STREAM.into()));
+        then(s, leader);
         s.wait(secs(15));
         s.expect(Promise::Recovery, !has_tail(s), "its tail stays");
     });

@@ -5,6 +5,7 @@
 //! raise no warning, and the oldest give way to later ones. The write that drops them waits for their copy, unless the disk is full.
 
 use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use tidelog_protocol::{LogId, LogPosition, PartitionId, marks};
@@ -26,6 +27,8 @@ pub(super) struct DroppedTails {
     blocks: Vec<(PartitionId, Bytes)>,
     bytes: u64,
     has_job: bool,
+    /// A job holds this while it uses the files, since an erasure's are in another lane.
+    files: Arc<Mutex<()>>,
 }
 
 impl DroppedTails {
@@ -45,8 +48,9 @@ impl Store {
 
     /// Finds whose lines the files have. Only the owner knows which of those partitions are gone.
     pub(super) fn list_dropped_tails(&mut self) {
-        let disk = self.shared.disk.clone();
+        let (disk, files) = (self.shared.disk.clone(), self.dropped_tails.files.clone());
         let work = move || {
+            let _held = files.lock();
             let mut ids = BTreeSet::new();
             for file in [NEWER, OLDER] {
                 read_lines(&*disk, file, |lines| {
@@ -70,8 +74,16 @@ impl Store {
             return;
         }
         let (disk, ids) = (self.shared.disk.clone(), BTreeSet::from_iter(ids));
-        self.dropped_tails.blocks.retain(|(id, _)| !ids.contains(id));
-        let work = move || [NEWER, OLDER].into_iter().try_for_each(|file| leave_out(&*disk, file, &ids));
+        let DroppedTails { blocks, bytes, files, .. } = &mut self.dropped_tails;
+        blocks.retain(|(id, _)| !ids.contains(id));
+        *bytes = blocks.iter().map(|(_, block)| block.len() as u64).sum();
+        let files = files.clone();
+        let work = move || {
+            [NEWER, OLDER].into_iter().try_for_each(|file| {
+                let _held = files.lock();
+                leave_out(&*disk, file, &ids)
+            })
+        };
         self.spawn(Lane::Write, work, |store, result| {
             if store.unless_full(result)?.is_none() {
                 store.erase_deleted();
@@ -93,10 +105,14 @@ impl Store {
         if waiting.blocks.is_empty() || waiting.has_job || is_full {
             return;
         }
-        let DroppedTails { blocks, bytes, .. } = std::mem::take(waiting);
+        let (blocks, bytes) = (std::mem::take(&mut waiting.blocks), std::mem::take(&mut waiting.bytes));
+        let files = waiting.files.clone();
         self.dropped_tails.has_job = true;
         let (disk, room_bytes) = (self.shared.disk.clone(), self.free_bytes() / 2);
-        let work = move || (write(&*disk, &blocks, file_bytes, room_bytes), blocks);
+        let work = move || {
+            let _held = files.lock();
+            (write(&*disk, &blocks, file_bytes, room_bytes), blocks)
+        };
         // In the other lanes it would wait behind seals and copies.
         self.spawn(Lane::Wal, work, move |store, (result, blocks)| {
             store.dropped_tails.has_job = false;
