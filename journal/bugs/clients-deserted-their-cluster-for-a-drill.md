@@ -25,6 +25,7 @@ The list also keeps a client from going back to an earlier try at a restore. `in
 
 **A tester** then had a long-lived `Client` make another producer, which joined the drill, since each producer and reader remembered its cluster alone. They now share that: `a_running_clients_next_producer_does_not_join_a_drill`.
 So each later one waits a round trip for its node's name before its first call, and a `Client` that outlives a cluster which is made anew must be made anew too.
+After a real restore, the first of them tries every old address before it follows, as a running one does. With 13 dead ones that took 22 to 58 s, so a call may time out until one with more patience has got through.
 They share its known streams as well, or a cluster that an earlier build had restored would have nothing to show, as another tester found: `a_running_clients_next_producer_does_not_join_an_unrelated_restored_cluster`.
 
 A cluster without a store has no URL, and was always taken for replaced. It now is only if one of the salvaged folders is no copy: `copies_of_the_folders_of_a_cluster_without_a_store_are_restored_as_a_drill`.
