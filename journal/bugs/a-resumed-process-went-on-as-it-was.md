@@ -12,6 +12,8 @@ And the tester's nodes acknowledged what waited in their sockets, in a history t
 - Otherwise, after 6 s by the monotonic clock, it hangs up on its peers, resigns, and holds a roll call and an inquiry in each group, as after a restart with proof. What waited in the connections says nothing of the present.
   The wall clock is not heeded here, or any step of it would cost every leadership.
 
+A tester found that the new run repeated `--restored`, so that nodes without a run folder then waited for an operator. It now ignores that flag, once the first run has saved what it was told.
+
 **Tests.** `scenarios/waking.rs`, and `with_strict_recovery_a_suspended_process_starts_again_unless_it_is_told_to_stop`.
 
 **Cost.** After a long pause a node takes a round trip more to count again, or up to 1.5 s if a voter is down. With strict recovery, a pause or a step of the clock costs what a restart does.

@@ -20,13 +20,17 @@ const LONG_SLEEP: Duration = RECENT.saturating_mul(2);
 /// Why a node with strict recovery must start again.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error("this process was suspended, or its clock has jumped, so it may have been resumed from a snapshot")]
-pub struct Suspended;
+pub struct Suspended {
+    /// What this start was told of its disk has been saved, so the next must not be told again.
+    pub has_saved_its_doubts: bool,
+}
 
 #[derive(Default)]
 pub(super) struct Sleep {
     /// Opening the folder may take any time, so the first turn only sets this.
     awake_at: Option<Now>,
     has_slept: bool,
+    has_saved_its_start: bool,
 }
 
 impl Sleep {
@@ -44,11 +48,13 @@ impl Sleep {
 impl Node {
     /// Look after each turn. If it was, the process must start again, and does nothing until then.
     pub fn suspended(&self) -> Option<Suspended> {
-        (self.config.strict_recovery && self.sleep.has_slept).then_some(Suspended)
+        (self.config.strict_recovery && self.sleep.has_slept)
+            .then_some(Suspended { has_saved_its_doubts: self.sleep.has_saved_its_start })
     }
 
     /// Call this before anything that has arrived is acted on.
     pub(super) fn wake(&mut self, net: &mut dyn Network) {
+        self.sleep.has_saved_its_start |= self.cx.suspicion.may_speak(&self.cx.store);
         if self.config.strict_recovery || !std::mem::take(&mut self.sleep.has_slept) {
             return;
         }

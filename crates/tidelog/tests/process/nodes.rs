@@ -217,6 +217,8 @@ fn with_strict_recovery_a_suspended_process_starts_again_unless_it_is_told_to_st
     });
     eventually("the other stops", || cluster.pid(1).is_none().then_some(()));
     assert_eq!(cluster.pid(0), pid);
+    let environment = std::fs::read_to_string(format!("/proc/{}/environ", pid.unwrap())).unwrap();
+    assert!(environment.contains("TIDELOG_STARTED_AGAIN=true"), "it would heed --restored again");
     cluster.start(1).unwrap();
     cluster.tidelog("stream create s --replicas 1 --timeout 60").succeeds();
 }

@@ -20,6 +20,8 @@ use tidelog_server::{IdentityFile, KafkaConnection, KafkaService, NodeConfig, Op
 use crate::usage::Usage;
 use crate::{logging, session, units};
 
+const STARTED_AGAIN: &str = "TIDELOG_STARTED_AGAIN";
+
 #[derive(Debug, clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Args {
@@ -102,6 +104,9 @@ pub struct Args {
     config: Option<PathBuf>,
     #[arg(long, env = tidelog_local::EXIT_WITH_STDIN, hide = true)]
     exit_with_stdin: bool,
+    /// This process has started itself again, and `--restored` was meant for its first start
+    #[arg(long, env = STARTED_AGAIN, hide = true)]
+    started_again: bool,
     #[arg(long, hide = true)]
     network_faults: Option<PathBuf>,
 }
@@ -151,8 +156,10 @@ fn start_again(why: anyhow::Error) -> Result<()> {
     crate::log_queue::LogQueue::drain();
     let args = Vec::from_iter(std::env::args_os());
     // The program's file may have been replaced meanwhile.
+    let is_told = why.downcast_ref::<tidelog_server::Suspended>().is_some_and(|it| it.has_saved_its_doubts);
+    let told = is_told.then_some((STARTED_AGAIN, "true"));
     for program in std::env::current_exe().into_iter().chain(["/proc/self/exe".into()]) {
-        let _ = std::process::Command::new(program).arg0(&args[0]).args(&args[1..]).exec();
+        let _ = std::process::Command::new(program).arg0(&args[0]).args(&args[1..]).envs(told).exec();
     }
     Err(why.context("start this node again"))
 }
@@ -219,7 +226,7 @@ impl Args {
         }
         config.strict_recovery = self.strict_recovery;
         config.trust_disk = self.trust_disk;
-        config.suspect_disk = self.restored;
+        config.suspect_disk = self.restored && !self.started_again;
         config.tiering.allows_restore = self.allow_restore;
         Ok(config)
     }
