@@ -300,7 +300,8 @@ The second excuse has since been taken out too, and 1,500 seeds need none. An ob
 | `a_file_that_only_the_lost_history_had_moved_is_kept_as_unchecked` | Its variant with a file that was sealed before the backup demanded that the records leave the stream. `a_partition_whose_holders_had_all_handed_it_on_is_read_again` demands that they are read. |
 | `known_issue_a_partition_whose_holders_had_all_handed_it_on_cannot_be_read` | That is its plain form. It first rolls the child off the node that is drained, since an open partition there is what `known_issue_an_open_partition_…` still shows. |
 | `known_issue_a_key_cannot_go_on_after_a_backup_…` | Stricter: it pins the refusal again. For that, the check of a key's last number leaves out the writes that a script has written off, as the check of readers does. |
-| the simulator's check of forced seals | [Stricter](bugs/the-checker-lost-track-of-a-backup.md): it stays on after `write_off_since`, and forks do not excuse it. A declared backup now counts as a cause, beside a copy. |
+| the simulator's check of forced seals | [Stricter](bugs/the-checker-lost-track-of-a-backup.md): it stays on after `write_off_since`, and forks do not excuse it. A declared backup now counts as a cause, beside a copy, and a reserved child has its parents' causes. A second reader noted that the two new causes are never cleared, and that one of them takes the map's word for which partitions must jump. A node may return with a reopened partition long after the cluster is healthy. |
+| the mutants `exposed snapshots wait for a controller` and `a file that the lost history had moved is kept` | Later rules cover the cases that their scenarios play, so each names another. No test now needs the setting aside of a moved file whose ending differs in the two histories. |
 | the simulator's `give_up` | It does not ask a node that is paused, as the command does without one that is silent. |
 
 ## What a second reader said of the native and Kinesis tests
