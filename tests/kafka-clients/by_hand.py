@@ -98,9 +98,9 @@ class Connection:
     def begin_produce(self, topic, records, slot=0, version=3):
         self.begin_produce_many(topic, {slot: records}, version)
 
-    def begin_produce_many(self, topic, batches, version=3):
+    def begin_produce_many(self, topic, batches, version=3, timeout_ms=30000):
         slots = array([pack("i", slot) + blob(records) for slot, records in batches.items()])
-        self.send(0, version, pack("hhi", -1, -1, 30000) + array([text(topic) + slots]))
+        self.send(0, version, pack("hhi", -1, -1, timeout_ms) + array([text(topic) + slots]))
 
     def begin_deletion(self, topic):
         self.send(20, 1, array([text(topic)]) + pack("i", 30000))

@@ -10,7 +10,7 @@ import pytest
 from by_hand import Connection, array, batch, blob, pack, text
 from programs import wait_for
 from test_answers import values
-from test_failover import is_open, site  # noqa: F401
+from test_failover import is_open, paused, site  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -92,8 +92,29 @@ def test_a_node_that_stops_refuses_a_write_only_once_the_others_can_see_it_go(si
     os.kill(site.nodes.nodes[0]["pid"], signal.SIGTERM)
     with contextlib.suppress(ConnectionError):
         next(it for it in range(10_000) if other.produce(topic, batch("reading", producer, it))[0] != 0)
+    time.sleep(0.3)
+    assert not is_open(site.nodes.nodes[0]["listen"])
+
+
+@pytest.mark.xfail(
+    reason="franz-go fails records if it is let in and then hung up on", raises=ConnectionError
+)
+def test_nor_is_a_node_that_is_slow_to_end_for_another_reason_named_while_its_port_is_closed(site):
+    topic = site.create("slow", 1, "--replicas", 1)
+    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
+    stopping, other = (holder + 1) % 3, (holder + 2) % 3
+    connection = Connection(site.nodes, stopping).name_library("sarama")
+    producer = connection.producer_id()
+    wait_for(lambda: connection.produce(topic, batch("before", producer, 0))[0] == 0, lambda: "refused")
+    with paused(site.nodes.nodes[holder]):
+        connection.begin_produce(topic, batch("waiting", producer, 1))
+        time.sleep(0.1)
+        os.kill(site.nodes.nodes[stopping]["pid"], signal.SIGTERM)
         time.sleep(0.3)
-        assert not is_open(site.nodes.nodes[0]["listen"])
+        port = int(site.nodes.nodes[stopping]["kafka"].split(":")[1])
+        if pack("i", port) in Connection(site.nodes, other).ask(3, 1, array([])):
+            Connection(site.nodes, stopping)
 
 
 def test_a_batch_of_javas_that_is_too_large_to_store_at_once_is_not_split(site):

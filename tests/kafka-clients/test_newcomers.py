@@ -88,7 +88,9 @@ def test_a_request_is_answered_before_franz_go_hangs_up_however_many_claims_are_
     retry(connection, topic, [batch("before", key="van")])
     with paused(site.nodes.nodes[holder]):
         began = time.monotonic()
-        connection.begin_produce_many(topic, {it: batch("new", key=f"van-{it}") for it in range(24)})
+        connection.begin_produce_many(
+            topic, {it: batch("new", key=f"van-{it}") for it in range(24)}, 3, 10_000
+        )
         assert connection.produced()[0] != 0 and time.monotonic() - began < 20
     wait_for(lambda: site.nodes.json("status")[0]["healthy"], lambda: site.nodes.json("status"))
 

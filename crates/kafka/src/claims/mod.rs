@@ -26,7 +26,7 @@ const MAX_TOPICS: usize = 256;
 const MAX_KEYS: usize = 1 << 16;
 /// Not for ever, since a busy cluster may need longer to hear from every slot.
 const SHORT_TRIES_FOR: Duration = Duration::from_secs(30);
-/// What a request's batches share once it has waited for [`PATIENCE`].
+/// What a request's batches share once its time is up.
 const SPARE_TIME: Duration = Duration::from_secs(2);
 
 /// How long a request may wait for its claims, which are made one batch after another. If its client hung up, its retry
@@ -38,8 +38,12 @@ pub(crate) struct Allowance {
 }
 
 impl Allowance {
-    pub fn of(arrived_at: Instant, batches: usize) -> Self {
-        Self { until: arrived_at + PATIENCE, batches: batches.max(1) as u32 }
+    /// Its client waits for `overtime` more than a batch's own [`PATIENCE`].
+    pub fn of(arrived_at: Instant, overtime: Duration, batches: usize) -> Self {
+        Self {
+            until: arrived_at + PATIENCE.max(overtime.saturating_sub(SPARE_TIME)),
+            batches: batches.max(1) as u32,
+        }
     }
 
     fn for_a_batch(self) -> Duration {

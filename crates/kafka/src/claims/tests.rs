@@ -33,7 +33,10 @@ fn date_in(topic: &Topic) -> Option<Option<u64>> {
     claims.on_native_producers(topic);
     lock(&claims.granted).insert((topic.stream.id, batch.strays()[0]), PartitionId(1));
     let writer = Client::new("127.0.0.1:1").unwrap().slot_writer();
-    claims.make(&writer, topic, slot, &mut batch, Allowance::of(Instant::now(), 1)).now_or_never()?.unwrap();
+    claims
+        .make(&writer, topic, slot, &mut batch, Allowance::of(Instant::now(), Duration::ZERO, 1))
+        .now_or_never()?
+        .unwrap();
     Some(batch.claimed_in())
 }
 

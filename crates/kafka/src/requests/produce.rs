@@ -70,7 +70,11 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
         is_listening: judged.is_listening,
         will_retry_unchanged,
         overtime: overtime(request.timeout_ms),
-        allowance: Allowance::of(arrived_at, written.iter().map(|it| it.partition_data.len()).sum()),
+        allowance: Allowance::of(
+            arrived_at,
+            overtime(request.timeout_ms),
+            written.iter().map(|it| it.partition_data.len()).sum(),
+        ),
         keyless: None,
         has_several_topics: written.len() > 1,
     };
