@@ -392,3 +392,13 @@ starts the old build once more if it is told to, which it allows only if that ra
 The idempotent form of `test_a_node_that_is_told_to_stop_answers_every_write_that_it_stores` failed in about one run of twenty on busy cores, on 207af5da too. Its one producer had 51 batches in flight, where Kafka allows five.
 When the handover had them sent again, those that the slot no longer remembered were called out of order. It now has the same 51 in flight, from eleven producers, and demands the same.
 It names a library, since an unnamed client that changes producers would be taken for KafkaJS and served one request at a time.
+
+## The tests of Connect's workers
+
+They were an hour old when a tester found [two bugs in the rule that they pinned](bugs/a-frozen-node-restarted-a-connect-source.md). The test with a real worker has the same fault and checks.
+
+| test | what was done |
+|---|---|
+| `test_a_worker_is_never_shown_its_coordinator` | It passed for any Java that asked about every topic, which stalled consumers of a pattern. As `test_only_a_worker_is_not_shown_its_coordinator` it asks that only of ids which begin `connect-`. That is weaker, and the README lists the others. It is stricter in that every node must agree, each seeing another address, and a consumer must be shown all. |
+| `test_only_a_worker_is_sent_back_to_its_first_coordinator` | It demanded the move at the first heartbeat, which could send a worker round without rest. It now demands it at exactly the third, so a worker stays with its stand-in about 6 s longer. It knows a worker by its id, as above. |
+| `a_worker_is_never_shown_its_first_choice_while_another_can_be_used` | It demanded that nodes which are down be left out, so one could be left with a single broker. It now demands that they are listed. A frozen one is asked only if the coordinator is lost as well. |
