@@ -10,3 +10,6 @@ The retry of one was refused as too old, librdkafka raised its epoch, and in its
 **Test.** `batches_from_before_a_jump_are_known_behind_the_first_after_it`. The tester's script doubled nothing in six moves.
 
 **Cost.** A producer's row is twice as large until its first batch after that time. No format has changed.
+
+**A tester of that fix** found that a node whose memory for keys was full refused that growth, and so shut known producers out. A row's first batch after a jump is now let through, so rows can then take twice their share for a while.
+The test is `known_producers_go_on_after_a_jump_though_their_node_is_full`.

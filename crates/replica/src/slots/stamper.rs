@@ -201,6 +201,8 @@ impl Stamper {
             drafting.refuses_new_rows
                 && table.has_set_much_aside()
                 && known.as_ref().is_some_and(|known| row.extra_bytes() > known.extra_bytes())
+                // Every row grows once then, and no producer could go on.
+                && !(is_new && known.as_ref().is_some_and(is_before_a_jump))
         };
         let (slot_offset, taken, left_out) = match decision {
             Decision::Repeat(slot_offset) => {
@@ -388,6 +390,20 @@ mod tests {
             heir.entry(|stamper, table, drafting| stamper.place(&batch, (&spec, table), drafting).is_ok())
         });
         assert_eq!(are_stored, [true, true, false, false]);
+    }
+
+    #[test]
+    fn known_producers_go_on_after_a_jump_though_their_node_is_full() {
+        let (mut old, mut heir, vans) = (partition(true), partition(true), vans(6));
+        (0..5).for_each(|n| _ = count_stored(&mut old, (n as u64, &vans[n]), false));
+        heir.table = SlotTable::new(0..1, 1 << 33);
+        heir.table.adopt(&old.table.rows_for(0..1, 0..100), 1 << 33, true);
+        let mut later = partition(true);
+        assert_eq!(count_stored(&mut heir, (5, &vans[5]), true), 100);
+        // The table is now much larger.
+        later.table = SlotTable::new(0..1, 1 << 34);
+        later.table.adopt(&heir.table.rows_for(0..1, 0..100), 1 << 34, true);
+        assert_eq!(count_stored(&mut later, (6, &vans[0]), true), 100);
     }
 
     #[test]
