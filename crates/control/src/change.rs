@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, Nonce, Refusal, Reshard};
 use tidelog_protocol::{
-    Address, BootId, ClusterId, Credential, CredentialId, Decision, Ending, HashFunction, Intent, IntentId,
+    Address, BootId, ClusterId, Credential, CredentialId, Decision, HashFunction, Intent, IntentId,
     KinesisChange, LogId, LogPosition, Member, NodeId, PartitionId, StreamId, StreamSettings, Timestamp,
     Version, Versions,
 };
@@ -94,9 +94,6 @@ pub enum Change {
     Branch(crate::Branch),
     /// As [`ForcedSealWithTerms`](Self::ForcedSealWithTerms), where folders have been moved and nothing is known to be lost.
     ForcedSealOfAMove(ForcedSeal, Vec<(PartitionId, Vec<LogPosition>)>),
-    /// Ends sealed partitions where these holders' logs do, since a backup has those from before the seal. From
-    /// [`Version::SAFEGUARDS`] on.
-    CutShort(Vec<(PartitionId, Vec<NodeId>, Ending)>),
 }
 
 /// A step of archiving.

@@ -4,9 +4,8 @@
 
 use std::collections::BTreeSet;
 
-use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::wire::Nonce;
-use tidelog_protocol::{Digest, Ending, NodeId, PartitionId};
+use tidelog_protocol::{Digest, NodeId, PartitionId};
 
 use super::Controller;
 use super::force_seal::{group_of, is_replaced};
@@ -32,44 +31,6 @@ pub(super) fn changes(survey: &Survey, copied: &mut BTreeSet<PartitionId>) -> Ve
     };
     let due = std::mem::take(copied).into_iter().chain(map.stale_partitions()).filter(is_ready);
     due.map(|id| Change::Asked(nonce_for(id), Ok(Edit::Condemn(id)), None)).collect()
-}
-
-/// A backup that was taken node by node may have a partition's seal in its map, and in none of its holders' logs. Each
-/// holder says so only if an operator has given up its lost writes. The partition then ends with the best of them.
-pub(super) fn cut_short(survey: &Survey) -> Option<Change> {
-    let Survey { now, map, liveness, .. } = *survey;
-    if liveness.age(now) < RECENT {
-        return None;
-    }
-    let report_of = |node| liveness.latest(now, map, node).map(|it| &it.report);
-    let said = map.nodes().filter_map(|it| report_of(it.member.id)).flat_map(|report| &report.remains);
-    let ids = BTreeSet::from_iter(said.map(|it| it.partition).filter(|id| !map.is_condemned(*id)));
-    let cut = |id: PartitionId| {
-        let Standing::Sealed(sealed) = map.standing(id) else { return None };
-        let remains_on = |node: &NodeId| {
-            let report = report_of(*node).filter(|it| it.lacking.contains(&id))?;
-            report.remains.iter().find(|it| it.partition == id)
-        };
-        let holders = sealed.replicas.iter().filter(|node| !is_replaced(map, **node));
-        let all: Vec<_> = holders.map(remains_on).collect::<Option<_>>()?;
-        let opened = all.iter().filter(|it| it.start == Some(sealed.start)).map(|it| it.ending);
-        let best = opened.max_by_key(|it| (it.offset, it.position)).unwrap_or(Ending::empty_at(sealed.start));
-        (!all.is_empty() && map.object(id).is_none()).then_some((id, sealed.replicas.clone(), best))
-    };
-    let endings = Vec::from_iter(ids.into_iter().filter_map(cut));
-    // Any node may have a file that was moved between the copies, and offers that before it reports this map.
-    let has_had_its_say = |it: &Report| it.map_index >= map.branched_at();
-    if !map.nodes().filter_map(|it| report_of(it.member.id)).all(has_had_its_say) {
-        return None;
-    }
-    let is_under_way = survey.agenda.proposals().any(|it| matches!(it, Change::CutShort(_)));
-    (!endings.is_empty() && !is_under_way).then(|| {
-        tracing::warn!(
-            ?endings,
-            "the backup's copies of these sealed partitions are from before their seals"
-        );
-        Change::CutShort(endings)
-    })
 }
 
 /// Whether the forced seal of `id` is one of those.

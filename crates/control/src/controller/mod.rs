@@ -351,7 +351,6 @@ impl Controller {
         changes.extend(self.copier.changes(&survey, &mut self.census));
         changes.extend(deletions::changes(&survey));
         changes.extend(jumps::changes(&survey, &mut self.copied));
-        changes.extend(jumps::cut_short(&survey));
         if self.liveness.clock.is_set() {
             let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
             self.consents.forget_the_answered(map);

@@ -52,9 +52,6 @@ impl Map {
                 self.seal_by_force(seal, terms, Some(&[]), &mut applied)
             }
             Change::ForcedSealOfAMove(seal, terms) => self.seal_by_force(seal, terms, None, &mut applied),
-            Change::CutShort(endings) => {
-                endings.iter().for_each(|(id, holders, to)| self.cut_short(*id, holders, *to, &mut applied))
-            }
             Change::ForcedSealWithGaps(seal, terms, gaps) => {
                 self.seal_by_force(seal, terms, Some(gaps), &mut applied)
             }

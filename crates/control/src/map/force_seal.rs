@@ -161,37 +161,6 @@ impl Map {
         Ok(())
     }
 
-    /// The same, but it keeps its records up to `to`. Its holders then make the file as after a forced seal.
-    pub(super) fn cut_short(
-        &mut self,
-        id: PartitionId,
-        holders: &[NodeId],
-        to: Ending,
-        applied: &mut Applied,
-    ) {
-        let is_first = !self.is_condemned(id);
-        let Some(entry) = self
-            .partitions
-            .get_mut(&id)
-            .filter(|it| is_first && it.object.is_none() && it.partition.replicas == holders)
-        else {
-            return;
-        };
-        let Some(ending) = entry.partition.ending.as_mut().filter(|it| to.offset <= it.offset) else {
-            return;
-        };
-        marks::reached("a sealed partition was cut short");
-        let was = std::mem::replace(ending, to);
-        self.streams.entry(entry.partition.stream).and_modify(|lineage| lineage.shorten(id, was, to));
-        entry.holders_since = self.index;
-        self.archive.uploads.remove(&id);
-        self.forcing.condemn(id);
-        if to.offset < was.offset {
-            self.note_gap(id);
-        }
-        applied.touched.push(id);
-    }
-
     /// Without a list of `gaps`, it has lost nothing at all.
     pub(super) fn seal_by_force(
         &mut self,

@@ -4,7 +4,7 @@
 //! controller what it holds, and then, if the chosen ending is in it, to make the sealed file. Whatever else it holds is set aside first.
 
 use tidelog_control::{Map, Remains, Standing, Survivor};
-use tidelog_protocol::{Ending, LogId, LogPosition, Offset, Partition, PartitionId, Retention, Version};
+use tidelog_protocol::{Ending, LogId, LogPosition, Offset, PartitionId, Retention, Version};
 use tidelog_replica::SurvivingLog;
 use tidelog_storage::{Kept, Store};
 
@@ -63,19 +63,6 @@ impl Partitions {
         if !kept.finalize(partition, map.has_heirs(partition), store) {
             self.files.fetch(id, map);
         }
-    }
-
-    /// Fetches the file of a sealed partition, and says what its own log has in case no holder has more.
-    pub(super) fn offer_what_is_left(&mut self, partition: &Partition, map: &Map, cx: &mut Context) {
-        let id = partition.id;
-        self.unhost(id, cx);
-        self.files.fetch(id, map);
-        let Some(((spec, _), real)) = self.spec_of(id, map, cx).zip(partition.ending) else { return };
-        let log = cx.store.log(LogId::Partition(id));
-        let mut read = |last| remains_of(id, &SurvivingLog::read(&spec, last, &mut cx.store));
-        let whole = Some(read(u64::MAX)).filter(|it| tidelog_control::leads_to(it, &real));
-        let kept = whole.unwrap_or_else(|| read(SurvivingLog::committed_index(&log)));
-        self.remains.insert(id, (cx.store.written(), Survivor::of_all(kept)));
     }
 
     /// What to tell the controller. It waits until a restart could neither lose nor change it.
@@ -140,12 +127,4 @@ impl Partitions {
 /// How the partition ends if this is all of it.
 pub(crate) fn remains_of(partition: PartitionId, log: &SurvivingLog) -> Remains {
     Remains { partition, start: log.start(), is_sealed: log.is_sealed(), ending: log.ending() }
-}
-
-/// Whether `id` is sealed as it was, and neither its file nor a log that reaches its ending is here.
-pub(super) fn falls_short(id: PartitionId, map: &Map, store: &mut Store) -> bool {
-    let Standing::Sealed(Partition { ending: Some(ending), .. }) = map.standing(id) else { return false };
-    let (LogPosition { term, index }, log) = (ending.position, LogId::Partition(id));
-    let reaches_it = store.has_log(log) && store.log(log).term(index) == Some(term);
-    !(reaches_it || store.has_sealed(id) || map.is_condemned(id) || map.object(id).is_some())
 }

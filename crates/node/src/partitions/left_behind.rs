@@ -12,8 +12,6 @@ pub(super) const LEFT_BEHIND: &str = "left behind";
 /// The sealed files that both histories have, and that the map's holders may all have handed on. Each is kept instead, until
 /// this node has been made a holder too.
 pub(super) const HANDED_ON: &str = "handed on";
-/// The sealed partitions that it is to hold, and whose seals came after its backup was made.
-pub(super) const BEFORE_THE_SEAL: &str = "from before the seal";
 
 /// The partitions, and the name of their note.
 pub(super) struct LeftBehind(BTreeSet<PartitionId>, &'static str);

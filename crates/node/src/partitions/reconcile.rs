@@ -11,7 +11,6 @@ use tidelog_protocol::{Child, Instant, LogId, Partition, PartitionId, marks};
 use tidelog_replica::{Replica, Spec};
 
 use super::Partitions;
-use super::forced::falls_short;
 use super::heirs::{as_heir, heed_waivers};
 use crate::context::{Context, Effect};
 use crate::map_copy::Touched;
@@ -36,16 +35,6 @@ impl Partitions {
             }
             self.left_behind.add(ids, &mut cx.store);
             self.reopened.add(touched.reopened, &mut cx.store);
-        }
-        if std::mem::take(&mut cx.suspicion.has_just_gone_on) {
-            let lacks = |id: &PartitionId| {
-                matches!(map.standing(*id), Standing::Sealed(_)) && !cx.store.has_sealed(*id)
-            };
-            self.before_the_seal.add(map.placed_on(cx.me).filter(lacks).collect(), &mut cx.store);
-            // Those that the map names may have been backed up before they got the file.
-            let has_moved = |id: &PartitionId| !map.should_hold(cx.me, *id) && !map.is_condemned(*id);
-            self.handed_on.add(cx.store.sealed().filter(has_moved).collect(), &mut cx.store);
-            touched.everything = true;
         }
         if touched.everything {
             touched.partitions.extend(self.left_behind().chain(self.handed_on()));
@@ -92,9 +81,6 @@ impl Partitions {
         if is_placed_here || !has_file || !has_holders || self.left_behind.contains(id) {
             self.handed_on.remove(id, &mut cx.store);
         }
-        if self.before_the_seal.contains(id) && !(is_placed_here && falls_short(id, map, &mut cx.store)) {
-            self.before_the_seal.remove(id, &mut cx.store);
-        }
         match map.standing(id) {
             Standing::Unborn => {}
             _ if self.handed_on.contains(id) => {}
@@ -140,9 +126,6 @@ impl Partitions {
                 None => self.spared.push(id),
             },
             Standing::Open(_) | Standing::Reserved(..) => {}
-            Standing::Sealed(partition) if self.before_the_seal.contains(id) => {
-                self.offer_what_is_left(partition, map, cx)
-            }
             Standing::Sealed(partition) if is_placed_here => {
                 cx.router.forget(LogId::Partition(id));
                 match partition.ending.filter(|_| has_file) {

@@ -48,8 +48,7 @@ fn explain(address: &Address, stakes: &Stakes) -> Vec<String> {
         )
     } else {
         format!(
-            "The folders of {} node(s), among them {address}, may lack saved records. If a later one can be found, start its node with that. \
-             A sealed partition of which they all have only a start ends there.",
+            "The folders of {} node(s), among them {address}, may lack saved records. If a later one can be found, start its node with that.",
             stakes.what.len()
         )
     }];
