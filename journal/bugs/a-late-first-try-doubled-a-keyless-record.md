@@ -35,3 +35,6 @@ The tests are `test_requests_that_a_stall_has_held_do_not_take_the_turn_back` an
 
 A first try that is its connection's first, and that the network holds for so long that it takes its turn after the producer has stored the retry and gone on from that, unless the hang-up comes right behind it.
 It is then just what a new connection's repeat on purpose would be. And a connection of KafkaJS's that has lost its turn to three such tries.
+
+A later tester showed that the connection need not be new. It begins its turn at its first request without a key for each topic, so one that had sent only keyed records doubled 9 of 24 sends,
+though the hang-up came right behind them. 207af5da doubles 18. Left to try: begin a turn only for young records, or after a refusal that was heard.
