@@ -402,3 +402,10 @@ They were an hour old when a tester found [two bugs in the rule that they pinned
 | `test_a_worker_is_never_shown_its_coordinator` | It passed for any Java that asked about every topic, which stalled consumers of a pattern. As `test_only_a_worker_is_not_shown_its_coordinator` it asks that only of ids which begin `connect-`. That is weaker, and the README lists the others. It is stricter in that every node must agree, each seeing another address, and a consumer must be shown all. |
 | `test_only_a_worker_is_sent_back_to_its_first_coordinator` | It demanded the move at the first heartbeat, which could send a worker round without rest. It now demands it at exactly the third, so a worker stays with its stand-in about 6 s longer. It knows a worker by its id, as above. |
 | `a_worker_is_never_shown_its_first_choice_while_another_can_be_used` | It demanded that nodes which are down be left out, so one could be left with a single broker. It now demands that they are listed. A frozen one is asked only if the coordinator is lost as well. |
+
+## The tests of members without epochs
+
+| test | what was done |
+|---|---|
+| `test_members_without_epochs_read_a_topic_that_was_made_again_from_its_start` | It has the same fault and checks, with kafka-python as a fourth client. It is also played with no restart, by members that begin at the end. |
+| `test_a_member_without_epochs_that_joins_again_first_finds_its_group_at_the_start` | It was expected to fail. Its member now syncs after each join, as real ones do, and it also checks that a topic which is added is left alone. |

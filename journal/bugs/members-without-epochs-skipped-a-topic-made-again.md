@@ -15,11 +15,22 @@ It joins again, and reads the new topic from the start. Its other topics' offset
 
 **Cost.** One commit fails, and what it was for is read again. The id that such a client logs has a suffix that `kafka-consumer-groups` does not show.
 
+## Members that joined again first
+
+**Found by** a tester. A member that was told that it was out of range joined again before it committed, found no offsets, and began by its reset policy. With `latest`, the default of all three libraries, it skipped.
+kafka-python 3.0.13 skipped with either policy, since it keeps its place in any slot that it has again after a join.
+
+**Fix.** A join has the old id too. That now also has the member's generation, and a checksum of its topics. If those are the same, and one is newer than the id, the node commits that topic's start in the member's name before it joins.
+No generation can begin meanwhile, and that commit has the lowest stamp, so it undoes none. kafka-python is then given no slots, and told at its next heartbeat to join again.
+To expel it would not do: it looks at whether it has lost its slots only once, before the commit that would tell it.
+
+**Tests.** The first above, which now has kafka-python and both policies, and `test_a_member_without_epochs_that_joins_again_first_finds_its_group_at_the_start`. Without the fix, all four real members got none of 6 records with `latest`.
+
+**Cost.** kafka-python reads nothing for one heartbeat, which is 3 s. A member that had subscribed to a topic before that was first made also reads it from the start. Its first join after any stream is made looks its topics up.
+
 ## What is left
 
-A member that is told first that it is out of range, or joins again first, finds no offsets and begins by its reset policy, as in Kafka. With `latest`, which is the default of both, real ones mostly did so, and skipped.
-A tester found the same. A join has the old id too, so to put the group at the start there is left to try. `test_a_member_without_epochs_that_joins_again_first_finds_its_group_at_the_start` is expected to fail.
-kafka-python 2.0.2 was mended too. But 3.0.13 keeps its place through a join, and still skips: it got 200 of 300 records, with the fix and without. To expel it first, so that it loses its slots, is left to try.
+A member that has lost its place in the group meanwhile, or has changed its topics, is a new one, and begins by its policy, as in Kafka.
 
-Until that commit, the member may be given records from its old offset on, ahead of the earlier ones. A consumer that is in no group, or commits nothing, is never told.
+Until that commit or join, the member may be given records from its old offset on, ahead of the earlier ones. A consumer that is in no group, or commits nothing, is never told.
 Its fetch is the same bytes as that of one which means that offset of the new topic, so only the rejected way could tell them apart. The two expected failures in `test_fetches.py` show it.

@@ -1,15 +1,17 @@
 """Consumers of a topic that is made again, and passes their offsets before they next fetch."""
 
 import signal
+import sys
 
 import pytest
 from by_hand import Connection, array, batch, blob, pack, take_text, text
 from confluent_kafka import Consumer, KafkaException, TopicPartition
-from programs import TOOLS, wait_for
+from programs import HERE, TOOLS, wait_for
 from test_fetches import OFFSET_OUT_OF_RANGE, fetch_until, write
 from test_known_issues import WrongLog, known_issue
 
 REBALANCE_IN_PROGRESS, FENCED_LEADER_EPOCH = 27, 74
+PYTHON_MEMBER = [sys.executable, HERE / "python_member.py"]
 
 
 def make_again(site, topic, slots, count):
@@ -56,14 +58,19 @@ def test_consumers_that_dial_again_read_a_topic_that_was_made_again_from_its_sta
     wait_for(lambda: set(counts(" van new").values()) == {6}, lambda: counts(" van new"), 60)
 
 
-def test_members_without_epochs_read_a_topic_that_was_made_again_from_its_start(site, consumer):
-    topic, slots, readers = site.create("epochless", 2), range(2), {}
-    for client in ["kafkajs", "application", "old-application"]:
-        consumer(client).commit(offsets=[TopicPartition(topic, it, 0) for it in slots], asynchronous=False)
+@pytest.mark.parametrize("policy", ["earliest", "latest"])
+def test_members_without_epochs_read_a_topic_that_was_made_again_from_its_start(site, consumer, policy):
+    """Those that begin at the end stay connected, so they are told that they are out of range."""
+    topic, slots, readers = site.create(f"epochless-{policy}", 2), range(2), {}
+    for client in ["kafkajs", "application", "old-application", "kafka-python"]:
+        group = f"{client}-{policy}"
+        consumer(group).commit(offsets=[TopicPartition(topic, it, 0) for it in slots], asynchronous=False)
         if client == "kafkajs":
-            readers[client] = site.client(client, "read", topic, {"group.id": client})
+            settings = {"group.id": group, "auto.offset.reset": policy}
+            readers[group] = site.client(client, "read", topic, settings)
         else:
-            readers[client] = site.start(client, TOOLS / client, "read", site.bootstrap, topic, client)
+            program = PYTHON_MEMBER if client == "kafka-python" else [TOOLS / client, "read"]
+            readers[group] = site.start(client, *program, site.bootstrap, topic, group, policy)
 
     def committed():
         wanted = [TopicPartition(topic, it) for it in slots]
@@ -78,8 +85,9 @@ def test_members_without_epochs_read_a_topic_that_was_made_again_from_its_start(
     wait_for(lambda: committed() == {2}, committed)
     for reader in readers.values():
         reader.process.send_signal(signal.SIGSTOP)
-    site.nodes.tidelog("cluster", "down", "--dir", site.nodes.folder / "data")
-    site.nodes.up()
+    if policy == "earliest":
+        site.nodes.tidelog("cluster", "down", "--dir", site.nodes.folder / "data")
+        site.nodes.up()
     make_again(site, topic, 2, 3)
     for reader in readers.values():
         reader.process.send_signal(signal.SIGCONT)
@@ -121,6 +129,36 @@ def test_a_member_without_epochs_does_not_commit_an_old_offset_to_a_namesake(sit
     _, speaker = join(member_id)
     assert commit(speaker, 3) == [0, 0] and committed() == [3, 0, 3]
     assert member.ask(12, 0, speaker) == b"\0\0"
+
+
+def test_a_member_without_epochs_that_joins_again_first_finds_its_group_at_the_start(site, consumer):
+    topic, member = site.create("joined-first", 1), Connection(site.nodes)
+
+    def join(member_id, *topics):
+        protocols = array([text("range") + blob(pack("h", 0) + array(list(map(text, topics))) + blob(b""))])
+        request = text(topic) + pack("i", 120_000) + text(member_id) + text("consumer") + protocols
+        answer = member.ask(11, 0, request)
+        assert answer[:2] == b"\0\0"
+        leader = take_text(take_text(answer[6:])[1])[0]
+        speaker = text(topic) + answer[2:6] + text(leader)
+        assert member.ask(14, 0, speaker + array([text(leader) + blob(b"own")])) == b"\0\0" + blob(b"own")
+        assert member.ask(12, 0, speaker) == b"\0\0"
+        return leader
+
+    def committed(name):
+        return consumer(topic).committed([TopicPartition(name, 0)], 60)[0].offset
+
+    consumer(topic).commit(offsets=[TopicPartition(topic, 0, 0)], asynchronous=False)
+    member_id = join("", topic)
+    make_again(site, topic, 1, 3)
+    wait_for(lambda: member.offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
+    member_id = join(member_id, topic)
+    assert committed(topic) == 0
+    # One that it adds is left to its policy.
+    added = site.create("joined-first-later", 1)
+    wait_for(lambda: member.offsets(added, [0], -1) == [(0, 0)], lambda: "it is unknown")
+    join(join(member_id, topic, added), added, topic)
+    assert committed(added) < 0
 
 
 def test_franz_go_is_made_to_check_its_offset_on_a_new_connection(site):
@@ -239,23 +277,3 @@ def test_franz_go_commits_in_a_topic_that_was_made_again(site, consumer):
     reader.stop()
     if consumer(topic).committed([TopicPartition(topic, 0)], 60)[0].offset != 3:
         raise WrongLog(reader.complaint())
-
-
-@known_issue("only a commit puts its group at the start, so it goes by its reset policy")
-def test_a_member_without_epochs_that_joins_again_first_finds_its_group_at_the_start(site, consumer):
-    topic, member = site.create("joined-first", 1), Connection(site.nodes)
-
-    def join(member_id):
-        protocols = array([text("range") + blob(pack("h", 0) + array([text(topic)]) + blob(b""))])
-        request = text(topic) + pack("i", 120_000) + text(member_id) + text("consumer") + protocols
-        answer = member.ask(11, 0, request)
-        assert answer[:2] == b"\0\0"
-        return take_text(take_text(answer[6:])[1])[0]
-
-    consumer(topic).commit(offsets=[TopicPartition(topic, 0, 0)], asynchronous=False)
-    member_id = join("")
-    make_again(site, topic, 1, 3)
-    wait_for(lambda: member.offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
-    join(member_id)
-    if consumer(topic).committed([TopicPartition(topic, 0)], 60)[0].offset != 0:
-        raise WrongLog("with `latest` it skips three records")

@@ -79,6 +79,12 @@ pub(crate) fn ranks_commits_by_epoch(software: Software, api_versions: &[u8]) ->
     software == Software::Librdkafka && names(api_versions).windows(5).any(is_such)
 }
 
+/// With the name's length, since confluent-kafka-python has it too.
+pub(crate) fn is_kafka_python(api_versions: &[u8]) -> bool {
+    const NAME: &[u8] = b"\x0dkafka-python";
+    names(api_versions).windows(NAME.len()).any(|it| it == NAME)
+}
+
 /// By default Sarama asks for no ApiVersions, and its batches look just like KafkaJS's. But it asks for its id with no timeout
 /// for transactions, and KafkaJS never raises its epoch. So an epoch above zero tells every node which it is.
 pub(crate) fn first_epoch(software: Software, init_version: i16, transaction_timeout_ms: i32) -> i16 {

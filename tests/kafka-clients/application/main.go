@@ -29,7 +29,7 @@ type order struct {
 
 func main() {
 	if os.Args[1] == "read" {
-		readWithSarama(strings.Split(os.Args[2], ","), os.Args[3], os.Args[4])
+		readWithSarama(strings.Split(os.Args[2], ","), os.Args[3], os.Args[4], os.Args[5])
 	}
 	run := map[string]func([]string, order, chan order){"franz-go": runFranz, "sarama": runSarama}[os.Args[1]]
 	producers := map[string]chan order{}

@@ -9,10 +9,12 @@ import (
 	"github.com/IBM/sarama"
 )
 
-// A member of a group. It begins, and prints its records, as the readers in programs.py do.
-func readWithSarama(brokers []string, topic, group string) {
+// A member of a group. It prints its records as the readers in programs.py do.
+func readWithSarama(brokers []string, topic, group, policy string) {
 	config := sarama.NewConfig()
-	config.Consumer.Offsets.Initial = sarama.OffsetOldest
+	if policy == "earliest" {
+		config.Consumer.Offsets.Initial = sarama.OffsetOldest
+	}
 	member, err := sarama.NewConsumerGroup(brokers, group, config)
 	must(err)
 	for {

@@ -33,18 +33,22 @@ pub(crate) async fn join(cx: &Context, mut request: JoinGroupRequest) -> JoinGro
                 .with_error_code(ResponseError::MemberIdRequired.code());
         }
     }
-    let Joined { generation, protocol, mut leader, is_assigned, mut members } =
-        match join_next(cx, &request, is_new).await {
-            Ok(joined) => joined,
-            Err(error) => return response.with_error_code(error.code()),
-        };
+    let joining = async {
+        let note = Box::pin(outdated::before_join(cx, &request)).await?;
+        Result::Ok((note, join_next(cx, &request, is_new).await?))
+    };
+    let (note, Joined { generation, protocol, mut leader, is_assigned, mut members }) = match joining.await {
+        Ok(joined) => joined,
+        Err(error) => return response.with_error_code(error.code()),
+    };
     lock(&cx.connection.groups).new_member = None;
     // A static leader has restarted. An older client cannot be told to lead without assigning.
     let mut skips_assignment = is_assigned && !members.is_empty();
     if skips_assignment && cx.version < 9 {
         (leader, members, skips_assignment) = Default::default();
     }
-    let (own, told) = (outdated::split(&request.member_id).0, outdated::id_to_tell(cx, &request).await);
+    let own = outdated::split(&request.member_id).0;
+    let told = Box::pin(outdated::id_to_tell(cx, &request, note, generation)).await;
     let tell = |id: String| StrBytes::from(if id == own { told.clone() } else { id });
     let member = |(MemberName { id, instance }, subscription)| {
         JoinGroupResponseMember::default()
@@ -99,7 +103,7 @@ pub(crate) async fn sync(cx: &Context, request: SyncGroupRequest) -> SyncGroupRe
             SyncGroupResponse::default()
                 .with_protocol_type(Some(synced.summary.protocol_type.into()))
                 .with_protocol_name(Some(synced.summary.protocol.into()))
-                .with_assignment(synced.assignment)
+                .with_assignment(outdated::assignment(cx, &request.member_id, synced.assignment))
         }
         other => {
             let error = other.err().unwrap_or(ResponseError::UnknownServerError);

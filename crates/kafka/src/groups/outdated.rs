@@ -1,42 +1,162 @@
 //! Members that keep no leader epoch, and whose topic has been made again since they joined.
 //!
 //! Such a member's offsets are the old topic's, and nothing in a fetch says so. But it repeats its member id, and takes a new one
-//! at each join. So the id that it is told ends with the last stream that had been made by then. Its first commit in a later
-//! one puts the group at that topic's start, and has it join again, at which it asks where to begin.
+//! at each join. So the id that it is told ends with a [`Note`] of the last stream that had been made by then. Its next join, or
+//! its first commit in a later stream, puts the group at that topic's start. Such a commit has it join again, at which it asks
+//! where to begin.
 
 use std::collections::BTreeSet;
 
+use bytes::{Buf, Bytes};
+use futures_util::{StreamExt, stream};
+use kafka_protocol::ResponseError;
 use kafka_protocol::messages::JoinGroupRequest;
 use tidelog_protocol::StreamId;
-use tidelog_protocol::wire::kafka_group::{Action, Answer, Committed, Offsets};
+use tidelog_protocol::timing::REQUEST_TIMEOUT;
+use tidelog_protocol::wire::kafka_group::{Action, Answer, Committed, Offsets, Speaker, Stamp, TopicOffsets};
+use tokio::time::timeout;
 use twox_hash::XxHash3_64;
 
-use super::{Result, TRY_AGAIN, ask, hold_items};
+use super::{Result, TRY_AGAIN, ask, hold_items, speaker};
 use crate::context::Context;
 use crate::lock;
 use crate::topic::Topic;
 
 const SEPARATOR: char = '~';
+const RESTS: &str = ".rests";
+/// No more of a subscription is looked at.
+const MAX_TOPICS: i32 = 4096;
+const TOPICS_AT_ONCE: usize = 16;
+/// A version, no topics and no data.
+const NO_SLOTS: &[u8] = &[0; 10];
 
-/// The id that the coordinator knows, and the last stream at its member's join.
-pub(super) fn split(told: &str) -> (&str, Option<StreamId>) {
-    let parts = told.rsplit_once(SEPARATOR).and_then(|(id, last)| Some((id, last.parse().ok()?)));
-    parts.map_or((told, None), |(id, last)| (id, Some(StreamId(last))))
+/// What was so at a member's join.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Note {
+    last_stream: StreamId,
+    /// A checksum of the topics that it subscribed to. One that it adds later is read from where its policy says.
+    topics: u32,
+    generation: i32,
+    /// It is given no slots, and must join again. That is the only way to have kafka-python 3 forget where it was.
+    rests: bool,
+}
+
+/// The id that the coordinator knows, and its note. An earlier build's has only the last stream.
+pub(super) fn split(told: &str) -> (&str, Option<Note>) {
+    let parts = told.rsplit_once(SEPARATOR).and_then(|(id, note)| {
+        let (note, rests) = note.strip_suffix(RESTS).map_or((note, false), |it| (it, true));
+        let (last, more) = note.split_once('.').unwrap_or((note, "0.0"));
+        let (last_stream, (topics, generation)) = (StreamId(last.parse().ok()?), more.split_once('.')?);
+        Some((
+            id,
+            Note { last_stream, topics: topics.parse().ok()?, generation: generation.parse().ok()?, rests },
+        ))
+    });
+    parts.map_or((told, None), |(id, note)| (id, Some(note)))
+}
+
+/// Puts the group at the start of any of this member's topics that is newer than its last join. No generation can begin
+/// meanwhile. It gives the note that the member is to have next, unless that is as a new member's.
+pub(super) async fn before_join(cx: &Context, request: &JoinGroupRequest) -> Result<Option<Note>> {
+    let told = &request.member_id;
+    let Some(note) = split(told).1.filter(|it| it.topics == checksum(request)) else { return Ok(None) };
+    let last_stream = cx.cluster().await.last_stream.max(note.last_stream);
+    let newer = made_since(cx, request, note.last_stream).await;
+    let has_yet_to_rest = note.rests && !is_refused_here(cx, told);
+    let rests = lock(&cx.connection.groups).keeps_places && (has_yet_to_rest || !newer.is_empty());
+    let member = speaker(told, request.group_instance_id.as_deref(), note.generation);
+    for topic in &newer {
+        match put_at_start(cx, &request.group_id, &member, topic).await {
+            Err(error @ ResponseError::CoordinatorNotAvailable) => return Err(error),
+            // Its first commit will do it.
+            Err(TRY_AGAIN | ResponseError::RebalanceInProgress | ResponseError::IllegalGeneration) => {
+                return Ok(Some(Note { rests, ..note }));
+            }
+            _ => {}
+        }
+    }
+    Ok(Some(Note { last_stream, rests, ..note }))
+}
+
+async fn put_at_start(cx: &Context, group: &str, member: &Speaker, topic: &Topic) -> Result<()> {
+    let name = &topic.stream.name;
+    let mut offsets = [(name.clone(), TopicOffsets { stream: topic.stream.id, slots: [].into() })].into();
+    rewind(cx, group, topic, &mut offsets).await?;
+    if !offsets[name].slots.is_empty() {
+        // The lowest stamp undoes no commit, and holds up none.
+        ask(cx, group, Action::Commit(Some(member.clone()), Stamp::default(), offsets)).await?;
+    }
+    Ok(())
 }
 
 /// The id to tell a member that has just joined. Below version 3 another node might not know it.
-pub(super) async fn id_to_tell(cx: &Context, request: &JoinGroupRequest) -> String {
+pub(super) async fn id_to_tell(
+    cx: &Context,
+    request: &JoinGroupRequest,
+    note: Option<Note>,
+    generation: i32,
+) -> String {
     let (id, _) = split(&request.member_id);
-    let keeps_no_epochs = !lock(&cx.connection.software).follows_epochs();
-    if keeps_no_epochs && &*request.protocol_type == "consumer" && (cx.connection.has_safeguards)() {
-        format!("{id}{SEPARATOR}{}", cx.cluster().await.last_stream.0)
-    } else {
-        id.into()
+    let follows_epochs = lock(&cx.connection.software).follows_epochs();
+    if follows_epochs || &*request.protocol_type != "consumer" || !(cx.connection.has_safeguards)() {
+        return id.into();
     }
+    let (last_stream, rests) = match note {
+        Some(note) => (note.last_stream, if note.rests { RESTS } else { "" }),
+        None => (cx.cluster().await.last_stream, ""),
+    };
+    let told = format!("{id}{SEPARATOR}{}.{}.{generation}{rests}", last_stream.0, checksum(request));
+    // The topic may have been made while it waited for the others.
+    if rests.is_empty() && !made_since(cx, request, last_stream).await.is_empty() {
+        on_refused(cx, &told);
+    }
+    told
+}
+
+/// Those of its topics that are later than `last`, as far as this node knows.
+async fn made_since(cx: &Context, request: &JoinGroupRequest, last: StreamId) -> Vec<Topic> {
+    if cx.cluster().await.last_stream <= last {
+        return Vec::new();
+    }
+    // A name that is not in use is put to the metadata group, which may be down.
+    let look_up = |name: Bytes| async move {
+        let name = str::from_utf8(&name).ok()?;
+        let topic = timeout(REQUEST_TIMEOUT, Box::pin(cx.session.look_up(name))).await.ok()?.ok()?;
+        (topic.stream.id > last).then_some(topic)
+    };
+    let mut found = stream::iter(topics(request)).map(look_up).buffer_unordered(TOPICS_AT_ONCE);
+    let mut newer = Vec::<Topic>::new();
+    while let Some(topic) = found.next().await {
+        newer.extend(topic.filter(|it| newer.iter().all(|other| other.stream.id != it.stream.id)));
+    }
+    newer
+}
+
+/// Every version of a subscription begins with them.
+fn topics(request: &JoinGroupRequest) -> impl Iterator<Item = Bytes> + use<> {
+    let mut rest = request.protocols.first().map(|it| it.metadata.clone()).unwrap_or_default();
+    let count = rest.try_get_i16().and_then(|_| rest.try_get_i32()).unwrap_or(0);
+    (0..count.min(MAX_TOPICS)).map_while(move |_| {
+        let length = usize::from(rest.try_get_u16().ok()?);
+        (length <= rest.len()).then(|| rest.split_to(length))
+    })
+}
+
+fn checksum(request: &JoinGroupRequest) -> u32 {
+    topics(request).fold(0, |sum, name| sum.wrapping_add(XxHash3_64::oneshot(&name) as u32))
+}
+
+/// What a member is given in place of its `own` assignment.
+pub(super) fn assignment(cx: &Context, told: &str, own: Bytes) -> Bytes {
+    if !rests(told) {
+        return own;
+    }
+    on_refused(cx, told);
+    Bytes::from_static(NO_SLOTS)
 }
 
 pub(super) fn has_joined_before(told: &str, topic: &Topic) -> bool {
-    split(told).1.is_some_and(|last| last < topic.stream.id)
+    split(told).1.is_some_and(|note| note.last_stream < topic.stream.id)
 }
 
 /// Has `offsets` put each of the topic's slots at its start, unless the group has got further in that very topic.
@@ -62,5 +182,13 @@ pub(super) fn on_refused(cx: &Context, told: &str) {
 }
 
 pub(super) fn must_join_again(cx: &Context, told: &str) -> bool {
+    rests(told) || is_refused_here(cx, told)
+}
+
+fn is_refused_here(cx: &Context, told: &str) -> bool {
     lock(&cx.connection.groups).outdated_member.is_some_and(|it| it == XxHash3_64::oneshot(told.as_bytes()))
+}
+
+fn rests(told: &str) -> bool {
+    split(told).1.is_some_and(|note| note.rests)
 }
