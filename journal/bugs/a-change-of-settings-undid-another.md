@@ -38,7 +38,8 @@ The refusal names the winner's own nonce, under which that makes its change. A l
 
 **Cost.** One more call, and three more for each time that the stream has lately had the same settings. The words of that refusal must not change.
 
-**Left.** A Kinesis call keeps its own nonce, since that is what stops an SDK's late retry.
+**Through Kinesis** the change was still blind, since a call keeps its own nonce, which is what stops an SDK's late retry. It now takes turns too, and claims them in that nonce's name.
+It goes on to the next nonce only when a loser has used one up, so every try at one call comes to the same ones, and the change is made once: `below_version_3_a_change_under_its_callers_nonce_undoes_none_and_is_made_once`.
 
 ## Clients of release 0.2
 

@@ -18,61 +18,69 @@ const MOST_ODD_ANSWERS: usize = 16;
 
 impl Admin {
     /// Changes some of a stream's settings, and keeps the others. If somebody else changes any meanwhile, `edit` is run
-    /// again on theirs. Below [`Version::SAFEGUARDS`] that does not hold if either is of release 0.2, or is made [`once`](Self::once).
+    /// again on theirs. Below [`Version::SAFEGUARDS`] that does not hold if either is of release 0.2.
     pub async fn amend_stream<E: From<Error>>(
         &self,
         name: &str,
         mut edit: impl FnMut(StreamSettings) -> Result<StreamSettings, E>,
     ) -> Result<(), E> {
         let can_compare = self.has_reached(Version::SAFEGUARDS).await?;
-        let (mut nonce, mut read) = (self.nonce(), self.stream_afresh(name).await?);
+        let mut nonce = self.nonce.unwrap_or_else(|| Nonce(fresh_random().random::<u64>() | 1 << 63));
+        let mut read = self.stream_afresh(name).await?;
         loop {
             let to = edit(read.settings.clone())?;
-            let later = if can_compare || self.nonce.is_some() {
-                let (stream, from) = (read.id, read.settings.clone());
-                let change = match can_compare {
-                    true => AdminChange::AmendStream(name.into(), Box::new(Amendment { stream, from, to })),
-                    false => AdminChange::ConfigureStream(name.into(), to),
-                };
-                self.attempt(nonce, change, &read).await?
+            let later = if can_compare {
+                let amendment = Amendment { stream: read.id, from: read.settings.clone(), to };
+                let change = AdminChange::AmendStream(name.into(), Box::new(amendment));
+                match self.attempt(&mut nonce, change).await? {
+                    true => None,
+                    false => Some(self.read_again(&read).await?),
+                }
             } else {
-                self.contend(&read, to).await?
+                self.contend(&mut nonce, &read, to).await?
             };
             // It goes round again only when another change has succeeded.
             let Some(later) = later else { return Ok(()) };
-            (read, nonce.0) = (later, nonce.0.wrapping_add(1));
+            read = later;
         }
     }
 
-    /// It gives the stream as it is now, if the change was outdated.
-    async fn attempt(
+    /// Whether `answer` has an amendment go on with the nonce after its own, since another change came first.
+    pub fn was_overtaken(answer: &Result<AdminResponse, Error>) -> bool {
+        *answer == Ok(AdminResponse::Outdated) || claimant(answer).is_some()
+    }
+
+    /// Whether the change is made. No nonce is passed over unused, so every try at one call comes to the same ones.
+    async fn attempt(&self, nonce: &mut Nonce, change: AdminChange) -> Result<bool, Error> {
+        let answer = self.once(*nonce).change(change).await;
+        if !Self::was_overtaken(&answer) {
+            return answer.map(|_| true);
+        }
+        nonce.0 = nonce.0.wrapping_add(1);
+        Ok(false)
+    }
+
+    /// Makes it in the first free turn of the settings that were `read`, which may have been these before. If they change
+    /// first, it gives the stream as it is now.
+    async fn contend(
         &self,
-        nonce: Nonce,
-        change: AdminChange,
+        nonce: &mut Nonce,
         read: &Stream,
+        to: StreamSettings,
     ) -> Result<Option<Stream>, Error> {
-        match self.once(nonce).change(change).await? {
-            AdminResponse::Outdated => self.read_again(read).await.map(Some),
-            _ => Ok(None),
-        }
-    }
-
-    /// The same, in the first free turn of the settings that were `read`. They may have been these before.
-    async fn contend(&self, read: &Stream, to: StreamSettings) -> Result<Option<Stream>, Error> {
         to.check()?;
         let (mut turn, mut odd_answers) = (0u64, 0);
         loop {
-            let ours = Nonce(fresh_random().random::<u64>() | 1 << 63);
+            let ours = *nonce;
             let seed = codec::encode(&(read.id, read.created_at, &read.settings, turn));
             let claimed = self.once(Nonce(HashFunction::Xxh3.hash(&seed).0)).change(claim(read, ours)).await;
             match claimant(&claimed) {
                 Some(winner) if winner == ours => {
-                    let made = self
-                        .once(ours)
-                        .change(AdminChange::ConfigureStream(read.name.clone(), to.clone()))
-                        .await;
-                    if claimant(&made).is_none() && made != Ok(AdminResponse::Outdated) {
-                        return made.map(|_| None);
+                    if self
+                        .attempt(nonce, AdminChange::ConfigureStream(read.name.clone(), to.clone()))
+                        .await?
+                    {
+                        return Ok(None);
                     }
                     let pause = RETRY.mul_f64(fresh_random().random_range(0.0..4.0));
                     tokio::time::sleep(pause).await;
@@ -106,7 +114,7 @@ impl Admin {
     }
 }
 
-/// Every release refuses it, and says what its bounds were. It takes the same right as a real change.
+/// Every release refuses it, unless both halves of the nonce are tiny, and says what its bounds were. It takes the same right as a real change.
 fn claim(read: &Stream, Nonce(ours): Nonce) -> AdminChange {
     let (min, max, merge_delay) = ((ours >> 32) as u32, ours as u32, Autoscale::MIN_MERGE_DELAY);
     let autoscale = Some(Autoscale { min, max, records_per_s: None, bytes_per_s: None, merge_delay });

@@ -236,7 +236,7 @@ impl Context {
         loop {
             match self.session.admin.once(nonce).change(nothing.clone()).await {
                 // An amendment goes on with the next.
-                Ok(AdminResponse::Outdated) => nonce.0 = nonce.0.wrapping_add(1),
+                answer if Admin::was_overtaken(&answer) => nonce.0 = nonce.0.wrapping_add(1),
                 Ok(AdminResponse::Resharded(ReshardOutcome::RolledBack))
                 | Err(ClientError::Refused(Refusal::Invalid(_) | Refusal::UnknownStream(_))) => {
                     return Err(error);

@@ -75,6 +75,28 @@ async fn below_version_3_a_change_does_not_undo_one_that_came_after_its_read() {
     }
 }
 
+/// Kinesis's calls are made so, since an SDK may try one again.
+#[tokio::test(flavor = "multi_thread")]
+async fn below_version_3_a_change_under_its_callers_nonce_undoes_none_and_is_made_once() {
+    let cluster = crate::slot_claims::at_version_2().await;
+    cluster.tidelog("stream create s --replicas 1 --retention 1d").succeeds();
+    let admin = tidelog_client::Client::new(&cluster.addresses()).unwrap().admin();
+    let call = admin.once(tidelog_protocol::wire::Nonce(0x1234_5678_9abc_def0));
+    for (other, roll_bytes) in [("--retention off", 1 << 20), ("--roll-bytes 2000000", 2_000_000)] {
+        let mut other = Some(cluster.tidelog(&format!("stream configure s {other}")));
+        let edit = |settings| {
+            other.take().map(|it| it.succeeds());
+            Ok::<_, tidelog_client::Error>(tidelog_protocol::StreamSettings {
+                roll_bytes: 1 << 20,
+                ..settings
+            })
+        };
+        call.amend_stream("s", edit).await.unwrap();
+        let kept = admin.stream_afresh("s").await.unwrap().settings;
+        assert_eq!((kept.retention.age, kept.roll_bytes), (None, roll_bytes), "a change was undone");
+    }
+}
+
 /// Another puts the old setting back before the first has its answer.
 #[tokio::test(flavor = "multi_thread")]
 async fn below_version_3_a_change_is_not_made_again_over_a_later_one() {
