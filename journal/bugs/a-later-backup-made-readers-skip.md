@@ -15,10 +15,19 @@ If this cluster has records in that gap, it fails. A member does the same with a
 **A tester** then had a sink stopped with no backup at all. Half of its hashes were past a jump and half were not, and a gap was noted for one that was, among its records.
 Now only a hash that jumps itself has one noted: `a_hash_that_is_already_past_a_gap_does_not_have_one_noted_among_its_records`.
 
+## A second backup that had split the partition
+
+**Found by** that tester too. Only the child with the one hash was looked at.
+
+**Fix.** If this cluster has never had the gap that the reader passed, the reader asks which partition the hash was in just before it. It then looks at all of that partition's hashes which have jumped too, and have no gap of their own noted.
+
+**Tests.** `a_reader_does_not_skip_what_a_second_backup_has_only_in_one_child_of_a_split`, and `a_reader_goes_on_if_a_second_backup_has_a_split_and_no_more_records`.
+
+**Cost.** Two more lookups, only after a second loss that has undone the first one's jump. A reader that had read the other child before the first loss is refused too, since it has noted only one offset.
+
 ## What is left
 
-- If the second backup has split the partition, only the child with the one hash is looked at: `known_issue_a_reader_skips_what_a_second_backup_has_only_in_one_child_of_a_split`.
-  Left to try: find that hash's partition at the gap's start first, and ask for all of its range.
+- If the reader had read on into the children before the first loss, the hash stands only for its own.
 - A checkpoint that an earlier build has taken or passed on says nothing of gaps, nor does one that `group describe` prints.
 - Only the last gap counts, so a forced seal between the two backups hides the first for its hashes. So does a second backup that has a jump of its own before its further records.
 - Partitions narrower than a thousandth of the hashes are only sampled.

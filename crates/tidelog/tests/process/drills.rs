@@ -171,13 +171,20 @@ fn copies_of_the_folders_of_a_cluster_without_a_store_are_restored_as_a_drill() 
 
 /// The one hash that stands for the first backup's partition is in the other child.
 #[test]
-#[should_panic(expected = "it has skipped records")]
-fn known_issue_a_reader_skips_what_a_second_backup_has_only_in_one_child_of_a_split() {
+fn a_reader_does_not_skip_what_a_second_backup_has_only_in_one_child_of_a_split() {
     let ran = after_two_backups(TestCluster::with_stream(3, 1), |cluster| {
         cluster.reshard(&format!("split s {} --at 0000000000000001", cluster.open()[0]["id"]));
         cluster.save_numbers(10..20);
     });
-    assert_eq!(ran.code, Some(1), "it has skipped records");
+    assert!(ran.code == Some(1) && ran.stderr.contains("later backup"), "it has skipped records: {ran:?}");
+}
+
+#[test]
+fn a_reader_goes_on_if_a_second_backup_has_a_split_and_no_more_records() {
+    let ran = after_two_backups(TestCluster::with_stream(3, 3), |cluster| {
+        cluster.reshard(&format!("split s {}", cluster.open()[0]["id"]));
+    });
+    assert_eq!(ran.succeeded().json().iter().filter(|it| it["value"].is_string()).count(), 10);
 }
 
 /// The proxy makes it a cluster that an earlier build has restored, which names no forebears.

@@ -88,8 +88,11 @@ impl Lookups {
             if let Some((page, doubt)) = held {
                 // Nobody can read a parent that is in a bad page, and the reader will hear of a deletion anyway.
                 if !matches!(&answer, Err(it) if it.is_of_a_bad_page() || matches!(it, Refusal::UnknownStream(_)))
+                    && let Some(doubt) = doubt.judge(answer, position)?
                 {
-                    doubt.judge(answer)?;
+                    let (call, held) = (endpoints.call(doubt.question(position)), Some((page, doubt)));
+                    self.open.push(Lookup { call, range, after, is_of_earlier_history, held });
+                    continue;
                 }
                 answer = Ok(Response::Lineage(page));
             } else if let Ok(Response::Lineage(page)) = &answer

@@ -24,17 +24,31 @@ pub(crate) const RESTORE_JUMP: u64 = 1 << 39;
 #[derive(Debug)]
 pub(super) enum Doubt {
     Stray(Stray),
-    /// Hashes that are about to jump, and have jumped before, each with where that gap began and its place. If this cluster has
-    /// never had that gap, it may have records there.
-    Refilled(HashRange, Vec<(KeyHash, Offset, Offset)>),
+    /// Hashes that are about to jump, and have jumped before. If this cluster has never had that gap, it may have records there.
+    Refilled(HashRange, Vec<Jumped>),
+    /// It has never had those gaps, and has no records there for the hashes that were noted. But it may have split their
+    /// partitions, so this asks which those were.
+    Split(HashRange, Vec<Jumped>),
+    /// The other hashes of those partitions.
+    Siblings(HashRange, Vec<Jumped>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Jumped {
+    hashes: HashRange,
+    /// Where their gap began.
+    start: Offset,
+    /// Their place.
+    next: Offset,
 }
 
 impl Doubt {
     /// `page` places `range`.
     pub fn of_gaps(page: &LineagePage, range: HashRange, position: &Position) -> Option<Self> {
-        let place = |(hash, start)| (hash, start, *position.next().get(hash));
-        let is_about_to_jump = |&(hash, start, next): &(KeyHash, Offset, Offset)| {
-            let first = chain(page, hash).next().filter(|_| range.contains(hash) && start < next);
+        let place =
+            |(hash, start)| Jumped { hashes: HashRange::only(hash), start, next: *position.next().get(hash) };
+        let is_about_to_jump = |&Jumped { hashes, start, next }: &Jumped| {
+            let first = chain(page, hashes).next().filter(|_| range.covers(hashes) && start < next);
             first.is_some_and(|it| it.parents.len() == 1 && next < it.start)
         };
         let hashes = Vec::from_iter(position.gap_starts.iter().map(place).filter(is_about_to_jump));
@@ -42,39 +56,82 @@ impl Doubt {
     }
 
     pub fn question(&self, position: &Position) -> Request {
-        match self {
-            Self::Stray(stray) => stray.question(position.checkpoint(stray.range).stream),
-            Self::Refilled(range, hashes) => {
-                let mut from = position.checkpoint(*range);
-                hashes.iter().for_each(|(hash, start, _)| from.next.set(HashRange::only(*hash), *start));
-                Request::Lineage { from, after: PartitionId(0) }
-            }
-        }
+        let (range, jumped, earlier) = match self {
+            Self::Stray(stray) => return stray.question(position.checkpoint(stray.range).stream),
+            Self::Refilled(range, jumped) | Self::Siblings(range, jumped) => (range, jumped, 0),
+            Self::Split(range, jumped) => (range, jumped, 1),
+        };
+        let mut from = position.checkpoint(*range);
+        jumped.iter().for_each(|it| from.next.set(it.hashes, it.start.saturating_sub(earlier)));
+        Request::Lineage { from, after: PartitionId(0) }
     }
 
-    pub fn judge(self, answer: Answer) -> Result<(), Error> {
-        let hashes = match self {
-            Self::Stray(stray) => return stray.judge(answer),
-            Self::Refilled(_, hashes) => hashes,
-        };
-        let Response::Lineage(page) = answer? else { return Err(Error::Protocol) };
-        for (hash, start, next) in hashes {
-            // What follows the gap itself starts far beyond it.
-            let has_unread = |it: &Partition| {
-                it.start < next.min(start.saturating_add(GapStarts::LEAST_JUMP))
-                    && it.ending.is_some_and(|end| end.offset > start.max(it.start))
-            };
-            if let Some(partition) = chain(&page, hash).find(|it| has_unread(it)) {
-                marks::reached("reader had passed a gap in which this cluster has records");
-                return Err(Error::GapHasRecords { range: partition.range, from: start });
-            }
+    /// It gives what is still to be asked, if anything.
+    pub fn judge(self, answer: Answer, position: &Position) -> Result<Option<Self>, Error> {
+        if let Self::Stray(stray) = self {
+            return stray.judge(answer).map(|()| None);
         }
-        Ok(())
+        let Response::Lineage(page) = answer? else { return Err(Error::Protocol) };
+        Ok(match self {
+            Self::Refilled(range, mut jumped) => {
+                jumped.iter().try_for_each(|it| it.check(&page))?;
+                jumped.retain(|it| it.was_elsewhere(&page));
+                (!jumped.is_empty()).then_some(Self::Split(range, jumped))
+            }
+            Self::Split(range, jumped) => {
+                let siblings =
+                    Vec::from_iter(jumped.iter().flat_map(|it| it.siblings(&page, range, position)));
+                (!siblings.is_empty()).then_some(Self::Siblings(range, siblings))
+            }
+            Self::Siblings(_, jumped) => jumped.iter().try_for_each(|it| it.check(&page)).map(|()| None)?,
+            Self::Stray(_) => None,
+        })
     }
 }
 
-fn chain(page: &LineagePage, hash: KeyHash) -> impl Iterator<Item = &Partition> {
-    page.partitions.iter().map(|it| &it.partition).filter(move |it| it.range.contains(hash))
+impl Jumped {
+    /// What follows the gap itself starts no lower.
+    fn beyond(&self) -> Offset {
+        self.start.saturating_add(GapStarts::LEAST_JUMP)
+    }
+
+    /// `page` is a listing from the gap's start.
+    fn check(&self, page: &LineagePage) -> Result<(), Error> {
+        let Self { hashes, start, next } = *self;
+        let has_unread = |it: &Partition| {
+            it.start < next.min(self.beyond())
+                && it.ending.is_some_and(|end| end.offset > start.max(it.start))
+        };
+        let Some(partition) = chain(page, hashes).find(|it| has_unread(it)) else { return Ok(()) };
+        marks::reached("reader had passed a gap in which this cluster has records");
+        Err(Error::GapHasRecords { range: partition.range, from: start })
+    }
+
+    /// Whether this cluster's first jump from there goes past the reader's place.
+    fn was_elsewhere(&self, page: &LineagePage) -> bool {
+        chain(page, self.hashes).find(|it| it.start >= self.beyond()).is_some_and(|it| it.start > self.next)
+    }
+
+    /// The hashes of `range` that were in one partition with this one, and have jumped too, with no gap of their own noted.
+    fn siblings(&self, page: &LineagePage, range: HashRange, position: &Position) -> Vec<Self> {
+        // No partition has anything before zero.
+        let partition = chain(page, self.hashes).next().filter(|it| it.start < self.start).map(|it| it.range);
+        let partition =
+            partition.or((self.start == 0).then_some(range)).and_then(|it| it.intersection(range));
+        let Some(partition) = partition else { return Vec::new() };
+        let (own, noted) = (self.hashes.first(), || position.gap_starts.iter().map(|(hash, _)| hash));
+        let is_first = !noted().any(|it| it < own && partition.contains(it));
+        let last = noted().find(|it| *it > own).map_or(partition.last(), |it| KeyHash(it.0 - 1));
+        let share =
+            HashRange::new(if is_first { partition.first() } else { own }, last.min(partition.last()));
+        let runs = share.into_iter().flat_map(|it| position.next().within(it));
+        let jumped = runs.filter(|(_, next)| **next >= self.beyond());
+        jumped.map(|(hashes, &next)| Self { hashes, next, ..*self }).collect()
+    }
+}
+
+fn chain(page: &LineagePage, hashes: HashRange) -> impl Iterator<Item = &Partition> {
+    page.partitions.iter().map(|it| &it.partition).filter(move |it| it.range.overlaps(hashes))
 }
 
 /// Hashes whose place is a little below the start of their first unread partition, and not in its only parent.
