@@ -6,43 +6,54 @@ use tidelog_protocol::{Record, SavedRecord};
 
 use super::{CHECKSUM_END, HEADER_BYTES, LENGTH_END, MAGIC};
 
-/// One batch of records whose slot offsets are consecutive, or nothing if there are none.
+/// A record's time is its distance from its batch's first, and Sarama's count of that overflows at 292 years.
+const MAX_DISTANCE_MS: u64 = 250 * 365 * 24 * 3_600_000;
+/// Their headers are not counted in an answer's room. The consumer asks again for any records that are left.
+const MAX_BATCHES: usize = 64;
+
+/// Records whose slot offsets are consecutive, or nothing if there are none. They are one batch, unless their times are far apart.
 pub(crate) fn encode<'a>(
     records: impl Iterator<Item = SavedRecord<'a>>,
     capacity: usize,
     epoch: i32,
 ) -> Vec<u8> {
-    let mut records = records.peekable();
-    let Some(first) = records.peek() else { return Vec::new() };
-    let base_offset = first.record.slot_offset.expect("a topic's records are stamped");
-    let base_timestamp = timestamp(first);
-    let (mut batch, mut count, mut max_timestamp) =
-        (Vec::with_capacity(HEADER_BYTES + capacity), 0, base_timestamp);
-    batch.resize(HEADER_BYTES, 0);
-    for saved in records {
-        let deltas = (timestamp(&saved) - base_timestamp, count.into());
-        let mut length = Length(0);
-        write(&saved.record, deltas, &mut length);
-        batch.number(length.0 as i64);
-        write(&saved.record, deltas, &mut batch);
-        (count, max_timestamp) = (count + 1, max_timestamp.max(timestamp(&saved)));
+    let (mut records, mut batches) = (records.peekable(), Vec::new());
+    for _ in 0..MAX_BATCHES {
+        let Some(first) = records.peek() else { break };
+        let base_offset = first.record.slot_offset.expect("a topic's records are stamped");
+        let (base_timestamp, start) = (timestamp(first), batches.len());
+        let (mut count, mut max_timestamp) = (0, base_timestamp);
+        batches.reserve((HEADER_BYTES + capacity).saturating_sub(start));
+        batches.resize(start + HEADER_BYTES, 0);
+        while let Some(saved) =
+            records.next_if(|it| timestamp(it).abs_diff(base_timestamp) <= MAX_DISTANCE_MS)
+        {
+            let deltas = (timestamp(&saved) - base_timestamp, count.into());
+            let mut length = Length(0);
+            write(&saved.record, deltas, &mut length);
+            batches.number(length.0 as i64);
+            write(&saved.record, deltas, &mut batches);
+            (count, max_timestamp) = (count + 1, max_timestamp.max(timestamp(&saved)));
+        }
+        finish(&mut batches[start..], (base_offset, count), (base_timestamp, max_timestamp), epoch);
     }
-
-    finish(batch, (base_offset, count), (base_timestamp, max_timestamp), epoch)
+    batches
 }
 
 /// A batch without records, as compaction leaves them, which moves a consumer on to `next`.
 pub(crate) fn encode_gap(next: u64, epoch: i32) -> Vec<u8> {
-    finish(vec![0; HEADER_BYTES], (next - 1, 0), (-1, -1), epoch)
+    let mut batch = vec![0; HEADER_BYTES];
+    finish(&mut batch, (next - 1, 0), (-1, -1), epoch);
+    batch
 }
 
 /// Fills in the header.
 fn finish(
-    mut batch: Vec<u8>,
+    batch: &mut [u8],
     (base_offset, count): (u64, i32),
     (base_timestamp, max_timestamp): (i64, i64),
     epoch: i32,
-) -> Vec<u8> {
+) {
     let length = (batch.len() - LENGTH_END) as u32;
     let (mut unchecked, checked) = batch.split_at_mut(CHECKSUM_END);
     let mut header = &mut *checked;
@@ -57,7 +68,6 @@ fn finish(
     unchecked.put_i32(epoch);
     unchecked.put_u8(MAGIC);
     unchecked.put_u32(crc_fast::crc32_iscsi(checked));
-    batch
 }
 
 fn timestamp(saved: &SavedRecord<'_>) -> i64 {

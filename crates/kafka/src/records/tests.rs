@@ -27,8 +27,14 @@ struct Sample {
 fn samples() -> impl Strategy<Value = Vec<Sample>> {
     let field = || of(vec(any::<u8>(), 0..200));
     let headers = vec(("[ab]{0,2}".prop_map(String::into_bytes), field()), 0..4);
-    let sample = (0..=i64::MAX as u64, field(), field(), headers);
-    vec(sample.prop_map(|(time, key, value, headers)| Sample { time, key, value, headers }), 1..8)
+    let sample = (0..1u64 << 42, field(), field(), headers);
+    let samples =
+        vec(sample.prop_map(|(time, key, value, headers)| Sample { time, key, value, headers }), 1..8);
+    // Times that are further apart make several batches.
+    (0..=i64::MAX as u64 - (1 << 42), samples).prop_map(|(base, mut samples)| {
+        samples.iter_mut().for_each(|it| it.time += base);
+        samples
+    })
 }
 
 fn batch_of(samples: &[Sample]) -> Vec<u8> {
@@ -132,6 +138,16 @@ proptest! {
         batch.truncate(cut.map_or(usize::MAX, |at| at.index(batch.len()).max(CHECKSUM_END)));
         _ = samples_in(&sealed(batch));
     }
+}
+
+#[test]
+fn a_time_in_microseconds_has_a_batch_of_its_own() {
+    let times = [1_800_000_000_000, 1_800_000_000_000_000, 1_800_000_000_001, 0, i64::MAX as u64];
+    let samples = times.map(|time| Sample { time, key: None, value: None, headers: Vec::new() });
+    let batches = RecordBatchDecoder::decode_all(&mut Bytes::from(batch_of(&samples))).unwrap();
+    assert_eq!(Vec::from_iter(batches.iter().map(|it| it.records.len())), [1, 1, 2, 1]);
+    let records = batches.iter().flat_map(|it| &it.records);
+    assert!(records.map(|it| (it.offset, it.timestamp as u64)).eq((70..).zip(times)));
 }
 
 #[test]
