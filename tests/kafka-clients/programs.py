@@ -30,6 +30,7 @@ CLIENTS = {
     "franz": [TOOLS / "franz"],
     "kafkajs": ["node", HERE / "kafkajs_client.cjs"],
 }
+PYTHON_MEMBER = [sys.executable, HERE / "python_member.py"]
 
 
 class Record(NamedTuple):

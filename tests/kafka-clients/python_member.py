@@ -1,9 +1,12 @@
-"""A member of a group in kafka-python: `python_member.py BROKERS TOPIC GROUP POLICY`."""
+"""A member of a group in kafka-python: `python_member.py TIMEOUT_MS BROKERS TOPIC GROUP POLICY`."""
 
 import sys
 
 from kafka import KafkaConsumer
 
-brokers, topic, group, policy = sys.argv[1:]
-for it in KafkaConsumer(topic, bootstrap_servers=brokers, group_id=group, auto_offset_reset=policy):
-    print(it.partition, it.offset, it.key.decode(), it.value.decode(), flush=True)
+timeout_ms, brokers, topic, group, policy = sys.argv[1:]
+member = KafkaConsumer(topic, bootstrap_servers=brokers, group_id=group, auto_offset_reset=policy)
+while True:
+    for records in member.poll(int(timeout_ms)).values():
+        for it in records:
+            print(it.partition, it.offset, it.key.decode(), it.value.decode(), flush=True)

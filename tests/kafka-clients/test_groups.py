@@ -1,6 +1,6 @@
 """Each client's consumer group, while members come and go and nodes are killed."""
 
-from programs import wait_for
+from programs import PYTHON_MEMBER, wait_for
 from upheaval import Traffic, check_exactly_once, kill_each_node
 
 # A group is named for its client. Java's and librdkafka's rebalances are eager, and franz-go's cooperative.
@@ -40,3 +40,10 @@ def test_groups_read_each_record_once(site):
     wait_for(lambda: lags(site) == ["0"] * SLOTS * len(CLIENTS), lambda: lags(site))
     for group in members.values():
         check_exactly_once([record for member in group for record in member.records()], sent)
+
+
+def test_kafka_python_reads_though_it_polls_only_for_a_moment(site):
+    topic = site.create("hasty", 16)
+    site.nodes.produce(topic, [("van", "reading")])
+    member = site.start("kafka-python", *PYTHON_MEMBER, 10, site.bootstrap, topic, topic, "earliest")
+    wait_for(member.lines, member.complaint, 30)

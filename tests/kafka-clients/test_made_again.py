@@ -1,17 +1,15 @@
 """Consumers of a topic that is made again, and passes their offsets before they next fetch."""
 
 import signal
-import sys
 
 import pytest
 from by_hand import Connection, array, batch, blob, pack, take_text, text
 from confluent_kafka import Consumer, KafkaException, TopicPartition
-from programs import HERE, TOOLS, wait_for
+from programs import PYTHON_MEMBER, TOOLS, wait_for
 from test_fetches import OFFSET_OUT_OF_RANGE, fetch_until, write
 from test_known_issues import WrongLog, known_issue
 
 REBALANCE_IN_PROGRESS, FENCED_LEADER_EPOCH = 27, 74
-PYTHON_MEMBER = [sys.executable, HERE / "python_member.py"]
 
 
 def make_again(site, topic, slots, count):
@@ -69,7 +67,7 @@ def test_members_without_epochs_read_a_topic_that_was_made_again_from_its_start(
             settings = {"group.id": group, "auto.offset.reset": policy}
             readers[group] = site.client(client, "read", topic, settings)
         else:
-            program = PYTHON_MEMBER if client == "kafka-python" else [TOOLS / client, "read"]
+            program = [*PYTHON_MEMBER, 60_000] if client == "kafka-python" else [TOOLS / client, "read"]
             readers[group] = site.start(client, *program, site.bootstrap, topic, group, policy)
 
     def committed():

@@ -25,8 +25,8 @@ pub(crate) struct GroupState {
     pub had_backlog: bool,
     /// Its client is to be told its group's offsets without their leader epochs.
     pub wants_no_epochs: bool,
-    /// Its client keeps its place in a slot that it has again after a join, whatever the group's offset is.
-    pub keeps_places: bool,
+    /// That keeps its place in a slot that it has again after a join, whatever the group's offset is.
+    pub is_kafka_python: bool,
     /// The broker that listed the groups when the client last asked here which there are, or for the groups.
     pub lister: Option<BrokerId>,
 }

@@ -19,6 +19,10 @@ use super::{Result, ask, code, name, outdated, speaker, take_ticket, workers};
 use crate::context::Context;
 use crate::lock;
 
+/// kafka-python 3 joins before it knows its topics' slots, and would assign none. If its second join then ends between two
+/// polls, it never looks at the answer. Kafka's wait of 3 s before a first generation hides that.
+const TIME_TO_LEARN_TOPICS: Duration = Duration::from_secs(1);
+
 pub(crate) async fn join(cx: &Context, mut request: JoinGroupRequest) -> JoinGroupResponse {
     let mut is_new = lock(&cx.connection.groups).new_member.as_ref() == Some(&request.member_id);
     let response = JoinGroupResponse::default().with_member_id(request.member_id.clone());
@@ -32,6 +36,9 @@ pub(crate) async fn join(cx: &Context, mut request: JoinGroupRequest) -> JoinGro
                 .with_member_id(request.member_id)
                 .with_error_code(ResponseError::MemberIdRequired.code());
         }
+    }
+    if is_new && lock(&cx.connection.groups).is_kafka_python {
+        tokio::time::sleep(TIME_TO_LEARN_TOPICS).await;
     }
     let joining = async {
         let note = Box::pin(outdated::before_join(cx, &request)).await?;

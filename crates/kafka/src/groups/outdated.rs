@@ -63,7 +63,7 @@ pub(super) async fn before_join(cx: &Context, request: &JoinGroupRequest) -> Res
     let last_stream = cx.cluster().await.last_stream.max(note.last_stream);
     let newer = made_since(cx, request, note.last_stream).await;
     let has_yet_to_rest = note.rests && !is_refused_here(cx, told);
-    let rests = lock(&cx.connection.groups).keeps_places && (has_yet_to_rest || !newer.is_empty());
+    let rests = lock(&cx.connection.groups).is_kafka_python && (has_yet_to_rest || !newer.is_empty());
     let member = speaker(told, request.group_instance_id.as_deref(), note.generation);
     for topic in &newer {
         match put_at_start(cx, &request.group_id, &member, topic).await {

@@ -98,7 +98,7 @@ pub(crate) async fn begin(arrival: Arrival) -> Result<Pending> {
             lock(&connection.software).on_api_versions(label.version, frame);
             let wants_none = crate::software::ranks_commits_by_epoch(*lock(&connection.software), frame);
             lock(&connection.groups).wants_no_epochs = wants_none;
-            lock(&connection.groups).keeps_places = crate::software::is_kafka_python(frame);
+            lock(&connection.groups).is_kafka_python = crate::software::is_kafka_python(frame);
             Ok(Box::pin(async move { Ok(Answer { frame: versions(label)?, context: None }) }))
         }
         METADATA => {
