@@ -133,6 +133,14 @@ def test_known_issue_an_explicit_hash_puts_one_key_in_two_shards(kinesis, name):
     assert len(shards) == 1
 
 
+def test_a_key_is_read_wherever_an_explicit_hash_has_put_it(nodes, kinesis, name):
+    kinesis.create_stream(StreamName=name, ShardCount=2)
+    for place in (0, 2**128 - 1):
+        kinesis.put_record(StreamName=name, PartitionKey="k", Data=b"one", ExplicitHashKey=str(place))
+    lines = nodes.json("consume", name, "--until-end", "--key", "k")
+    assert [it["value"] for it in lines if "value" in it] == ["one"] * 2
+
+
 def test_a_caller_that_may_only_write_gets_its_own_sequence_number_when_an_ack_is_lost(tmp_path, name):
     with SecuredNodes(tmp_path) as own:
         kinesis = own.kinesis(credential=own.admin)

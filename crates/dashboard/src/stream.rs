@@ -43,10 +43,9 @@ impl Session {
         Ok(self.describe(stream).await?.value.stream.hash.hash(key.as_bytes()))
     }
 
-    /// The hashes that may hold a key's records. In a topic, a Kafka producer may have put it in any slot.
+    /// The hashes that may hold a key's records.
     pub async fn range_of(&self, stream: &str, key: &str) -> Result<HashRange, Error> {
-        let function = self.describe(stream).await?.value.stream.hash;
-        Ok(function.slots().map_or(HashRange::only(function.hash(key.as_bytes())), |_| HashRange::ALL))
+        Ok(self.describe(stream).await?.value.stream.hash.range_of(key.as_bytes()))
     }
 
     async fn lags(&self, stream: &str) -> Result<(Value, f64), Error> {

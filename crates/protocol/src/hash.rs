@@ -25,6 +25,11 @@ pub enum HashFunction {
 }
 
 impl HashFunction {
+    /// The hashes that may hold a key's records. A Kafka producer may choose any slot, and a Kinesis one any hash of MD5's.
+    pub fn range_of(self, key: &[u8]) -> HashRange {
+        if self == Self::Xxh3 { HashRange::only(self.hash(key)) } else { HashRange::ALL }
+    }
+
     /// Where `key` falls.
     pub fn hash(self, key: &[u8]) -> KeyHash {
         KeyHash(match self {

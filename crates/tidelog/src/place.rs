@@ -2,9 +2,11 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tidelog_client::{Client, Start};
-use tidelog_protocol::{HashRange, Timestamp};
+use tidelog_protocol::{HashFunction, HashRange, Timestamp};
+
+pub const KEY_MARK: &str = ".key-";
 
 #[derive(Debug, clap::Args)]
 pub struct Place {
@@ -54,7 +56,17 @@ fn time(text: &str) -> Option<SystemTime> {
     if sign == "+" { local.checked_sub(offset) } else { local.checked_add(offset) }
 }
 
+/// What ends the token of a reader that has looked at every hash, and printed only this key. No other reader takes that.
+pub fn suffix_for_key(key: &str) -> String {
+    format!("{KEY_MARK}{:016x}", HashFunction::Xxh3.hash(key.as_bytes()).0)
+}
+
 impl Place {
+    pub fn accept_tokens_of(&mut self, key: &str) {
+        let bare = self.checkpoint.as_ref().and_then(|token| token.strip_suffix(&suffix_for_key(key)));
+        self.checkpoint = bare.map(String::from).or(self.checkpoint.take());
+    }
+
     pub async fn start_of_group(&self, client: &Client, stream: &str, group: &str) -> Result<Start> {
         match (&self.checkpoint, self.from) {
             (None, Origin::Time(time)) => Ok(client.admin().start_of_group(stream, group, time).await?),
@@ -64,6 +76,9 @@ impl Place {
 
     pub async fn start(&self, client: &Client, stream: &str, range: HashRange) -> Result<Start> {
         Ok(match (&self.checkpoint, self.from) {
+            (Some(token), _) if token.contains(KEY_MARK) => {
+                bail!("the checkpoint covers only one key's records: resume with the same --key")
+            }
             (Some(token), _) => Start::Checkpoint(token.parse()?),
             (None, Origin::Earliest) => Start::Earliest,
             (None, Origin::Latest) => Start::Latest,

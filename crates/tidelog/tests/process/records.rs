@@ -109,6 +109,26 @@ fn one_key_is_read_a_few_records_at_a_time() {
 }
 
 #[test]
+fn a_checkpoint_of_one_key_is_no_other_readers_where_every_hash_is_read() {
+    let cluster = TestCluster::with_stream(1, 1);
+    for (name, flags) in [("topic", "--slots 8"), ("shards", "--hash md5")] {
+        cluster.tidelog(&format!("stream create {name} {flags} --replicas 1")).succeeds();
+        let input: String = (0..9).map(|n| format!("van-{} {n}\n", n % 3)).collect();
+        cluster.tidelog(&format!("produce {name}")).input(input).succeeds();
+        let first = cluster.tidelog(&format!("consume {name} --json --key van-1 -n 2")).lines();
+        let resume =
+            |command: &str| cluster.tidelog(&format!("{command} --checkpoint {}", last_checkpoint(&first)));
+        let read = format!("consume {name} --json --until-end");
+        assert_eq!(numbers(&resume(&format!("{read} --key van-1")).lines()), [7]);
+        for other in [format!("{read} --key van-2"), read.clone(), format!("group reset {name} g")] {
+            resume(&other).fails(1, "the same --key");
+        }
+        let printed = cluster.tidelog(&format!("{read} --key van-1")).succeeds();
+        cluster.tidelog("produce s").input(printed).succeeds();
+    }
+}
+
+#[test]
 fn reading_from_a_time_gives_just_the_records_saved_since() {
     let cluster = TestCluster::with_stream(1, 2);
     for round in 0..12 {

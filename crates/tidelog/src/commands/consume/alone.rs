@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidelog_client::{Client, Error, Reader, ReaderOptions};
-use tidelog_protocol::{Checkpoint, HashRange, KeyHash};
+use tidelog_protocol::{Checkpoint, HashFunction, HashRange};
 
 use super::lines::Lines;
 use super::{Args, WAIT_NOTE_INTERVAL, every, open};
 use crate::interrupt::Interrupt;
 use crate::output;
+use crate::place::suffix_for_key;
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(400);
 
@@ -30,12 +31,7 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
         // One node's word may be of an earlier stream of this name, which hashed its keys in another way.
         let mut stream = client.admin().stream(&args.stream).await?;
         loop {
-            let hash = stream.hash.hash(key.as_bytes());
-            let range = if stream.hash.slots().is_some() {
-                range_in_topic(args, hash)
-            } else {
-                HashRange::only(hash)
-            };
+            let range = range_of_key(args, stream.hash, key);
             match reader_of(range).await {
                 Ok(reader) if reader.stream().hash == stream.hash => return Ok(reader),
                 Ok(reader) => stream = reader.stream().clone(),
@@ -53,6 +49,9 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
     let Some(mut reader) = open(opening, client, interrupt).await? else {
         return Ok(());
     };
+    if let Some(key) = args.key.as_ref().filter(|_| reader.checkpoint().range == HashRange::ALL) {
+        lines.token_suffix = suffix_for_key(key);
+    }
     let (mut checkpoints, mut wait_notes) = (every(CHECKPOINT_INTERVAL), every(WAIT_NOTE_INTERVAL));
     lines.progress(reader.checkpoint());
     let mut left = args.max_records.unwrap_or(u64::MAX);
@@ -91,15 +90,15 @@ pub async fn run(args: &Args, client: &Client, mut lines: Lines, interrupt: &Int
     Ok(lines.finish(reader.checkpoint()).await?)
 }
 
-/// A Kafka producer may have put a key in any slot. But earlier builds read only its own hash, and their checkpoints say
-/// nothing of the others.
-fn range_in_topic(args: &Args, hash: KeyHash) -> HashRange {
+/// Earlier builds read only the key's own hash, wherever else it might be, and their checkpoints say nothing of the others.
+fn range_of_key(args: &Args, function: HashFunction, key: &str) -> HashRange {
+    let (range, own) = (function.range_of(key.as_bytes()), HashRange::only(function.hash(key.as_bytes())));
     let checkpoint = args.place.checkpoint.as_ref().and_then(|token| token.parse::<Checkpoint>().ok());
-    if checkpoint.is_none_or(|it| it.range != HashRange::only(hash)) {
-        return HashRange::ALL;
+    if range == own || checkpoint.is_none_or(|it| it.range != own) {
+        return range;
     }
     output::note(
-        "this checkpoint covers only the key's own slot: start afresh to get what Kafka producers put in others",
+        "this checkpoint covers only the key's own hash: start afresh to get what Kafka's or Kinesis's producers put elsewhere",
     );
-    HashRange::only(hash)
+    own
 }

@@ -34,6 +34,7 @@ pub struct Lines {
     asked_at: Instant,
     admin: Option<Admin>,
     last_checkpoint: Option<Checkpoint>,
+    pub token_suffix: String,
     uncovered_bytes: usize,
     /// Where each record that has yet to be written begins in the output, and its offset.
     unwritten: Vec<(u64, Offset)>,
@@ -48,6 +49,7 @@ impl Lines {
             asked_at: Instant::now(),
             admin: None,
             last_checkpoint: None,
+            token_suffix: String::new(),
             uncovered_bytes: 0,
             unwritten: Vec::new(),
         })
@@ -115,7 +117,7 @@ impl Lines {
     pub fn progress(&mut self, checkpoint: Checkpoint) {
         self.uncovered_bytes = 0;
         if self.json && self.last_checkpoint.as_ref() != Some(&checkpoint) {
-            self.printer.json(&json!({"checkpoint": checkpoint.to_string()}));
+            self.printer.json(&json!({"checkpoint": format!("{checkpoint}{}", self.token_suffix)}));
             self.last_checkpoint = Some(checkpoint);
         }
     }
@@ -126,7 +128,10 @@ impl Lines {
         self.progress(checkpoint.clone());
         self.printer.flush().await?;
         if !self.json {
-            crate::output::note(format_args!("To go on from here: --checkpoint {checkpoint}"));
+            crate::output::note(format_args!(
+                "To go on from here: --checkpoint {checkpoint}{}",
+                self.token_suffix
+            ));
         }
         Ok(())
     }

@@ -57,7 +57,8 @@ fn parse_range(text: &str) -> Result<HashRange> {
     Ok(range)
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(mut args: Args) -> Result<()> {
+    args.key.iter().for_each(|key| args.place.accept_tokens_of(key));
     let (client, interrupt) = (args.session.client()?, Interrupt::listen()?);
     let lines = Lines::new(args.session.json)?;
     let outcome = match &args.group {

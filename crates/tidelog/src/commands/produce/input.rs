@@ -69,7 +69,8 @@ fn read_run(input: &mut BufReader<impl Read>, syntax: Syntax) -> io::Result<Opti
 fn is_checkpoint(line: &[u8]) -> bool {
     let token =
         line.trim_ascii().strip_prefix(br#"{"checkpoint":""#).and_then(|rest| rest.strip_suffix(br#""}"#));
-    token.is_some_and(|token| String::from_utf8_lossy(token).parse::<Checkpoint>().is_ok())
+    let token = String::from_utf8_lossy(token.unwrap_or_default());
+    token.split(crate::place::KEY_MARK).next().is_some_and(|it| it.parse::<Checkpoint>().is_ok())
 }
 
 fn parse(line: &[u8], syntax: Syntax) -> Line {
