@@ -369,6 +369,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A new group of kafka-python 3 read nothing](bugs/a-new-kafka-python-group-read-nothing.md)
   - [One record's odd time spoilt its neighbours' for Sarama](bugs/one-odd-time-spoilt-others-for-sarama.md)
   - [`consume --key` skipped records in two ways](bugs/consume-key-skipped-records.md)
+  - [Some SDKs' own retries were not known for retries](bugs/some-sdks-retries-were-not-known.md)
   - [A restore changed every topic's id](bugs/a-restore-changed-every-topics-id.md)
   - [Many topics could not be made in one request](bugs/many-topics-could-not-be-made-at-once.md)
   - [librdkafka called a healthy slot unknown for five minutes](bugs/librdkafka-called-a-slot-unknown.md)

@@ -103,6 +103,33 @@ def test_a_call_that_an_sdk_retries_at_another_node_is_stored_once_through_a_res
     assert answers == [answers[0]] * 3
 
 
+def put_twice(nodes, stream, headers_of):
+    """One call at two nodes, from an SDK that gives its attempts these headers in place of boto3's."""
+    for retries in range(2):
+
+        def rename(request, retries=retries, **_):
+            del request.headers["amz-sdk-invocation-id"], request.headers["amz-sdk-request"]
+            request.headers.update(headers_of(retries))
+
+        kinesis = nodes.kinesis(retries)
+        kinesis.meta.events.register("before-send.kinesis", rename)
+        kinesis.put_record(StreamName=stream, PartitionKey="k", Data=b"one")
+    return values(nodes, stream)
+
+
+@pytest.mark.parametrize("prefix", ["aws", "amz"], ids=["Android and PHP", "an old Java"])
+def test_a_retry_is_known_by_other_sdks_headers(nodes, stream, prefix):
+    def headers_of(retries):
+        return {f"{prefix}-sdk-invocation-id": stream, f"{prefix}-sdk-retry": f"{retries}/100"}
+
+    assert put_twice(nodes, stream, headers_of) == ["one"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is the same bytes as a repeat on purpose")
+def test_known_issue_the_retry_of_an_sdk_that_names_no_call_is_stored_again(nodes, stream):
+    assert put_twice(nodes, stream, lambda _: {}) == ["one"]
+
+
 def test_records_that_were_given_up_in_doubt_are_stored_once_when_their_call_is_retried(own, name):
     own.kinesis().create_stream(StreamName=name, ShardCount=1)
     leader = own.json("stream", "describe", name)[0]["partitions"][0]["leader"]

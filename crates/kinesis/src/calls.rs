@@ -8,13 +8,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use axum::http::HeaderMap;
 use tidelog_client::{Delivery, Outcome, Producer, Reason, Share, Write};
 use tidelog_protocol::wire::Nonce;
 use tidelog_protocol::{CredentialId, HashFunction, KeyHash, StreamId};
 use tokio::time::{Instant, timeout_at};
 
-use crate::PATIENCE;
 use crate::session::{Lane, lock};
+use crate::{PATIENCE, text};
 
 /// A record weighs one, and a call this much more.
 const CALL_WEIGHT: usize = 8;
@@ -54,10 +55,23 @@ impl CallId {
     }
 }
 
-/// Which attempt at its call a request is, by an `amz-sdk-request` such as `attempt=2; max=3`.
-pub(crate) fn attempt_number(header: Option<&str>) -> u32 {
-    let mut fields = header.unwrap_or_default().split(';');
-    fields.find_map(|field| field.trim().strip_prefix("attempt=")?.parse().ok()).unwrap_or(1)
+/// Android's and PHP's SDKs have the second spelling.
+pub(crate) fn invocation(headers: &HeaderMap) -> Option<&str> {
+    text(headers, "amz-sdk-invocation-id").or(text(headers, "aws-sdk-invocation-id"))
+}
+
+/// Which attempt at its call a request is, by an `amz-sdk-request` such as `attempt=2; max=3`. Those two SDKs and older ones
+/// of Java's have another header, which begins with the count of retries, as in `1/200`.
+pub(crate) fn attempt_number(headers: &HeaderMap) -> u32 {
+    let mut fields = text(headers, "amz-sdk-request").unwrap_or_default().split(';');
+    let by_retries = || {
+        let header = text(headers, "amz-sdk-retry").or(text(headers, "aws-sdk-retry"))?;
+        header.split('/').next()?.parse::<u32>().ok()?.checked_add(1)
+    };
+    fields
+        .find_map(|field| field.trim().strip_prefix("attempt=")?.parse().ok())
+        .or_else(by_retries)
+        .unwrap_or(1)
 }
 
 pub(crate) fn was_deleted(outcome: &Outcome) -> bool {

@@ -121,7 +121,7 @@ impl Service {
             Ok((session.requests.reserve(arrival.bytes).await?, (caller, session), body))
         };
         let target = text(&head.headers, "x-amz-target").unwrap_or_default();
-        let attempt = calls::attempt_number(text(&head.headers, "amz-sdk-request"));
+        let attempt = calls::attempt_number(&head.headers);
         let is_put = target.contains("PutRecord");
         let doubted = |error: Error| if is_put && attempt > 1 { error.in_doubt() } else { error };
         let (_space, (caller, session), body) = self.arrivals.run(admit).await.map_err(doubted)?;
@@ -132,7 +132,7 @@ impl Service {
         let write = is_put.then(|| begin_write(&head.extensions)).transpose().map_err(doubted)?;
         let operation = Operation::decode(target, encoding, &body)?;
         let subject: Subject = encoding.decode(&body)?;
-        let call = text(&head.headers, "amz-sdk-invocation-id").map(|id| CallId::of(caller, id, &body));
+        let call = calls::invocation(&head.headers).map(|id| CallId::of(caller, id, &body));
         let is_from_kpl = text(&head.headers, header::USER_AGENT.as_str()).is_some_and(kpl::is_named_in);
         drop(body);
         let region = signature.map_or(DEFAULT_REGION, |signature| signature.region);
