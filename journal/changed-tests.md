@@ -393,6 +393,13 @@ The idempotent form of `test_a_node_that_is_told_to_stop_answers_every_write_tha
 When the handover had them sent again, those that the slot no longer remembered were called out of order. It now has the same 51 in flight, from eleven producers, and demands the same.
 It names a library, since an unnamed client that changes producers would be taken for KafkaJS and served one request at a time.
 
+## librdkafka's longer wait, and a first turn
+
+A batch of librdkafka's without an id [now waits as long as its request allows](bugs/a-retry-took-new-records-offsets.md#no-retry-for-as-long-as-the-request-may-wait). So that they still have their timeouts after 8 s, three tests give it `request.timeout.ms=10000`:
+`test_a_partition_that_is_stuck_doubles_and_reorders_nothing`, which has gained a form with the default, `test_a_record_that_was_given_up_is_not_stored_long_after`, and the script `a_retry_takes_new_records_offsets`. Their faults and checks are the same.
+
+`test_a_kafkajs_heartbeat_without_a_key_is_stored_once_though_its_answer_is_lost` dials its second connection when it needs it. On a slow machine that would otherwise have rested, and [been refused once](bugs/a-late-first-try-doubled-a-keyless-record.md#a-connections-first-turn). It demands the same.
+
 ## The tests of Connect's workers
 
 They were an hour old when a tester found [two bugs in the rule that they pinned](bugs/a-frozen-node-restarted-a-connect-source.md). The test with a real worker has the same fault and checks.
@@ -402,6 +409,11 @@ They were an hour old when a tester found [two bugs in the rule that they pinned
 | `test_a_worker_is_never_shown_its_coordinator` | It passed for any Java that asked about every topic, which stalled consumers of a pattern. As `test_only_a_worker_is_not_shown_its_coordinator` it asks that only of ids which begin `connect-`. That is weaker, and the README lists the others. It is stricter in that every node must agree, each seeing another address, and a consumer must be shown all. |
 | `test_only_a_worker_is_sent_back_to_its_first_coordinator` | It demanded the move at the first heartbeat, which could send a worker round without rest. It now demands it at exactly the third, so a worker stays with its stand-in about 6 s longer. It knows a worker by its id, as above. |
 | `a_worker_is_never_shown_its_first_choice_while_another_can_be_used` | It demanded that nodes which are down be left out, so one could be left with a single broker. It now demands that they are listed. A frozen one is asked only if the coordinator is lost as well. |
+
+A second reader found the first two weaker. What they no longer demanded is back, as `test_known_issue_nor_is_a_worker_with_another_client_id` and `test_known_issue_a_worker_is_sent_back_at_its_first_heartbeat`, which are expected to fail:
+to meet either brings back one of those two bugs. A member of a consumers' group must again be left where it is. The third is as strict, since it demands one exact list for another, and the old one was the bug.
+
+The same reader found as strict the changes under "A dispute after a contest", "A stopping node's port", "Sarama's number zero" and "Fifty batches in flight", and the simulator's check of a Kafka batch stricter than at 207af5da.
 
 ## The tests of members without epochs
 

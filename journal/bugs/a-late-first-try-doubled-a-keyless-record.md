@@ -31,10 +31,19 @@ So a connection that has lost its turn three times takes no more. That client th
 Now a request begins no turn if it came before the last one's answer, or within a second of a pause of its node. It goes on in the turn that its connection has, or is refused with an error that is retried.
 The tests are `test_requests_that_a_stall_has_held_do_not_take_the_turn_back` and `test_nor_does_one_that_has_lain_in_a_frozen_node`.
 
+## A connection's first turn
+
+**Found by** a later tester. A connection begins its turn at its first request without a key for each topic. So one that had sent only keyed records took the turn with a request that had been held for 18 s, and 9 of 24 sends were doubled.
+
+**Fix.** If that request comes a second after the connection's last, or its dial, and its records are not new, it begins the turn and is then refused with an error that is retried. The turn stores nothing until a request is sent after that answer,
+and that one begins no other. So if the producer has moved meanwhile, its new connection has the later turn.
+
+**Tests.** `test_nor_does_one_that_is_its_connections_first_without_a_key`, and the one that follows it.
+
+**Cost.** One retry for each topic, on a later connection that has rested, if the records have old times or the producer's clock is half a second out.
+
 ## What is left
 
-A first try that is its connection's first, and that the network holds for so long that it takes its turn after the producer has stored the retry and gone on from that, unless the hang-up comes right behind it.
-It is then just what a new connection's repeat on purpose would be. And a connection of KafkaJS's that has lost its turn to three such tries.
-
-A later tester showed that the connection need not be new. It begins its turn at its first request without a key for each topic, so one that had sent only keyed records doubled 9 of 24 sends,
-though the hang-up came right behind them. 207af5da doubles 18. Left to try: begin a turn only for young records, or after a refusal that was heard.
+A proxy that holds the dial as well as the first try, until the producer has stored the retry and gone on from that, unless the hang-up comes right behind it. That is just what a new connection's repeat on purpose would be,
+so every new connection with old times would have to be refused once. A producer that connects for each send would then have an error at each, with no fault. And KafkaJS doubles its pause at each retry, so writes would take twice as long to resume after a kill.
+`test_a_first_try_without_a_key_is_not_stored_after_its_producer_has_gone_on_from_the_retry` is expected to fail. A connection of KafkaJS's that has lost its turn to three late tries has no turns, and is open to a fourth.

@@ -19,7 +19,16 @@ So an ordinary stop closes the port at once, as before. That can still happen to
 **Found by** reading. A request that had lain through a long pause counted as stale only if its node was not stopping. So there it could still delete a topic, or store Java's records a second time.
 Staleness now comes first: `a_request_that_has_lain_through_a_pause_is_stale_on_a_stopping_node_too`.
 
+## The other nodes refused it too
+
+**Found by** a later tester, who still had a record fail with `NOT_LEADER_OR_FOLLOWER` at 3 stops of 72, with syncs of 0.1 s.
+
+**Cause.** From reading. For four seconds the other nodes [prompted it](a-frozen-node-held-kafka-clients.md) every half second, unless it happened to ask on that connection. Each prompt took a retry from a batch and from the records behind it.
+It gains nothing by them, since it moves only the slot that was refused.
+
+**Fix.** Its batches are not refused for that. **Test.** `test_sarama_is_not_prompted_when_a_node_stops`.
+
 ## What is left
 
-A later tester still had a record fail at 3 stops of 72, with syncs of 0.1 s. That was not traced. One known way is a dial during a slow handover, when the node is named and its port closed.
+A dial during a slow handover, when the node is named and its port closed.
 To keep that open failed franz-go's records, as above. `test_nor_is_a_node_that_is_slow_to_end_for_another_reason_named_while_its_port_is_closed` is expected to fail.

@@ -276,6 +276,21 @@ def test_franz_go_is_prompted_once_for_a_frozen_node_and_never_for_a_dead_one(si
         assert count_refusals(2) <= 1
 
 
+def test_sarama_is_not_prompted_when_a_node_stops(site):
+    """It asks through another connection, so the refusals went on until its three retries were used up."""
+    topic = site.create("unprompted", 1, "--replicas", 1)
+    (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
+    holder = [it["listen"] for it in site.nodes.nodes].index(partition["leader"])
+    connection = Connection(site.nodes, holder).name_library("sarama")
+    producer = connection.producer_id()
+    for n in range(80):
+        if n == 20:
+            os.kill(site.nodes.nodes[(holder + 1) % 3]["pid"], signal.SIGTERM)
+        connection.begin_produce(topic, batch("reading", producer, n), version=8)
+        assert struct.unpack_from(">h", connection.receive(), 14 + len(topic))[0] != NOT_LEADER_OR_FOLLOWER
+        time.sleep(0.05)
+
+
 def test_franz_go_with_several_requests_in_flight_doubles_nothing_at_a_timeout(site):
     """It has no id, and ignores the answer to a batch that it had sent behind one that failed."""
     topic = site.create("several", 1, "--replicas", 1)

@@ -69,6 +69,54 @@ def test_a_node_that_waits_for_java_refuses_no_other_client_at_first(site):
         time.sleep(0.02)
 
 
+def is_told_to_pause_at_a_stop(site, client_id, version=7):
+    """It writes until it is, or is hung up on. Gives its connection, or else nothing."""
+    topic, connection = site.create("kin", 1), Connection(site.nodes, client_id=client_id)
+    with contextlib.suppress(ConnectionError):
+        for n in range(10**6):
+            if n == 5:
+                os.kill(site.nodes.nodes[0]["pid"], signal.SIGTERM)
+            connection.begin_produce(topic, batch(str(n)), version=version)
+            if int.from_bytes(connection.receive()[-4:]) >= 3000:
+                return connection
+    return None
+
+
+@pytest.mark.parametrize("client", [("kafka-python-producer-1", 7), ("producer-1", 7), ("billing", 8)])
+def test_kafka_python_and_an_old_java_pause_too_and_stay_connected_until_the_node_ends(site, client):
+    """They would dial it again, and write at once."""
+    _java = hold_with_a_request(site, site.create("held", 1))
+    connection = is_told_to_pause_at_a_stop(site, *client)
+    assert connection
+    with pytest.raises(ConnectionError):
+        connection.receive()
+    assert not is_open(site.nodes.nodes[0]["kafka"])
+
+
+def test_one_that_does_not_pause_has_every_write_answered_that_is_stored(site):
+    topic, connection, saved = site.create("deaf", 1), Connection(site.nodes, client_id="producer-1"), 0
+    with contextlib.suppress(ConnectionError):
+        for n in range(10**6):
+            with contextlib.suppress(ConnectionError):
+                connection.begin_produce(topic, batch(str(n)), version=7)
+            if n == 20:
+                os.kill(site.nodes.nodes[0]["pid"], signal.SIGTERM)
+            if n >= 4:
+                assert connection.receive()[-30:-28] == b"\0\0"
+                saved += 1
+    assert values(site, topic) == [str(n) for n in range(saved)]
+
+
+class MayBeHungUpOn(Exception):
+    pass
+
+
+@pytest.mark.xfail(reason="its requests are any other client's", raises=MayBeHungUpOn, strict=True)
+def test_known_issue_an_old_kafka_python_pauses_though_it_has_a_client_id_of_its_own(site):
+    if not is_told_to_pause_at_a_stop(site, "billing"):
+        raise MayBeHungUpOn
+
+
 def hold_with_a_request(site, topic):
     """Java has begun one, so the node waits for as long as it may."""
     java = Connection(site.nodes).name_library(JAVA)

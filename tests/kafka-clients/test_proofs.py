@@ -12,6 +12,7 @@ from programs import wait_for
 from proxy import Proxy
 from test_answers import values
 from test_failover import paused
+from test_known_issues import expect, known_issue
 from test_retries import kafkajs
 
 UNKNOWN_SERVER_ERROR, REQUEST_TIMED_OUT, NOT_ENOUGH_REPLICAS, OUT_OF_ORDER_SEQUENCE_NUMBER = -1, 7, 19, 45
@@ -113,6 +114,24 @@ def test_a_request_for_two_topics_that_kafkajs_sends_to_both_its_nodes_is_stored
     assert [error(new, 1), error(new, 2)] == [0, 0], "a heartbeat goes on"
 
 
+@pytest.mark.parametrize(
+    ("client_id", "timeout_ms"),
+    [
+        ("aiokafka-producer-1", 2**31 - 1),
+        ("kafka-python-producer-1", 60_000),
+        pytest.param("billing", 60_000, marks=known_issue("such a kafka-python 2.2 looks just like KafkaJS")),
+    ],
+)
+def test_other_old_clients_are_not_refused_a_heartbeat_that_kafkajs_would_be(site, client_id, timeout_ms):
+    topic, first = site.create(f"old-{client_id}", 3), Connection(site.nodes, client_id=client_id)
+    *_, producer, epoch = struct.unpack(">ihqh", first.ask(22, 1, struct.pack(">hi", -1, timeout_ms)))
+    for slot in range(3):
+        connection = Connection(site.nodes, slot, client_id=client_id)
+        connection.begin_produce(topic, batch("alive", producer, 0, epoch), slot, version=7)
+        connection.receive()
+    expect(site, topic, ["alive"] * 3)
+
+
 def test_a_request_for_two_topics_that_kafkajs_repeats_while_it_is_slow_is_stored_once(site):
     """Its first copy has failed at another node, so its retry does not wait for this one's answer."""
     topics = [site.create(f"slow-{n}", 1, "--replicas", 1) for n in (0, 1)]
@@ -160,12 +179,14 @@ def test_a_kafkajs_record_like_one_that_had_no_answer_is_not_given_that_ones_off
 
 
 def test_a_kafkajs_heartbeat_without_a_key_is_stored_once_though_its_answer_is_lost(site):
-    topic, old, new = site.create("heartbeats", 4), Connection(site.nodes, 0), Connection(site.nodes, 1)
+    topic, old = site.create("heartbeats", 4), Connection(site.nodes, 0)
     producer = old.producer_id()
-    errors = [
-        connection.produce(topic, batch("alive", producer, 0, timestamp=1000 + 1000 * slot), slot)[0]
-        for connection, slot in [(old, 0), (old, 1), (new, 2), (new, 3)]
-    ]
+
+    def send(connection, slots):
+        beats = {it: batch("alive", producer, 0, timestamp=1000 + 1000 * it) for it in slots}
+        return [connection.produce(topic, beat, slot)[0] for slot, beat in beats.items()]
+
+    errors = send(old, [0, 1]) + send(Connection(site.nodes, 1), [2, 3])
     assert (errors, values(site, topic)) == ([0, 0, UNKNOWN_SERVER_ERROR, 0], ["alive"] * 3)
 
 
@@ -302,6 +323,30 @@ def test_nor_does_one_that_has_lain_in_a_frozen_node(site):
     wait_for(lambda: site.nodes.json("status")[0]["healthy"], lambda: site.nodes.json("status"))
     time.sleep(1)
     assert values(site, topic) == ["a", "next"]
+
+
+@pytest.mark.parametrize("tries", ["a", "abc"])
+def test_nor_does_one_that_is_its_connections_first_without_a_key(site, tries):
+    topic = site.create(f"first-keyless-{tries}", 8)
+    producer = Connection(site.nodes).producer_id()
+    old, new = Connection(site.nodes, 0), Connection(site.nodes, 1)
+    assert old.produce(topic, batch("before", producer, 0, key="lorry"), 6)[0] == 0
+    go_on_from(new, topic, producer, tries)
+    stalled(old, topic, [(slot, batch(it, producer, 0, timestamp=1000)) for slot, it in enumerate(tries)])
+    assert sorted(values(site, topic)) == sorted(["before", *tries, "next"])
+
+
+@pytest.mark.parametrize("has_left", [False, True])
+def test_a_request_that_may_have_been_held_is_stored_at_its_retry_unless_that_is_held_too(site, has_left):
+    topic = site.create(f"confirmed-{has_left}", 8)
+    producer = Connection(site.nodes).producer_id()
+    old, reading = Connection(site.nodes, 0), batch("a", producer, 0, timestamp=1000)
+    time.sleep(1)
+    assert old.produce(topic, reading)[0] == NOT_ENOUGH_REPLICAS
+    if has_left:
+        go_on_from(Connection(site.nodes, 1), topic, producer, "a")
+    assert old.produce(topic, reading)[0] == (NOT_ENOUGH_REPLICAS if has_left else 0)
+    assert values(site, topic).count("a") == 1
 
 
 def test_a_client_that_only_looks_like_kafkajs_soon_writes_through_three_nodes_unhindered(site):

@@ -149,10 +149,13 @@ fn should_prompt(cx: &Context, first_version: i16) -> bool {
     if cx.version < first_version {
         return false;
     }
-    let is_franz_producer =
-        first_version == FIRST_PRODUCE_TO_PROMPT && *lock(&cx.connection.software) == Software::Franz;
+    let producer = (first_version == FIRST_PRODUCE_TO_PROMPT).then(|| *lock(&cx.connection.software));
     if lock(&cx.connection.prompts).led_at.take_if(|at| at.elapsed() >= LED_FOR).is_some() {
         return true;
+    }
+    // It would move only the slot that was refused, and has only three retries.
+    if producer == Some(Software::Sarama) {
+        return false;
     }
     let mut seen = lock(&cx.session.departures.0);
     if seen.looked_at.is_none_or(|at| at.elapsed() >= ACK_TIMEOUT) {
@@ -170,7 +173,7 @@ fn should_prompt(cx: &Context, first_version: i16) -> bool {
     drop((prompts, seen));
     let cluster = Cluster::new(Brokers::clone(&brokers), cx.connection.peer, &cx.client_id);
     let is_news = cluster.passed_over.iter().any(|address| news.contains(address));
-    if is_news && is_franz_producer {
+    if is_news && producer == Some(Software::Franz) {
         // It sends a refused slot nothing until it has asked, which it does every five seconds at most. So it is prompted
         // once, and not for a node that has ended, which it finds for itself. It asks through another connection.
         let since = Instant::now().checked_sub(NEWS_FOR / 2).unwrap_or_else(Instant::now);

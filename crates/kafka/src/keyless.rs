@@ -34,6 +34,8 @@ pub(crate) struct Keyless {
     asked: BTreeSet<Writer>,
     /// Those that it has begun, and not lost.
     turns: BTreeMap<Writer, u16>,
+    /// Those of them that were begun for a request which may be stale, until its producer shows that it is still here.
+    unconfirmed: BTreeSet<Writer>,
     /// As `new_producer`, but for good. Its turn is zero.
     pub first_of: Option<u64>,
     lost_turns: u8,
@@ -57,11 +59,28 @@ impl Keyless {
         !self.takes_turns() || self.turns.contains_key(&writer) || self.first_of == Some(writer.1)
     }
 
-    pub fn on_turn_begun(&mut self, writer: Writer, turn: u16) {
-        if self.turns.len() >= MAX_TOPICS && !self.turns.contains_key(&writer) {
-            self.turns.pop_first().inspect(|(it, _)| _ = self.asked.remove(it));
+    /// A first turn stores nothing yet if its request `may_be_stale`, since its producer may have left for another connection.
+    pub fn on_turn_begun(&mut self, writer: Writer, turn: u16, may_be_stale: bool) {
+        if may_be_stale && !self.has_a_turn(writer) {
+            self.unconfirmed.insert(writer);
+        }
+        if self.turns.len() >= MAX_TOPICS
+            && !self.turns.contains_key(&writer)
+            && let Some((oldest, _)) = self.turns.pop_first()
+        {
+            self.asked.remove(&oldest);
+            self.unconfirmed.remove(&oldest);
         }
         self.turns.insert(writer, turn);
+    }
+
+    pub fn is_unconfirmed(&self, writer: Writer) -> bool {
+        self.unconfirmed.contains(&writer)
+    }
+
+    /// A request has been sent after the answer to the one that began its turn. Says whether the turn had waited for that.
+    pub fn confirm(&mut self, writer: Writer) -> bool {
+        self.unconfirmed.remove(&writer)
     }
 
     pub fn takes_turns(&self) -> bool {

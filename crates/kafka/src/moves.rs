@@ -5,7 +5,7 @@
 //! that has come back takes none until the client has settled, and its stand-in has had time to store the earlier ones.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
@@ -15,7 +15,7 @@ use tidelog_protocol::wire::ClaimStep;
 
 use crate::context::Context;
 use crate::records::Batch;
-use crate::software::Software;
+use crate::software::{Software, is_kafka_pythons_id};
 use crate::topic::Topic;
 use crate::wire::Label;
 use crate::{TooLate, lock};
@@ -31,13 +31,23 @@ const QUIET: Duration = Duration::from_millis(400);
 /// as long as leaves time to answer that before the node must refuse other clients.
 const REST: Duration = Duration::from_millis(1500);
 
+/// From this version on, it is the client that pauses for a quota.
+const FIRST_PRODUCE_TO_PAUSE: i16 = 6;
+/// From its 2.3 on. Earlier versions are those of KafkaJS and aiokafka too, and only a `client.id` that is made up tells them apart.
+const PRODUCE_OF_KAFKA_PYTHON: i16 = 8;
+
 /// A connection of Java's, which puts the batches that it was hung up on back last first.
 ///
 /// So it keeps a stopping node running, which stores all that comes, and has it pause as for a quota. Once it has nothing in
 /// flight it is hung up on.
+///
+/// kafka-python and Java up to 2.3 do the same, but do not name themselves. They cannot be turned away before they write, so they
+/// are left connected, and paused, until the node ends. In case one does not pause, what it sends in the last second is treated
+/// as any other client's.
 #[derive(Default)]
 pub(crate) struct Stay {
-    write: OnceLock<Box<dyn Send + Sync>>,
+    write: Mutex<Option<Box<dyn Send + Sync>>>,
+    is_of_java: AtomicBool,
     is_ending: AtomicBool,
     /// An answer has told it to pause.
     is_told: AtomicBool,
@@ -48,8 +58,13 @@ pub(crate) struct Stay {
 }
 
 impl Stay {
-    pub fn is_held(&self) -> bool {
-        self.write.get().is_some()
+    fn is_held(&self) -> bool {
+        lock(&self.write).is_some()
+    }
+
+    /// Whether its writes are stored even once the node takes no others.
+    pub fn outlasts_others(&self) -> bool {
+        self.is_of_java.load(Relaxed)
     }
 
     pub fn set_reading(&self, is_reading: bool) {
@@ -77,7 +92,12 @@ impl Stay {
                 lock(&self.quiet_since).filter(|_| self.is_held() && Arc::strong_count(&self.writes) == 1);
             let may_hang_up = self.is_told.load(Relaxed) || began.elapsed() >= REST;
             match quiet_since {
-                Some(since) if may_hang_up && since.max(idle_since).elapsed() >= QUIET => return,
+                Some(since) if may_hang_up && since.max(idle_since).elapsed() >= QUIET => {
+                    if self.is_of_java.load(Relaxed) {
+                        return;
+                    }
+                    *lock(&self.write) = None;
+                }
                 Some(_) => {}
                 None => idle_since = Instant::now(),
             }
@@ -88,18 +108,28 @@ impl Stay {
 
 /// A write has been begun, or refused.
 pub(crate) fn on_write(cx: &mut Context, request: &ProduceRequest) {
-    let stay = &cx.connection.stay;
+    let (stay, software) = (&cx.connection.stay, *lock(&cx.connection.software));
     if !stay.is_held()
-        && *lock(&cx.connection.software) == Software::Java
+        && (software == Software::Java
+            || software == Software::Other && may_be_javas_kin(cx.version, &cx.client_id))
         && needs_order(request)
         && let Some(write) = &mut cx.write
     {
         let write = std::mem::replace(write, Box::new(()));
-        _ = stay.write.set(Box::new((write, (cx.connection.keep_listening)())));
+        *lock(&stay.write) = Some(Box::new((write, (cx.connection.keep_listening)())));
+        stay.is_of_java.store(software == Software::Java, Relaxed);
     }
     if cx.write.is_some() && stay.is_held() {
         cx.write = Some(Box::new(stay.writes.clone()));
     }
+}
+
+fn may_be_javas_kin(version: i16, client_id: &str) -> bool {
+    let is_made_up = || {
+        is_kafka_pythons_id(client_id)
+            || client_id.strip_prefix("producer-").is_some_and(|it| it.parse::<u32>().is_ok())
+    };
+    version >= PRODUCE_OF_KAFKA_PYTHON || version >= FIRST_PRODUCE_TO_PAUSE && is_made_up()
 }
 
 pub(crate) fn may_be_moving_back(restarted_at: Instant) -> bool {

@@ -87,8 +87,21 @@ pub(crate) fn is_kafka_python(api_versions: &[u8]) -> bool {
 
 /// By default Sarama asks for no ApiVersions, and its batches look just like KafkaJS's. But it asks for its id with no timeout
 /// for transactions, and KafkaJS never raises its epoch. So an epoch above zero tells every node which it is.
-pub(crate) fn first_epoch(software: Software, init_version: i16, transaction_timeout_ms: i32) -> i16 {
-    (software == Software::Other && init_version <= 1 && transaction_timeout_ms == 0).into()
+///
+/// aiokafka and Java up to 2.3 ask with the longest timeout. They and kafka-python 2.2 never use a number twice, and would have
+/// new records fail by KafkaJS's rules. Sarama's do them no harm.
+pub(crate) fn first_epoch(
+    (software, client_id): (Software, &str),
+    init_version: i16,
+    transaction_timeout_ms: i32,
+) -> i16 {
+    let is_not_kafkajs = matches!(transaction_timeout_ms, 0 | i32::MAX) || is_kafka_pythons_id(client_id);
+    (software == Software::Other && init_version <= 1 && is_not_kafkajs).into()
+}
+
+/// Before version 3 it names itself only on its first connection, where it writes nothing. This is the id that it makes up.
+pub(crate) fn is_kafka_pythons_id(client_id: &str) -> bool {
+    client_id.starts_with("kafka-python-producer-")
 }
 
 /// Sarama's default is no lower.

@@ -57,7 +57,8 @@ pub(crate) struct Turn {
     _guard: OwnedMutexGuard<()>,
     since: Instant,
     made_at: Option<Timestamp>,
-    may_be_stale: bool,
+    /// A stall may have held it, for all that its connection and its records show.
+    pub may_be_stale: bool,
     /// The last answer may not have been heard.
     pub is_in_doubt: bool,
     /// It was sent before that answer, so it does not show that its producer is still here.

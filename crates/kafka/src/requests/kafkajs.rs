@@ -41,6 +41,16 @@ struct Share {
     bad: Vec<i32>,
 }
 
+/// Whether a request's producer still waits for it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Age {
+    Fresh,
+    /// It was sent after the last answer, but the network may have held it since.
+    MayBeStale,
+    /// It was sent before that answer, or has lain through a pause.
+    MayBeGivenUp,
+}
+
 /// What has been made of a request.
 pub(super) struct Judged {
     /// Each topic's [request](Caution::request). With an error, nothing may be queued.
@@ -121,10 +131,15 @@ pub(super) async fn judge(cx: &Context, written: &[TopicProduceData]) -> Judged 
     }
     // Its retry may be stored already, in other slots, and its producer may have gone on from that.
     let has_left = || judged.is_keyless && connection.stalls.has_hung_up();
-    let may_be_given_up = has_just_paused || judged.turn.as_ref().is_some_and(|it| it.is_blind);
+    let age = match &judged.turn {
+        _ if has_just_paused => Age::MayBeGivenUp,
+        Some(turn) if turn.is_blind => Age::MayBeGivenUp,
+        Some(turn) if turn.may_be_stale => Age::MayBeStale,
+        _ => Age::Fresh,
+    };
     if !has_left() {
         judged.is_listening = lock(&connection.contests).on_request();
-        judged.requests = judge_shares(cx, shares, (judged.is_listening, may_be_given_up)).await;
+        judged.requests = judge_shares(cx, shares, (judged.is_listening, age)).await;
     }
     if has_left() {
         judged.requests = Err(ResponseError::NotLeaderOrFollower.into());
@@ -135,12 +150,19 @@ pub(super) async fn judge(cx: &Context, written: &[TopicProduceData]) -> Judged 
 async fn judge_shares(
     cx: &Context,
     shares: Vec<Option<Share>>,
-    (is_listening, may_be_given_up): (bool, bool),
+    (is_listening, age): (bool, Age),
 ) -> Result<Vec<Option<u32>>> {
     let count: usize = shares.iter().flatten().map(|it| it.batches.len()).sum();
     let verdict = async {
         for share in shares.iter().flatten() {
-            share.refuse_if_moved(cx, shares.len() > 1, may_be_given_up).await?;
+            share.catch_up(cx, age).await?;
+        }
+        if shares.iter().flatten().any(|it| it.is_unconfirmed(cx)) {
+            let why = "these records may have been held on their way, so send them again";
+            return Err(Error::new(ResponseError::NotEnoughReplicas, why));
+        }
+        for share in shares.iter().flatten() {
+            share.refuse_if_moved(cx, shares.len() > 1)?;
         }
         for share in shares.iter().flatten().filter(|_| count > 1 && !is_listening) {
             share.refuse_if_contested(cx).await?;
@@ -208,20 +230,31 @@ impl Share {
         Ok(Some(Self { topic, producer, batches, request, has_twins, numbers, made_at, bad }))
     }
 
+    /// Learns what earlier connections may have stored of records without a key.
+    async fn catch_up(&self, cx: &Context, age: Age) -> Result<()> {
+        let (keyless, writer) = (&cx.connection.keyless, (self.topic.stream.id, self.producer));
+        if self.request.is_none() {
+            return Ok(());
+        }
+        // This one may have been held in its turn, so it goes on in the turn which it confirms.
+        let confirms = age != Age::MayBeGivenUp && lock(keyless).confirm(writer);
+        if lock(keyless).should_ask(writer) {
+            let told = self.ask_slots(cx, if confirms { Age::MayBeGivenUp } else { age }).await?;
+            lock(keyless).on_told(Instant::now(), writer, &told);
+        }
+        Ok(())
+    }
+
+    fn is_unconfirmed(&self, cx: &Context) -> bool {
+        self.request.is_some()
+            && lock(&cx.connection.keyless).is_unconfirmed((self.topic.stream.id, self.producer))
+    }
+
     /// Fails if its records may be stored in other slots.
-    async fn refuse_if_moved(
-        &self,
-        cx: &Context,
-        has_several_topics: bool,
-        may_be_given_up: bool,
-    ) -> Result<()> {
+    fn refuse_if_moved(&self, cx: &Context, has_several_topics: bool) -> Result<()> {
         let (Context { connection, .. }, Self { topic, producer, .. }) = (cx, self);
         let Some(request) = self.request else { return Ok(()) };
         let writer = (topic.stream.id, *producer);
-        if lock(&connection.keyless).should_ask(writer) {
-            let told = self.ask_slots(cx, may_be_given_up).await?;
-            lock(&connection.keyless).on_told(Instant::now(), writer, &told);
-        }
         let batches = self.batches.iter().map(|&(slot, _, records)| (slot, Unheard::new(request, records)));
         let batches = batches.filter(|_| !self.has_twins).collect();
         let any = if has_several_topics { Caution::CONNECTION_IN_REQUEST } else { 0 };
@@ -239,9 +272,10 @@ impl Share {
         Err(Error::new(ResponseError::UnknownServerError, why))
     }
 
-    /// Begins a turn, and gives the batches of earlier ones that may have had no answer. A request that `may_be_given_up`
+    /// Begins a turn, and gives the batches of earlier ones that may have had no answer. A request that may be given up
     /// goes on in the turn that it has, since its producer may have left for a later one.
-    async fn ask_slots(&self, cx: &Context, may_be_given_up: bool) -> Result<Vec<(u32, Unheard)>> {
+    async fn ask_slots(&self, cx: &Context, age: Age) -> Result<Vec<(u32, Unheard)>> {
+        let may_be_given_up = age == Age::MayBeGivenUp;
         let (writer, stream) = (&cx.session.writer, &self.topic.stream);
         let (mut slots, mut told) = (Vec::from_iter(0..self.topic.slots.count()), Vec::new());
         if !(cx.connection.has_safeguards)() {
@@ -265,7 +299,7 @@ impl Share {
             }
         }
         if let Look::Begin(turn) = first {
-            lock(keyless).on_turn_begun(own, turn as u16);
+            lock(keyless).on_turn_begun(own, turn as u16, age == Age::MayBeStale);
         }
         Ok(told)
     }

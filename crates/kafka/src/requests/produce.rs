@@ -56,7 +56,7 @@ pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     }
     moves::let_earlier_batches_land(&cx, &request).await;
     cx.write = match (cx.connection.begin_write)() {
-        Err(TooLate::Stopping | TooLate::Ended) if cx.connection.stay.is_held() => Some(Box::new(())),
+        Err(TooLate::Stopping | TooLate::Ended) if cx.connection.stay.outlasts_others() => Some(Box::new(())),
         Err(TooLate::Stopping | TooLate::Ended) if moves::needs_hang_up(&request) => {
             return Ok(Box::pin(std::future::pending()));
         }
@@ -497,14 +497,19 @@ impl Verdicts {
                 timeout_at(until.into(), appending).await.unwrap_or(Err(AppendError::TimedOut))
             }
             Wait::Kept(kept, since, overtime) => {
-                let mut outcome = kept.outcome(&session.writer, since, overtime).await;
-                if *lock(&cx.connection.software) == Software::Franz
-                    && lock(&cx.connection.keeper).recalls(&kept, since, outcome.is_err())
-                {
+                let (software, keeper) = (*lock(&cx.connection.software), &cx.connection.keeper);
+                // It would send its retry in one batch with new records, and no one offset is true of those.
+                let outwaits_outages =
+                    software == Software::Librdkafka && !lock(keeper).has_lately_timed_out();
+                let mut outcome = kept.outcome(&session.writer, (since, overtime), outwaits_outages).await;
+                if outcome == Err(AppendError::TimedOut) {
+                    lock(keeper).on_timed_out();
+                }
+                if software == Software::Franz && lock(keeper).recalls(&kept, since, outcome.is_err()) {
                     outcome = outcome.and(Err(AppendError::TimedOut));
                 }
                 if outcome.is_err() { &mut self.expected } else { &mut self.saved }.push(kept);
-                outcome.map(|offset| offset.unwrap_or_else(|| lock(&cx.connection.software).no_offset()))
+                outcome.map(|offset| offset.unwrap_or_else(|| software.no_offset()))
             }
             Wait::Refused(error, kept) => {
                 self.expected.push(kept);
@@ -573,8 +578,8 @@ pub(super) async fn init_producer_id(cx: &Context, request: InitProducerIdReques
     let response = InitProducerIdResponse::default();
     match issued {
         Ok(id) => {
-            let epoch =
-                first_epoch(*lock(&cx.connection.software), cx.version, request.transaction_timeout_ms);
+            let client = (*lock(&cx.connection.software), &*cx.client_id);
+            let epoch = first_epoch(client, cx.version, request.transaction_timeout_ms);
             response.with_producer_id(ProducerId(id as i64)).with_producer_epoch(epoch)
         }
         Err(error) => response.with_producer_epoch(-1).with_error_code(error.code()),

@@ -1,0 +1,18 @@
+# A planned stop reordered kafka-python and Java 2.3
+
+**Found by** a tester of a3dea9c8. kafka-python 2.3 on its defaults, which have no producer id, had readings out of order at 26 stops of 27.
+
+**Cause.** When they are hung up on, they put their batches back last first, as a later Java does. Only a client that called itself Java was told to pause, and had its writes stored meanwhile.
+
+**Fix.** [So has](../../crates/kafka/src/moves.rs) any library that a node does not know, if it writes in version 8 or later, or has a `client.id` that one of those two makes up.
+Such a client writes as soon as it has dialled, so it is not hung up on until the node ends. One that ignores the pause has its last second's writes left unanswered and unstored, as before.
+
+**Tests.** `test_kafka_python_and_an_old_java_pause_too_and_stay_connected_until_the_node_ends` and `test_one_that_does_not_pause_has_every_write_answered_that_is_stored`.
+With the tester's load, kafka-python 2.2, 2.3 and 3.0 and Java 2.3 had none out of order.
+
+**Cost.** A stop waits up to 2 s for such a client that is resting, and takes its whole 3 s if one ignores the pause.
+
+## What is left
+
+kafka-python before 2.3 and Java before 2.4, with a `client.id` of their own. `test_known_issue_an_old_kafka_python_pauses_though_it_has_a_client_id_of_its_own` is expected to fail.
+Their requests are those of KafkaJS and aiokafka. Left to try: have all of those pause, at the price of slower stops. kafka-python before 2.1 never pauses, but by default makes no retries either.
