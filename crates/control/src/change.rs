@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, Nonce, Refusal, Reshard};
 use tidelog_protocol::{
-    Address, BootId, ClusterId, Credential, CredentialId, Decision, HashFunction, Intent, IntentId,
+    Address, BootId, ClusterId, Credential, CredentialId, Decision, Ending, HashFunction, Intent, IntentId,
     KinesisChange, LogId, LogPosition, Member, NodeId, PartitionId, StreamId, StreamSettings, Timestamp,
     Version, Versions,
 };
@@ -194,6 +194,23 @@ pub enum Edit {
     OldKeysClaimed(StreamId, u64, tidelog_protocol::wire::Writers),
     /// Lets heirs go on without the keys that they wait for. From [`Version::SAFEGUARDS`] on.
     Waive(Vec<crate::Wait>),
+    /// As [`GiveUpHistory`](Self::GiveUpHistory), but it keeps what a holder's log has. From [`Version::SAFEGUARDS`] on.
+    KeepStart(Box<Cut>),
+}
+
+/// Where a sealed partition is to end instead.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cut {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The ending that the nodes were asked about.
+    pub from: Ending,
+    /// The best that one of them has.
+    pub to: Ending,
+    /// The first entry of each term up to there.
+    pub terms: Vec<LogPosition>,
+    /// That node, which must still be a holder.
+    pub source: NodeId,
 }
 
 /// A stream that is about to be made.

@@ -15,7 +15,7 @@ mod policy;
 mod report;
 mod tails;
 
-pub use change::{Applied, Archival, Change, Edit, ForcedSeal, NewStream, Plan, Registration};
+pub use change::{Applied, Archival, Change, Cut, Edit, ForcedSeal, NewStream, Plan, Registration};
 pub use controller::{Controller, Order, answer_from_map};
 pub use map::{Ancestors, COORDINATOR_SHARDS, Map, NodeInfo, Safeguards, Standing, Superseded, Testator};
 pub use map::{
@@ -25,6 +25,6 @@ pub use map::{Branch, Cause, History, Kinship, Point};
 pub use policy::Policy;
 pub use report::{
     AT_ODDS_ON_THE_STORE, Capacity, Lack, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY, OUTVOTED_ON_THE_STORE,
-    PartitionReport, Remains, Report, STRAYS_FROM_THE_STORE, Survivor, Wait,
+    PartitionReport, Remains, Report, STRAYS_FROM_THE_STORE, Share, Survivor, Wait,
 };
 pub use tails::leads_to;

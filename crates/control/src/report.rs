@@ -171,6 +171,19 @@ pub struct Survivor {
     pub had: (LogPosition, u64),
 }
 
+/// What a node has of a sealed partition that an operator may give up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Share {
+    /// No record that is known to be in it.
+    Nothing,
+    /// A log that has its records up to this ending, and the first entry of each term up to there.
+    Start(Ending, Vec<LogPosition>),
+    /// Its file, which may be damaged.
+    File,
+    /// A log that it is about to make the file from, or something that it is about to be made a holder for.
+    Coming,
+}
+
 impl Survivor {
     /// One that is known to be committed to its end.
     pub fn of_all(whole: Remains) -> Self {

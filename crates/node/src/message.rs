@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use tidelog_control::{Cause, Point, Report};
 use tidelog_protocol::wire::{Bootstrap, Call, Caller, Commits, GroupRequest, Request, WriteAcks, Writes};
 use tidelog_protocol::{
-    Address, BootId, Decision, IntentId, LogId, Member, NodeId, PartitionId, TimeOfDay, Version, codec,
+    Address, BootId, Decision, Ending, IntentId, LogId, Member, NodeId, PartitionId, TimeOfDay, Version,
+    codec,
 };
 use tidelog_replica::{Answer, PartitionRequest, Signal, Task};
 use tidelog_storage::Watermark;
@@ -76,7 +77,7 @@ pub(crate) struct Envelope {
 
 /// Tells apart the builds that have spoken [`Version::SAFEGUARDS`] before its release. Raise it when their messages change.
 /// It is mixed into the low bits of each envelope's `to`, so that no other edition takes what that holds to be meant for it.
-pub(crate) const EDITION: u64 = 2;
+pub(crate) const EDITION: u64 = 3;
 const EDITIONS: u64 = 64;
 
 impl Envelope {
@@ -196,6 +197,8 @@ pub(crate) enum PeerMessage {
     Causes(Vec<Cause>),
     /// "A node is in touch with a fork of our history, whose latest branch has this index." Since [`Version::SAFEGUARDS`].
     Disputed(u64),
+    /// From the controller: "what have you of the sealed partition that has this ending?" Since [`Version::SAFEGUARDS`].
+    WantShare(PartitionId, Ending),
 }
 
 impl PeerMessage {
@@ -248,8 +251,10 @@ pub(crate) enum ControllerRequest {
     ReportWithWaits(Report, Vec<tidelog_control::Wait>),
     /// Open partitions that wait for a jump, since their logs may have gone back in time. Since [`Version::SAFEGUARDS`].
     Copied(Vec<PartitionId>),
-    /// Sealed files that a node has from a history which is left, and is to be a holder of. Since [`Version::SAFEGUARDS`].
+    /// Sealed partitions that a node has from a history which is left, and is to be a holder of. Since [`Version::SAFEGUARDS`].
     HandedOn(NodeId, Vec<PartitionId>),
+    /// The answer to [`PeerMessage::WantShare`].
+    Share((NodeId, BootId), (PartitionId, Ending), tidelog_control::Share),
 }
 
 impl ControllerRequest {

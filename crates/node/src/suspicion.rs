@@ -44,6 +44,8 @@ pub(crate) struct Suspicion {
     pub written_off: BTreeSet<NodeId>,
     /// The nodes that others say have been given up, until that is acted on.
     pub said_to_be_given_up: BTreeSet<NodeId>,
+    /// The map has just had a branch, while this disk was known to be old.
+    pub has_just_gone_on: bool,
     /// Every log has been demoted during this boot, so a further sign says nothing new.
     has_demoted_all: bool,
     /// The write that makes those demotions durable.
@@ -135,6 +137,7 @@ impl Suspicion {
         if (self.has_demoted_all || self.misgivings.loss.is_some())
             && map.has_branched_since(went_on_at(store))
         {
+            self.has_just_gone_on |= self.misgivings.loss.is_some();
             store.set_note(WENT_ON_NOTE, codec::encode(&map.branched_at()).into());
         }
         self.misgivings.is_unregistered = map.has_safeguards() && registered_at(map, store).is_none();

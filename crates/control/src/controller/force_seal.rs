@@ -1,12 +1,13 @@
 //! The controller's part in a forced seal: saying what is at risk, and choosing the best surviving logs.
 
 use tidelog_protocol::wire::{Act, Consent, Refusal, Risk};
-use tidelog_protocol::{HashRange, LogId, NodeId, Partition, PartitionId};
+use tidelog_protocol::{HashRange, LogId, NodeId, PartitionId};
 
 use super::consents::Consents;
 use super::heirs::{self, to_waive};
 use super::liveness::Fitness;
 use super::placement::{IDLE_WEIGHT, Placer};
+use super::shares::{self, sealed_already};
 use super::survey::Survey;
 use super::survivors::{self, Survivors};
 use crate::{Change, Edit, ForcedSeal, Map, Standing};
@@ -19,10 +20,13 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, asked: Asked) -> Result
     let (stream, id, _) = asked;
     Ok(match agree(survey, asked)?.act {
         Act::WaiveKeys => Edit::Waive(to_waive(survey, stream, id)?),
-        Act::GiveUpHistory => {
-            let copies = survey.map.entry(id).map_or(0, |sealed| sealed.copies);
-            Edit::GiveUpHistory(id, placer.place(survey, copies.into(), 0.0))
-        }
+        Act::GiveUpHistory | Act::KeepTo(_) => match shares::best_start(survey, id) {
+            Some(cut) => Edit::KeepStart(Box::new(cut)),
+            None => {
+                let copies = survey.map.entry(id).map_or(0, |sealed| sealed.copies);
+                Edit::GiveUpHistory(id, placer.place(survey, copies.into(), 0.0))
+            }
+        },
         Act::Seal => Edit::Condemn(id),
     })
 }
@@ -32,7 +36,9 @@ pub(super) fn agree(survey: &Survey, (stream, id, consent): Asked) -> Result<Con
     let mut risks = assess(survey, stream, id)?;
     let act = match survey.map.standing(id) {
         _ if !to_waive(survey, stream, id)?.is_empty() => Act::WaiveKeys,
-        Standing::Sealed(_) => Act::GiveUpHistory,
+        Standing::Sealed(_) => {
+            shares::best_start(survey, id).map_or(Act::GiveUpHistory, |it| Act::KeepTo(it.to.offset))
+        }
         _ => Act::Seal,
     };
     let implied = || Consent::to(if act == Act::WaiveKeys { act } else { Act::Seal }, &risks);
@@ -74,7 +80,7 @@ pub(super) fn assess(survey: &Survey, stream: &str, id: PartitionId) -> Result<V
     if let Standing::Sealed(sealed) = map.standing(id)
         && sealed.stream == stream.id
     {
-        return assess_sealed(survey, sealed);
+        return shares::risk(survey, sealed).map(|risk| vec![risk]);
     }
     if map.stream_of_paged(id) == Some(stream.id) {
         return Err(sealed_already(id));
@@ -120,37 +126,6 @@ fn with_survivors_up(survey: &Survey, risks: Vec<Risk>) -> Result<Vec<Risk>, Ref
         }
     }
     Ok(risks)
-}
-
-/// A sealed partition can be given up once a holder is gone, and every other says that it lacks the file.
-fn assess_sealed(survey: &Survey, sealed: &Partition) -> Result<Vec<Risk>, Refusal> {
-    let (&Survey { now, map, liveness, .. }, id) = (survey, sealed.id);
-    let lacks = |node| liveness.latest(now, map, node).is_some_and(|it| it.report.lacking.contains(&id));
-    let lost = Vec::from_iter(sealed.replicas.iter().filter(|node| is_lost(survey, **node)));
-    let has_no_copy = sealed.replicas.iter().all(|node| lost.contains(&node) || lacks(*node));
-    let is_down = |node: &NodeId| !survey.is_up(*node) || lost.contains(&node);
-    let is_out_of_reach = sealed.replicas.iter().any(is_down)
-        && sealed.replicas.iter().all(|node| is_down(node) || lacks(*node));
-    if !is_out_of_reach || map.object(id).is_some() {
-        return Err(sealed_already(id));
-    }
-    if !map.has_safeguards() {
-        return Err(Refusal::Invalid(
-            "giving up a sealed partition needs cluster version 3: run `tidelog upgrade`".into(),
-        ));
-    }
-    if lost.is_empty() || !has_no_copy {
-        return Err(Refusal::not_yet_gone(id));
-    }
-    let lost = lost.into_iter().filter_map(|node| Some(map.member(*node)?.address.clone())).collect();
-    let reported = sealed.ending.map(|ending| sealed.start..ending.offset);
-    Ok(vec![Risk { partition: id, range: sealed.range, lost, survivors: Vec::new(), reported }])
-}
-
-fn sealed_already(id: PartitionId) -> Refusal {
-    Refusal::Invalid(format!(
-        "partition {id} is sealed already. It can be given up only once every copy of it is gone"
-    ))
 }
 
 /// Such a partition is known to be stuck. Every other replica must be there to give its remains.
@@ -251,7 +226,7 @@ fn best_remains(
     })
 }
 
-fn is_lost(survey: &Survey, node: NodeId) -> bool {
+pub(super) fn is_lost(survey: &Survey, node: NodeId) -> bool {
     survey.fitness(node) == Fitness::Gone
 }
 

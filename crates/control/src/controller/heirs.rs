@@ -29,10 +29,9 @@ pub(super) fn problems(survey: &Survey) -> Vec<String> {
                 "whose object is missing or damaged. Put it back{start}, or go on without them with {command}"
             ),
             None if is_out_of_reach && !holders.is_empty() && survey.map.object(id).is_none() => {
-                let first = if start.is_empty() { "stop one of its holders and " } else { "" };
                 format!(
-                    "which no node that is up has. Start a node that has it, or {first}give it up with {command} and \
-                     --give-up-history"
+                    "which no node that is up has. Start a node that has it, or see with {command} what --give-up-history \
+                     would keep"
                 )
             }
             _ => "which neither a node nor the object store has given it".into(),

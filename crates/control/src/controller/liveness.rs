@@ -40,6 +40,7 @@ pub(super) struct Liveness {
     pub clock: Clock,
     pub quarantine: Quarantine,
     pub given_up: BTreeSet<NodeId>,
+    pub shares: super::shares::Shares,
     /// No sealed file has been given a new holder since this index.
     holder_added_at: Option<u64>,
     /// No group has been given other voters to aim for since this index.
@@ -72,6 +73,7 @@ impl Liveness {
         Self {
             me,
             policy,
+            shares: Default::default(),
             listening_since: now,
             heard,
             voters,

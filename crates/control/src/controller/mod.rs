@@ -20,7 +20,7 @@
 //! | [`deletions`] | deleted streams' names freed |
 //! | [`sizing`] | as many nodes as the load asks for |
 //! | [`jumps`] | offsets never used twice, where disks have gone back in time |
-//! | [`force_seal`] | forced seals finished |
+//! | [`force_seal`] | forced seals finished. For a sealed partition it goes by the nodes' [`shares`] |
 
 mod ageing;
 mod agenda;
@@ -45,6 +45,7 @@ mod questions;
 mod requests;
 mod retention;
 mod rolls;
+mod shares;
 mod sizing;
 mod soundness;
 mod spread;

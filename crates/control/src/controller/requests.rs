@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidelog_protocol::timing::POLL;
 use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Call, Nonce, Refusal, Response};
-use tidelog_protocol::{Instant, Now};
+use tidelog_protocol::{Instant, Now, PartitionId};
 
 use super::placement::Placer;
 use super::survey::Survey;
@@ -20,6 +20,8 @@ use crate::{Change, Map};
 const LONGEST_HOLD: Duration = Duration::from_millis(800);
 /// The longest that the answer to a deletion waits for replicas that seem to be up.
 const LONGEST_DELETION: Duration = Duration::from_secs(3);
+/// The longest that a forced seal waits for the nodes to say what they have of a sealed partition.
+const LONGEST_INQUIRY: Duration = Duration::from_secs(3);
 const MAX_HELD: usize = 4096;
 const MAX_WAITING: usize = 16_384;
 /// A client that asks again has given up on its earlier calls, but duplicates may arrive in any order.
@@ -113,6 +115,8 @@ impl Controller {
     }
 
     fn serve(&mut self, now: Now, map: &Map, held: Held, orders: &mut Vec<Order>) {
+        let forced = forced_by(&held.request, map);
+        forced.into_iter().for_each(|id| self.ask_for_shares(now, map, id));
         let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
         let deadline = held.asked_at + LONGEST_HOLD;
         if let AdminRequest::Change(nonce, change, by) = &held.request
@@ -122,6 +126,11 @@ impl Controller {
             return self.requests.wait(first, held.call);
         }
         let answer = match &held.request {
+            _ if now.instant < held.asked_at + LONGEST_INQUIRY
+                && forced.is_some_and(|id| super::shares::are_awaited(&survey, id)) =>
+            {
+                None
+            }
             AdminRequest::Status => {
                 self.census.update(&survey);
                 status::cluster(&survey, &self.census, deadline).map(|mut status| {
@@ -214,6 +223,19 @@ fn is_ready_for(
             liveness.is_warm(now, map) && heard.is_none_or(|it| it.at > asked_at && !it.report.stopping)
         }
         _ => true,
+    }
+}
+
+/// The partition that a request would force, unless the map has taken it up already.
+fn forced_by(request: &AdminRequest, map: &Map) -> Option<PartitionId> {
+    match request {
+        AdminRequest::AssessForceSeal(_, id) => Some(*id),
+        AdminRequest::Change(
+            nonce,
+            AdminChange::ForceSeal(_, id) | AdminChange::ForceSealAsAgreed(_, id, _),
+            _,
+        ) => map.answer(*nonce).is_none().then_some(*id),
+        _ => None,
     }
 }
 

@@ -119,6 +119,7 @@ pub(super) fn problems(survey: &Survey, census: &Census) -> Vec<String> {
     // These come first, since many nodes may be down, and a status lists only so much.
     let mut problems = heirs::problems(survey);
     problems.extend(super::force_seal::problems(map));
+    problems.extend(super::shares::problems(survey));
     problems.extend(super::jumps::problem(map));
     problems.extend(needed.filter_map(|node| node_problem(survey, node)));
     let evidence = Evidence { survey, stop: None };

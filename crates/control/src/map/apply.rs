@@ -144,6 +144,10 @@ impl Map {
                 response = AdminResponse::Resharded(tidelog_protocol::wire::ReshardOutcome::Done(Vec::new()));
                 self.give_up_history(*id, holders, applied)
             }
+            Ok(Edit::KeepStart(cut)) => {
+                response = AdminResponse::Resharded(tidelog_protocol::wire::ReshardOutcome::Done(Vec::new()));
+                self.keep_start(cut, applied)
+            }
             Ok(Edit::Waive(waits)) => {
                 response = AdminResponse::Resharded(tidelog_protocol::wire::ReshardOutcome::Done(Vec::new()));
                 self.waive(waits, applied);

@@ -21,7 +21,7 @@ use super::pages::PageSummary;
 use super::reshard::{already_resharding, participants};
 use super::safeguards::Safeguards;
 use super::{Map, Standing};
-use crate::{Applied, ForcedSeal, Remains};
+use crate::{Applied, Cut, ForcedSeal, Remains};
 
 /// Far more records than a partition takes before it rolls.
 const OFFSET_GAP: Offset = 1 << 32;
@@ -144,19 +144,42 @@ impl Map {
         holders: &[NodeId],
         applied: &mut Applied,
     ) -> Result<(), Refusal> {
+        let start = self.entry(id).ok_or_else(just_deleted)?.partition.start;
+        self.shorten(id, Ending::empty_at(start), applied)?;
+        self.note_gap(id);
+        holders.iter().for_each(|node| self.add_holder(id, *node, applied));
+        Ok(())
+    }
+
+    /// The same, but it keeps what a holder's log has. That makes the file as after a forced seal, and the others fetch it.
+    pub(super) fn keep_start(&mut self, cut: &Cut, applied: &mut Applied) -> Result<(), Refusal> {
+        let (id, it) = (cut.partition, &self.entry(cut.partition).ok_or_else(just_deleted)?.partition);
+        if it.ending != Some(cut.from) || !it.replicas.contains(&cut.source) {
+            return Err(Refusal::Invalid(format!(
+                "what is at stake in partition {id} has changed: look at it again"
+            )));
+        }
+        self.shorten(id, cut.to, applied)?;
+        marks::reached("a sealed partition kept its start");
+        self.safeguards.kept_terms.insert(id, cut.terms.clone());
+        if cut.to.offset < cut.from.offset {
+            self.note_gap(id);
+        }
+        Ok(())
+    }
+
+    fn shorten(&mut self, id: PartitionId, to: Ending, applied: &mut Applied) -> Result<(), Refusal> {
         let entry = self.partitions.get_mut(&id).ok_or_else(just_deleted)?;
-        let Partition { stream, start, ending, .. } = &mut entry.partition;
+        let Partition { stream, ending, .. } = &mut entry.partition;
         let Some(ending) = ending.as_mut().filter(|_| entry.object.is_none()) else {
             return Err(Refusal::Invalid(format!("partition {id} is not lost after all")));
         };
-        let was = std::mem::replace(ending, Ending::empty_at(*start));
+        let was = std::mem::replace(ending, to);
         self.streams.entry(*stream).and_modify(|lineage| lineage.shorten(id, was, *ending));
         // Nobody's word that it has the old file counts for the new one.
         entry.holders_since = self.index;
         self.archive.uploads.remove(&id);
         self.forcing.condemn(id);
-        self.note_gap(id);
-        holders.iter().for_each(|node| self.add_holder(id, *node, applied));
         applied.touched.push(id);
         Ok(())
     }

@@ -265,6 +265,10 @@ impl Node {
             }
             PeerMessage::Map(update) => self.on_map_update(from, update),
             PeerMessage::Disputed(branch) => self.on_disputed(branch),
+            PeerMessage::WantShare(id, ending) => {
+                self.follow_map();
+                self.partitions.tell_share(id, ending, self.map.map(), &mut self.cx)
+            }
             PeerMessage::Causes(causes) => self.review_causes(causes),
             PeerMessage::Archive(message) => {
                 self.partitions.on_archive_message(&message, &mut self.cx.store);

@@ -3,14 +3,15 @@
 //! A condemned partition has no replica here, ever again. Its log is only read: first to tell the
 //! controller what it holds, and then, if the chosen ending is in it, to make the sealed file. Whatever else it holds is set aside first.
 
-use tidelog_control::{Map, Remains, Standing, Survivor};
-use tidelog_protocol::{Ending, LogId, LogPosition, Offset, PartitionId, Retention, Version};
+use tidelog_control::{Map, Remains, Share, Standing, Survivor};
+use tidelog_protocol::{Ending, LogId, LogPosition, Offset, Partition, PartitionId, Retention, Version};
 use tidelog_replica::SurvivingLog;
 use tidelog_storage::{Kept, Store};
 
 use super::Partitions;
 use crate::context::Context;
 use crate::message::ControllerRequest;
+use crate::suspicion::registered_at;
 
 impl Partitions {
     /// Acts on the map for a condemned partition that is placed here, and has no file here yet.
@@ -63,6 +64,51 @@ impl Partitions {
         if !kept.finalize(partition, map.has_heirs(partition), store) {
             self.files.fetch(id, map);
         }
+    }
+
+    /// Tells the controller what it has of a sealed partition, once its own map has that with this ending. It changes nothing.
+    pub fn tell_share(&mut self, id: PartitionId, ending: Ending, map: &Map, cx: &mut Context) {
+        if let Standing::Sealed(sealed) = map.standing(id)
+            && sealed.ending == Some(ending)
+            && registered_at(map, &cx.store).is_some()
+        {
+            let share = match map.should_hold(cx.me, id) {
+                _ if self.handed_on.contains(id) => Share::Coming,
+                true if self.left_behind.contains(id) => Share::Nothing,
+                true if cx.store.has_sealed(id) => Share::File,
+                true => self.share_in_log(sealed, ending, map, cx).unwrap_or(Share::Nothing),
+                false => Share::Nothing,
+            };
+            cx.ask_controller(ControllerRequest::Share((cx.me, cx.store.boot()), (id, ending), share));
+        }
+    }
+
+    /// An entry is in the partition if it is committed, or is from the leader that made its `real` ending. Any other may have
+    /// been replaced, and readers may have had what replaced it.
+    fn share_in_log(
+        &mut self,
+        sealed: &Partition,
+        real: Ending,
+        map: &Map,
+        cx: &mut Context,
+    ) -> Option<Share> {
+        let log = cx.store.has_log(sealed.id.into()).then(|| cx.store.log(sealed.id.into()))?;
+        let (spec, _) = self.spec_of(sealed.id, map, cx)?;
+        let last = log.last_index().min(real.position.index);
+        let is_real = log.term(last) == Some(real.position.term);
+        let sure = if is_real { last } else { SurvivingLog::committed_index(&log).min(last) };
+        let read = SurvivingLog::read(&spec, sure, &mut cx.store);
+        if read.ending().position.index < sure && cx.store.search_for_lost_stubs(sealed.id)
+            || read.ending() == real
+        {
+            return Some(Share::Coming);
+        }
+        let (ending @ Ending { offset, position, digest, .. }, mut terms) = (read.ending(), log.terms());
+        terms.retain(|first| first.index <= position.index);
+        let is_a_start = read.start() == Some(sealed.start)
+            && (position.index < real.position.index && position.term <= real.position.term)
+            && (offset < real.offset || (offset, digest) == (real.offset, real.digest));
+        (is_a_start && offset > sealed.start).then_some(Share::Start(ending, terms))
     }
 
     /// What to tell the controller. It waits until a restart could neither lose nor change it.

@@ -9,8 +9,8 @@ use tidelog_protocol::{PartitionId, codec};
 use tidelog_storage::Store;
 
 pub(super) const LEFT_BEHIND: &str = "left behind";
-/// The sealed files that both histories have, and that the map's holders may all have handed on. Each is kept instead, until
-/// this node has been made a holder too.
+/// The sealed files that both histories have, and that the map's holders may all have handed on. So too the files and logs
+/// that an old disk has, and that the map has moved since. Each is kept instead, until this node has been made a holder too.
 pub(super) const HANDED_ON: &str = "handed on";
 
 /// The partitions, and the name of their note.

@@ -36,6 +36,17 @@ impl Partitions {
             self.left_behind.add(ids, &mut cx.store);
             self.reopened.add(touched.reopened, &mut cx.store);
         }
+        if std::mem::take(&mut cx.suspicion.has_just_gone_on) {
+            // The holders that the map names may have been backed up before they got their copies.
+            let logs = cx.store.logs().into_iter();
+            let logs = logs.filter_map(|log| if let LogId::Partition(id) = log { Some(id) } else { None });
+            let has_moved = |id: &PartitionId| {
+                matches!(map.standing(*id), Standing::Sealed(_))
+                    && !(map.should_hold(cx.me, *id) || map.is_condemned(*id) || map.object(*id).is_some())
+            };
+            self.handed_on.add(logs.chain(cx.store.sealed()).filter(has_moved).collect(), &mut cx.store);
+            touched.partitions.extend(self.handed_on());
+        }
         if touched.everything {
             touched.partitions.extend(self.left_behind().chain(self.handed_on()));
             let logs = cx.store.logs().into_iter();
@@ -78,12 +89,13 @@ impl Partitions {
             self.reopened.remove(id, &mut cx.store);
         }
         let has_holders = matches!(map.standing(id), Standing::Sealed(it) if it.ending.is_some_and(|end| end.position.index > 0) && !it.replicas.is_empty());
-        if is_placed_here || !has_file || !has_holders || self.left_behind.contains(id) {
+        let has_any = has_file || cx.store.has_log(id.into());
+        if is_placed_here || !has_any || !has_holders || self.left_behind.contains(id) {
             self.handed_on.remove(id, &mut cx.store);
         }
         match map.standing(id) {
             Standing::Unborn => {}
-            _ if self.handed_on.contains(id) => {}
+            _ if self.handed_on.contains(id) => self.unhost(id, cx),
             _ if has_ended
                 && !is_placed_here
                 && !self.left_behind.contains(id)
@@ -160,7 +172,7 @@ impl Partitions {
         Vec::from_iter(self.left_behind.iter().chain(self.reopened.iter())).into_iter()
     }
 
-    /// The sealed files that it keeps, since the map's holders may have none.
+    /// The sealed partitions whose files or logs it keeps, since the map's holders may have none.
     pub fn handed_on(&self) -> impl Iterator<Item = PartitionId> + use<> {
         Vec::from_iter(self.handed_on.iter()).into_iter()
     }

@@ -166,7 +166,8 @@ pub struct Risk {
     pub lost: Vec<Address>,
     /// Its other replicas.
     pub survivors: Vec<Address>,
-    /// The offsets that its last leader reported, if one did. It may have saved more after that.
+    /// The offsets that its last leader reported, if one did. It may have saved more after that. Of a sealed partition,
+    /// those that would be lost: the survivors have the ones before.
     pub reported: Option<std::ops::Range<Offset>>,
 }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Refusal, Risk};
-use crate::{Address, PartitionId};
+use crate::{Address, Offset, PartitionId};
 
 /// What an operator has agreed to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,10 +21,23 @@ pub struct Consent {
 pub enum Act {
     /// An open partition ends with its best surviving log.
     Seal,
-    /// A sealed one loses all its records.
+    /// A sealed one may lose all its records.
     GiveUpHistory,
     /// Its heirs go on without its keys' numbers.
     WaiveKeys,
+    /// A sealed one keeps at least the records before this offset, and may lose the rest.
+    KeepTo(Offset),
+}
+
+impl Act {
+    /// Whether to agree to this is to agree to `other`.
+    fn covers(self, other: Self) -> bool {
+        match (self, other) {
+            (Self::GiveUpHistory, Self::KeepTo(_)) => true,
+            (Self::KeepTo(least), Self::KeepTo(kept)) => least <= kept,
+            _ => self == other,
+        }
+    }
 }
 
 impl Consent {
@@ -40,7 +53,11 @@ impl Consent {
         let mut lost = risks.iter().flat_map(|risk| risk.lost.iter().map(|node| (risk.partition, node)));
         Err(Refusal::Invalid(if act == Act::GiveUpHistory && self.act != act {
             format!("partition {id} is sealed already. To give up ALL its records, add --give-up-history")
-        } else if self.act != act || risks.iter().any(is_new) {
+        } else if let (Act::KeepTo(kept), false) = (act, self.act.covers(act)) {
+            format!(
+                "partition {id} is sealed already. To give up its records from offset {kept} on, give --keep-to {kept}"
+            )
+        } else if !self.act.covers(act) || risks.iter().any(is_new) {
             format!("what is at stake in partition {id} has changed: look at it again")
         } else if let Some((id, node)) = lost.find(|(_, node)| !self.lost.contains(node)) {
             format!(

@@ -12,7 +12,7 @@ fn without(act: Act, lost: &[usize]) -> AdminChange {
 }
 
 #[track_caller]
-fn is_refused(s: &mut Stage, change: AdminChange, words: &str) {
+pub fn is_refused(s: &mut Stage, change: AdminChange, words: &str) {
     let nonce = Nonce(s.now().0);
     let answer = s.ask(Request::Admin(AdminRequest::Change(nonce, change, None))).unwrap();
     let says_so = answer.as_ref().is_err_and(|why| why.to_string().contains(words));

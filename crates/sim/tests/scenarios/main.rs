@@ -77,6 +77,7 @@ mod sealing;
 mod settings;
 mod sides;
 mod slowness;
+mod starts;
 mod starving;
 mod store_disputes;
 mod store_faults;

@@ -4,8 +4,8 @@ use tidelog_control::Standing;
 use tidelog_node::Purpose;
 use tidelog_protocol::PartitionId;
 use tidelog_protocol::wire::AdminChange;
-use tidelog_sim::{Damage, WriteId};
-use tidelog_storage::{Disk, FileName, MemoryDisk};
+use tidelog_sim::Damage;
+use tidelog_storage::{Disk, FileName};
 
 use crate::forced_seals::{expect_end, expect_set_aside};
 use crate::heirs::{expect_outcome, numbered};
@@ -196,83 +196,6 @@ fn a_declared_backup_keeps_what_its_copies_had_before_an_election() {
         s.give_up(0).unwrap().unwrap();
         s.wait(secs(1));
         expect_end(s, P1, 3);
-    });
-}
-
-/// The partition rolls once or twice after its holders have been backed up, and before the last voter is.
-fn back_up_in_turn(
-    s: &mut Stage,
-    (is_quiet, rolls): (bool, usize),
-) -> (PartitionId, WriteId, Vec<MemoryDisk>) {
-    let id = crate::late_nodes::roll_until(s, P1, |on| !on.contains(&0));
-    let (holders, kept): ([_; 3], _) = (s.members(id), s.send(numbered(1, 1)));
-    s.saved(kept);
-    let early = crate::histories::back_up(s);
-    if !is_quiet {
-        s.save(numbered(1, 2));
-    }
-    (0..rolls).fold(id, |open, _| s.rolled(open));
-    let late = crate::histories::back_up(s);
-    (
-        id,
-        kept,
-        s.nodes().map(|node| if holders.contains(&node) { &early } else { &late }[node].clone()).collect(),
-    )
-}
-
-#[test]
-#[should_panic(expected = "reads on")]
-fn known_issue_a_backup_that_is_taken_node_by_node_cannot_read_a_partition_that_was_sealed_meanwhile() {
-    for how in [(true, 1), (false, 1), (false, 2)] {
-        let scenario = Scenario::of(5, 1).losing_records().variant(format!("{how:?}"));
-        scenario.play(|s| {
-            let (id, kept, backups) = back_up_in_turn(s, how);
-            put_back(s, &backups, Restoration::DeclaredBlocks);
-            s.give_up(0).unwrap().unwrap();
-            s.wait(secs(5));
-            expect_readable(s, kept);
-            s.nodes().for_each(|node| expect_set_aside(s, node, id, 0));
-            s.write_through(0);
-            expect_outcome(s, numbered(1, 3), "stored");
-        });
-    }
-}
-
-#[test]
-#[should_panic(expected = "reads on")]
-fn known_issue_a_backup_that_is_taken_node_by_node_cannot_read_a_file_that_was_moved_meanwhile() {
-    Scenario::of(5, 1).with_stream(|stream| stream.replicas = 1).losing_records().play(|s| {
-        let id = crate::late_nodes::roll_until(s, P1, |on| on == [3]);
-        let kept = s.send(Van(1));
-        s.saved(kept);
-        let child = s.rolled(id);
-        crate::late_nodes::roll_until(s, child, |on| on[0] < 3);
-        let early = crate::histories::back_up(s);
-        s.administer(AdminChange::Drain(Host::Node(3).address()));
-        s.wait(secs(10));
-        s.assume(s.map().should_hold(s.id_of(4).unwrap(), id));
-        let late = crate::histories::back_up(s);
-        put_back(s, &[&late[..3], &early[3..]].concat(), Restoration::DeclaredBlocks);
-        s.give_up(0).unwrap().unwrap();
-        s.wait(secs(6));
-        expect_readable(s, kept);
-    });
-}
-
-#[test]
-#[should_panic(expected = "ends at Some(Ending { offset: 0")]
-fn known_issue_a_sealed_partition_is_given_up_whole_though_a_holder_has_its_start() {
-    Scenario::of(7, 1).losing_records().play(|s| {
-        let [a, b, laggard] = crate::forced_seals::members(s);
-        s.save(Van(1));
-        s.wait(secs(2));
-        s.kill(laggard);
-        s.save(Van(1));
-        s.rolled(P1);
-        [a, b].into_iter().for_each(|node| s.scrap(node));
-        s.start(laggard);
-        crate::forced_seals::force(s, P1);
-        expect_end(s, P1, 1);
     });
 }
 

@@ -1,6 +1,7 @@
 //! `tidelog partition force-seal`
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -44,30 +45,44 @@ pub struct Args {
     /// The partition is sealed already and every copy of it is gone: give up ALL its records
     #[arg(long)]
     give_up_history: bool,
+    /// The partition is sealed already and only its start is left: give up its records from this offset on
+    #[arg(long, value_name = "OFFSET", conflicts_with = "give_up_history")]
+    keep_to: Option<u64>,
 }
 
 pub async fn run(
     session: &Session,
-    Args { stream, id, accept_loss, lost, give_up_history }: Args,
+    Args { stream, id, accept_loss, lost, give_up_history, keep_to }: Args,
 ) -> Result<()> {
     let (admin, stream, id) = (session.admin()?, &stream, PartitionId(id));
     let risks = assess(&admin, stream, id).await?;
-    risks.iter().for_each(|risk| output::note(explain(risk)));
+    let is_open = admin.describe(stream, false).await?.partitions.iter().any(|it| it.partition.id == id);
+    let start = risks.iter().find(|it| !is_open && it.partition == id && !it.survivors.is_empty());
+    let start = start.and_then(|it| Some((it, it.reported.clone()?)));
     let loses_records = !risks.iter().all(is_of_keys);
+    match &start {
+        Some((risk, lost)) => output::note(explain_start(risk, lost)),
+        None => risks.iter().for_each(|risk| output::note(explain(risk))),
+    }
     output::note(if loses_records { CONSEQUENCES } else { WITHOUT_KEYS });
-    let at_risk: Vec<_> = risks.iter().map(to_json).collect();
-    let act = match (give_up_history, loses_records) {
-        (true, _) => Act::GiveUpHistory,
-        (false, true) => Act::Seal,
-        (false, false) => Act::WaiveKeys,
+    let kept_to = start.map(|(_, lost)| lost.start);
+    let at_risk: Vec<_> = risks.iter().map(|risk| to_json(risk, kept_to)).collect();
+    let act = match keep_to {
+        Some(offset) => Act::KeepTo(offset),
+        None if give_up_history => Act::GiveUpHistory,
+        None if loses_records => Act::Seal,
+        None => Act::WaiveKeys,
     };
     let mut consent = Consent::to(act, &risks);
     if !accept_loss {
         if session.json {
             output::line(json!({"outcome": "unconfirmed", "at_risk": at_risk}))?;
         }
-        let is_open = admin.describe(stream, false).await?.partitions.iter().any(|it| it.partition.id == id);
-        let history = if loses_records && !is_open { " --give-up-history" } else { "" };
+        let history = match kept_to {
+            Some(offset) => format!(" --keep-to {offset}"),
+            None if loses_records && !is_open => " --give-up-history".into(),
+            None => String::new(),
+        };
         let names = BTreeSet::from_iter(consent.lost.iter().map(Address::to_string));
         let names = if names.is_empty() {
             String::new()
@@ -108,7 +123,17 @@ async fn assess(admin: &Admin, stream: &str, id: PartitionId) -> Result<Vec<Risk
 
 /// It is an ancestor whose keys an heir waits for, and whose records are in the store.
 fn is_of_keys(risk: &Risk) -> bool {
-    risk.lost.is_empty() && risk.survivors.is_empty()
+    risk.lost.is_empty() && risk.survivors.is_empty() && risk.reported.is_none()
+}
+
+/// It is sealed, and a survivor has all but the offsets that are `missing`.
+fn explain_start(Risk { partition, range, lost, survivors, .. }: &Risk, missing: &Range<u64>) -> String {
+    let (lost, survivor, count) = (output::list(lost), output::list(survivors), missing.end - missing.start);
+    format!(
+        "Partition {partition} ({range}): lost {lost}. It is sealed at offset {}, and {survivor} has its records before offset {}. \
+         It will end there, and {count} record(s) will be lost.",
+        missing.end, missing.start
+    )
 }
 
 fn explain(risk @ Risk { partition, range, lost, survivors, reported }: &Risk) -> String {
@@ -135,7 +160,7 @@ fn explain(risk @ Risk { partition, range, lost, survivors, reported }: &Risk) -
     format!("Partition {partition} ({range}): lost {lost}; surviving {survivors}.{last_word} {stake}")
 }
 
-fn to_json(Risk { partition, range, lost, survivors, reported }: &Risk) -> Value {
+fn to_json(Risk { partition, range, lost, survivors, reported }: &Risk, kept_to: Option<u64>) -> Value {
     json!({
         "partition": partition,
         "first_hash": range.first().to_string(),
@@ -143,6 +168,7 @@ fn to_json(Risk { partition, range, lost, survivors, reported }: &Risk) -> Value
         "lost": lost,
         "survivors": survivors,
         "reported_end_offset": reported.as_ref().map(|offsets| offsets.end),
+        "keep_to": kept_to,
     })
 }
 

@@ -1,0 +1,172 @@
+//! A sealed partition whose file no holder has: what the nodes still have of it, and what an operator can keep.
+//!
+//! A holder may have its start, if it had lagged at the seal, or was backed up before that. A log must be read through to
+//! say so, and nodes are asked only while an operator is asking. Nothing here happens without that operator's word.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidelog_protocol::wire::{Refusal, Risk};
+use tidelog_protocol::{BootId, Ending, Instant, NodeId, Now, Partition, PartitionId};
+
+use super::Controller;
+use super::force_seal::{is_lost, is_replaced};
+use super::survey::Survey;
+use crate::{Cut, Map, Share, Standing};
+
+/// The partitions that operators have lately asked about.
+#[derive(Debug, Default)]
+pub(super) struct Shares(BTreeMap<PartitionId, Inquiry>);
+
+#[derive(Debug)]
+struct Inquiry {
+    ending: Ending,
+    /// A node that is made a holder has something else to say.
+    holders_since: u64,
+    /// When an operator last asked.
+    asked_at: Instant,
+    answers: BTreeMap<(NodeId, BootId), (Instant, Share)>,
+}
+
+impl Controller {
+    pub(super) fn ask_for_shares(&mut self, now: Now, map: &Map, id: PartitionId) {
+        let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
+        let Some(ending) =
+            out_of_reach(&survey, id).and_then(|it| it.ending).filter(|_| map.has_safeguards())
+        else {
+            return;
+        };
+        let Shares(all) = &mut self.liveness.shares;
+        let holders_since = map.entry(id).map_or(0, |it| it.holders_since);
+        let earlier = all.remove(&id).filter(|it| (it.ending, it.holders_since) == (ending, holders_since));
+        let answers = earlier.map(|it| it.answers).unwrap_or_default();
+        all.insert(id, Inquiry { ending, holders_since, asked_at: now.instant, answers });
+    }
+
+    /// The sealed partitions that a run of a node is to tell its share of, each with its ending.
+    pub fn shares_wanted(
+        &mut self,
+        now: Now,
+        map: &Map,
+        run: (NodeId, BootId),
+    ) -> Vec<(PartitionId, Ending)> {
+        let (patience, Shares(all)) = (self.liveness.patience(map), &mut self.liveness.shares);
+        all.retain(|_, it| now.instant - it.asked_at < patience);
+        let is_due = |it: &Inquiry| it.answers.get(&run).is_none_or(|(at, _)| now.instant - *at >= patience);
+        all.iter().filter(|(_, it)| is_due(it)).map(|(id, it)| (*id, it.ending)).collect()
+    }
+
+    /// Takes its answer.
+    pub fn on_share(
+        &mut self,
+        now: Now,
+        run: (NodeId, BootId),
+        (id, ending): (PartitionId, Ending),
+        share: Share,
+    ) {
+        if let Some(inquiry) = self.liveness.shares.0.get_mut(&id).filter(|it| it.ending == ending) {
+            inquiry.answers.insert(run, (now.instant, share));
+        }
+    }
+}
+
+/// The partition, if it is sealed and has no object, and every holder is down or says that it lacks the file.
+fn out_of_reach<'a>(
+    &Survey { now, map, liveness, .. }: &Survey<'a>,
+    id: PartitionId,
+) -> Option<&'a Partition> {
+    let Standing::Sealed(sealed) = map.standing(id) else { return None };
+    let lacks = |node| liveness.latest(now, map, node).is_none_or(|it| it.report.lacking.contains(&id));
+    (map.object(id).is_none()
+        && !sealed.replicas.is_empty()
+        && sealed.replicas.iter().all(|node| lacks(*node)))
+    .then_some(sealed)
+}
+
+/// What a node that is up has lately said.
+fn share_of<'a>(
+    &Survey { now, map, liveness, .. }: &Survey<'a>,
+    sealed: &Partition,
+    node: NodeId,
+) -> Option<&'a Share> {
+    let inquiry = liveness.shares.0.get(&sealed.id).filter(|it| Some(it.ending) == sealed.ending)?;
+    let (at, share) = inquiry.answers.get(&(node, liveness.latest(now, map, node)?.report.boot))?;
+    (now - *at < liveness.patience(map) * 2).then_some(share)
+}
+
+/// Whether a node that is up has yet to say what it has of `id`.
+pub(super) fn are_awaited(survey: &Survey, id: PartitionId) -> bool {
+    let up = || survey.map.nodes().map(|it| it.member.id).filter(|node| survey.is_up(*node));
+    survey.map.has_safeguards()
+        && out_of_reach(survey, id)
+            .is_some_and(|sealed| up().any(|node| share_of(survey, sealed, node).is_none()))
+}
+
+/// The longest start that a holder has.
+pub(super) fn best_start(survey: &Survey, id: PartitionId) -> Option<Cut> {
+    let sealed = out_of_reach(survey, id)?;
+    let cut = |node: &NodeId| match share_of(survey, sealed, *node)? {
+        Share::Start(to, terms) => {
+            Some(Cut { partition: id, from: sealed.ending?, to: *to, terms: terms.clone(), source: *node })
+        }
+        Share::Nothing | Share::File | Share::Coming => None,
+    };
+    sealed.replicas.iter().filter_map(cut).max_by_key(|it| it.to.position)
+}
+
+/// What giving up a sealed partition would lose. That waits until every node has answered, or is gone.
+pub(super) fn risk(survey: &Survey, sealed: &Partition) -> Result<Risk, Refusal> {
+    let (map, id, holders) = (survey.map, sealed.id, &sealed.replicas);
+    let ending = out_of_reach(survey, id).and_then(|it| it.ending).ok_or_else(|| sealed_already(id))?;
+    if !map.has_safeguards() {
+        return Err(Refusal::Invalid(
+            "giving up a sealed partition needs cluster version 3: run `tidelog upgrade`".into(),
+        ));
+    }
+    let nodes = || map.nodes().map(|it| it.member.id).filter(|node| !is_replaced(map, *node));
+    let mut lost = Vec::from_iter(holders.iter().copied().filter(|node| !survey.is_up(*node)));
+    if lost.is_empty() {
+        // Its holders may be repairing each other's.
+        if holders.iter().any(|node| share_of(survey, sealed, *node) == Some(&Share::File)) {
+            return Err(sealed_already(id));
+        }
+        // They have all gone back in time, so any other node may have been a holder.
+        lost.extend(nodes().filter(|node| !survey.is_up(*node)));
+    }
+    let is_coming = |node| share_of(survey, sealed, node) == Some(&Share::Coming);
+    if are_awaited(survey, id) || nodes().any(is_coming) || !lost.iter().all(|node| is_lost(survey, *node)) {
+        return Err(Refusal::not_yet_gone(id));
+    }
+    let address = |node| Some(map.member(node)?.address.clone());
+    let best = best_start(survey, id);
+    Ok(Risk {
+        partition: id,
+        range: sealed.range,
+        lost: lost.into_iter().filter_map(address).collect(),
+        survivors: best.iter().filter_map(|it| address(it.source)).collect(),
+        reported: Some(best.map_or(sealed.start, |it| it.to.offset)..ending.offset),
+    })
+}
+
+pub(super) fn sealed_already(id: PartitionId) -> Refusal {
+    Refusal::Invalid(format!(
+        "partition {id} is sealed already. It can be given up only once every copy of it is gone"
+    ))
+}
+
+/// The sealed partitions from before a branch that all their holders lack.
+pub(super) fn problems(survey @ &Survey { now, map, liveness, .. }: &Survey) -> Vec<String> {
+    let nodes = map.nodes().filter(|_| map.has_branched_since(0));
+    let reports = nodes.filter_map(|it| liveness.latest(now, map, it.member.id));
+    let lacking = BTreeSet::from_iter(reports.flat_map(|it| &it.report.lacking).copied());
+    let problem = |id| {
+        let sealed = out_of_reach(survey, id).filter(|_| map.planned_at(id) < map.branched_at())?;
+        let name = &map.stream(sealed.stream)?.name;
+        sealed.replicas.iter().all(|node| survey.is_up(*node)).then(|| {
+            format!(
+                "no holder has the whole of partition {id} of `{name}`, so readers wait there. If that lasts, and no later \
+                 folder can be found, see what can be kept: `tidelog partition force-seal {name} {id}`"
+            )
+        })
+    };
+    lacking.into_iter().filter_map(problem).collect()
+}

@@ -1,0 +1,164 @@
+//! No holder has the whole of a sealed partition, as after a backup that was taken node by node.
+
+use tidelog_protocol::wire::{Act, AdminChange, AdminRequest, AdminResponse, Consent, Request, Response};
+use tidelog_protocol::{Offset, PartitionId};
+use tidelog_sim::WriteId;
+use tidelog_storage::MemoryDisk;
+
+use crate::consent::is_refused;
+use crate::forced_seals::{die_with_a_tail, expect_end, expect_set_aside, force, members};
+use crate::heirs::{expect_outcome, numbered};
+use crate::histories::{back_up, expect_readable, put_back};
+use crate::late_nodes::roll_until;
+use crate::script::*;
+
+const KEPT: &str = "a sealed partition kept its start";
+
+fn agreed(id: PartitionId, act: Act, lost: &[usize]) -> AdminChange {
+    let lost = lost.iter().map(|node| Host::Node(*node).address()).collect();
+    AdminChange::ForceSealAsAgreed(STREAM.into(), id, Box::new(Consent { act, lost, partitions: None }))
+}
+
+/// Where the command says that it would end.
+fn plan(s: &mut Stage, id: PartitionId) -> Offset {
+    match s.ask(Request::Admin(AdminRequest::AssessForceSeal(STREAM.into(), id))).unwrap() {
+        Ok(Response::Admin(AdminResponse::Risks(risks))) => risks[0].reported.clone().unwrap().start,
+        other => panic!("there is no plan: {other:?}"),
+    }
+}
+
+fn go_back_to(s: &mut Stage, backups: &[MemoryDisk]) {
+    put_back(s, backups, Restoration::DeclaredBlocks);
+    s.give_up(0).unwrap().unwrap();
+    s.wait(secs(5));
+}
+
+/// The partition rolls once or twice after its holders have been backed up, and before the last voter is.
+fn back_up_in_turn(
+    s: &mut Stage,
+    (is_quiet, rolls): (bool, usize),
+) -> (PartitionId, WriteId, Vec<MemoryDisk>) {
+    let id = roll_until(s, P1, |on| !on.contains(&0));
+    let (holders, kept): ([_; 3], _) = (s.members(id), s.send(numbered(1, 1)));
+    s.saved(kept);
+    let early = back_up(s);
+    if !is_quiet {
+        s.save(numbered(1, 2));
+    }
+    (0..rolls).fold(id, |open, _| s.rolled(open));
+    let late = back_up(s);
+    let backup = |node| if holders.contains(&node) { &early } else { &late }[node].clone();
+    (id, kept, s.nodes().map(backup).collect())
+}
+
+#[test]
+fn a_backup_that_is_taken_node_by_node_keeps_the_start_of_a_partition_that_was_sealed_meanwhile() {
+    for how in [(true, 1), (false, 1), (false, 2)] {
+        Scenario::of(5, 1).losing_records().variant(format!("{how:?}")).reaches(KEPT).play(|s| {
+            let (id, kept, backups) = back_up_in_turn(s, how);
+            go_back_to(s, &backups);
+            s.wait(secs(10));
+            expect_end(s, id, if how.0 { 1 } else { 2 });
+            let command = format!("force-seal {STREAM} {id}");
+            let says_so = s.problems().unwrap().iter().any(|it| it.contains(&command));
+            s.expect(Promise::Recovery, says_so, "the status does not say what to do");
+            assert_eq!(plan(s, id), 1);
+            is_refused(s, agreed(id, Act::Seal, &[]), "--keep-to 1");
+            is_refused(s, agreed(id, Act::KeepTo(2), &[]), "--keep-to 1");
+            s.administer(agreed(id, Act::KeepTo(1), &[]));
+            s.wait(secs(3));
+            is_refused(s, agreed(id, Act::KeepTo(1), &[]), "sealed already");
+            expect_readable(s, kept);
+            s.nodes().for_each(|node| expect_set_aside(s, node, id, 0));
+            s.write_through(0);
+            expect_outcome(s, numbered(1, 3), "stored");
+            s.until_healthy();
+        });
+    }
+}
+
+/// Node 3 has a partition's only replica when it is backed up, and hands that to node 4 before the voters are.
+fn move_between_the_copies(s: &mut Stage, is_open: bool) -> (PartitionId, WriteId, Vec<MemoryDisk>) {
+    let id = roll_until(s, P1, |on| on == [3]);
+    let kept = s.send(Van(1));
+    s.saved(kept);
+    let while_open = is_open.then(|| back_up(s));
+    s.save(Van(1));
+    let child = s.rolled(id);
+    roll_until(s, child, |on| on[0] < 3);
+    let early = while_open.unwrap_or_else(|| back_up(s));
+    s.administer(AdminChange::Drain(Host::Node(3).address()));
+    s.wait(secs(10));
+    s.assume(s.map().should_hold(s.id_of(4).unwrap(), id));
+    (id, kept, [&back_up(s)[..3], &early[3..]].concat())
+}
+
+#[test]
+fn a_backup_that_is_taken_node_by_node_keeps_what_was_moved_meanwhile() {
+    for is_open in [false, true] {
+        let scenario = Scenario::of(5, 1).with_stream(|stream| stream.replicas = 1).losing_records();
+        scenario.variant(format!("{is_open}")).play(|s| {
+            let (id, kept, backups) = move_between_the_copies(s, is_open);
+            go_back_to(s, &backups);
+            if is_open {
+                s.administer(agreed(id, Act::KeepTo(1), &[]));
+                s.wait(secs(3));
+            }
+            expect_end(s, id, if is_open { 1 } else { 2 });
+            expect_readable(s, kept);
+            s.until_healthy();
+        });
+    }
+}
+
+#[test]
+fn a_partition_that_its_holders_lack_is_not_given_up_while_another_node_is_away() {
+    Scenario::of(5, 1).with_stream(|stream| stream.replicas = 1).losing_records().play(|s| {
+        let (id, kept, backups) = move_between_the_copies(s, false);
+        put_back(s, &backups, Restoration::DeclaredBlocks);
+        s.kill(3);
+        s.give_up(0).unwrap().unwrap();
+        s.wait(secs(20));
+        is_refused(s, agreed(id, Act::GiveUpHistory, &[]), "was not named as lost");
+        s.start(3);
+        s.wait(secs(10));
+        expect_readable(s, kept);
+    });
+}
+
+#[test]
+fn a_sealed_partition_that_is_given_up_keeps_the_start_that_a_holder_has() {
+    Scenario::of(7, 1).losing_records().reaches(KEPT).play(|s| {
+        let [a, b, laggard] = members(s);
+        let kept = s.send(Van(1));
+        s.saved(kept);
+        s.wait(secs(2));
+        s.kill(laggard);
+        s.save(Van(1));
+        s.rolled(P1);
+        [a, b].into_iter().for_each(|node| s.kill(node));
+        s.start(laggard);
+        force(s, P1);
+        expect_end(s, P1, 1);
+        expect_readable(s, kept);
+        s.start(a);
+        s.start(b);
+        s.until_healthy();
+        s.nodes().for_each(|node| expect_set_aside(s, node, P1, [a, b].contains(&node).into()));
+    });
+}
+
+#[test]
+fn the_start_that_is_kept_has_no_tail_that_was_replaced() {
+    Scenario::of(7, 1).losing_records().reaches(KEPT).play(|s| {
+        let [a, b, c] = members(s);
+        die_with_a_tail(s, a, 1);
+        (0..5).for_each(|_| _ = s.save(Van(2)));
+        s.rolled(P1);
+        [b, c].into_iter().for_each(|node| s.scrap(node));
+        s.start(a);
+        force(s, P1);
+        expect_end(s, P1, 1);
+        expect_set_aside(s, a, P1, 1);
+    });
+}
