@@ -99,6 +99,11 @@ impl CoordinatorShards {
         }
     }
 
+    /// Deletes every shard's log.
+    pub fn begin_again(&mut self, map: &Map, cx: &mut Context) {
+        self.shards.iter_mut().for_each(|shard| shard.membership.begin_again(map, cx));
+    }
+
     pub fn groups(&self) -> impl Iterator<Item = &Group> {
         self.shards.iter().filter_map(|shard| shard.membership.group())
     }

@@ -135,6 +135,16 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
         }
     }
 
+    /// The same, whether or not it is to vote. If it is, it first catches up as after damage.
+    pub fn begin_again(&mut self, map: &Map, cx: &mut Context) {
+        let wanted = self.wanted.clone();
+        self.discard(cx);
+        if wanted.contains(&cx.me) {
+            cx.store.log(self.id).set_demoted(true);
+        }
+        self.reconcile(&wanted, map, cx);
+    }
+
     fn leave_office_if_deposed(&mut self) {
         if !self.still_leads() {
             self.office = None;

@@ -81,6 +81,19 @@ impl MetadataHost {
         self.halted_since.is_some_and(|since| now - since >= REQUEST_TIMEOUT)
     }
 
+    /// Deletes its log, and says so, if that has changes which `map` has left behind. No leader could mend it.
+    pub fn forget_superseded_log(&mut self, map: &Map, cx: &mut Context) -> bool {
+        let is_superseded = self.map().is_some_and(|own| map.kinship(own.point()) == Kinship::Superseded);
+        if is_superseded {
+            marks::reached("a voter forgot a superseded log");
+            tracing::warn!(
+                "its log of the metadata group is of a history that is left: catching up from nothing"
+            );
+            self.membership.begin_again(map, cx);
+        }
+        is_superseded
+    }
+
     /// Deletes its log, unless that has led to `map` or `map` gives this node a vote.
     pub fn leave_other_history(&mut self, map: &Map, cx: &mut Context) {
         let is_its_own = self.membership.replica().is_some_and(|it| it.state().0.point() == map.point());

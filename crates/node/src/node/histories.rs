@@ -135,6 +135,15 @@ impl Node {
         }
     }
 
+    /// A voter's logs are kept when its map is left behind, since that may have come from a peer. But if the metadata group's
+    /// has led there, they are all of that history. Call this in each turn too, since a start takes a while to replay it.
+    pub(super) fn forget_superseded_logs(&mut self) {
+        let (cx, map) = (&mut self.cx, self.map.map());
+        if self.metadata.forget_superseded_log(map, cx) {
+            self.shards.begin_again(map, cx);
+        }
+    }
+
     /// A node that only the history which is left had given up may be running from its backup.
     fn take_back_the_given_up(&mut self) {
         let (cx, map) = (&mut self.cx, self.map.map());

@@ -376,3 +376,27 @@ fn known_issue_a_topic_that_has_jumped_twice_is_ahead_of_the_clock() {
         s.expect(Promise::Checkpoints, start > used, "its offsets go back");
     });
 }
+
+#[test]
+fn voters_that_return_with_logs_of_the_history_that_is_left_catch_up() {
+    for (count, how) in [(1, Restoration::Files), (2, Restoration::Files), (2, Restoration::Blocks)] {
+        let scenario = Scenario::of(3, 1).losing_records().variant(format!("{count} {how:?}"));
+        scenario.reaches("a voter forgot a superseded log").play(|s| {
+            let backups = back_up(s);
+            use_counters(s);
+            let later = back_up(s);
+            put_back(s, &backups, Restoration::DeclaredBlocks);
+            s.give_up(0).unwrap().unwrap();
+            let used = use_counters(s);
+            s.wait(secs(2));
+            (1..=count).for_each(|node| s.cut_power(node));
+            (1..=count).for_each(|node| s.restore(node, &later[node], how));
+            (1..=count).for_each(|node| s.start(node));
+            s.wait(secs(15));
+            let next = use_counters(s);
+            let have_risen = used.iter().zip(&next).all(|(used, next)| used < next);
+            s.expect(Promise::Checkpoints, have_risen, format_args!("{next:?} follow {used:?}"));
+            s.until_healthy();
+        });
+    }
+}

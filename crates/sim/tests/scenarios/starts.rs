@@ -140,10 +140,10 @@ fn a_sealed_partition_that_is_given_up_keeps_the_start_that_a_holder_has() {
         s.start(laggard);
         force(s, P1);
         expect_end(s, P1, 1);
-        expect_readable(s, kept);
         s.start(a);
         s.start(b);
         s.until_healthy();
+        expect_readable(s, kept);
         s.nodes().for_each(|node| expect_set_aside(s, node, P1, [a, b].contains(&node).into()));
     });
 }
