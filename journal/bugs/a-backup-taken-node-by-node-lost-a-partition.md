@@ -17,5 +17,22 @@ The tester's script passed, and eleven of twelve random runs. In the twelfth `no
 A second tester then had it cut saved records with no command. Any `give-up` of the past counted as consent, even on a folder that only lacked a file for one start.
 And it cut a partition to nothing while the node that had it was down, or had a log of it and was no longer a holder. That is worse than a wait, so it was taken out.
 
-Left to try: have `partition force-seal` ask every node for such logs, say what it would keep, and cut only on that word.
-The two `known_issue_a_backup_that_is_taken_node_by_node_…` show the bug, and `known_issue_a_sealed_partition_is_given_up_whole_though_a_holder_has_its_start` the same without a backup.
+## The fix, on the operator's word
+
+Nothing is cut unasked, and nothing that could help is deleted first.
+
+- A node whose old disk goes through a branch keeps each file or log of a sealed partition that the map has moved away, and is made a holder again. A whole file then needs no command. It used to be deleted.
+- While an operator asks `partition force-seal` about a sealed partition that its holders lack, the controller [asks every node](../../crates/control/src/controller/shares.rs) what it has.
+  The command prints the longest start, and `--keep-to OFFSET` is refused if less would be kept. If no holder is down, every other node must be up too, or be named as lost.
+- `status` names such a partition, and the command.
+
+The same keeps the start that a lagging holder has when the others are lost, where `--give-up-history` used to keep nothing. The tests are in `scenarios/starts.rs`, and the three expected failures are among them.
+
+**Cost.** The command waits for a round of reports, and each holder reads its log through. After a branch, an old disk may be a surplus holder for a moment. There are two more messages and one more kind of change.
+
+## What is left
+
+If every holder is given a later folder after the cut, they set aside what was given up, and none has the shorter file. The whole one is an orphan, which `dump` reads. `known_issue_holders_that_all_return_…` shows it.
+
+`node give-up` is refused if some node's backup has a later map than every voter's log. The command cannot tell that node from one that has lost nothing, whose partitions a salvage would keep.
+Left to try: have each node say whether its own folder is declared old. `known_issue_a_backup_whose_voters_were_copied_first_…` shows it.

@@ -3,8 +3,14 @@
 **Found by** a tester of backups, at 5b261459. 207af5da does the same.
 
 **How it showed.** Five nodes were backed up in turn, put back with `--restored`, and told to give up their lost writes. Three voters were then started together on copies of their latest folders.
-All three stopped with `Metadata has forked`, and again at each start: 3 runs of 3. One such node alone was repaired, and a backup of one instant passed 4 runs.
+All three stopped with `Metadata has forked`, and again at each start: 3 runs of 3.
 
-**Cause.** Not traced. Their logs suggest that they go on by themselves as moved folders, though two nodes of the agreed history are up.
+**Cause.** They took the new history's map, as they should. But a node deleted its log of the metadata group then only if that map gave it no vote, since a voter's map may have come from a peer while its log is right.
+So they kept logs with committed entries that the leader's lacked. A single one is replaced as a voter before it meets that leader. Most of them cannot be.
 
-**Open,** with no test in the project yet.
+**Fix.** A node looks at the map that its log has led to. If its own map has left that one behind, it deletes that log and its shards', and catches up as after damage.
+It looks in each turn, so a folder that has been stopping in this way is mended too.
+
+**Test.** `voters_that_return_with_logs_of_the_history_that_is_left_catch_up`.
+
+**Cost.** Groups' commits that only those logs had are lost, as `node give-up` had said that they might be.

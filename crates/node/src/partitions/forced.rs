@@ -73,7 +73,7 @@ impl Partitions {
             && registered_at(map, &cx.store).is_some()
         {
             let share = match map.should_hold(cx.me, id) {
-                _ if self.handed_on.contains(id) => Share::Coming,
+                _ if self.handed_on().any(|it| it == id) => Share::Coming,
                 true if self.left_behind.contains(id) => Share::Nothing,
                 true if cx.store.has_sealed(id) => Share::File,
                 true => self.share_in_log(sealed, ending, map, cx).unwrap_or(Share::Nothing),

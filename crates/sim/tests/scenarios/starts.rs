@@ -162,3 +162,56 @@ fn the_start_that_is_kept_has_no_tail_that_was_replaced() {
         expect_set_aside(s, a, P1, 1);
     });
 }
+
+#[test]
+#[should_panic(expected = "reads on")]
+fn known_issue_holders_that_all_return_with_the_whole_file_cannot_serve_the_start_that_was_kept() {
+    Scenario::of(5, 1).with_stream(|stream| stream.replicas = 1).losing_records().play(|s| {
+        let id = roll_until(s, P1, |on| on == [3]);
+        let kept = s.send(Van(1));
+        s.saved(kept);
+        let early = back_up(s);
+        s.save(Van(1));
+        let child = s.rolled(id);
+        roll_until(s, child, |on| on[0] < 3);
+        let late = back_up(s);
+        go_back_to(s, &[&late[..3], &early[3..]].concat());
+        s.administer(agreed(id, Act::KeepTo(1), &[]));
+        s.wait(secs(3));
+        s.cut_power(3);
+        s.restore(3, &late[3], Restoration::DeclaredBlocks);
+        s.start(3);
+        s.wait(secs(15));
+        expect_readable(s, kept);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the metadata group has lost changes")]
+fn known_issue_a_backup_whose_voters_were_copied_first_cannot_be_given_up() {
+    Scenario::of(4, 1).losing_records().play(|s| {
+        let early = back_up(s);
+        s.create("later");
+        let late = back_up(s);
+        go_back_to(s, &[&early[..3], &late[3..]].concat());
+    });
+}
+
+/// Neither copy has saved that the record is committed, and each has heard of a later term.
+#[test]
+#[should_panic(expected = "p1 ends at")]
+fn known_issue_a_backup_from_just_after_an_election_sets_a_saved_record_aside() {
+    Scenario::of(3, 1).losing_records().play(|s| {
+        let [leader, ..]: [_; 3] = s.members(P1);
+        s.write_through(leader);
+        s.save(Van(1));
+        s.kill(leader);
+        s.hold(appends(P1));
+        s.successor(P1, leader);
+        s.wait(ms(50));
+        s.nodes().for_each(|node| s.kill(node));
+        let backups = Vec::from_iter(s.nodes().map(|node| s.back_up(node)));
+        go_back_to(s, &backups);
+        expect_end(s, P1, 1);
+    });
+}
