@@ -22,5 +22,10 @@ The first try had every exposed replica wait for a controller. Then one old disk
 ## Once the later node is silent
 
 A later tester rebooted the running node. If the snapshots had committed a change of their own by then, only their being in touch with it held them. So after 6 s they went on, and saved 400 records at used offsets.
-That is how the live side goes on once an operator has switched old disks off. Left to try: have the side whose disks were exposed jump first. The branch that does that today counts as an operator's choice, and would overrule the silent node, so it needs a cause of its own.
-`known_issue_snapshots_use_offsets_again_once_the_node_that_held_them_is_silent` shows it.
+That is how the live side goes on once an operator has switched old disks off.
+
+**Fix.** A metadata leader that is in touch with another history, whose node has shown writes that its own disk lacks, makes a branch at once. That has every open partition jump when the controller next acts.
+Its cause counts as nobody's choice, so it overrules no other history, and it is told to no other node. The test is `snapshots_jump_before_they_go_on_once_the_node_that_held_them_is_silent`.
+
+**Cost.** Those partitions wait for all their replicas, or for `node give-up`. A live cluster jumps too, if it meets a drill that has run from snapshots of its leader's disk.
+A leader whose later writes the other node never saw still goes on without a jump, as after a loss of power.

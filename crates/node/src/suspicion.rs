@@ -44,6 +44,8 @@ pub(crate) struct Suspicion {
     pub written_off: BTreeSet<NodeId>,
     /// The nodes that others say have been given up, until that is acted on.
     pub said_to_be_given_up: BTreeSet<NodeId>,
+    /// The peers that have shown writes which this disk lacks, each with the index of the map's latest branch then.
+    pub exposed_by: BTreeMap<NodeId, u64>,
     /// The map has just had a branch, while this disk was known to be old.
     pub has_just_gone_on: bool,
     /// Every log has been demoted during this boot, so a further sign says nothing new.

@@ -65,6 +65,16 @@ pub enum Cause {
     WentBack(u64),
     /// A run of a node has found most of a group's folders to be copies. No operator has agreed to any loss.
     Copied(BootId),
+    /// A node of another history remembers writes that the leader's disk lacks, so any open partition may have gone back.
+    /// No operator has chosen between the two. The number is the index of the branch before.
+    ShownUp(u64),
+}
+
+impl Cause {
+    /// Whether it takes an operator's word, and so leaves every other history behind.
+    pub fn is_agreed(self) -> bool {
+        !matches!(self, Self::Copied(_) | Self::ShownUp(_))
+    }
 }
 
 /// The step that begins a new history.
@@ -246,7 +256,7 @@ impl Map {
     pub fn given_up(&self) -> impl Iterator<Item = (NodeId, PartitionId)> {
         self.past().settled.iter().filter_map(|(cause, last)| match cause {
             Cause::GivenUp(node) => Some((*node, *last)),
-            Cause::LostWrites(_) | Cause::WentBack(_) | Cause::Copied(_) => None,
+            Cause::LostWrites(_) | Cause::WentBack(_) | Cause::Copied(_) | Cause::ShownUp(_) => None,
         })
     }
 
@@ -289,13 +299,13 @@ impl Map {
         marks::reached("the map began a new history");
         let history = &mut self.safeguards.stamps.history;
         causes.iter().for_each(|cause| _ = history.settled.entry(*cause).or_insert(self.last_partition));
-        if causes.iter().any(|cause| matches!(cause, Cause::WentBack(_))) {
+        if causes.iter().any(|cause| matches!(cause, Cause::WentBack(_) | Cause::ShownUp(_))) {
             history.stale_through = self.last_partition;
         }
         let floor = history.raise_floor(*at, 0);
         let index = past(self.index, floor);
         history.lead += index - self.index;
-        history.branches.push((parent, index, causes.iter().any(|it| !matches!(it, Cause::Copied(_)))));
+        history.branches.push((parent, index, causes.iter().any(|it| it.is_agreed())));
         self.index = index;
         self.note_leader(parent, *stamp);
         self.skip_attempts_through(past(self.last_attempt().0, floor));

@@ -11,7 +11,12 @@ use crate::context::Context;
 
 impl MetadataHost {
     /// Proposes what must come before any other change. Returns whether a controller may be in office.
-    pub(super) fn mind_history(&mut self, is_disowned: bool, cx: &mut Context) -> bool {
+    pub(super) fn mind_history(
+        &mut self,
+        is_disowned: bool,
+        shown_up: Option<Cause>,
+        cx: &mut Context,
+    ) -> bool {
         let Some(replica) = self.membership.replica() else { return true };
         let map = &replica.state().0;
         let Some(term) = replica.group.leading_term().filter(|_| map.has_safeguards()) else { return true };
@@ -20,7 +25,7 @@ impl MetadataHost {
             (Digest::default().then(&codec::encode(&(cx.store.boot(), term, index))).0 as u32).max(1)
         };
         let causes: BTreeSet<_> =
-            cx.peers.causes().iter().copied().filter(|it| !map.has_settled(*it)).collect();
+            cx.peers.causes().iter().copied().chain(shown_up).filter(|it| !map.has_settled(*it)).collect();
         // Only an operator may give up changes that are known of. The controller halts instead.
         if causes.is_empty() || is_disowned && causes.iter().all(|it| matches!(it, Cause::Copied(_))) {
             if self.stamped_in.replace(term) != Some(term) {

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use rand::SeedableRng;
 use serde::{Deserialize, Serialize};
 use tidelog_consensus::{Group, Round, StateMachine, Transition};
-use tidelog_control::{Applied, Change, Controller, Map, Order, Point, Policy};
+use tidelog_control::{Applied, Cause, Change, Controller, Map, Order, Point, Policy};
 use tidelog_protocol::wire::{Call, Request};
 use tidelog_protocol::{Instant, LogId, Now, Random};
 use tidelog_replica::Signal;
@@ -42,7 +42,7 @@ pub(crate) struct MetadataHost {
     orders: Vec<Order>,
     /// The last term in which it proposed its stamp, and the last in which it proposed a branch, with the causes.
     stamped_in: Option<u64>,
-    branched_in: Option<(u64, BTreeSet<tidelog_control::Cause>)>,
+    branched_in: Option<(u64, BTreeSet<Cause>)>,
     /// Since when it has led though it knows of a map that its log has not led to. It changes nothing meanwhile.
     halted_since: Option<Instant>,
     /// The term and the round that it began on finding the node's own map to be such a one. A leader that has merely been deposed is never confirmed.
@@ -114,10 +114,18 @@ impl MetadataHost {
     }
 
     /// Gives the metadata group and the controller their turn, and says when they next have work.
-    pub fn turn(&mut self, copy: &mut MapCopy, sees_a_fork: bool, cx: &mut Context) -> Instant {
+    pub fn turn(
+        &mut self,
+        copy: &mut MapCopy,
+        sees_a_fork: bool,
+        shown_up: Option<Cause>,
+        cx: &mut Context,
+    ) -> Instant {
         self.advance(copy, cx);
         let is_disowned = self.is_disowned(copy.map(), sees_a_fork);
-        if self.mind_history(is_disowned, cx) {
+        // One that is behind its own copy of the map stays halted in any case.
+        let shown_up = shown_up.filter(|_| !self.is_disowned(copy.map(), false));
+        if self.mind_history(is_disowned, shown_up, cx) {
             self.take_office(cx);
         }
         self.halt_if(is_disowned && self.is_in_office(), cx.now.instant);

@@ -159,6 +159,7 @@ impl Node {
         if let Some(seen) = seen
             && let Some(exposed) = cx.suspicion.on_shown(seen.watermark, hello.map_index, &mut cx.store)
         {
+            cx.suspicion.exposed_by.insert(hello.member.id, self.map.map().branched_at());
             self.identity.look_for(seen);
             let is_shared = |group: &Group| group.peers().any(|peer| peer == hello.member.id);
             self.demote_groups(|group| exposed == Exposed::AllGroups || is_shared(group));

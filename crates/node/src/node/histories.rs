@@ -41,7 +41,11 @@ impl Histories {
 
     /// Whether some peer may know better than this node's history does.
     pub fn is_disputed(&self) -> bool {
-        self.forked_peers().any(|peer| !self.copies.contains(&peer))
+        self.disputers().next().is_some()
+    }
+
+    fn disputers(&self) -> impl Iterator<Item = NodeId> {
+        self.forked_peers().filter(|peer| !self.copies.contains(peer))
     }
 }
 
@@ -75,6 +79,14 @@ impl Node {
             || self.metadata.has_gone_back()
             || !self.histories.forks.is_empty()
                 && (self.histories.is_disputed() || !self.reporter.is_heard(self.cx.now.instant, self.map()))
+    }
+
+    /// Nothing holds the cluster once the other history falls silent. So if that has shown this disk to be the old one, offsets
+    /// must jump first. Only the metadata leader acts on it: an old disk's word must not reach the cluster that it has left.
+    pub(super) fn cause_of_a_dispute(&self) -> Option<Cause> {
+        let branch = self.map().branched_at();
+        let has_shown = |peer| self.cx.suspicion.exposed_by.get(&peer) == Some(&branch);
+        self.histories.disputers().any(has_shown).then_some(Cause::ShownUp(branch))
     }
 
     fn is_told_of_dispute(&self) -> bool {

@@ -384,7 +384,8 @@ impl Node {
     fn advance_hosts(&mut self, net: &mut dyn Network) -> Instant {
         let sees_a_fork = self.histories.is_disputed();
         self.forget_superseded_logs();
-        let metadata_at = self.metadata.turn(&mut self.map, sees_a_fork, &mut self.cx);
+        let shown_up = self.cause_of_a_dispute();
+        let metadata_at = self.metadata.turn(&mut self.map, sees_a_fork, shown_up, &mut self.cx);
         self.follow_map();
         self.heed_word_of_given_up(net);
         self.batcher.take_writes().into_iter().for_each(|writes| self.on_writes(writes));

@@ -359,8 +359,7 @@ fn snapshots_that_nobody_shows_up_save_nothing_while_the_controller_is_halted() 
 
 /// To them it may have been the one with the old disk, which an operator has switched off.
 #[test]
-#[should_panic(expected = "is used again")]
-fn known_issue_snapshots_use_offsets_again_once_the_node_that_held_them_is_silent() {
+fn snapshots_jump_before_they_go_on_once_the_node_that_held_them_is_silent() {
     Scenario::of(4, 1).losing_records().reaches("a node was held at a fork").play(|s| {
         let (_, used) = start_snapshots(s, &[0, 1, 2], secs(3));
         s.reconnect_all();
