@@ -61,6 +61,9 @@ Otherwise it fails, and says to make the group with `group reset`.
 
 **Cost.** In that week a group that is really new needs that command too, unless it starts at the earliest record. Making such a group takes one more call at any time, and three after a loss. One request is new. An earlier build's node would hang up on it, as a tester found, so the member first asks for the build, and there begins the group as before.
 
+A later reader saw that the node answered that question from its own map, which may be from before the loss. The member then made the group at the end after all.
+A node that would say no now asks the controller, so in a cluster that has ever had a loss, making such a group needs the metadata group. The test is `a_node_whose_map_is_from_before_a_loss_…`.
+
 ## What has no fix
 
 Without the week's limit, `--from latest` could never again make a group on those streams. So a group whose members all stay away for longer still begins anew.

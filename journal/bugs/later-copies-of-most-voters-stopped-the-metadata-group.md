@@ -6,7 +6,7 @@
 All three stopped with `Metadata has forked`, and again at each start: 3 runs of 3.
 
 **Cause.** They took the new history's map, as they should. But a node deleted its log of the metadata group then only if that map gave it no vote, since a voter's map may have come from a peer while its log is right.
-So they kept logs with committed entries that the leader's lacked. A single one is replaced as a voter before it meets that leader. Most of them cannot be.
+So they kept logs with committed entries that the leader's lacked.
 
 **Fix.** A node looks at the map that its log has led to. If its own map has left that one behind, it deletes that log and its shards', and catches up as after damage.
 It looks in each turn, so a folder that has been stopping in this way is mended too.

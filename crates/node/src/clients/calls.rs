@@ -62,10 +62,14 @@ impl Clients {
             _ if cx.peers.transport().bootstrap.is_none() => cx.reply(call, Err(Refusal::NoCluster)),
             // The node has answered these itself.
             Request::Waits | Request::GiveUp(_) => {}
-            Request::HasLatelyLostGroups(stream) => cx.reply(
-                call,
-                Ok(Response::HasLatelyLostGroups(map.has_lately_lost_groups(stream, cx.now.wall))),
-            ),
+            Request::HasLatelyLostGroups(stream) => match map.has_lately_lost_groups(stream, cx.now.wall) {
+                // This map may be from before the loss.
+                false if map.has_safeguards() => cx.ask_controller(ControllerRequest::Call(call, request)),
+                false if map.bootstrap().is_none() => {
+                    cx.reply(call, Err(Refusal::Unavailable("this node has no map yet".into())))
+                }
+                has => cx.reply(call, Ok(Response::HasLatelyLostGroups(has))),
+            },
             Request::Members => self.bulletin.on_call(call, map, cx),
             Request::End(partition) => ask_leader(call, partition, Question::End, cx),
             Request::SlotJumps(partition) if map.has_safeguards() => {

@@ -3,7 +3,7 @@
 use tidelog_control::{COORDINATOR_SHARDS, Change, Inheritance, Order};
 use tidelog_control::{Map, answer_from_map};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::wire::{AdminRequest, NodeFrame, Refusal, Request};
+use tidelog_protocol::wire::{AdminRequest, NodeFrame, Refusal, Request, Response};
 use tidelog_protocol::{Instant, LogId, marks};
 
 use super::MetadataHost;
@@ -154,6 +154,13 @@ impl MetadataHost {
                     cx.answer(call.caller, NodeFrame::Pending(call.id));
                 }
                 office.controller.on_request(cx.now, map, call, request, &mut self.orders);
+                continue;
+            }
+            if let Request::HasLatelyLostGroups(stream) = request {
+                cx.reply(
+                    call,
+                    Ok(Response::HasLatelyLostGroups(map.has_lately_lost_groups(stream, cx.now.wall))),
+                );
                 continue;
             }
             let mut pages = cx.tiering.pages();
