@@ -421,3 +421,10 @@ The same reader found as strict the changes under "A dispute after a contest", "
 |---|---|
 | `test_members_without_epochs_read_a_topic_that_was_made_again_from_its_start` | It has the same fault and checks, with kafka-python as a fourth client. It is also played with no restart, by members that begin at the end. |
 | `test_a_member_without_epochs_that_joins_again_first_finds_its_group_at_the_start` | It was expected to fail. Its member now syncs after each join, as real ones do, and it also checks that a topic which is added is left alone. |
+
+## Snapshots that are shown up now jump
+
+The simulator's check that no seal is forced unasked and without cause has one more cause: disks have really been put back, and the map's first branch is [for their being shown up](bugs/a-snapshot-vouched-for-the-others.md#once-the-later-node-is-silent).
+It covers only the partitions that were open at a branch which makes them jump. The expected failure of that bug is now a plain test, with the same lines.
+
+The three expected failures of [backups that are taken in turn](bugs/a-backup-taken-node-by-node-lost-a-partition.md) have moved to `scenarios/starts.rs`. They demand what they did, and more, but after the operator's command where something must be cut.

@@ -10,6 +10,8 @@ use tidelog_storage::{FileName, Store};
 
 /// The most of each kind that a status lists.
 const MAX_NOTICES: usize = 8;
+/// How the fault of a controller that has halted begins.
+pub(crate) const HALTED: &str = "a node knows of changes to the map that the metadata group lacks";
 
 /// What one node has to say.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,6 +120,8 @@ impl NoticeBoard {
             status.problems.extend(all(|it| &it.problems));
         }
         status.problems.extend(all(|it| &it.faults));
+        // Nothing else can be mended meanwhile.
+        status.problems.sort_by_key(|it| !it.starts_with(HALTED));
         let mut warnings = BTreeSet::from_iter(all(|it| &it.warnings));
         // A drain goes by these, so none of them is left out.
         for node in status.nodes.iter_mut().filter(|it| it.drained && it.up) {

@@ -13,6 +13,7 @@ use tidelog_storage::Store;
 use super::Node;
 use super::doubts::to_seal;
 use crate::message::{ControllerRequest, MapUpdate, PeerMessage};
+use crate::notices::HALTED;
 
 const CAUSES_NOTE: &str = "causes";
 const FILES_AN_OFFER: usize = 1024;
@@ -332,7 +333,7 @@ impl Node {
             |peer| format!("the maps of {me} and {} are of different histories", self.member(peer).address);
         let halt = self.metadata.is_long_halted(self.cx.now.instant).then(|| {
             format!(
-                "a node knows of changes to the map that the metadata group lacks, so disks have gone back in time, and the \
+                "{HALTED}, so disks have gone back in time, and the \
                  controller changes nothing. Start the voters with their latest folders, or salvage and restore. To go on \
                  without those changes, see `tidelog node give-up {me}`"
             )

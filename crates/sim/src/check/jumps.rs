@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidelog_control::{Kinship, Map, Standing};
+use tidelog_control::{Cause, Kinship, Map, Standing};
 use tidelog_protocol::{Address, NodeId, PartitionId};
 
 #[derive(Clone, Default)]
@@ -11,7 +11,7 @@ pub(crate) struct Jumps {
     pub copies: BTreeSet<Address>,
     /// The same, for those that were declared to be backups.
     pub declared: BTreeSet<Address>,
-    /// An operator has let a halted controller go on.
+    /// An operator has let a halted controller go on, or disks that were put back have been shown up.
     pub has_gone_back: bool,
     /// The partitions that a history which was left had ended, or was resharding.
     reopened: BTreeSet<PartitionId>,
@@ -22,6 +22,11 @@ pub(crate) struct Jumps {
 impl Jumps {
     pub fn on_takeover(&mut self, map: &Map) {
         self.takeover_after = Some(map.skipped_partitions().len());
+    }
+
+    /// Call this for each map once disks have been put back.
+    pub fn on_map_of_old_disks(&mut self, map: &Map) {
+        self.has_gone_back |= map.has_settled(Cause::ShownUp(0));
     }
 
     /// `map` is the next after `old`, in its history or another.

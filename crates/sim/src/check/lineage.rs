@@ -78,6 +78,9 @@ impl Lineage {
                 == (map.voters(), map.coordinator_shards());
             self.have_voters_changed |= !are_same && self.map.bootstrap().is_some();
             self.jumps.on_map(&self.map, map);
+            if self.has_gone_back {
+                self.jumps.on_map_of_old_disks(map);
+            }
             self.map = map.clone();
             let newer = std::iter::successors(Some(self.last_id), |id| Some(next_id(*id, map)))
                 .skip(1)

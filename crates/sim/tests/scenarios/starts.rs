@@ -197,19 +197,19 @@ fn known_issue_a_backup_whose_voters_were_copied_first_cannot_be_given_up() {
     });
 }
 
-/// Neither copy has saved that the record is committed, and each has heard of a later term.
+/// No copy has saved that the record is committed, and of the two that have it, one ends in a later term.
 #[test]
 #[should_panic(expected = "p1 ends at")]
 fn known_issue_a_backup_from_just_after_an_election_sets_a_saved_record_aside() {
     Scenario::of(3, 1).losing_records().play(|s| {
-        let [leader, ..]: [_; 3] = s.members(P1);
+        let [leader, _, behind] = s.members(P1);
         s.write_through(leader);
+        let lag = s.hold(appends(P1).to(behind));
         s.save(Van(1));
         s.kill(leader);
-        s.hold(appends(P1));
-        s.successor(P1, leader);
-        s.wait(ms(50));
+        s.wait(secs(2));
         s.nodes().for_each(|node| s.kill(node));
+        s.lift(lag);
         let backups = Vec::from_iter(s.nodes().map(|node| s.back_up(node)));
         go_back_to(s, &backups);
         expect_end(s, P1, 1);
