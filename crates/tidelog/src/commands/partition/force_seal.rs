@@ -128,7 +128,8 @@ fn is_of_keys(risk: &Risk) -> bool {
 
 /// It is sealed, and a survivor has all but the offsets that are `missing`.
 fn explain_start(Risk { partition, range, lost, survivors, .. }: &Risk, missing: &Range<u64>) -> String {
-    let (lost, survivor, count) = (output::list(lost), output::list(survivors), missing.end - missing.start);
+    let (lost, survivor, count) =
+        (output::list(lost), output::list(survivors), missing.end.saturating_sub(missing.start));
     format!(
         "Partition {partition} ({range}): lost {lost}. It is sealed at offset {}, and {survivor} has its records before offset {}. \
          It will end there, and {count} record(s) will be lost.",
