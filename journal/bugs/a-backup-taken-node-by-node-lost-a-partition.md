@@ -30,9 +30,12 @@ The same keeps the start that a lagging holder has when the others are lost, whe
 
 **Cost.** The command waits for a round of reports, and each holder reads its log through. After a branch, an old disk may be a surplus holder for a moment. There are two more messages and one more kind of change.
 
+## `node give-up` was refused
+
+That was so if some node's backup had a later map than every voter's log. The refusal is for a node that has lost nothing, whose partitions a salvage would keep.
+A node that runs with `--restored` no longer counts. Its map is left behind at the branch, as if it had been started after the command, which the refusal used to advise.
+The test is `a_backup_whose_voters_were_copied_first_can_be_given_up`. A node that is started again without that flag before the command counts as before.
+
 ## What is left
 
 If every holder is given a later folder after the cut, they set aside what was given up, and none has the shorter file. The whole one is an orphan, which `dump` reads. `known_issue_holders_that_all_return_…` shows it.
-
-`node give-up` is refused if some node's backup has a later map than every voter's log. The command cannot tell that node from one that has lost nothing, whose partitions a salvage would keep.
-Left to try: have each node say whether its own folder is declared old. `known_issue_a_backup_whose_voters_were_copied_first_…` shows it.

@@ -213,8 +213,11 @@ impl Node {
         let is_only_copy = |id: &PartitionId| matches!(map.standing(*id), Standing::Open(it) | Standing::Sealed(it) if it.replicas.len() == 1);
         let count = |node| (node, map.placed_on(node).filter(is_only_copy).count() as u64);
         let given_up = cx.suspicion.misgivings.given_up.iter().copied().collect();
+        // A backup's map is no reason to keep changes that the voters' backups lack. It is left behind at the branch.
+        let is_a_backup =
+            self.config.suspect_disk && cx.suspicion.misgivings.loss.is_some() && map.has_safeguards();
         Waits {
-            map_index: map.log_index(),
+            map_index: if is_a_backup { 0 } else { map.log_index() },
             groups,
             given_up,
             only_copies: silent.into_iter().map(count).collect(),

@@ -10,7 +10,7 @@ use crate::{LogId, Member, NodeId, PartitionId};
 /// What one node's groups wait for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waits {
-    /// How far its map has got in the metadata group's log.
+    /// How far its map has got in the metadata group's log, or zero if its folder is a declared backup.
     pub map_index: u64,
     /// The groups that commit nothing for that reason.
     pub groups: Vec<WaitingGroup>,

@@ -1,14 +1,14 @@
 //! No holder has the whole of a sealed partition, as after a backup that was taken node by node.
 
 use tidelog_protocol::wire::{Act, AdminChange, AdminRequest, AdminResponse, Consent, Request, Response};
-use tidelog_protocol::{Offset, PartitionId};
+use tidelog_protocol::{Instant, Offset, PartitionId};
 use tidelog_sim::WriteId;
 use tidelog_storage::MemoryDisk;
 
 use crate::consent::is_refused;
 use crate::forced_seals::{die_with_a_tail, expect_end, expect_set_aside, force, members};
 use crate::heirs::{expect_outcome, numbered};
-use crate::histories::{back_up, expect_readable, put_back};
+use crate::histories::{back_up, expect_readable, next_place, put_back};
 use crate::late_nodes::roll_until;
 use crate::script::*;
 
@@ -187,14 +187,31 @@ fn known_issue_holders_that_all_return_with_the_whole_file_cannot_serve_the_star
 }
 
 #[test]
-#[should_panic(expected = "the metadata group has lost changes")]
-fn known_issue_a_backup_whose_voters_were_copied_first_cannot_be_given_up() {
-    Scenario::of(4, 1).losing_records().play(|s| {
-        let early = back_up(s);
-        s.create("later");
-        let late = back_up(s);
-        go_back_to(s, &[&early[..3], &late[3..]].concat());
-    });
+fn a_backup_whose_voters_were_copied_first_can_be_given_up() {
+    for (is_on_the_last, rolls) in [(false, 0), (false, 2), (true, 0), (true, 1)] {
+        Scenario::of(4, 1).losing_records().variant(format!("{is_on_the_last} {rolls}")).play(|s| {
+            let id = roll_until(s, P1, |on| on.contains(&3) == is_on_the_last);
+            let kept = s.send(Van(1));
+            s.saved(kept);
+            let early = back_up(s);
+            s.create("later");
+            (0..rolls).fold(id, |open, _| s.rolled(open));
+            let (_, used) = next_place(s);
+            let late = back_up(s);
+            s.write_off_since(Instant(0));
+            s.nodes().for_each(|node| s.cut_power(node));
+            for (node, backup) in early[..3].iter().chain(&late[3..]).enumerate() {
+                s.restore(node, backup, Restoration::DeclaredBlocks);
+                s.start(node);
+            }
+            s.wait(secs(3));
+            s.give_up(0).unwrap().unwrap();
+            s.until_healthy();
+            expect_readable(s, kept);
+            let (_, offset) = next_place(s);
+            s.expect(Promise::Checkpoints, offset > used, format_args!("offset {offset} is used again"));
+        });
+    }
 }
 
 /// No copy has saved that the record is committed, and of the two that have it, one ends in a later term.
