@@ -357,7 +357,11 @@ These demanded a release while a voter was dead or had no store, which is [how r
 | `files_are_released_again_once_the_voter_that_sees_another_store_is_stopped` | Now `…_is_replaced`, in `absent_voters.rs`. It demands a warning that names the voter too. |
 | `a_voter_that_sees_another_clusters_store_holds_up_no_release` | Now `…_is_named_and_waited_for`, there too. |
 | `a_node_that_was_given_up_leaves_as_unchecked_what_no_holder_vouches_for` | It gives the dead voter up before the release, and not after. |
-| the simulator's operator | If the map [keeps older objects](bugs/a-clone-deleted-history.md) when the last check finds one that nothing names, it asks for a takeover. The check and its limit are the same. That warning is no problem to wait out. |
+| the simulator's operator | If the map [keeps older objects](bugs/a-clone-deleted-history.md) when the last check finds one that nothing names, it asks for a takeover. The check and its limit are the same. That warning is no problem to wait out. **It asks no longer,** since [the wait now ends by itself](bugs/a-clone-deleted-history.md#it-waited-for-an-operator), after 3 s in the simulator. That is stricter. The tests of `booted_clones.rs` have 40 s, which outlasts them, and demand what they did. |
+
+**A second reader** compared `store_disputes.rs` and `absent_voters.rs` with what they were, line by line. On safety each is as strict or stricter: the same faults, and a release is now forbidden where it was demanded.
+**On progress they are weaker, by design:** no release is demanded until the voter is mended or replaced, and the limits of 30 or 40 s count from then. No promise needs that release, and two new tests demand it once disks or the map are filling.
+The renamed test forbids it only while that node still votes, which is right for five nodes, and keeps its deadline but for the 10 s that it waits. The expected failure of frequent elections fills the disks, since it would otherwise fail by the new rule, and not for its own reason.
 
 ## Groups that are made just after a loss
 

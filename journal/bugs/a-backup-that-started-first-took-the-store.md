@@ -32,7 +32,7 @@ all the founders, and move every folder while the store is down. None needed the
 
 ## Why an undeclared clone cannot be kept from deleting
 
-The first row below [has since been built](a-clone-deleted-history.md), so this now holds only of a clone that has its machines' memory too.
+The second row below [has since been built](a-clone-deleted-history.md), with six hours, so this now holds only of a clone that runs for longer, or has its machines' memory too.
 
 Take two runs. In one, a cluster loses power, starts again, and is told to delete a stream. In the other, the same disks are cloned, and the clone is started and told the same, while the original stays off.
 Every node reads the same disk, flags, messages and store in both, so it does the same in both. The first must delete the objects in the end. So the second does. Only something from outside can tell them apart:

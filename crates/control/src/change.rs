@@ -132,8 +132,10 @@ pub enum Archival {
     Missing(Vec<(PartitionId, Attempt)>),
     /// Lets the next catalogue follow this one, which is not in the map's past, if an operator has asked for that.
     TakeOver(crate::Superseded),
-    /// Comes before a stamp if the cluster may be a clone. No object so far is deleted, until an operator asks for a takeover.
+    /// Comes before a stamp if the cluster may be a clone. No object so far is deleted, until the next or a takeover.
     Keep,
+    /// They have been kept for [long enough](crate::Policy::keep_after_boot), and the cluster still has the store.
+    StopKeeping,
 }
 
 /// One run of one node, as it described itself.

@@ -39,6 +39,8 @@ pub struct Policy {
     pub max_copy_bytes: u64,
     /// How often the map is written to the object store, and a store that has failed is tried again.
     pub catalogue_every: Duration,
+    /// How long the store's objects are kept once every machine has booted, in case the cluster is a clone.
+    pub keep_after_boot: Duration,
     /// How many released partitions leave the map together, as a page.
     pub page_partitions: usize,
     /// What each node is taken to have. The map and idle replicas get parts of it.
@@ -63,6 +65,7 @@ impl Default for Policy {
             max_copies: 512,
             max_copy_bytes: 256 << 20,
             catalogue_every: Duration::from_secs(5),
+            keep_after_boot: Duration::from_secs(6 * 3600),
             page_partitions: 4096,
             memory_bytes: usize::MAX,
         }

@@ -6,10 +6,13 @@
 //! has told to take the store over.
 //!
 //! A clone of the disks' blocks is given away by nothing, but its machines have all booted. So a leader whose machine has, and which
-//! meets no run that has seen a stamp, has the map keep the store's objects before it commits one.
+//! meets no run that has seen a stamp, has the map keep the store's objects before it commits one. That must need no operator after a
+//! loss of power, so a leader that has seen them kept for some hours lets them go again.
 
-use tidelog_control::Map;
-use tidelog_protocol::codec;
+use std::time::Duration;
+
+use tidelog_control::{Archival, Attempt, Map};
+use tidelog_protocol::{Instant, codec};
 use tidelog_storage::{COPIED_NOTE, Proof, Store};
 
 use crate::suspicion::registered_at;
@@ -43,8 +46,37 @@ pub(crate) fn review(map: &Map, store: &mut Store) -> bool {
     is_vouched_for
 }
 
+/// Times the keeping of the store's objects. Every node does, so that no election begins it anew, and no wall clock ends it.
+pub(crate) struct Keeping {
+    lasts: Duration,
+    /// What this run has seen kept, and since when.
+    seen: Option<(Attempt, Instant)>,
+}
+
+impl Keeping {
+    pub fn new(lasts: Duration) -> Self {
+        Self { lasts, seen: None }
+    }
+
+    /// What is to come before the next stamp, if this node leads.
+    pub fn review(
+        &mut self,
+        now: Instant,
+        map: &Map,
+        leaders_links: Option<&Transport>,
+        store: &mut Store,
+    ) -> Option<Archival> {
+        if review_boot(map, store) {
+            return leaders_links.filter(|it| !meets_an_older_run(map, it)).map(|_| Archival::Keep);
+        }
+        let since = |kept| self.seen.filter(|it| it.0 == kept).unwrap_or((kept, now));
+        self.seen = map.keeps_through().map(since);
+        self.seen.filter(|(_, since)| now - *since >= self.lasts).map(|_| Archival::StopKeeping)
+    }
+}
+
 /// Whether this node's disk could be a clone, for all that it has seen itself.
-pub(crate) fn review_boot(map: &Map, store: &mut Store) -> bool {
+fn review_boot(map: &Map, store: &mut Store) -> bool {
     if store.note(BOOTED_NOTE).is_none_or(|note| codec::decode(&note).ok() == Some(false)) {
         return false;
     }
@@ -56,7 +88,7 @@ pub(crate) fn review_boot(map: &Map, store: &mut Store) -> bool {
 }
 
 /// Whether it is connected to a node that has been running since before the last stamp.
-pub(crate) fn meets_an_older_run(map: &Map, transport: &Transport) -> bool {
+fn meets_an_older_run(map: &Map, transport: &Transport) -> bool {
     map.nodes()
         .any(|it| transport.boot_of(it.member.id) == Some(it.boot) && has_stamp_after(map, it.boot_since))
 }

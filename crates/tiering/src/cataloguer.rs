@@ -266,7 +266,7 @@ impl Cataloguer {
         &mut self,
         now: Now,
         map: &Map,
-        (bootstrap, may_write, may_be_a_clone): (&Bootstrap, bool, bool),
+        (bootstrap, may_write, keeping): (&Bootstrap, bool, Option<Archival>),
         jobs: &mut Jobs<Outcome>,
     ) -> Instant {
         let restore_from = bootstrap.restore_from.as_ref().filter(|_| map.bootstrap().is_none());
@@ -295,7 +295,7 @@ impl Cataloguer {
                     .is_none_or(|it| it.map.index() != map.index() || self.has_new_commits(it));
             if is_new && map.has_safeguards() && !is_stamped {
                 let stored = written.and_then(|it| it.map.last_stamp()).map_or(0, |(index, _)| index);
-                self.proposals.extend(may_be_a_clone.then_some(Change::Archive(Archival::Keep)));
+                self.proposals.extend(keeping.map(Change::Archive));
                 self.proposals.push(Change::Archive(Archival::Stamp { stamp: self.stamp.0.0, stored }));
                 (self.due_at, self.stamp.1) = (now.instant + self.period, true);
             } else {

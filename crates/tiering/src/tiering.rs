@@ -366,14 +366,14 @@ impl Tiering {
     }
 
     /// Does what is due, and says when something next is. `leading` is the term in which this node leads the
-    /// metadata group, if it does. Unless it `is_real`, it may be part of a backup of the cluster. If it
-    /// `may_be_a_clone`, nothing shows that it is, and it only keeps what is in the store.
+    /// metadata group, if it does. Unless it `is_real`, it may be part of a backup of the cluster. Any change in
+    /// its `keeping` of the store's objects is to come before its next stamp.
     pub fn turn(
         &mut self,
         now: Now,
         map: &Map,
         bootstrap: &Bootstrap,
-        (leading, is_real, may_be_a_clone): (Option<u64>, bool, bool),
+        (leading, is_real, keeping): (Option<u64>, bool, Option<Archival>),
         store: &Store,
     ) -> Instant {
         if let Some(url) = map.store_url().filter(|_| self.jobs.url.is_empty()) {
@@ -396,7 +396,7 @@ impl Tiering {
         }
         let due = self.cataloguer.as_mut().map_or(Instant::NEVER, |cataloguer| {
             let term = cataloguer.term;
-            let turn = |jobs: &mut _| cataloguer.turn(now, map, (bootstrap, may_write, may_be_a_clone), jobs);
+            let turn = |jobs: &mut _| cataloguer.turn(now, map, (bootstrap, may_write, keeping), jobs);
             let due = self.jobs.lend(move |it| Outcome::Led(term, it), turn);
             let questions = cataloguer.take_questions(map, store.node());
             self.events.extend(questions.into_iter().map(|(node, look)| Event::Look(node, look)));

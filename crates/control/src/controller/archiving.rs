@@ -110,10 +110,14 @@ pub(super) fn warnings(survey: &Survey) -> Vec<String> {
         warnings.push(format!("the object store is failing for {who}: {error}"));
     }
     if map.keeps_through().is_some() {
+        // In a drill, that command would also call the real cluster's clients.
+        let is_drill = map.forebears().iter().any(|it| !it.is_replaced);
         warnings.push(format!(
-            "every machine has booted at once, so this could be a clone of the cluster, and it deletes none of the objects that {url} \
-             had then. If it is the real one, run `tidelog init --take-over-store`",
-            url = map.store_url().unwrap_or_default()
+            "every machine has booted at once, so this could be a clone of the cluster. It deletes none of the objects that {url} \
+             had then until it has run for {hours} h, and then goes on by itself{advice}",
+            url = map.store_url().unwrap_or_default(),
+            hours = survey.policy.keep_after_boot.as_secs().div_ceil(3600),
+            advice = if is_drill { "" } else { ". If it is the real one, `tidelog init --take-over-store` ends that wait" },
         ));
     }
     if let Some(seconds) = late_by_seconds(survey) {

@@ -214,6 +214,7 @@ impl Map {
             Archival::Missing(objects) => objects.iter().for_each(|it| self.forget_object(*it)),
             Archival::TakeOver(theirs) => self.take_over(*theirs),
             Archival::Keep => self.keep_objects(),
+            Archival::StopKeeping => self.safeguards.takeover.stop_keeping(),
         }
     }
 

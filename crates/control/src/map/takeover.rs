@@ -5,7 +5,7 @@
 //! past them, and no object in between is ever deleted.
 //!
 //! Nothing tells a cluster whose machines have all booted from a clone of its disks. So that goes on archiving, but *keeps* every
-//! earlier object until it has that word.
+//! earlier object for some hours, or until it has that word.
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Refusal;
@@ -26,7 +26,7 @@ pub(super) struct Takeover {
 const KEPT: Attempt = Attempt(0);
 
 impl Takeover {
-    /// An operator has said which cluster is the real one.
+    /// An operator has said which cluster is the real one, or no other has come to claim the store.
     pub fn stop_keeping(&mut self) {
         self.skipped.retain(|(first, _)| *first != KEPT);
     }

@@ -73,6 +73,7 @@ pub struct Node {
     laggards: Laggards,
     seed_check: SeedCheck,
     roll_call: RollCall,
+    keeping: crate::backups::Keeping,
     sleep: waking::Sleep,
     /// When a peer was last heard to have no newer map, or else when this node started.
     map_compared_at: Instant,
@@ -130,6 +131,7 @@ impl Node {
             laggards: Laggards::default(),
             seed_check: SeedCheck::default(),
             roll_call: RollCall::load(&store),
+            keeping: crate::backups::Keeping::new(config.control.keep_after_boot),
             sleep: Default::default(),
             map_compared_at: now.instant,
             cx: Context {
@@ -231,11 +233,9 @@ impl Node {
         let (cx, leading) = (&mut self.cx, self.metadata.term_in_office());
         let Some(bootstrap) = &cx.peers.transport().bootstrap else { return Instant::NEVER };
         let is_real = crate::backups::review(self.map.map(), &mut cx.store);
-        let has_booted = crate::backups::review_boot(self.map.map(), &mut cx.store);
-        let may_be_a_clone = has_booted
-            && leading.is_some()
-            && !crate::backups::meets_an_older_run(self.map.map(), cx.peers.transport());
-        cx.tiering.turn(cx.now, self.map.map(), bootstrap, (leading, is_real, may_be_a_clone), &cx.store)
+        let leaders_links = leading.map(|_| cx.peers.transport());
+        let keeping = self.keeping.review(cx.now.instant, self.map.map(), leaders_links, &mut cx.store);
+        cx.tiering.turn(cx.now, self.map.map(), bootstrap, (leading, is_real, keeping), &cx.store)
     }
 
     /// The last turn `took` this long, with its reading and writing. Says what to wait for before the next.

@@ -317,7 +317,7 @@ impl World {
         };
         // Only an operator can deal with records that are set aside, or are unchecked on a node that lacks their sealed file.
         let is_of_lines = |warning: &str| warning.contains("set-aside-") || warning.contains("unchecked-");
-        // The operator deals with that one only if an object has outlasted its time.
+        // That one asks for nothing, and ends by itself.
         let is_of_a_boot = |warning: &str| warning.starts_with("every machine has booted");
         let warnings = status.warnings.into_iter().filter(|it| !is_of_lines(it) && !is_of_a_boot(it));
         let all: Vec<_> = status.problems.into_iter().chain(warnings).collect();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidelog_control::{Map, Standing};
 use tidelog_node::Node;
-use tidelog_protocol::wire::{AdminChange, AfterGaps, Bootstrap, Refusal, Response, StorePlan};
+use tidelog_protocol::wire::{AfterGaps, Bootstrap, Refusal, Response, StorePlan};
 use tidelog_protocol::{Instant, PartitionId};
 use tidelog_tiering::{Catalogue, Done, Name};
 
@@ -196,11 +196,6 @@ impl World {
             .stored
             .orphan(&state.objects, map, has_deleted, |id| self.checker.lineage.is_emptied(id))?
             .map(|name| format!("nothing names {name}"));
-        let is_kept = orphan.is_some() && map.keeps_through().is_some();
-        drop(state);
-        if is_kept {
-            self.change(AdminChange::TakeOverStore);
-        }
         Ok(unarchived.or(orphan))
     }
 }

@@ -59,6 +59,7 @@ impl Default for Setup {
             Config { storage: Options::TINY, ..Config::new(Host::Node(0).address(), Vec::new()) };
         // No run lasts a day, so producers expire with keys.
         config.tuning.least_producer_life = Duration::ZERO;
+        config.control.keep_after_boot = secs(3);
         Self {
             conditions: Conditions::FAIR,
             disk_speed: DiskSpeed { fastest: Duration::from_micros(300), slowest: ms(1) },

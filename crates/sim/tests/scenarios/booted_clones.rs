@@ -5,6 +5,10 @@ use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, Request, 
 use crate::object_store::{archiving, until_released};
 use crate::script::*;
 
+fn scenario() -> Scenario {
+    archiving(3, 1).with_nodes(|config| config.control.keep_after_boot = secs(40)).losing_records()
+}
+
 /// Releases `P1`, and gives its object.
 fn release(s: &mut Stage) -> (String, tidelog_sim::WriteId) {
     let first = s.send(Van(1));
@@ -22,7 +26,7 @@ fn is_deleted(s: &mut Stage, object: &String) -> bool {
 #[test]
 fn a_clone_of_a_stopped_cluster_that_starts_first_deletes_none_of_its_history() {
     for restarts in [false, true] {
-        archiving(3, 1).losing_records().variant(format!("restarts: {restarts}")).play(|s| {
+        scenario().variant(format!("restarts: {restarts}")).play(|s| {
             let (object, first) = release(s);
             s.nodes().for_each(|node| s.kill(node));
             let backups = Vec::from_iter(s.nodes().map(|node| s.back_up(node)));
@@ -50,8 +54,8 @@ fn a_clone_of_a_stopped_cluster_that_starts_first_deletes_none_of_its_history() 
 }
 
 #[test]
-fn after_a_loss_of_power_only_the_deletion_of_older_objects_waits_for_an_operator() {
-    archiving(3, 1).losing_records().play(|s| {
+fn after_a_loss_of_power_only_the_deletion_of_older_objects_waits_and_an_operator_can_end_that() {
+    scenario().play(|s| {
         let (object, _) = release(s);
         s.nodes().for_each(|node| s.cut_power(node));
         s.nodes().for_each(|node| s.start(node));
@@ -79,10 +83,51 @@ fn after_a_loss_of_power_only_the_deletion_of_older_objects_waits_for_an_operato
     });
 }
 
+/// No leader lasts for as long as they are kept.
+#[test]
+fn after_a_loss_of_power_older_objects_are_deleted_in_the_end_with_no_operator() {
+    scenario().play(|s| {
+        let (object, _) = release(s);
+        s.nodes().for_each(|node| s.cut_power(node));
+        s.nodes().for_each(|node| s.start(node));
+        s.save_everywhere();
+        s.administer(AdminChange::DeleteStream(STREAM.into()));
+        for _ in 0..4 {
+            let leader = s.leader(METADATA);
+            s.pause(tidelog_sim::Host::Node(leader));
+            s.wait(secs(2));
+            s.resume(tidelog_sim::Host::Node(leader));
+            s.wait(secs(7));
+        }
+        let is_kept = s.objects_in("data/").contains(&object);
+        s.expect(Promise::Saved, is_kept, "it is deleted too soon");
+        s.wait(secs(6));
+        let is_gone = is_deleted(s, &object) && s.map().keeps_through().is_none();
+        s.expect(Promise::Recovery, is_gone, "a deleted stream's object waits for an operator");
+    });
+}
+
+/// Nothing says that the original is still to come.
+#[test]
+#[should_panic(expected = "the clone has deleted history")]
+fn known_issue_a_clone_of_the_disks_that_has_the_store_for_hours_deletes_history() {
+    scenario().play(|s| {
+        let (object, _) = release(s);
+        s.nodes().for_each(|node| s.kill(node));
+        let backups = Vec::from_iter(s.nodes().map(|node| s.back_up(node)));
+        s.replace_object("none", None);
+        s.start_backup_beside_as(&backups, &[Restoration::Rebooted; 3]);
+        s.wait(secs(45));
+        s.administer(AdminChange::DeleteStream(STREAM.into()));
+        let is_deleted = is_deleted(s, &object);
+        s.expect(Promise::Saved, !is_deleted, "the clone has deleted history");
+    });
+}
+
 /// Each stays down so briefly that it may lead again before another has committed a stamp.
 #[test]
 fn machines_that_boot_in_turn_or_nodes_that_all_restart_need_no_operator() {
-    archiving(3, 1).losing_records().on_seeds(12).play(|s| {
+    scenario().on_seeds(12).play(|s| {
         let (object, _) = release(s);
         for _ in 0..4 {
             let leader = s.leader(METADATA);

@@ -17,7 +17,8 @@ pub struct Args {
     #[command(flatten)]
     store: Store,
     /// Say that this cluster is the real one and no backup, so that it archives to its object store again, and
-    /// deletes there. Stop any other copy of it first
+    /// deletes there. Stop any other copy of it first. Never say so in a drill: the clients of the cluster that this
+    /// was restored from may then come to it
     #[arg(long, conflicts_with_all = ["object_store", "restore"])]
     take_over_store: bool,
     #[command(flatten)]
@@ -139,7 +140,9 @@ fn print_for_people(Restored { cluster, catalogued_at, salvaged_nodes, losses }:
         "Only the latest objects have been read back. Read each stream through before you wipe the old folders.",
     )?;
     if losses.is_empty() {
-        return output::line("The streams that are restored have all their saved records.");
+        return output::line(
+            "The streams that are restored have all their saved records, unless an older object is damaged.",
+        );
     }
     let mut losses: Vec<_> = losses.iter().collect();
     losses.sort_by_key(|it| (&it.stream, it.range));
