@@ -470,6 +470,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [The map and groups' offsets were outside `--memory`](bugs/the-map-and-groups-were-outside-the-memory.md)
   - [Members filled their coordinator's memory](bugs/members-filled-their-coordinators-memory.md)
   - [Memory rose in the soaks](bugs/memory-rose-in-the-soaks.md)
+  - [A start held two writes of each write-ahead file](bugs/a-start-held-two-writes-of-each-file.md)
   - [Readers of archived history took a node far past its memory](bugs/readers-of-archived-history-passed-the-memory-limit.md)
   - [Readers on a full link filled a node's memory, and got almost nothing](bugs/readers-on-a-full-link-filled-a-node.md)
   - [Records that were given up in doubt came late, and filled memory](bugs/records-in-doubt-outlived-their-producer.md)

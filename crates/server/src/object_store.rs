@@ -14,6 +14,9 @@ use crate::process;
 
 /// They decode what readers are waiting for.
 const MAX_WORKERS: usize = 4;
+/// Enough for every fetch from a folder, and twice over for the jobs that block, which wait for a thread's request in turn.
+/// On busy processors a pool adds threads that it does not need, up to its limit, and each keeps some memory.
+const MAX_BLOCKING_THREADS: usize = 128;
 /// History must not take the core that writes need.
 const NICENESS: i32 = 10;
 
@@ -73,6 +76,7 @@ impl Drop for ObjectStore {
 fn start_runtime() -> io::Result<Runtime> {
     Builder::new_multi_thread()
         .worker_threads(std::thread::available_parallelism().map_or(1, NonZero::get).min(MAX_WORKERS))
+        .max_blocking_threads(MAX_BLOCKING_THREADS)
         .thread_name("objects")
         .on_thread_start(|| process::lower_thread_priority(NICENESS))
         .enable_all()

@@ -9,16 +9,28 @@ use crate::Fatal;
 use crate::basics::Basics;
 use crate::wal::{Batch, Op, WalFile};
 
+/// What a write says of whose it is. The writes themselves may take megabytes, and two are looked at in each file.
+struct Names {
+    /// Its last op, if that names a node.
+    last: Option<Op>,
+    is_nameless: bool,
+}
+
+impl From<Batch> for Names {
+    fn from(Batch { mut ops, .. }: Batch) -> Self {
+        let is_nameless = ops.iter().all(|op| op.owner().is_none());
+        Self { last: ops.pop().filter(|op| op.owner().is_some()), is_nameless }
+    }
+}
+
 impl Scan {
     /// The files that end in a write which names nobody, though `node` had by then begun to name itself in each.
     pub fn nameless(&self, node: NodeId) -> Result<Vec<WalFile>, Fatal> {
         let (oldest, newest) =
             (self.first_in_each_file(self.writes())?, self.first_in_each_file(self.writes().rev())?);
-        let named =
-            oldest.iter().chain(&newest).filter(|(.., batch)| batch.ops.last() == Some(&Op::Owner(node)));
+        let named = oldest.iter().chain(&newest).filter(|(.., it)| it.last == Some(Op::Owner(node)));
         let Some(named_from) = named.map(|(_, write, _)| *write).min() else { return Ok(Vec::new()) };
-        let is_nameless = |batch: &Batch| batch.ops.iter().all(|op| op.owner().is_none());
-        let nameless = newest.iter().filter(|(_, write, batch)| *write >= named_from && is_nameless(batch));
+        let nameless = newest.iter().filter(|(_, write, it)| *write >= named_from && it.is_nameless);
         Ok(nameless.map(|(file, ..)| *file).collect())
     }
 
@@ -46,9 +58,8 @@ impl Scan {
         let mut ends = self.first_in_each_file(self.writes())?;
         ends.extend(self.first_in_each_file(self.writes().rev())?);
         let naming = Op::naming(node, Version::NONE);
-        let named = Vec::from_iter(ends.iter().filter(|(.., batch)| batch.ops.last() == Some(&naming)));
-        let nameless =
-            Vec::from_iter(ends.iter().filter(|(.., it)| it.ops.iter().all(|op| op.owner().is_none())));
+        let named = Vec::from_iter(ends.iter().filter(|(.., it)| it.last.as_ref() == Some(&naming)));
+        let nameless = Vec::from_iter(ends.iter().filter(|(.., it)| it.is_nameless));
         if named.is_empty() || nameless.is_empty() {
             return Ok(None);
         }
@@ -96,11 +107,11 @@ impl Scan {
     fn first_in_each_file(
         &self,
         writes: impl Iterator<Item = (u64, Extent)>,
-    ) -> Result<Vec<(WalFile, u64, Batch)>, Fatal> {
-        let mut found: Vec<(WalFile, u64, Batch)> = Vec::new();
+    ) -> Result<Vec<(WalFile, u64, Names)>, Fatal> {
+        let mut found: Vec<(WalFile, u64, Names)> = Vec::new();
         for (write, extent) in writes {
             if found.iter().all(|(file, ..)| *file != extent.file) {
-                found.extend(self.recover(write, &extent)?.map(|batch| (extent.file, write, batch)));
+                found.extend(self.recover(write, &extent)?.map(|batch| (extent.file, write, batch.into())));
             }
         }
         Ok(found)

@@ -230,4 +230,9 @@ async fn readers_of_many_small_archived_objects_stay_within_the_memory() {
     };
     assert_eq!(join_all((0..READERS).map(read)).await.iter().sum::<u64>(), OBJECTS);
     expect_within(&mut cluster, 1, 128);
+    // Only Linux says.
+    let threads = std::fs::read_dir(format!("/proc/{}/task", cluster.pid(0).unwrap())).into_iter().flatten();
+    let names = threads.filter_map(|it| std::fs::read_to_string(it.ok()?.path().join("comm")).ok());
+    let count = names.filter(|name| name == "objects\n").count();
+    assert!(count < 150, "{count} threads wait for the store");
 }
