@@ -19,3 +19,6 @@ And every twelfth round it lists the objects that nodes still hold, unless a vot
 A tester of this fix took an object away for 30 s, whose only holder had rot that nobody had met. The new look made the map forget it, the upload failed, and to put it back no longer helped.
 So for a partition with one holder that look only has `status` name the object: `a_sole_holders_object_that_is_missed_is_named_and_can_be_put_back`. The look after an election, and the reread, forget it as they always did.
 Left to try: keep the old name until the new upload has worked. `known_issue_a_sole_holders_object_is_not_uploaded_again_before_an_election_or_its_release` is the test.
+
+A second reader worked that through, and left it. The sweep takes any other object of an archived partition for a failed upload's, so it would delete the new one if the old were put back meanwhile, and a release or a page could overtake the upload.
+To have the holder write the same bytes under the old name, as a salvage does, avoids both, but needs a new request. That is the one to try.

@@ -14,5 +14,6 @@
 ## What is left
 
 - Only reading shows damage, and a cluster serves nothing until its restore has listed its losses. To read a month's history first would keep it down for hours or days.
+  So it no longer says without reserve that nothing is lost. Left to try: have the command read the rest once the cluster serves, and list that afterwards.
 - Retention does not wait for the store. So the keys are still lost if that is down from the roll until the parent expires, and the cluster is then lost too. That is from reading.
 - A tester then found partitions that missed their roll: too many at once, an heir, and those whose records had expired before the upgrade or the store. Now one also rolls once its table has gone: `a_second_restore_has_the_keys_of_a_range_that_has_been_quiet_since_the_first`. For those, the store lacks the keys until the next catalogue after that roll.

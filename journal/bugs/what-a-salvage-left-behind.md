@@ -24,3 +24,9 @@ A tester of those fixes found three more. The first two came with them.
 
 Deleting `salvaged` by hand [was mended later](replays-that-doubled.md).
 And a withdrawal that cannot read the newest catalogue, or comes before the restore has written one, still moves them.
+
+## After a jump
+
+A tester salvaged, withdrew, moved the folders and deleted the stream. The salvage's objects stayed, since the move's jump passes over their attempts, and nothing in such a run is ever deleted.
+To sweep them by their numbers would also take the salvage of a history that was superseded, which may have the last copies of saved records. So that was not done.
+Left to try: sweep those whose list a later one has withdrawn. `known_issue_a_withdrawn_salvage_outlives_its_stream_if_the_folders_have_been_moved` shows it.

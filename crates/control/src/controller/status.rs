@@ -15,6 +15,9 @@ use super::survey::Survey;
 use super::voters;
 use crate::{Map, NodeInfo};
 
+/// Many may be so at once, and a status lists only so much.
+const MAX_NAMED_WITHOUT_A_COPY: usize = 8;
+
 /// The most problems that a status lists.
 const MAX_PROBLEMS: usize = 20;
 
@@ -122,6 +125,7 @@ pub(super) fn problems(survey: &Survey, census: &Census) -> Vec<String> {
     problems.extend(super::shares::problems(survey));
     problems.extend(super::jumps::problem(map));
     problems.extend(needed.filter_map(|node| node_problem(survey, node)));
+    problems.extend(without_a_whole_copy(survey));
     let evidence = Evidence { survey, stop: None };
     for ((node, flaw), groups) in evidence.complaints() {
         problems.extend(address(map, node).map(|address| format!("{address} {flaw}, in {groups} group(s)")));
@@ -159,6 +163,25 @@ pub(super) fn problems(survey: &Survey, census: &Census) -> Vec<String> {
     problems.extend(census.problems(survey));
     problems.extend(map.unread_topics().map(|it| unread(it, map.keeps_records_for_a_read(it.id))));
     problems
+}
+
+/// Readers get no error there, since the replicas may yet mend each other.
+fn without_a_whole_copy<'a>(survey: &Survey<'a>) -> impl Iterator<Item = String> + use<'a> {
+    let Survey { now, map, liveness, .. } = *survey;
+    let lacking = move |node| liveness.latest(now, map, node).map_or(&[][..], |it| &it.report.lacking);
+    let of_node = move |node| {
+        let partitions = lacking(node).iter().filter_map(|id| Some(&map.entry(*id)?.partition));
+        partitions.filter(move |it| it.replicas.first() == Some(&node))
+    };
+    let partitions = map.nodes().flat_map(move |node| of_node(node.member.id));
+    let short = partitions.filter(move |it| it.replicas.iter().all(|node| lacking(*node).contains(&it.id)));
+    short.take(MAX_NAMED_WITHOUT_A_COPY).map(|it| {
+        let name = map.stream(it.stream).map_or("", |it| &it.name);
+        format!(
+            "no replica has all of partition {} of `{name}`, so its readers may wait until that is repaired",
+            it.id
+        )
+    })
 }
 
 fn unread(topic: &Stream, keeps_records: bool) -> String {

@@ -22,6 +22,7 @@ mod coverage;
 mod crashes;
 mod cuts;
 mod damage;
+mod damaged_alike;
 mod deletions;
 mod doubt;
 mod doubt_left;

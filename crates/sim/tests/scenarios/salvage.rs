@@ -367,6 +367,29 @@ fn a_salvage_that_is_withdrawn_does_not_outlive_its_stream() {
     });
 }
 
+/// The jump passes over their attempts, so they look like those of a history that was superseded.
+#[test]
+#[should_panic(expected = "its objects stay")]
+fn known_issue_a_withdrawn_salvage_outlives_its_stream_if_the_folders_have_been_moved() {
+    disaster(3, 1).play(|s| {
+        save_and_salvage_all(s);
+        s.nodes().for_each(|node| s.start(node));
+        s.until_healthy();
+        s.nodes().for_each(|node| s.kill(node));
+        for node in s.nodes() {
+            let copy = s.back_up(node);
+            s.restore(node, &copy, Restoration::Files);
+        }
+        s.nodes().for_each(|node| s.start(node));
+        s.wait(secs(5));
+        s.administer(AdminChange::TakeOverStore);
+        s.until_healthy();
+        s.administer(AdminChange::DeleteStream(STREAM.into()));
+        let is_swept = s.comes_true(secs(90), |world| world.objects_in("data/").is_empty());
+        s.expect(Promise::Recovery, is_swept, "its objects stay");
+    });
+}
+
 #[test]
 fn a_salvage_mends_a_damaged_object_from_its_file() {
     disaster(3, 1).with_stream(|it| it.local_retention = secs(3600)).play(|s| {
