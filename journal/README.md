@@ -564,6 +564,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A survivor kept nothing of a log with one damaged chunk](bugs/a-survivor-kept-nothing-of-a-damaged-log.md)
   - [What an erasure left](bugs/what-an-erasure-left.md)
   - [What else a restore got wrong](bugs/what-else-a-restore-got-wrong.md)
+  - [Forced seals below version 3 dropped and doubled records](bugs/forced-seals-below-version-3.md)
   - [A salvage kept a deposed leader's commits](bugs/a-salvage-kept-a-deposed-leaders-commits.md)
   - [Another node's file of release 0.2 passed for ours after a gap](bugs/a-nameless-file-passed-after-a-gap.md)
   - [A clone of a stopped cluster's disks deleted its history](bugs/a-clone-deleted-history.md)

@@ -136,6 +136,13 @@ impl Partitions {
             let stream = map.stream(self.replicas.get(id)?.spec().stream)?;
             (stream.settings.retention == Retention::default()).then_some(Ending::empty_at(0))
         };
+        // Nor does retention take a partition before its ancestors, and an earlier one with its hashes would be among those.
+        let has_gone_early = || {
+            let spec = self.replicas.get(id)?.spec();
+            let mut earlier = map.forced_endings().filter(|(other, _)| *other < id);
+            let is_there = |(other, _)| matches!(map.standing(other), Standing::Sealed(it) if it.stream == spec.stream && it.range.overlaps(spec.range));
+            earlier.any(is_there).then_some(Ending::empty_at(0))
+        };
         let is_skipped = || map.skipped_partitions().iter().any(|ids| ids.contains(&id.0));
         let kept = match map.standing(id) {
             // Its holders may have every record of that file, or none.
@@ -145,7 +152,7 @@ impl Partitions {
             _ if self.left_behind.contains(id) || is_skipped() => Some(Ending::empty_at(0)),
             Standing::Sealed(partition) if map.is_condemned(id) => partition.ending,
             Standing::Paged => map.kept_ending(id),
-            Standing::Gone => map.kept_ending(id).or_else(keeps_everything),
+            Standing::Gone => map.kept_ending(id).or_else(keeps_everything).or_else(has_gone_early),
             _ => None,
         };
         if let Some(kept) = self.forks.kept(id).or(kept)

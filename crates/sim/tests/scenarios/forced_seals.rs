@@ -9,6 +9,7 @@ use tidelog_storage::{Disk, FileName};
 use crate::damage::lose_the_only_copies;
 use crate::heirs::{expect_outcome, numbered};
 use crate::object_store::archiving;
+use crate::other_stores::of_the_last_release;
 use crate::script::*;
 
 pub fn force(s: &mut Stage, id: PartitionId) {
@@ -180,7 +181,30 @@ fn a_node_that_returns_after_its_partition_is_in_a_page_sets_its_records_aside()
 
 #[test]
 fn a_node_that_returns_with_a_dropped_child_sets_its_records_aside() {
-    let scenario = Scenario::of(9, 1).with_stream(|it| it.retention.age = Some(secs(86_400)));
+    return_with_a_dropped_child(Scenario::of(9, 1));
+}
+
+#[test]
+fn below_version_3_a_node_that_returns_with_a_dropped_child_sets_its_records_aside() {
+    return_with_a_dropped_child(of_the_last_release(Scenario::of(9, 1)));
+}
+
+/// The next partition begins with no keys, and the producer sends a numbered record again that it has in doubt.
+#[test]
+#[should_panic(expected = "is stored, and not repeat")]
+fn known_issue_below_version_3_a_resend_is_stored_again_after_a_forced_seal() {
+    of_the_last_release(Scenario::of(7, 1)).losing_records().play(|s| {
+        let [a, b, c] = members(s);
+        s.write_through(a);
+        s.save(numbered(1, 0));
+        [b, c].into_iter().for_each(|node| s.cut_power(node));
+        force(s, P1);
+        expect_outcome(s, numbered(1, 0), "repeat");
+    });
+}
+
+fn return_with_a_dropped_child(scenario: Scenario) {
+    let scenario = scenario.with_stream(|it| it.retention.age = Some(secs(86_400)));
     scenario.losing_records().reaches("forced seal rolled an intent back").play(|s| {
         let [a, b, c] = members(s);
         s.write_through(a);

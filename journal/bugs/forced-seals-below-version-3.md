@@ -1,0 +1,20 @@
+# Forced seals below version 3 dropped and doubled records
+
+**Found by** a tester, on a cluster that had been restarted with this release and not yet upgraded.
+
+**How it showed.** Two nodes finished a roll while cut off, saved a record in the child, and died. A forced seal rolled that back. When they returned they deleted the only copies, if the stream had a retention.
+
+**Cause.** A map of version 2 does not name the children that it has dropped, so one looked like a partition that had expired.
+
+**Fix.** Partitions expire after their ancestors. So one that is gone, while the map has an earlier one with its hashes that was sealed by force, has not expired, and its records are set aside.
+
+**Test.** `below_version_3_a_node_that_returns_with_a_dropped_child_sets_its_records_aside`.
+
+**Cost.** None. No format has changed.
+
+## What is left
+
+- A node that returns only after that parent has expired, or has gone into a page, still deletes them.
+- The partition that follows such a seal has no keys' numbers. So a numbered record in doubt was stored twice, and so was an idempotent Kafka producer's retry, while the command promised `unknown`. It now says what will happen.
+  No node can mend that at version 2: a replica of release 0.2 may apply the same log, and takes over no table. A client could give up such records, but gets the same answer when a partition has merely expired, where its resend is right.
+  Left to try: let `upgrade` do without nodes that are named as lost. `known_issue_below_version_3_a_resend_is_stored_again_after_a_forced_seal` shows it.
