@@ -1,8 +1,8 @@
 //! Where the last gap that a reader has passed began.
 //!
 //! A cluster that goes back to one backup and then to another may have records there after all. Offsets cannot show that to a
-//! reader which is beyond the gap. One hash stands for each partition. It is on a grid, so that it and the offset fit in one
-//! needless edge of a token, which earlier builds ignore.
+//! reader which is beyond the gap. One hash stands for each partition's hashes that jump from one offset.
+//! It is on a grid, so that it and the offset fit in one needless edge of a token, which earlier builds ignore.
 //!
 //! ```text
 //! the hash's top 10 bits | 1 | the offset: 53 bits
@@ -60,5 +60,20 @@ impl GapStarts {
     pub(crate) fn from_edges(edges: impl Iterator<Item = u64>, range: HashRange) -> Self {
         let read = |edge: u64| (KeyHash(edge / GRID * GRID).max(range.first()), edge % IS_GAP);
         Self(edges.filter(|edge| edge & IS_GAP != 0).map(read).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A backup that is put back next may have records in the first.
+    #[test]
+    #[should_panic(expected = "the first gap is forgotten")]
+    fn known_issue_a_reader_remembers_only_its_last_gap() {
+        let mut gaps = GapStarts::default();
+        gaps.note(HashRange::ALL, |_| 10..1 << 40);
+        gaps.note(HashRange::ALL, |_| 1 << 40..1 << 41);
+        assert!(gaps.iter().any(|(_, start)| start == 10), "the first gap is forgotten");
     }
 }

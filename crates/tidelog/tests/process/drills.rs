@@ -8,8 +8,8 @@ use std::time::Duration;
 use std::{fs, process, thread};
 
 use tidelog_client::{Client, ClientOptions};
-use tidelog_protocol::Checkpoint;
 use tidelog_protocol::wire::{NodeFrame, Response};
+use tidelog_protocol::{Checkpoint, HashFunction};
 
 use crate::object_store::archiving;
 use crate::stale_entry::proxy;
@@ -81,7 +81,16 @@ fn a_checkpoint_of_a_drill_is_valid_only_there_and_in_what_is_restored_from_that
 
 /// The cluster goes back to a backup with the numbers below 10, and a reader passes that jump. It then goes back to one with
 /// what `second` has added. This gives the reader's next run.
-fn after_two_backups(mut cluster: TestCluster, second: impl Fn(&TestCluster)) -> Ran {
+fn after_two_backups(cluster: TestCluster, second: impl Fn(&TestCluster)) -> Ran {
+    after_two_backups_from(cluster, second, String::new)
+}
+
+/// The same, where `flags` say where the reader was before the first loss.
+fn after_two_backups_from(
+    mut cluster: TestCluster,
+    second: impl Fn(&TestCluster),
+    flags: impl Fn() -> String,
+) -> Ran {
     let mut back_up = |write: &dyn Fn(&TestCluster), name: &str| {
         write(&cluster);
         cluster.kill_all().unwrap();
@@ -101,7 +110,7 @@ fn after_two_backups(mut cluster: TestCluster, second: impl Fn(&TestCluster)) ->
         cluster.save_numbers(numbers);
         cluster.tidelog(&format!("consume s --json --until-end {flags}")).run()
     };
-    let last = go_back(&backups[0], 20..30, "").succeeded().json().pop().unwrap();
+    let last = go_back(&backups[0], 20..30, &flags()).succeeded().json().pop().unwrap();
     go_back(&backups[1], 30..40, &format!("--checkpoint {}", last["checkpoint"].as_str().unwrap()))
 }
 
@@ -177,6 +186,35 @@ fn a_reader_does_not_skip_what_a_second_backup_has_only_in_one_child_of_a_split(
         cluster.save_numbers(10..20);
     });
     assert!(ran.code == Some(1) && ran.stderr.contains("later backup"), "it has skipped records: {ran:?}");
+}
+
+/// Before the first loss it had read from both children, and then only the upper one got more, or neither did.
+#[test]
+fn a_reader_that_had_gone_on_into_a_split_is_refused_only_if_it_would_skip() {
+    for has_more in [true, false] {
+        let place = std::cell::RefCell::new(String::new());
+        let second = |cluster: &TestCluster| {
+            cluster.reshard(&format!("split s {}", cluster.open()[0]["id"]));
+            let save = |is_upper: bool, count| {
+                let keys = (0..).map(|n| format!("van-{n}"));
+                let keys =
+                    keys.filter(|it| (HashFunction::Xxh3.hash(it.as_bytes()).0 >= 1 << 63) == is_upper);
+                cluster
+                    .tidelog("produce s")
+                    .input(String::from_iter(keys.take(count).map(|it| it + " 1\n")))
+                    .succeeds();
+            };
+            save(true, 3);
+            save(false, usize::from(has_more));
+            place.replace(format!("--checkpoint {}", cluster.place_at_end("s")));
+            save(true, usize::from(has_more));
+        };
+        let ran = after_two_backups_from(TestCluster::with_stream(3, 1), second, || place.take());
+        assert!(
+            ran.code == Some(has_more.into()) && ran.stderr.contains("later backup") == has_more,
+            "{ran:?}"
+        );
+    }
 }
 
 #[test]

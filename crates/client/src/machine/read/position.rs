@@ -309,7 +309,10 @@ impl Position {
             let (over, has_one_parent) =
                 (Gap { range, offsets: from..known.start }, known.parents.len() == 1);
             if has_one_parent {
-                self.gap_starts.note(range, |hash| from.max(*self.next.get(hash))..known.start);
+                // The history that was lost may have split them, and they have then got to different offsets.
+                for (run, next) in self.next.within(range) {
+                    self.gap_starts.note(run, |_| from.max(*next)..known.start);
+                }
             }
             match finished.zip(parent) {
                 Some(_) if has_one_parent => gaps.note(over),
