@@ -17,3 +17,6 @@ Its operator moves it to the earliest offset, which is then 0. It gets all that 
 Both would need a flag in each stored jump. `known_issue_a_consumer_at_zero_is_not_told_of_records_that_expired_before_a_restore_from_version_2` shows the first.
 A flag would not be enough. Zero is the earliest offset there, so to stop a consumer at it would stop every new one. To raise the earliest would send Sarama to the end without a word, since it checks its commit against that.
 Such a consumer gets all that is kept, and misses only what no longer exists.
+
+A second reader agrees about zero. Where only an older end is known, the same holds for a consumer at just that end: it is told nothing, and misses only what has expired.
+For one beyond that end, a flag in each stored jump is left to try. It takes a restore from a store without tables, which only release 0.2 writes.

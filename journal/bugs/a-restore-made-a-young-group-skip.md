@@ -70,7 +70,11 @@ Without the week's limit, `--from latest` could never again make a group on thos
 The only other way is to hand out no record until a catalogue has the group. Then no such group could begin while the store is down, which is when most go uncatalogued.
 
 Kafka's consumers choose the end by themselves, once they are told that there is no commit. Every new Kafka group asks just that, and so does the tool that would reset it. `known_issue_a_restore_without_a_salvage_forgets_a_group_that_no_catalogue_has` stays.
-`test_a_group_that_no_catalogue_has_does_not_begin_at_the_end` is its twin for Kafka. A member that kept running does show an id of the lost cluster, and two ways to use that are left to try.
-To tell it offset 0 would replay all history to every listener that begins at the end and never commits. To have it commit before it joins again would cover only the slots that its library then commits: all of Java's, and none of KafkaJS's.
+`test_a_group_that_no_catalogue_has_does_not_begin_at_the_end` is its twin for Kafka. A member that kept running may show an id of the lost cluster.
+But so does every listener that begins at the end and never commits, whose group is in no catalogue. To tell it offset 0 would replay all history to those, and to refuse it would stop them at every restore.
+
+**An attempt** went by commits, which listeners do not make. A stranger to a missing group was told to join again, so that it would commit first, and that commit was kept.
+One real member of each library was paused through a restore, after which ten records were saved. Java and kafka-python got all ten, KafkaJS seven, and librdkafka and Sarama none.
+It could not help a group's second member either, which finds the group made again by the first. So it was undone: it mends too little to be worth taking commits from members that have been expelled.
 
 **Another reader** of the fix for a group that was deleted after a restore found no way for it to take a lost group for a deleted one. That was by reading only.

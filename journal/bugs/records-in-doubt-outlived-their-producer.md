@@ -16,4 +16,9 @@ But a fix is possible, and was not tried. Each batch would carry a reading of it
 and does nothing for a producer that is killed. `known_issue_a_record_in_doubt_outlives_a_producer_that_is_closed_without_a_majority` is expected to fail.
 
 **An attempt** had a close wait for its fillers for as long as that takes. With a partition's only replica paused, `produce --deadline 1` answered every line, and had not exited a minute after its input ended.
-It promises to exit then, and a deadline is for just that outage, so this was undone. Dated batches are still left to try.
+It promises to exit then, and a deadline is for just that outage, so this was undone.
+
+**Dated batches** were then tried in the simulator, with one perfect clock for all, and a leader that refused any batch which had been on its way for longer than a close waits.
+The expected failure passed. But no record could then be saved that takes over 5 s to cross a link: `a_large_record_is_saved_when_every_link_is_narrow` and `overload_on_thin_links_only_slows_the_flood_down` failed on their first seeds. So this was undone too.
+
+Left to try: date only those batches whose records all have deadlines, by the last of those. No two machines' clocks may be compared, so every ack would have to carry its leader's, and every such batch a date.

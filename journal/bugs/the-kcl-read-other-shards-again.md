@@ -18,3 +18,6 @@ A shard that has gone leads past the rolls that have gone too, and stops at each
 A shard that a restore has lost was never in the restored map. One that left the map over 16,384 others ago, or before version 3, or while its stream had no retention, is forgotten. Those still lead to all that may descend from them.
 To refuse would stop every KCL after a restore or a long stop, though the answer is right for all but one that is stuck on that shard while it finishes others. Its owner's only way on would be to read everything again.
 `known_issue_a_shard_that_the_map_has_forgotten_leads_to_shards_of_other_keys` shows it.
+
+A second reader agrees, for a shard of which the KCL has read nothing. Its request has only the id. Two histories, in one of which the first two shards' ids are swapped, leave the same map and the same request, and call for different successors.
+For a shard that it has read from, one way is left to try: a sequence number that carries its shard's hashes. That changes every number, and helps none that has been given out.
