@@ -17,6 +17,9 @@ And the line that followed a killed member's half was joined to it, and committe
 
 Another tester saw, from reading, that an output which does not block ended `consume` in mid-line. It now waits: `a_long_line_is_written_whole_to_a_socket_that_does_not_block`.
 
+A third filled the disk under a member's file, and the next member's first line was joined to the half that this left. `consume` now begins with a newline if its file does not end in one:
+`no_line_is_joined_to_the_half_that_a_full_disk_has_left_in_a_file`. The half stays, since to cut the file back could take another writer's lines.
+
 **Cost.** Five more system calls for each write, and seven for a long one.
 
 **Left.** A kill can still cut a line that its output cannot hold. A socket does not say whether a write will fit, and a pipe grows beyond 1 MB only for root:

@@ -5,7 +5,7 @@
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -48,6 +48,22 @@ impl Outlet {
         };
         let own = (kind == Kind::Pipe).then(|| reopen(&file, OFlags::WRONLY).ok()).flatten();
         Ok(Self { file, kind, own })
+    }
+
+    /// A full disk or a kill may have left half a line at the end of a file. One that cannot be read is left as it is.
+    pub fn end_any_half_line(&self) -> io::Result<()> {
+        let length = || self.file.metadata().ok().filter(|it| it.is_file()).map(|it| it.len());
+        let Some(end @ 1..) = length() else { return Ok(()) };
+        let mut last = *b"\n";
+        _ = reopen(&self.file, OFlags::RDONLY).and_then(|it| it.read_exact_at(&mut last, end - 1));
+        if last != *b"\n" {
+            // Another member may be in the middle of a write.
+            std::thread::sleep(ROOM_CHECK);
+            if length() == Some(end) {
+                self.write_all(b"\n")?;
+            }
+        }
+        Ok(())
     }
 
     /// Writes short lines, or one long one, so that none of our commands gets into the middle. It gives false, and writes

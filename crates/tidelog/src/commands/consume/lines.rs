@@ -42,8 +42,10 @@ pub struct Lines {
 
 impl Lines {
     pub fn new(json: bool) -> io::Result<Self> {
+        let printer = Printer::new()?;
+        printer.end_any_half_line()?;
         Ok(Self {
-            printer: Printer::new()?,
+            printer,
             json,
             keys_may_expire: false,
             asked_at: Instant::now(),

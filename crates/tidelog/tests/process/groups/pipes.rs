@@ -482,3 +482,17 @@ fn a_member_that_leaves_keeps_others_from_filling_its_socket() {
     assert!(member.wait().unwrap().success() && may_write());
     assert_eq!(left_for_the_next_member(&cluster), 0);
 }
+
+#[test]
+fn no_line_is_joined_to_the_half_that_a_full_disk_has_left_in_a_file() {
+    let cluster = TestCluster::with_stream(1, 1);
+    let path = cluster.folder().join("output");
+    std::fs::write(&path, "van-7\todom").unwrap();
+    for value in ["one", "two"] {
+        cluster.tidelog("produce s").input(format!("van-7 {value}\n")).succeeds();
+        let output = std::fs::File::options().append(true).open(&path).unwrap();
+        let args = ["consume", "s", "--group", "g", "--until-end"];
+        assert!(cluster.command().args(args).stdout(output).status().unwrap().success());
+    }
+    assert_eq!(std::fs::read_to_string(path).unwrap(), "van-7\todom\nvan-7\tone\nvan-7\ttwo\n");
+}
