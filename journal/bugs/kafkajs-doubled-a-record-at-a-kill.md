@@ -10,7 +10,7 @@ The slot then took the wrong batch for unanswered.
 A `client.id` that ends in `-wide` no longer shows it more brokers, with which it lost records. The contest stays, since a paused node's request can still land late.
 
 **That fix had a bug, which a tester found.** KafkaJS looks its leader up for each topic of a send. If broker 0 moves in between, it sends the whole request to both nodes, under fresh numbers.
-No number tells the second copy. But it comes next, through another connection, so it now fails as probably stored. An equal heartbeat to several topics fails so too, once at each move. A request with a record that lacks a key is not covered.
+No number tells the second copy. But it comes next, through another connection, so it now fails as probably stored. An equal heartbeat to several topics fails so too, once at each move. A request with a record that lacks a key has since been covered too: `a_second_copy_without_keys_is_known_by_its_request`.
 
 **Tests.** `test_a_request_for_two_topics_that_kafkajs_sends_to_both_its_nodes_is_stored_once`, `test_kafkajs_is_shown_one_leader_whose_id_is_the_same_for_any_node` and `test_kafkajs_lists_a_group_once`. None of 27 plain kills under 80 tasks went wrong.
 

@@ -17,4 +17,4 @@ A displaced batch now lasts as long as its row, so no clock dates it. The tests 
 
 **Cost.** After an outage of over 7 s, one send of a producer that tasks share can fail though it is stored.
 
-**What is left** is in the README. A record whose caller gives it the time of the call looks just like a retry, and to fail that would fail every retry of a stored batch.
+**What is left** is in the README. A record that has an unheard one's very time may be given its offset, and that one's retry is then stored in its place, so none is lost.

@@ -15,4 +15,8 @@ Nothing that was answered on the same connection is doubted, or equal records wo
 **Tests.** `no_record_is_stored_again_under_a_new_epoch_however_the_batches_are_cut`, `records_that_are_cut_anew_for_a_new_epoch_are_stored_once` and `test_the_tail_of_a_batch_whose_first_records_timed_out_is_not_stored_again`.
 
 **Cost.** Such a batch is reported as failed though it is stored, now even if its node had timed it out. A producer that gives all its records one time can have 16 batches fail so, when it raises its epoch on a new connection.
-With `socket.max.fails=0` and a timeout under half a second, records can still be doubled.
+
+## What is left
+
+With `socket.max.fails=0` and a timeout under half a second, records can still be doubled. The node sees the same when the answer was heard, another batch was refused, and the next epoch begins with an equal reading of the same millisecond.
+To doubt that would fail new records with no fault. `test_a_young_batch_that_librdkafka_gives_up_without_hanging_up_is_stored_once` is expected to fail.

@@ -39,3 +39,6 @@ That reading left three cases, which are now fixed.
 
 Other clients' batches are now queued again by the node, which waits a second for that. After one such wait in vain, it waits for none for 30 s:
 `test_a_producer_without_an_id_keeps_its_order_when_native_producers_come_just_after_a_stall` is expected to fail. To wait each time would hold every slot of the connection for one that is stuck.
+
+A second reader agrees, for a stronger reason than the wait. Java's five requests would each wait 8 s in turn, so it would hang up after 30 s, and double what was stored for its sound slots.
+That would come at every stuck partition, and this bug comes once in a topic's life. That is from reading, and was not built.

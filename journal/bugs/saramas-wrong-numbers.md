@@ -32,3 +32,6 @@ A sound Sarama sends the same bytes for records that were made in that order, so
 
 A stored record can also keep its old number under a new epoch, where that happens to be next. A sound Sarama sends the same for an equal reading. To fail that would raise the epoch again, and so fail a steady value at that number in every epoch.
 `test_a_record_that_sarama_sends_again_with_its_old_number_under_a_new_epoch_is_stored_once` is expected to fail.
+
+A tester suspected that a jump in the offsets, which sets a row's last five batches aside, makes an old number 0 count as unanswered again. By reading it does, for 15 minutes, so a few more batches that begin an epoch may fail. None is called stored by it.
+It was left, since replicas work a row out from the log, and those of two builds would differ.

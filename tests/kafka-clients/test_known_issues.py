@@ -70,6 +70,29 @@ def test_a_record_that_sarama_sends_again_with_its_old_number_under_a_new_epoch_
     expect(site, topic, ["a", "b", "c"])
 
 
+@known_issue("the node sees the same when the answer was heard, and an equal reading has the same time")
+def test_a_young_batch_that_librdkafka_gives_up_without_hanging_up_is_stored_once(site):
+    """That takes `socket.max.fails=0`."""
+    topic, connection = site.create("young", 1), Connection(site.nodes).name_library("librdkafka")
+    producer = connection.producer_id()
+    wait_for(lambda: connection.produce(topic, batch("before", producer, 0))[0] == 0, lambda: "refused")
+    made_at = int(time.time() * 1000) + 400
+    for first, epoch in [(1, 0), (0, 1)]:
+        connection.produce(topic, batch("once", producer, first, epoch, made_at))
+    if time.time() * 1000 > made_at + 450:
+        pytest.skip("this machine is too busy to send it in time")
+    expect(site, topic, ["before", "once"])
+
+
+@known_issue("the errors that it survives say that a batch is not stored, and fail its others in flight")
+def test_kafka_python_3_is_given_no_error_that_it_takes_for_fatal(site):
+    topic, connection = site.create("fatal", 1), Connection(site.nodes).name_library("kafka-python", "3.0.13")
+    error, _ = connection.produce(topic, batch("reading", connection.producer_id(), 0, key="x" * 2000))
+    out_of_order_sequence_number = 45
+    if error != out_of_order_sequence_number:
+        raise WrongLog(error)
+
+
 @known_issue("to wait for each batch would hold all of a connection's slots for one that is stuck")
 def test_a_producer_without_an_id_keeps_its_order_when_native_producers_come_just_after_a_stall(site):
     topic = site.create("stalled", 1024, "--replicas", 1)
