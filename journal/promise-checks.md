@@ -55,7 +55,7 @@ A promise becomes held when all that is beside it below has gone, in every row t
 | 109 | a fork that is not noticed; zeros at the end of every log |
 | 116 | an empty shard that is left out of a list by time, while its page is missing |
 | 119 | writes that outrun a merge |
-| 120 | new records in a batch with retries, after an outage of over 28 s |
+| 120 | new records in a batch with retries, after an outage of over 28 s; an ack that librdkafka infers after a reset. Seen once: `kafka-reset-connections` |
 | 121 | a Kafka retry that looks new after a loss |
 | 123 | an SDK's retry after its receipts have gone |
 | 124 | a planned stop of a starved node |

@@ -26,6 +26,7 @@ Once one has timed out, the connection's others wait only 8 s, until none has fo
 
 **Cost.** Answers go in order, so a partition without a majority holds that connection's other slots for up to 28 s, and not 8. Kafka does the same.
 A producer whose `socket.timeout.ms` is below its `request.timeout.ms` hangs up meanwhile, and doubles what it had in flight.
+And more acks lack offsets after a longer outage: 3,600 to 22,000 after 45 to 110 s, where 700 to 2,700 had. Through outages of 25 to 150 s neither build lost, doubled or reordered a record.
 
 ## What is left
 

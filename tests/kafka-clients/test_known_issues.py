@@ -84,6 +84,16 @@ def test_a_young_batch_that_librdkafka_gives_up_without_hanging_up_is_stored_onc
     expect(site, topic, ["before", "once"])
 
 
+@known_issue("the node sees the same when the first answer was read")
+def test_librdkafka_is_given_no_ack_that_it_would_take_for_one_that_was_lost_on_another_connection(site):
+    topic = site.create("implied", 1)
+    old, new = (Connection(site.nodes, it).name_library("librdkafka") for it in (0, 1))
+    producer = old.producer_id()
+    wait_for(lambda: old.produce(topic, batch("first", producer, 0))[0] == 0, lambda: "refused")
+    if (answer := new.produce(topic, batch("second", producer, 1)))[0] == 0:
+        raise WrongLog(answer)
+
+
 @known_issue("the errors that it survives say that a batch is not stored, and fail its others in flight")
 def test_kafka_python_3_is_given_no_error_that_it_takes_for_fatal(site):
     topic, connection = site.create("fatal", 1), Connection(site.nodes).name_library("kafka-python", "3.0.13")
