@@ -34,4 +34,5 @@ Nodes that reach no node of the other history go on saving in their own. They ha
 Nodes that were suspended [now compare maps first](a-resumed-process-went-on-as-it-was.md), if their clocks show that.
 
 Nor does anything tell snapshots of every node from a loss of power, after which offsets must stay dense: `known_issue_snapshots_of_every_node_use_offsets_again`.
-They also go on if another node shows them up, but the map has not changed since. That could be told, and no fix has been tried.
+They also go on if another node shows them up, but the map has not changed since. That could be told, and no fix has been tried: `known_issue_snapshots_that_are_shown_up_use_offsets_again_if_the_map_has_not_changed`.
+Left to try: have the metadata leader branch as [at a fork](a-snapshot-vouched-for-the-others.md#once-the-later-node-is-silent), once most voters say that they have been shown up.

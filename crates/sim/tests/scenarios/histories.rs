@@ -3,7 +3,7 @@
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{AdminChange, GroupChange, GroupKey, GroupRequest, GroupResponse};
 use tidelog_protocol::wire::{Heartbeat, Request, Response, Tenure};
-use tidelog_protocol::{MemberId, Offset, PartitionId, RangeMap, Retention};
+use tidelog_protocol::{MemberId, Offset, PartitionId, RangeMap, Retention, Version, Versions};
 use tidelog_sim::Progress;
 use tidelog_storage::MemoryDisk;
 
@@ -413,5 +413,45 @@ fn a_node_whose_map_is_from_before_a_loss_does_not_say_that_no_group_is_lost() {
         let answer = s.ask(Request::HasLatelyLostGroups(stream)).unwrap();
         let says_so = matches!(answer, Ok(Response::HasLatelyLostGroups(true)));
         s.expect(Promise::Checkpoints, says_so, format_args!("the answer is {answer:?}"));
+    });
+}
+
+#[test]
+#[should_panic(expected = "is used again")]
+fn known_issue_going_on_twice_from_a_backup_below_version_3_uses_offsets_again() {
+    let scenario =
+        Scenario::of(3, 1).with_nodes(|node| node.storage.versions = Versions::OF_THE_LAST_RELEASE);
+    scenario.losing_records().play(|s| {
+        crate::upgrades::restart_all_with(s, Versions::OF_THIS_BUILD);
+        let backups = back_up(s);
+        let [used, offset] = [(); 2].map(|()| {
+            put_back(s, &backups, Restoration::DeclaredBlocks);
+            s.give_up(0).unwrap().unwrap();
+            s.administer(AdminChange::Upgrade(Version::SAFEGUARDS));
+            let stream = s.map().stream_named(STREAM).unwrap().id;
+            s.map().open_partitions(stream).next().unwrap().start
+        });
+        s.expect(Promise::Checkpoints, offset > used, format_args!("offset {offset} is used again"));
+    });
+}
+
+/// The fourth node remembers their later writes, but has no later map.
+#[test]
+#[should_panic(expected = "is used again")]
+fn known_issue_snapshots_that_are_shown_up_use_offsets_again_if_the_map_has_not_changed() {
+    Scenario::of(4, 1).losing_records().play(|s| {
+        let id = crate::late_nodes::roll_until(s, P1, |on| on.contains(&3));
+        crate::late_nodes::roll_until(s, id, |on| !on.contains(&3));
+        let backups = back_up(s);
+        let index = s.map().index();
+        let (_, used) = next_place(s);
+        s.wait(secs(2));
+        s.assume(s.map().index() == index);
+        s.write_off_since(tidelog_protocol::Instant(0));
+        (0..3).for_each(|node| s.restore(node, &backups[node], Restoration::Rebooted));
+        (0..3).for_each(|node| s.start(node));
+        s.wait(secs(5));
+        let (_, offset) = next_place(s);
+        s.expect(Promise::Checkpoints, offset > used, format_args!("offset {offset} is used again"));
     });
 }

@@ -27,6 +27,17 @@ fn plan(s: &mut Stage, id: PartitionId) -> Offset {
     }
 }
 
+/// Partitions that were opened and sealed between the copies may have nothing left.
+fn give_up_the_rest(s: &mut Stage) {
+    for problem in s.problems().unwrap() {
+        if let Some(rest) = problem.strip_prefix("no holder has the whole of partition ") {
+            let id = PartitionId(rest.split(' ').next().unwrap().parse().unwrap());
+            s.administer(agreed(id, Act::GiveUpHistory, &[]));
+        }
+    }
+    s.wait(secs(3));
+}
+
 fn go_back_to(s: &mut Stage, backups: &[MemoryDisk]) {
     put_back(s, backups, Restoration::DeclaredBlocks);
     s.give_up(0).unwrap().unwrap();
@@ -68,6 +79,7 @@ fn a_backup_that_is_taken_node_by_node_keeps_the_start_of_a_partition_that_was_s
             s.administer(agreed(id, Act::KeepTo(1), &[]));
             s.wait(secs(3));
             is_refused(s, agreed(id, Act::KeepTo(1), &[]), "sealed already");
+            give_up_the_rest(s);
             expect_readable(s, kept);
             s.nodes().for_each(|node| expect_set_aside(s, node, id, 0));
             s.write_through(0);
@@ -103,6 +115,7 @@ fn a_backup_that_is_taken_node_by_node_keeps_what_was_moved_meanwhile() {
             if is_open {
                 s.administer(agreed(id, Act::KeepTo(1), &[]));
                 s.wait(secs(3));
+                give_up_the_rest(s);
             }
             expect_end(s, id, if is_open { 1 } else { 2 });
             expect_readable(s, kept);
