@@ -400,6 +400,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [aiokafka, kafka-python 2.2 and Java 2.3 were taken for KafkaJS](bugs/old-clients-were-taken-for-kafkajs.md)
   - [A planned stop reordered kafka-python and Java 2.3](bugs/a-planned-stop-reordered-kafka-python.md)
   - [One error stops a kafka-python 3 producer for good](bugs/one-error-stops-kafka-python-3.md)
+  - [After an outage, librdkafka's new records went on failing](bugs/errors-bred-errors-for-librdkafka.md)
   - [An undeclared backup killed idempotent librdkafka](bugs/an-undeclared-backup-killed-librdkafka.md)
   - [A request's claims outlasted franz-go](bugs/stuck-claims-outlasted-franz-go.md)
   - [A jump in the offsets made a slot forget unanswered batches](bugs/a-jump-made-a-slot-forget-unanswered-batches.md)

@@ -94,6 +94,17 @@ def test_librdkafka_is_given_no_ack_that_it_would_take_for_one_that_was_lost_on_
         raise WrongLog(answer)
 
 
+@known_issue("the node sees the same when it has ignored the answer, and stayed connected")
+def test_an_epoch_that_follows_a_refusal_is_not_refused_for_a_batch_that_was_acknowledged(site):
+    topic, connection = site.create("rounded", 1), Connection(site.nodes).name_library("librdkafka")
+    producer = connection.producer_id()
+    first = batch("parked", producer, 0, timestamp=1000)
+    wait_for(lambda: connection.produce(topic, first)[0] == 0, lambda: "refused")
+    assert connection.produce(topic, batch("long", producer, 1, key="x" * 2000))[0] != 0
+    connection.produce(topic, batch("parked", producer, 0, 1, 1000))
+    expect(site, topic, ["parked"] * 2)
+
+
 @known_issue("the errors that it survives say that a batch is not stored, and fail its others in flight")
 def test_kafka_python_3_is_given_no_error_that_it_takes_for_fatal(site):
     topic, connection = site.create("fatal", 1), Connection(site.nodes).name_library("kafka-python", "3.0.13")
