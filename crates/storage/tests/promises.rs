@@ -5,7 +5,7 @@ mod common;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use common::{ended, entries, events, open, read_all, records_of, seeded, settle};
+use common::{ended, entries, events, open, read_all, records_of, seeded, settle, try_settle};
 use rand::Rng;
 use tidelog_protocol::{HashRange, LogId, PartitionId, ProducerId};
 use tidelog_storage::{
@@ -183,6 +183,26 @@ fn a_failed_sync_is_fatal_and_nothing_counts_as_durable() {
     let mut jobs = Vec::new();
     store.take_jobs(&mut jobs).unwrap();
     assert!(store.finish(jobs.remove(0).run()).is_err() && store.durable() < store.written());
+}
+
+/// `journal/bugs/a-restart-believed-the-page-cache.md`
+#[test]
+fn what_is_saved_after_a_failed_sync_and_a_restart_stays() {
+    let (disk, mut store) = fresh(Options::default());
+    let entries = entries(5, 2, 1000, &mut seeded(1));
+    write(&mut store, &entries[..2], 1);
+    disk.fail_syncs();
+    store.log(LOG).append(entries[2..3].to_vec());
+    assert!(try_settle(&mut store).is_err());
+    drop(store);
+    disk.mend_syncs();
+
+    let mut store = open(&disk, Options::default(), &mut seeded(2));
+    let held = store.log(LOG).last_index() as usize;
+    write(&mut store, &entries[held..], 1);
+    drop(store);
+    disk.crash(&mut seeded(3));
+    assert_eq!(open(&disk, Options::default(), &mut seeded(4)).log(LOG).last_index(), 5);
 }
 
 #[test]

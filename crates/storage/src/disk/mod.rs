@@ -130,7 +130,7 @@ pub trait Disk: Send + Sync {
     /// Hints that these bytes are about to be read.
     fn prefetch(&self, _file: FileName, _bytes: Range<u64>) {}
 
-    /// Hints that these synced bytes will not be read soon.
+    /// Drops these synced bytes from the cache, so that they are next read from the disk.
     fn evict(&self, _file: FileName, _bytes: Range<u64>) {}
 }
 

@@ -421,7 +421,7 @@ fn set_len_with_room(file: &File, bytes: u64) -> io::Result<()> {
     file.set_len(bytes)
 }
 
-/// These calls only make things faster, so a file system that refuses them is used as it is.
+/// These calls are about the cache alone, so a file system that refuses them is used as it is.
 #[cfg(target_os = "linux")]
 mod system {
     use std::fs::File;

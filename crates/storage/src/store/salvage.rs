@@ -11,7 +11,6 @@ use super::refill::refill;
 use super::replay::Replay;
 use crate::basics::{Basics, References};
 use crate::content::Content;
-use crate::error::WriteError;
 use crate::segment::SegmentFile;
 use crate::wal::{Manifest, Scan, WalFile};
 use crate::{Disk, Fatal, FileName, LogEnds, OpenError, Options, Recalled, Snapshot, Tally, ends};
@@ -45,12 +44,16 @@ pub type Accepted = BTreeMap<PartitionId, LogPosition>;
 impl Salvage {
     pub fn read(disk: &Arc<dyn Disk>, options: &Options, new_node: NodeId) -> Result<Self, OpenError> {
         let files = disk.list()?;
+        let is_read_first = |file: &FileName| matches!(file, FileName::Manifest(_) | FileName::Wal(_));
+        make_durable(&**disk, files.iter().filter(|file| is_read_first(file)))?;
         let mut loaded = Manifest::load(&**disk, options.versions)?;
         let mut wal_files = match &loaded {
             Some((manifest, _)) => manifest.files.clone(),
             None => Scan::unlisted(&**disk, &files, options)?,
         };
-        make_durable(&**disk, &files, &wal_files)?;
+        let is_in_wal = |file: &FileName| wal_files.iter().any(|it| it.name() == *file);
+        make_durable(&**disk, files.iter().filter(|file| !is_read_first(file) && is_in_wal(file)))?;
+        disk.sync_folder()?;
         let (scan, mut replay, strangers) = replay_own(disk, options, &mut wal_files, &mut loaded)?;
         if let Some((manifest, _)) = &loaded
             && options.versions.newest >= Version::SAFEGUARDS
@@ -213,12 +216,14 @@ fn replay_own(
 }
 
 /// A process that was killed leaves changes that can be read but would not survive a loss of power.
-fn make_durable(disk: &dyn Disk, files: &[FileName], wal_files: &[WalFile]) -> Result<(), WriteError> {
-    let is_in_wal = |file: &FileName| wal_files.iter().any(|it| it.name() == *file);
-    for file in files.iter().filter(|file| matches!(file, FileName::Manifest(_)) || is_in_wal(file)) {
-        disk.sync(*file)?;
+/// A write that failed can leave some that no sync will ever save, so the cache is not believed either.
+fn make_durable<'a>(disk: &dyn Disk, files: impl Iterator<Item = &'a FileName>) -> Result<(), Fatal> {
+    for &file in files {
+        disk.sync(file)?;
+        let whole = 0..disk.size(file)?;
+        disk.evict(file, whole);
     }
-    Ok(disk.sync_folder()?)
+    Ok(())
 }
 
 fn is_recycled(file: &FileName) -> bool {

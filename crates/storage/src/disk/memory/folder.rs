@@ -45,6 +45,8 @@ pub struct File {
     pub is_stamped: bool,
     /// What each sector that has changed since the last sync held then, by where it starts.
     synced_sectors: BTreeMap<usize, Box<[u8; SECTOR_BYTES]>>,
+    /// What the disk holds of each sector that is only in the cache, since its write failed.
+    failed_sectors: BTreeMap<usize, Box<[u8; SECTOR_BYTES]>>,
 }
 
 impl Folder {
@@ -127,6 +129,7 @@ impl File {
     pub fn unsync(&mut self, range: Range<usize>) {
         self.is_stamped = false;
         for start in (range.start - range.start % SECTOR_BYTES..range.end).step_by(SECTOR_BYTES) {
+            self.synced_sectors.extend(self.failed_sectors.remove_entry(&start));
             self.synced_sectors.entry(start).or_insert_with(|| {
                 let held = &self.bytes[start..self.bytes.len().min(start + SECTOR_BYTES)];
                 let mut sector = Box::new([0; SECTOR_BYTES]);
@@ -141,7 +144,21 @@ impl File {
         self.synced_sectors.clear();
     }
 
+    pub fn give_up_writing(&mut self) {
+        self.failed_sectors.append(&mut self.synced_sectors);
+    }
+
+    pub fn evict(&mut self, range: Range<usize>) {
+        self.failed_sectors.retain(|start, sector| {
+            if range.contains(start) {
+                self.bytes.iter_mut().skip(*start).zip(&**sector).for_each(|(byte, held)| *byte = *held);
+            }
+            !range.contains(start)
+        });
+    }
+
     fn tear(&mut self, random: &mut Random, keep_chance: f64) {
+        self.evict(0..usize::MAX);
         if !random.random_bool(keep_chance) {
             self.bytes.resize(self.synced_len, 0);
         }

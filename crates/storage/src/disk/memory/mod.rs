@@ -3,6 +3,7 @@
 mod folder;
 
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rand::Rng;
@@ -76,6 +77,14 @@ impl MemoryDisk {
     /// Makes every sync fail until the next crash.
     pub fn fail_syncs(&self) {
         self.folder().syncs_fail = true;
+    }
+
+    /// Syncs work again, with no crash. As in Linux, what they failed to save can still be read until it leaves the
+    /// cache, and no later sync saves it.
+    pub fn mend_syncs(&self) {
+        let mut folder = self.folder();
+        folder.syncs_fail = false;
+        folder.files.values_mut().for_each(File::give_up_writing);
     }
 
     /// Makes every read of one file fail, as a lack of permission would, until this is called again.
@@ -283,6 +292,12 @@ impl Disk for MemoryDisk {
 
     fn can_remember(&self) -> bool {
         true
+    }
+
+    fn evict(&self, name: FileName, bytes: Range<u64>) {
+        if let Some(file) = self.folder().file(name) {
+            file.evict(bytes.start as usize..bytes.end as usize);
+        }
     }
 
     fn page_bytes(&self) -> usize {
