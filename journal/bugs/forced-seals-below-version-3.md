@@ -18,3 +18,11 @@
 - The partition that follows such a seal has no keys' numbers. So a numbered record in doubt was stored twice, and so was an idempotent Kafka producer's retry, while the command promised `unknown`. It now says what will happen.
   No node can mend that at version 2: a replica of release 0.2 may apply the same log, and takes over no table. A client could give up such records, but gets the same answer when a partition has merely expired, where its resend is right.
   Left to try: let `upgrade` do without nodes that are named as lost. `known_issue_below_version_3_a_resend_is_stored_again_after_a_forced_seal` shows it.
+
+## A restore, and a new epoch
+
+The same tester salvaged and restored a cluster of version 2 under an idempotent librdkafka. In 2 of about 30 runs, a record was at the end of the salvaged log and again after the jump. No script repeats it, so the cause is from reading.
+In the run that was kept, six other records had failed as "may be stored", upon which librdkafka raises its epoch and sends all that is unanswered again from zero. A slot knows such a batch by its contents, and rows from version 2 have none.
+
+To doubt an epoch's first batch whenever the row has only numbers would stop that producer for good: each failure raises the epoch again, and only a stored batch changes the row.
+Left to try: have the salvage work the contents out from the log that it reads. `known_issue_a_batch_from_below_version_3_is_not_known_under_a_later_epoch` shows the rule's part.
