@@ -40,6 +40,7 @@ The refusal names the winner's own nonce, under which that makes its change. A l
 
 **Through Kinesis** the change was still blind, since a call keeps its own nonce, which is what stops an SDK's late retry. It now takes turns too, and claims them in that nonce's name.
 It goes on to the next nonce only when a loser has used one up, so every try at one call comes to the same ones, and the change is made once: `below_version_3_a_change_under_its_callers_nonce_undoes_none_and_is_made_once`.
+Beside a node of 0.2, two calls at once through the other nodes lost a change in 17 rounds of 25, and now in none.
 
 ## Clients of release 0.2
 

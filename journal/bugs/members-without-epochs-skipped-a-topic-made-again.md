@@ -22,11 +22,12 @@ kafka-python 3.0.13 skipped with either policy, since it keeps its place in any 
 
 **Fix.** A join has the old id too. That now also has the member's generation, and a checksum of its topics. If those are the same, and one is newer than the id, the node commits that topic's start in the member's name before it joins.
 No generation can begin meanwhile, and that commit has the lowest stamp, so it undoes none. kafka-python is then given no slots, and told at its next heartbeat to join again.
-To expel it would not do: it looks at whether it has lost its slots only once, before the commit that would tell it.
+A member that has been given its slots on this connection, and has neither committed nor been told of a commit there, is left alone. A listener that never commits would otherwise replay the topic at every start.
+To expel kafka-python would not do: it looks at whether it has lost its slots only once, before the commit that would tell it.
 
 **Tests.** The first above, which now has kafka-python and both policies, and `test_a_member_without_epochs_that_joins_again_first_finds_its_group_at_the_start`. Without the fix, all four real members got none of 6 records with `latest`.
 
-**Cost.** kafka-python reads nothing for one heartbeat, which is 3 s. A member that had subscribed to a topic before that was first made also reads it from the start. Its first join after any stream is made looks its topics up.
+**Cost.** kafka-python reads nothing for one heartbeat, which is 3 s. A member that commits, or has just changed nodes, also reads from the start a topic that it had subscribed to before that was first made. Its first join after any stream is made looks its topics up.
 
 ## What is left
 

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 from by_hand import Connection, array, batch, blob, pack, take_text, text
-from confluent_kafka import Consumer, KafkaException, TopicPartition
+from confluent_kafka import OFFSET_INVALID, Consumer, KafkaException, TopicPartition
 from programs import PYTHON_MEMBER, TOOLS, wait_for
 from test_fetches import OFFSET_OUT_OF_RANGE, fetch_until, write
 from test_known_issues import WrongLog, known_issue
@@ -130,7 +130,7 @@ def test_a_member_without_epochs_does_not_commit_an_old_offset_to_a_namesake(sit
 
 
 def test_a_member_without_epochs_that_joins_again_first_finds_its_group_at_the_start(site, consumer):
-    topic, member = site.create("joined-first", 1), Connection(site.nodes)
+    topic, member, speakers = site.create("joined-first", 1), Connection(site.nodes), []
 
     def join(member_id, *topics):
         protocols = array([text("range") + blob(pack("h", 0) + array(list(map(text, topics))) + blob(b""))])
@@ -141,6 +141,7 @@ def test_a_member_without_epochs_that_joins_again_first_finds_its_group_at_the_s
         speaker = text(topic) + answer[2:6] + text(leader)
         assert member.ask(14, 0, speaker + array([text(leader) + blob(b"own")])) == b"\0\0" + blob(b"own")
         assert member.ask(12, 0, speaker) == b"\0\0"
+        speakers.append(speaker)
         return leader
 
     def committed(name):
@@ -148,10 +149,14 @@ def test_a_member_without_epochs_that_joins_again_first_finds_its_group_at_the_s
 
     consumer(topic).commit(offsets=[TopicPartition(topic, 0, 0)], asynchronous=False)
     member_id = join("", topic)
-    make_again(site, topic, 1, 3)
-    wait_for(lambda: member.offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
-    member_id = join(member_id, topic)
-    assert committed(topic) == 0
+    # At first it has shown no use for offsets, and is left with none.
+    for count, expected in [(2, OFFSET_INVALID), (3, 0)]:
+        make_again(site, topic, 1, count)
+        wait_for(lambda n=count: member.offsets(topic, [0], -1) == [(0, n)], lambda: "old")
+        member_id = join(member_id, topic)
+        assert committed(topic) == expected
+        offsets = array([text(topic) + array([pack("iq", 0, 1) + text("")])])
+        assert member.ask(8, 2, speakers[-1] + pack("q", -1) + offsets).endswith(b"\0\0")
     # One that it adds is left to its policy.
     added = site.create("joined-first-later", 1)
     wait_for(lambda: member.offsets(added, [0], -1) == [(0, 0)], lambda: "it is unknown")

@@ -18,6 +18,8 @@ pub(crate) struct GroupState {
     pub new_member: Option<StrBytes>,
     /// A checksum of the member id with which it has committed an offset of a topic that has been made again.
     pub outdated_member: Option<u64>,
+    /// Whether its client has committed, or been told of a commit. That is unknown until it has been given its slots here.
+    pub uses_offsets: Option<bool>,
     /// How many a worker of Connect's has sent.
     pub heartbeats: u8,
     pub stamps: Stamps,

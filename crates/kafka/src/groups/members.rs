@@ -106,6 +106,7 @@ pub(crate) async fn sync(cx: &Context, request: SyncGroupRequest) -> SyncGroupRe
         (Action::Sync(speaker.clone(), assignments.collect()), Action::Sync(speaker, [].into()));
     match wait(cx, &request.group_id, first, again).await {
         Ok(Answer::Synced(synced)) => {
+            lock(&cx.connection.groups).uses_offsets.get_or_insert(false);
             lock(&cx.connection.groups).stamps.renew(&request.group_id, Some(synced.ticket));
             SyncGroupResponse::default()
                 .with_protocol_type(Some(synced.summary.protocol_type.into()))

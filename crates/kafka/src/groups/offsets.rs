@@ -49,6 +49,9 @@ pub(crate) async fn fetch(cx: &Context, request: OffsetFetchRequest) -> OffsetFe
 async fn fetch_group(cx: &Context, group: &str, wanted: Wanted) -> OffsetFetchResponseGroup {
     let found = current_offsets(cx, group, wanted.as_deref().map(slots)).await;
     let (error_code, offsets) = (code(&found), found.unwrap_or_default());
+    if offsets.values().any(|topic| !topic.slots.is_empty()) {
+        lock(&cx.connection.groups).uses_offsets = Some(true);
+    }
     let wanted = wanted.unwrap_or_else(|| {
         let all = offsets
             .iter()

@@ -60,6 +60,10 @@ pub(super) fn split(told: &str) -> (&str, Option<Note>) {
 pub(super) async fn before_join(cx: &Context, request: &JoinGroupRequest) -> Result<Option<Note>> {
     let told = &request.member_id;
     let Some(note) = split(told).1.filter(|it| it.topics == checksum(request)) else { return Ok(None) };
+    // One that never commits would be left with that offset, and read everything again at each start.
+    if lock(&cx.connection.groups).uses_offsets == Some(false) && !note.rests {
+        return Ok(None);
+    }
     let last_stream = cx.cluster().await.last_stream.max(note.last_stream);
     let newer = made_since(cx, request, note.last_stream).await;
     let has_yet_to_rest = note.rests && !is_refused_here(cx, told);
