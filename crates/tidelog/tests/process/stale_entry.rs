@@ -207,6 +207,32 @@ fn a_running_copy_hears_of_a_key_expiry_though_the_holder_does_not_tell_it() {
     });
 }
 
+/// `journal/bugs/a-checkpoint-waited-for-a-silent-node.md`
+#[test]
+fn a_checkpoint_does_not_wait_for_the_settings() {
+    let (cluster, is_silent) = (TestCluster::with_stream(1, 1), Arc::new(Mutex::new(false)));
+    let silence = is_silent.clone();
+    let address = proxy(cluster.addresses(), move |answer| {
+        hide_members(answer);
+        if matches!(answer, NodeFrame::Reply(_, Ok(Response::Resolve(..)))) && *silence.lock().unwrap() {
+            *answer = NodeFrame::Pong;
+        }
+    });
+    let reader = tidelog(&format!("consume s --json --cluster {address}")).spawn();
+    let mut producer = cluster.tidelog("produce s --json").spawn();
+    let mut input = producer.stdin();
+    let mut save_and_read = |value: &str| {
+        writeln!(input, r#"{{"key":"van","value":"{value}"}}"#).unwrap();
+        while reader.next_json()["value"] != value {}
+    };
+    save_and_read("first");
+    *is_silent.lock().unwrap() = true;
+    std::thread::sleep(Duration::from_millis(600));
+    save_and_read("second");
+    writeln!(input, r#"{{"key":"other","value":"numbered","key_seq":1}}"#).unwrap();
+    assert!(reader.next_json()["checkpoint"].is_string());
+}
+
 fn hide_the_hint(answer: &mut NodeFrame) {
     if let NodeFrame::Push(_, Push::KeySeqsMayRepeat) = answer {
         *answer = NodeFrame::Pong;

@@ -80,7 +80,7 @@ async fn print(
         };
         let goes_on = match event {
             Some(GroupEvent::Records(records)) => {
-                if !lines.follow_settings(&records, (client, member.stream()), interrupt).await? {
+                if !lines.follow_settings(&records, None, (client, member.stream()), interrupt).await? {
                     return Ok(());
                 }
                 let starts = lines.records(&records);

@@ -58,16 +58,22 @@ impl Lines {
     }
 
     /// Call this before records are printed, since a node of release 0.2 does not say that their stream has been given a key
-    /// expiry. It waits out an outage, and gives false if it is interrupted first.
+    /// expiry. It waits out an outage, and gives false if it is interrupted first. So it first prints `place`, which is just
+    /// before these records.
     pub async fn follow_settings(
         &mut self,
         records: &Records,
+        place: Option<&Checkpoint>,
         (client, stream): (&Client, &Stream),
         interrupt: &Interrupt,
     ) -> anyhow::Result<bool> {
         let is_known = self.keys_may_expire || records.key_seqs_may_repeat();
         let is_due = self.json && !is_known && self.asked_at.elapsed() >= SETTINGS_INTERVAL;
         if is_due && records.iter().any(|saved| saved.record.key_seq.is_some()) {
+            if let Some(place) = place {
+                self.progress(place.clone());
+                self.flush(interrupt).await?;
+            }
             let admin = self.admin.get_or_insert_with(|| client.admin());
             let (asked_at, ask) = (Instant::now(), async || Ok(admin.stream(&stream.name).await?));
             let Some(latest) = open(ask, client, interrupt).await? else { return Ok(false) };
