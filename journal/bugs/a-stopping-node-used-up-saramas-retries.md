@@ -26,7 +26,7 @@ Staleness now comes first: `a_request_that_has_lain_through_a_pause_is_stale_on_
 **Cause.** From reading. For four seconds the other nodes [prompted it](a-frozen-node-held-kafka-clients.md) every half second, unless it happened to ask on that connection. Each prompt took a retry from a batch and from the records behind it.
 It gains nothing by them, since it moves only the slot that was refused.
 
-**Fix.** Its batches are not refused for that. **Test.** `test_sarama_is_not_prompted_when_a_node_stops`.
+**Fix.** Its batches are not refused for that. **Test.** `test_sarama_is_not_prompted_when_a_node_stops`. The tester's load had 20 records fail in 97 stops before, and none in 98 after.
 
 ## What is left
 
