@@ -1,6 +1,7 @@
 """Java sends failed batches again last first. So without an id it stays in order only if none fails."""
 
 import contextlib
+import itertools
 import os
 import signal
 import struct
@@ -138,8 +139,15 @@ def test_a_node_that_stops_refuses_a_write_only_once_the_others_can_see_it_go(si
     topic, other = site.create("draining", 1), Connection(site.nodes).name_library("sarama")
     producer, _java = other.producer_id(), hold_with_a_request(site, topic)
     os.kill(site.nodes.nodes[0]["pid"], signal.SIGTERM)
+    stored_from = None
     with contextlib.suppress(ConnectionError):
-        next(it for it in range(10_000) if other.produce(topic, batch("reading", producer, it))[0] != 0)
+        for first in itertools.count():
+            sent_at = time.monotonic()
+            if other.produce(topic, batch("reading", producer, first))[0] != 0:
+                break
+            stored_from = sent_at
+    # The process may end before the refusal leaves. Either way, that request must have been held.
+    assert stored_from and time.monotonic() - stored_from >= 0.5, "no request was held"
     time.sleep(0.3)
     assert not is_open(site.nodes.nodes[0]["listen"])
 

@@ -4,7 +4,7 @@
 //! than one machine's clock has been wrong, in a cluster of three or more. Nodes learn
 //! the time from each other's messages, so it may also happen sooner by as long as one of those was held up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidelog_control::Map;
@@ -12,7 +12,7 @@ use tidelog_protocol::Instant;
 
 use super::{Checked, Checker};
 use crate::dice::secs;
-use crate::require;
+use crate::{Host, require};
 
 /// What a message may take when nothing holds it up, a fresh connection included.
 const USUAL_DELAY: Duration = secs(1);
@@ -29,8 +29,9 @@ pub(crate) struct Clocks {
     pub key_life: Option<Duration>,
     /// A slot remembers a producer for this long, even if keys expire sooner.
     pub least_producer_life: Duration,
-    /// A node's or a client's, so that a record's time may seem to be in the future.
-    pub have_been_wrong: bool,
+    /// The furthest that each client's clock has been ahead, and that any node's has been behind.
+    ahead_ms: BTreeMap<Host, i64>,
+    behind_ms: i64,
     ever_wrong: BTreeSet<usize>,
     is_past_outvoting: bool,
     /// The furthest that any node's clock has been out.
@@ -39,11 +40,21 @@ pub(crate) struct Clocks {
 
 impl Clocks {
     /// One clock is set wrong, while the cluster has this `map`.
-    pub fn on_skew(&mut self, node: usize, skew: Duration, map: &Map) {
-        self.worst_skew = self.worst_skew.max(skew);
+    pub fn on_skew(&mut self, host: Host, skew_ms: i64, map: &Map) {
+        let Host::Node(node) = host else {
+            let ahead_ms = self.ahead_ms.entry(host).or_default();
+            return *ahead_ms = skew_ms.max(*ahead_ms);
+        };
+        self.behind_ms = self.behind_ms.max(-skew_ms);
+        self.worst_skew = self.worst_skew.max(Duration::from_millis(skew_ms.unsigned_abs()));
         self.ever_wrong.insert(node);
         self.is_past_outvoting |=
             map.steady_time().is_none() && (self.ever_wrong.len() > 1 || map.voters().len() < 3);
+    }
+
+    /// Whether a node can have found the time of one of this client's records to be in the future.
+    pub fn may_have_seemed_ahead(&self, client: Host) -> bool {
+        self.ahead_ms.get(&client).unwrap_or(&0) + self.behind_ms >= 500
     }
 
     /// The most that the nodes may take for the age, `at` some time, of what was sent `since`.

@@ -11,9 +11,9 @@ pub(crate) struct Jumps {
     pub copies: BTreeSet<Address>,
     /// The same, for those that were declared to be backups.
     pub declared: BTreeSet<Address>,
-    /// An operator has let a halted controller go on, or disks that were put back have been shown up.
+    /// Since it was last healthy, an operator has let a halted controller go on, or disks that were put back have been shown up.
     pub has_gone_back: bool,
-    /// The partitions that a history which was left had ended, or was resharding.
+    /// The partitions that a history which was left had ended, or was resharding, until every machine has joined the new one.
     reopened: BTreeSet<PartitionId>,
     /// How often the ids had jumped when a takeover was last asked for.
     takeover_after: Option<usize>,
@@ -24,9 +24,17 @@ impl Jumps {
         self.takeover_after = Some(map.skipped_partitions().len());
     }
 
-    /// Call this for each map once disks have been put back.
+    /// Call this at each branch once disks have been put back.
     pub fn on_map_of_old_disks(&mut self, map: &Map) {
         self.has_gone_back |= map.has_settled(Cause::ShownUp(0));
+    }
+
+    /// The cluster is healthy, so every jump that its nodes know to be due has been made. One that is away may know of more.
+    pub fn on_healthy(&mut self, running: &[Address], are_all_back: bool) {
+        self.copies.retain(|it| !running.contains(it));
+        self.declared.retain(|it| !running.contains(it));
+        self.has_gone_back = false;
+        self.reopened.retain(|_| !are_all_back);
     }
 
     /// `map` is the next after `old`, in its history or another.
@@ -62,8 +70,11 @@ impl Jumps {
                 && replicas.iter().any(|node| is_in(&self.copies, *node))
                 && 2 * replicas.iter().filter(may_be_old).count() > replicas.len()
         };
+        // The map's word is not enough, or one that called every partition stale would excuse itself.
+        let latest = map.skipped_partitions().last();
+        let is_stale = |id: PartitionId| map.is_stale(id) && latest.is_some_and(|ids| id.0 < *ids.start());
         jump.is_some_and(|ids| id.0 < *ids.start())
-            || self.has_gone_back && map.entangled(id).into_iter().any(|id| map.is_stale(id))
+            || self.has_gone_back && map.entangled(id).into_iter().any(is_stale)
             || map.entangled(id).into_iter().any(|id| self.reopened.contains(&id) || rests_on_copies(id))
     }
 }

@@ -78,7 +78,7 @@ impl Lineage {
                 == (map.voters(), map.coordinator_shards());
             self.have_voters_changed |= !are_same && self.map.bootstrap().is_some();
             self.jumps.on_map(&self.map, map);
-            if self.has_gone_back {
+            if self.has_gone_back && map.branched_at() != self.map.branched_at() {
                 self.jumps.on_map_of_old_disks(map);
             }
             self.map = map.clone();

@@ -321,10 +321,13 @@ impl World {
         let is_of_a_boot = |warning: &str| warning.starts_with("every machine has booted");
         let warnings = status.warnings.into_iter().filter(|it| !is_of_lines(it) && !is_of_a_boot(it));
         let all: Vec<_> = status.problems.into_iter().chain(warnings).collect();
-        for node in self.nodes().filter(|node| all.is_empty() && self.is_running(*node)).collect::<Vec<_>>() {
-            let address = self.address_of(node);
-            self.checker.lineage.jumps.copies.remove(&address);
-            self.checker.lineage.jumps.declared.remove(&address);
+        if all.is_empty() {
+            let running = self.nodes().filter(|node| self.is_running(*node));
+            let running = Vec::from_iter(running.map(|node| self.address_of(node)));
+            let is_back =
+                |node| self.node(node).is_some_and(|it| it.map().branched_at() == self.map().branched_at());
+            let are_all_back = self.nodes().all(is_back);
+            self.checker.lineage.jumps.on_healthy(&running, are_all_back);
         }
         // The operator finishes the upgrade. No key here is written by both kinds of producer, so it has none to claim.
         if let Some(topic) = self.checker.topic.stream.as_ref().filter(|_| self.checker.topic.is_old)

@@ -238,7 +238,9 @@ impl SlotProducer {
         // As docs/kafka.md has it.
         let may_have_been_lost = checker.may_have_forced_the_topic()
             && open.sequence.is_some_and(|it| it.producer <= loss.last_producer)
-            && open.made_at.is_some_and(|at| at.0 < loss.before || checker.clocks.have_been_wrong)
+            && open
+                .made_at
+                .is_some_and(|at| at.0 < loss.before || checker.clocks.may_have_seemed_ahead(self.host))
             && queue.saved_at < loss.start
             && queue.doubted.1 < REMEMBERED_BATCHES;
         queue.saved_at = queue.saved_at.max(*answer.as_ref().unwrap_or(&0));

@@ -126,14 +126,7 @@ impl World {
     pub fn skew_clock(&mut self, host: Host, skew_ms: i64) {
         tracing::info!("{host}'s wall clock is {skew_ms} ms out");
         self.cpu(host).wall_skew_ms = skew_ms;
-        self.checker.clocks.have_been_wrong |= skew_ms.abs() >= 500;
-        if let Host::Node(node) = host {
-            self.checker.clocks.on_skew(
-                node,
-                Duration::from_millis(skew_ms.unsigned_abs()),
-                &self.checker.lineage.map,
-            );
-        }
+        self.checker.clocks.on_skew(host, skew_ms, &self.checker.lineage.map);
     }
 
     /// From now on, each byte that a node receives takes this much of its time. Zero ends that.
