@@ -153,9 +153,26 @@ fn an_observer_comes_forward_after_the_rollback_has_been_made_good() {
 
 #[test]
 fn an_observer_of_an_earlier_boot_has_no_reason_to_call_until_a_node_dies() {
+    return_with_an_old_watermark(|s| s.outsider(P1));
+}
+
+/// A voter that starts meets every node anyway, and every node that starts meets the voters.
+#[test]
+fn nor_has_such_an_observer_if_neither_of_the_two_is_a_voter() {
+    return_with_an_old_watermark(|s| {
+        let (replicas, voters) = (s.members::<3>(P1), s.members::<3>(METADATA));
+        s.assume(!voters.contains(&replicas[0]));
+        // The two have yet to meet, and what the observer then notes must be later than the backup.
+        s.write_through(replicas[0]);
+        s.save(Van(1));
+        s.cast_one(s.nodes().filter(|it| !replicas.contains(it) && !voters.contains(it)))
+    });
+}
+
+fn return_with_an_old_watermark(cast_observer: impl Fn(&mut Stage) -> usize) {
     Scenario::of(8, 1).play(|s| {
         let [b, a, _] = s.members(P1);
-        let (observer, backup) = (s.outsider(P1), s.back_up(b));
+        let (backup, observer) = (s.back_up(b), cast_observer(s));
         s.write_through(observer);
         s.save(Van(1));
         s.wait(secs(3));

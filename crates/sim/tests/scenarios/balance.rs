@@ -5,6 +5,7 @@ use tidelog_protocol::PartitionId;
 
 use tidelog_protocol::wire::AdminChange;
 
+use crate::busy_disks::{Flood, at_full_size};
 use crate::script::*;
 
 const PARTITIONS: [PartitionId; 3] = [P1, P2, PartitionId(3)];
@@ -37,6 +38,31 @@ fn leaders_are_uneven_while_every_disk_is_slow() {
         s.save_everywhere();
         let is_even = s.comes_true(secs(5), |world| leads_any(world, idle));
         s.expect(Promise::Recovery, is_even, "leaders stay uneven on quick disks");
+    });
+}
+
+/// The election would need the vote of a replica whose disk has a queue.
+#[test]
+fn leaders_are_uneven_while_disks_are_flooded_and_a_replica_is_away() {
+    at_full_size(3, 3).play(|s| {
+        let mut flood = Flood::start(s, 4, 8);
+        let [idle, busy, away] = s.members(P1);
+        s.kill(idle);
+        s.save_everywhere();
+        s.start(idle);
+        s.wait(secs(1));
+        let rivals = s.hold(votes().from(idle));
+        s.kill(away);
+        s.until("one leads all", |world| {
+            PARTITIONS.iter().all(|id| world.leader_of((*id).into()) == Some(busy))
+        });
+        s.lift(rivals);
+        s.nodes().for_each(|node| s.throttle_disk(node, 3000));
+        flood.go_on(s, secs(12));
+        s.expect(Promise::Majority, !leads_any(s, idle), "writes have waited for an election");
+        s.nodes().for_each(|node| s.repair_disk(node));
+        let is_even = s.comes_true(secs(30), |world| leads_any(world, idle));
+        s.expect(Promise::Recovery, is_even, "leaders stay uneven once the flood is over");
     });
 }
 

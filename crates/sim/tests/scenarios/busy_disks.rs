@@ -17,7 +17,7 @@ pub fn at_full_size(nodes: usize, partitions: u32) -> Scenario {
 }
 
 /// Gateways that offer a steady rate of large records, and one with a small record now and then.
-struct Flood {
+pub struct Flood {
     heavy: Vec<Producer>,
     light: Producer,
     vans: Vec<Van>,
@@ -28,7 +28,7 @@ struct Flood {
 }
 
 impl Flood {
-    fn start(s: &mut Stage, gateways: usize, megabytes_per_s: u32) -> Self {
+    pub fn start(s: &mut Stage, gateways: usize, megabytes_per_s: u32) -> Self {
         let mut gateway = || s.add_gateway(&[STREAM], Default::default(), None)[0];
         let (heavy, light) = ((0..gateways).map(|_| gateway()).collect(), gateway());
         s.wait(secs(3));
@@ -53,7 +53,7 @@ impl Flood {
     }
 
     /// Gives the light gateway's writes.
-    fn go_on(&mut self, s: &mut Stage, duration: Duration) -> Vec<WriteId> {
+    pub fn go_on(&mut self, s: &mut Stage, duration: Duration) -> Vec<WriteId> {
         let (end, mut light_writes) = (s.now() + duration, Vec::new());
         while s.now() < end {
             self.steps += 1;

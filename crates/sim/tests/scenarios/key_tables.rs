@@ -96,6 +96,20 @@ fn the_pieces_that_work_off_a_large_batch_bring_a_merge_nearer_its_end() {
     }
 }
 
+/// The brake's limit is higher then, and would let one large batch in after another.
+#[test]
+fn such_a_merge_ends_within_ten_seconds_on_slower_disks_too() {
+    Scenario::of(3, 2).with_nodes(|node| node.tuning.piece_bytes = 4096).play(|s| {
+        save_keys(s, 1000, 0);
+        s.slow_all_disks(ms(100));
+        let (merge, began) = (s.merge(P1, P2), s.now());
+        let writes = outrun_the_pieces(s, |world| merge.has_reached(Step::Published, world));
+        let took = s.now() - began;
+        s.expect(Promise::Recovery, took <= secs(10), format_args!("the merge takes {took:?}"));
+        hands_every_row_on(s, &merge, writes);
+    });
+}
+
 /// It offers several times what the pieces carry, and waits behind its own records.
 #[test]
 #[should_panic(expected = "a write waits")]

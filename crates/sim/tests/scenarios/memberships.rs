@@ -52,6 +52,16 @@ fn a_voter_is_elected_with_its_own_removal_in_its_log() {
 
 #[test]
 fn only_a_removed_voter_knows_of_its_removal_and_its_log_is_the_longest() {
+    leave_the_longest_log_with_a_removed_voter(false);
+}
+
+/// Otherwise it passes them on to a candidate, and can then vote for that.
+#[test]
+fn only_a_removed_voter_knows_of_its_removal_and_its_last_entries_do_not_get_through() {
+    leave_the_longest_log_with_a_removed_voter(true);
+}
+
+fn leave_the_longest_log_with_a_removed_voter(are_its_entries_lost: bool) {
     Scenario::of(4, 1).play(|s| {
         let [leader, leaver, other] = s.members(METADATA);
         begin_replacing(s, leader, leaver);
@@ -69,8 +79,10 @@ fn only_a_removed_voter_knows_of_its_removal_and_its_log_is_the_longest() {
         s.wait(secs(3));
         s.kill(leaver);
         s.start(leaver);
+        let tail = are_its_entries_lost.then(|| s.hold(appends(METADATA).from(leaver)));
         s.lift(news);
         s.create("afterwards");
+        tail.into_iter().for_each(|trap| s.lift(trap));
     });
 }
 

@@ -200,6 +200,21 @@ async fn retention_does_not_wait_for_a_read_of_history_that_an_operator_has_gone
     new.tidelog("upgrade --to 3").succeeds();
 }
 
+/// The heir has gone on without those records, so only the read finds where their slots ended.
+#[tokio::test]
+async fn a_read_tells_a_slot_where_it_ended_once_a_lost_object_is_put_back() {
+    let (old, url) = store_of_version_2(2).await;
+    let objects = files_in(&old.folder().join("store/data")).into_iter();
+    let objects = Vec::from_iter(objects.map(|path| (std::fs::read(&path).unwrap(), path)));
+    objects.iter().for_each(|(bytes, path)| std::fs::write(path, vec![0; bytes.len()]).unwrap());
+    let new = restore_without_a_read(&url).await;
+    give_up_table(&new, &new.tidelog("stream describe s --lineage --json").json()["partitions"][0]["id"]);
+    Client::new(&new.addresses()).unwrap().admin().last_key_seq("s", "van-0").await.unwrap();
+    objects.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+    new.tidelog("upgrade --to 3").succeeds();
+    expect_only_those_behind_to_be_told(&new).await;
+}
+
 /// The heirs have read it already, so none waits, and there is nothing for an operator to go on without.
 #[tokio::test]
 #[should_panic(expected = "retention waits")]

@@ -208,7 +208,8 @@ impl Scenario {
                 Err(Err(panic)) => panic::resume_unwind(panic),
             }
         };
-        (first_seed + self.skipped_seeds..first_seed + SEEDS)
+        let skipped = std::env::var("SKIP").ok().and_then(|it| it.parse().ok()).unwrap_or(self.skipped_seeds);
+        (first_seed + skipped..first_seed + skipped + SEEDS)
             .map(move |seed| (seed, watched(|| run(seed))))
             .filter(|(_, run)| run.verdict != Ok(false))
     }
