@@ -65,6 +65,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
   - [New records that went with a retry were acknowledged without their offsets](bugs/a-retry-took-new-records-offsets.md)
   - [A merge waited for one large batch after another](bugs/a-merge-waited-for-batch-after-batch.md)
   - [A light write was refused for the company that it kept](bugs/a-light-write-was-refused-for-its-company.md)
+  - [A producer waits for one commit more after it has changed nodes](bugs/a-producer-waits-one-commit-more-after-a-move.md)
   - [Five known issues that had no test](bugs/five-waits-that-had-no-test.md)
   - [A throttled producer was left behind](bugs/a-throttled-producer-was-left-behind.md)
   - [One cut link could leave a range dead](bugs/one-cut-link-stopped-a-reshard.md)

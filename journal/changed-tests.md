@@ -314,7 +314,7 @@ The second excuse has since been taken out too, and 1,500 seeds need none. An ob
 ## A whole run of the mutants
 
 At dec1571d, 625 of 648 were killed. Most of the others survived since a later rule now covers the case that their scenario plays, and one since its quote had come to match another line.
-No scenario was weakened. Those that were mended have a new test, in which only their own rule helps. These are left:
+No scenario was weakened. Those that were mended have a new test, in which only their own rule helps. These were [mended later](#the-last-ten-mutants):
 
 | mutant | why |
 |---|---|
@@ -331,6 +331,8 @@ Two other things were changed, and a second reader finds the check as strict as 
 | two mutants | They play three seeds, like their scenarios in CI, and not thirty. One took over ten minutes. The other meets [a known issue](bugs/a-client-tried-cut-off-nodes-in-turn.md) at seed 14. |
 
 ## Left as second readers found them
+
+Each of these has since been made stricter, as other parts of this page say.
 
 - The simulator's check of objects that nothing names excuses more than it did in bfbccf96.
 
@@ -432,3 +434,41 @@ The simulator's check that no seal is forced unasked and without cause has one m
 It covers only the partitions that were open at a branch which makes them jump. The expected failure of that bug is now a plain test, with the same lines.
 
 The three expected failures of [backups that are taken in turn](bugs/a-backup-taken-node-by-node-lost-a-partition.md) have moved to `scenarios/starts.rs`. They demand what they did, and more, but after the operator's command where something must be cut.
+
+## The last ten mutants
+
+All are now killed, and no rule was dead. No scenario was weakened.
+
+| mutant | why it had survived | what kills it |
+|---|---|---|
+| a removed voter says what it knows to be committed | That voter now passes its tail on, and can then vote | A second form of its scenario, in which those entries are lost |
+| an observer comes forward unasked | Its observer was always a voter, and those now meet every node at a start | A second form, in which neither node is one |
+| a client is told that the controller is holding its call | A client now waits longer at each node, so the answer came in the end | Its scenario also demands that the client stays. For that it now plays only seeds on which the dead node is neither the entry node nor the controller |
+| a node that was down is told who was given up | The map now says so too, and either word is enough | It now takes out the heeding of both. No test needs the controller's message alone |
+| a read of a topic tells its slots where they ended | An heir now finds that in the records | A test in which the heir had gone on without the object, which is then put back |
+| pieces beyond the brake's limit lower it too | Its two seeds no longer meet a second large batch | Slower disks, on which the merge takes 6 s with the rule and 12 to 31 s without |
+| three about light callers in a flood | Their scenarios failed with no mutant | They play six seeds, since [the known issues](bugs/a-producer-waits-one-commit-more-after-a-move.md) are still open. That of the hidden callers now names the scenario with 256 gateways |
+| no leader is moved for balance while its partition is overloaded | Its seed no longer calls for a move | A short scenario that makes the leaders uneven, and demands that they stay so |
+
+The mutant of the emptied store plays thirty seeds again. That of the nodes which are cut off keeps its three, since its known issue is open.
+
+## Three checks that second readers found weaker
+
+| check | what was done |
+|---|---|
+| the simulator's check of forced seals | Its last two excuses lasted for the rest of a run. That a cluster has gone back now counts only until it is next healthy, and only for partitions from before its latest branch, whatever the map calls stale. That a partition was reopened counts until the cluster is healthy with every machine in the new history |
+| what a Kafka batch may fail for after a loss | Any clock that had ever been wrong excused the times of every batch. Now that producer's own must have been ahead of some node's, by half a second |
+| `test_a_node_that_stops_refuses_a_write_only_once_the_others_can_see_it_go` | It passed if the node ended at once. It now demands that writes were stored after the signal, and that the last one was held |
+
+## Tests that had never been seen to fail
+
+Each has now failed without its fix, and none needed mending.
+
+| how | the tests of |
+|---|---|
+| ten new mutants | settings below version 3, two builds at an upgrade and at `init`, a client's next producer, a checkpoint that is still to be checked, a drill from copied folders, and a restore that is repeated with the other flag |
+| six mutants that had only been fitted to the source | drills, gaps and lost groups |
+| the line taken out by hand | salvaged commits by their terms, and a write-ahead file that there was no room to list |
+| the program or the Python package of 207af5da | the replay after a salvage, a reader through two backups, `join` at a time to come, topics' ids, hundreds of topics, members without epochs, and Connect's workers |
+
+The test with a real worker of Connect's depends on chance: it failed on 207af5da in three runs of four. The two by hand always do.

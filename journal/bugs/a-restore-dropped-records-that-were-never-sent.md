@@ -10,4 +10,4 @@
 
 **Test.** `what_is_taken_in_during_an_outage_is_not_put_in_doubt_by_a_restore`.
 
-**Cost.** After a change of connection, a queue with records in doubt sends new ones a round trip or two later. The first ten are still `unknown`, since a salvaged object has no table of producers.
+**Cost.** After a change of connection, a queue with records in doubt sends new ones a round trip or two later, [which on slow disks can pass the limit](a-producer-waits-one-commit-more-after-a-move.md). The first ten are still `unknown`, since a salvaged object has no table of producers.

@@ -1,11 +1,11 @@
 //! Another cluster takes over the addresses that a producer knows.
 
 use tidelog_client::{PoolOptions, ProducerHandle, Write};
-use tidelog_protocol::wire::{ClientFrame, Forebear, NodeFrame, Request};
+use tidelog_protocol::wire::{AckStatus, ClientFrame, Forebear, NodeFrame, Request};
 use tidelog_protocol::{ClusterId, HashRange, PartitionId};
 
 use crate::model::STREAM;
-use crate::world::{NODES, World};
+use crate::world::{NODES, World, ack};
 
 fn replaced() -> (World, ProducerHandle) {
     let mut world = World::new(1, 1, PoolOptions::default());
@@ -160,4 +160,28 @@ fn what_is_taken_in_during_an_outage_is_not_put_in_doubt_by_a_restore() {
     (world.strangers_are_restored, world.cut_off) = (true, Default::default());
     world.run_ms(3000);
     assert!(world.outcomes[&later].is_saved(), "{:?}", world.outcomes);
+}
+
+/// On slow disks, a commit more can take it past five seconds.
+#[test]
+#[should_panic(expected = "it still waits")]
+fn known_issue_it_waits_for_the_records_in_doubt_though_a_leader_has_answered() {
+    for answer in [AckStatus::Pending, AckStatus::Gap { expected_seq: 0 }] {
+        let mut world = World::new(1, 1, PoolOptions::default());
+        let producer = world.pool.open(STREAM);
+        world.run_ms(10);
+        world.unreachable.insert(PartitionId(1));
+        world.submit(producer, Write::new("van", "in doubt"));
+        world.run_ms(10);
+        world.tell(&NodeFrame::Goodbye("stopping".into()));
+        world.run_ms(50);
+        world.submit(producer, Write::new("van", "later"));
+        world.run_ms(20);
+        let is_sent = |it: &World| it.batches().any(|(_, it)| it.records.windows(5).any(|it| it == b"later"));
+        assert!(!is_sent(&world));
+        let tag = world.batches().last().unwrap().1.tag;
+        world.tell(&ack(tag, answer));
+        world.run_ms(20);
+        assert!(is_sent(&world), "it still waits");
+    }
 }
