@@ -3,7 +3,7 @@
 **Found by** a tester of a3dea9c8. An idempotent producer's heartbeats failed as probably stored, after a planned stop, or with no fault if they had no key. They were not stored.
 aiokafka never raises its epoch, so all its later records for that slot failed too.
 
-**Cause.** Their requests have KafkaJS's versions, and they do not name themselves where they write. So they got its doubts, though they keep their numbers, slots and times at a retry.
+**Cause.** Their requests have KafkaJS's versions, and they do not name themselves where they write. So they got its doubts, though a retry of theirs keeps its numbers, slot and times.
 
 **Fix.** They are [given epoch 1](../../crates/kafka/src/software.rs) with their id, as a Sarama that does not name itself is, and so are judged by its rules. Those differ from any client's only in what they make of a number that is used twice, of a new epoch, and of a gap, which fails at once.
 aiokafka and Java are known by the timeout for transactions that they ask with, and kafka-python by the `client.id` that it makes up.
@@ -11,6 +11,14 @@ aiokafka and Java are known by the timeout for transactions that they ask with, 
 **Test.** `test_other_old_clients_are_not_refused_a_heartbeat_that_kafkajs_would_be`. The tester's script had none fail in either form.
 
 **Cost.** None to them. A KafkaJS that is given such an id, or that timeout, would be taken for one of them.
+
+## The first form lost a record
+
+**Found by** a tester of that fix. kafka-python 2.2 gives a batch's numbers to its next if it runs out of retries. By Sarama's rules an equal record with a later time, on a new connection, was taken for that batch's retry, and acknowledged.
+
+**Fix.** It has the rules of any unknown client, by which that is out of order. It then fails the record, and takes a new id. aiokafka's source never takes a number back.
+
+**Test.** `test_kafka_python_is_not_given_the_offset_of_a_batch_whose_numbers_it_uses_again`.
 
 ## What is left
 

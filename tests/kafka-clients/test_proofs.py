@@ -132,6 +132,20 @@ def test_other_old_clients_are_not_refused_a_heartbeat_that_kafkajs_would_be(sit
     expect(site, topic, ["alive"] * 3)
 
 
+def test_kafka_python_is_not_given_the_offset_of_a_batch_whose_numbers_it_uses_again(site):
+    """It has run out of retries for that one."""
+    topic = site.create("numbers-again", 1)
+    old, new = (Connection(site.nodes, it, client_id="kafka-python-producer-1") for it in (0, 1))
+    *_, producer, epoch = struct.unpack(">ihqh", old.ask(22, 1, struct.pack(">hi", -1, 60_000)))
+
+    def error(connection, first, at):
+        connection.begin_produce(topic, batch("parked", producer, first, epoch, at, "van"), version=7)
+        return struct.unpack_from(">h", connection.receive(), 14 + len(topic))[0]
+
+    errors = [error(old, 0, 1000), error(old, 1, 2000), error(new, 1, 3000), error(new, 1, 2000)]
+    assert errors == [0, 0, OUT_OF_ORDER_SEQUENCE_NUMBER, 0]
+
+
 def test_a_request_for_two_topics_that_kafkajs_repeats_while_it_is_slow_is_stored_once(site):
     """Its first copy has failed at another node, so its retry does not wait for this one's answer."""
     topics = [site.create(f"slow-{n}", 1, "--replicas", 1) for n in (0, 1)]

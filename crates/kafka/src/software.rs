@@ -88,8 +88,8 @@ pub(crate) fn is_kafka_python(api_versions: &[u8]) -> bool {
 /// By default Sarama asks for no ApiVersions, and its batches look just like KafkaJS's. But it asks for its id with no timeout
 /// for transactions, and KafkaJS never raises its epoch. So an epoch above zero tells every node which it is.
 ///
-/// aiokafka and Java up to 2.3 ask with the longest timeout. They and kafka-python 2.2 never use a number twice, and would have
-/// new records fail by KafkaJS's rules. Sarama's do them no harm.
+/// aiokafka and Java up to 2.3 ask with the longest timeout. They and kafka-python 2.2 would have new records fail by KafkaJS's
+/// rules. Sarama's do no harm to the first two, which never give an unanswered batch's numbers to another.
 pub(crate) fn first_epoch(
     (software, client_id): (Software, &str),
     init_version: i16,

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::error::{Error, Result};
 use crate::gaps::Age;
 use crate::records::Batch;
-use crate::software::Software;
+use crate::software::{Software, is_kafka_pythons_id};
 use crate::topic::Topic;
 use crate::{PATIENCE, lock, sarama};
 
@@ -51,6 +51,9 @@ pub(super) fn append(
         theirs.has_latest_time,
         (cx.version, sequence.epoch),
     );
+    // It too is given Sarama's epoch. But its next batch takes a failed one's numbers, and new times mean new records.
+    let is_kafka_python = library == Library::Sarama && is_kafka_pythons_id(&cx.client_id);
+    let library = if is_kafka_python { Library::Other } else { library };
     let print = (library == Library::KafkaJs).then(|| {
         let mut all = Fingerprints::default();
         ours.records().for_each(|it| all.add(&it));
