@@ -22,6 +22,9 @@ Now only a hash that jumps itself has one noted: `a_hash_that_is_already_past_a_
 **Fix.** If this cluster has never had the gap that the reader passed, the reader asks which partition the hash was in just before it. It then looks at all of that partition's hashes which have jumped too, and have no gap of their own noted.
 A reader that had gone on into the children before the first loss jumps from a different offset in each, and now notes each.
 
+**A tester** then had a reader refused when one backup was put back twice. The partition before an empty one is wider than it, and its neighbour's first hashes lie below the one that stands for them.
+Those between two points of the grid are now left out: `a_reader_goes_on_when_a_backup_with_an_empty_child_is_put_back_twice`.
+
 **Tests.** `a_reader_does_not_skip_what_a_second_backup_has_only_in_one_child_of_a_split`, `a_reader_that_had_gone_on_into_a_split_is_refused_only_if_it_would_skip` and `a_reader_goes_on_if_a_second_backup_has_a_split_and_no_more_records`.
 
 **Cost.** Two more lookups, only after a second loss that has undone the first one's jump.
@@ -31,4 +34,6 @@ A reader that had gone on into the children before the first loss jumps from a d
 - A checkpoint that an earlier build has taken or passed on says nothing of gaps, nor does one that `group describe` prints.
 - Only the last gap counts, so a forced seal between the two backups hides the first for its hashes. So does a second backup that has a jump of its own before its further records.
   `known_issue_a_reader_remembers_only_its_last_gap` shows the first. Left to try: a token that lists every gap, and where each ended. Its needless edges have no room for that, so earlier builds could not read it.
+- A checkpoint from inside a reader's first batch beyond a jump can lack the gap, if that was noted for a hash of another child: `known_issue_a_place_within_the_first_batch_beyond_a_jump_lacks_its_gap`.
+  Left to try: note it for each child. The earlier place cannot stand for the gap's start, since a merge raises offsets too, and a wrong start stops a reader that has missed nothing.
 - Partitions narrower than a thousandth of the hashes are only sampled.

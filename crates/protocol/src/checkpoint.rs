@@ -202,6 +202,20 @@ mod tests {
         assert_eq!([0, u64::MAX].map(|hash| *between.get(KeyHash(hash))), [1005, 10]);
     }
 
+    /// The partition that follows the jump has been split, and the batch is of its upper child.
+    #[test]
+    #[should_panic(expected = "the gap is forgotten")]
+    fn known_issue_a_place_within_the_first_batch_beyond_a_jump_lacks_its_gap() {
+        let upper = HashRange::new(KeyHash(1 << 63), KeyHash(u64::MAX)).unwrap();
+        let before = Checkpoint::of(StreamId(1), HashRange::ALL, &RangeMap::filled(10));
+        let mut later = Checkpoint { next: RangeMap::filled(1 << 40), ..before.clone() };
+        later.gap_starts.note(HashRange::ALL, |_| 10..1 << 40);
+        assert!(
+            before.towards(&later, upper, 1 << 40).gap_starts.iter().next().is_some(),
+            "the gap is forgotten"
+        );
+    }
+
     #[test]
     fn release_0_2_reads_a_dated_token_as_the_same_place() {
         for edges in [&[][..], &[0], &[0, 1 << 63], &[5, MADE_AT.0 - 1, MADE_AT.0 + 1]] {

@@ -45,6 +45,12 @@ impl GapStarts {
         self.0.iter().map(|(hash, start)| (*hash, *start))
     }
 
+    /// The hashes that `noted` may stand for. Those between two points of the grid may be another note's.
+    pub fn share_of(&self, noted: KeyHash) -> HashRange {
+        let next = self.0.keys().find(|it| **it > noted).map_or(u64::MAX, |it| it.0 - 1);
+        HashRange::new(noted, KeyHash(next / GRID * GRID)).unwrap_or(HashRange::only(noted))
+    }
+
     /// Those that a token of `range` can carry.
     pub(crate) fn for_a_token(&self, range: HashRange) -> Self {
         let fits = |&(hash, start): &(KeyHash, Offset)| {

@@ -188,6 +188,16 @@ fn a_reader_does_not_skip_what_a_second_backup_has_only_in_one_child_of_a_split(
     assert!(ran.code == Some(1) && ran.stderr.contains("later backup"), "it has skipped records: {ran:?}");
 }
 
+/// The partition before an empty child is wider than it, and its sibling's first hashes are below the one that stands for them.
+#[test]
+fn a_reader_goes_on_when_a_backup_with_an_empty_child_is_put_back_twice() {
+    let cluster = TestCluster::with_stream(3, 1);
+    cluster.save_numbers(40..50);
+    cluster.reshard(&format!("split s {} --at 0000000000000001", cluster.open()[0]["id"]));
+    let lines = after_two_backups(cluster, |_| {}).succeeded().json();
+    assert_eq!(lines.iter().filter(|it| it["value"].is_string()).count(), 10);
+}
+
 /// Before the first loss it had read from both children, and then only the upper one got more, or neither did.
 #[test]
 fn a_reader_that_had_gone_on_into_a_split_is_refused_only_if_it_would_skip() {

@@ -10,7 +10,7 @@
 
 use tidelog_protocol::wire::{LineagePage, Request, Response};
 use tidelog_protocol::{
-    Checkpoint, GapStarts, HashRange, KeyHash, Offset, Partition, PartitionId, RangeMap, StreamId, marks,
+    Checkpoint, GapStarts, HashRange, Offset, Partition, PartitionId, RangeMap, StreamId, marks,
 };
 
 use super::position::Position;
@@ -119,11 +119,7 @@ impl Jumped {
         let partition =
             partition.or((self.start == 0).then_some(range)).and_then(|it| it.intersection(range));
         let Some(partition) = partition else { return Vec::new() };
-        let (own, noted) = (self.hashes.first(), || position.gap_starts.iter().map(|(hash, _)| hash));
-        let is_first = !noted().any(|it| it < own && partition.contains(it));
-        let last = noted().find(|it| *it > own).map_or(partition.last(), |it| KeyHash(it.0 - 1));
-        let share =
-            HashRange::new(if is_first { partition.first() } else { own }, last.min(partition.last()));
+        let share = position.gap_starts.share_of(self.hashes.first()).intersection(partition);
         let runs = share.into_iter().flat_map(|it| position.next().within(it));
         let jumped = runs.filter(|(_, next)| **next >= self.beyond());
         jumped.map(|(hashes, &next)| Self { hashes, next, ..*self }).collect()
