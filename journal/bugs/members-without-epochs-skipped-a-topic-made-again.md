@@ -17,21 +17,36 @@ It joins again, and reads the new topic from the start. Its other topics' offset
 
 ## Members that joined again first
 
-**Found by** a tester. A member that was told that it was out of range joined again before it committed, found no offsets, and began by its reset policy. With `latest`, the default of all three libraries, it skipped.
-kafka-python 3.0.13 skipped with either policy, since it keeps its place in any slot that it has again after a join.
+**Found by** a tester. A member that was told that it was out of range joined again before it committed, found no offsets, and began by its reset policy. With `latest`, which is the default, it skipped.
 
 **Fix.** A join has the old id too. That now also has the member's generation, and a checksum of its topics. If those are the same, and one is newer than the id, the node commits that topic's start in the member's name before it joins.
-No generation can begin meanwhile, and that commit has the lowest stamp, so it undoes none. kafka-python is then given no slots, and told at its next heartbeat to join again.
-A member that has been given its slots on this connection, and has neither committed nor been told of a commit there, is left alone. A listener that never commits would otherwise replay the topic at every start.
-To expel kafka-python would not do: it looks at whether it has lost its slots only once, before the commit that would tell it.
+No generation can begin meanwhile, and that commit has the lowest stamp, so it undoes none.
 
-**Tests.** The first above, which now has kafka-python and both policies, and `test_a_member_without_epochs_that_joins_again_first_finds_its_group_at_the_start`. Without the fix, all four real members got none of 6 records with `latest`.
+**Tests.** The first above, which now has both policies, and `test_a_member_without_epochs_that_joins_again_first_finds_its_group_at_the_start`. Without the fix, the three real members got none of 6 records with `latest`.
 
-**Cost.** kafka-python reads nothing for one heartbeat, which is 3 s. A member that commits, or has just changed nodes, also reads from the start a topic that it had subscribed to before that was first made. Its first join after any stream is made looks its topics up.
+**Cost.** A member that commits also reads from the start a topic that it had subscribed to before that was first made. Its first join after any stream is made looks its topics up.
+
+**A tester** found that the first form left a listener which never commits with offset 0, so that it replayed the topic at every start. It is now done only on a connection that has committed, or been told of a commit.
+
+## An attempt for kafka-python 3
+
+It keeps its place in any slot that it has again after a join, and so skips with either policy. To expel it would not do: it looks at whether it has lost its slots only once, before the commit that would tell it.
+So it was given no slots for one heartbeat, and then told to join again. That mended the test, but a tester found two bugs. It forgot its places in its other topics, and skipped where it had committed nothing. And it throws away a join that ends between two polls, so most that work between polls still skipped.
+
+A second form took away only that topic's slots, until a heartbeat showed that it had noticed. The tester's first script then passed. But a member that polled for 30 ms joined 160 times in 25 s, and read nothing more of any topic.
+A topic that is merely new to a member brings the same round, so this risked plain use, and was undone. `test_kafka_python_3_reads_a_topic_that_was_made_again_from_its_start` is expected to fail.
+
+## librdkafka before 2.1
+
+**Found by** a tester, from reading. It was taken for a library that keeps epochs, so its id had no note. kcat, with 2.0.2, got 2 of 6 records.
+
+**Fix.** It is known by its version, and is in the first test above. With a cooperative assignor it keeps its place as kafka-python 3 does, and still skips.
+One that has reset to the end commits nothing until it has read another record, and goes back to the start only then.
 
 ## What is left
 
 A member that has lost its place in the group meanwhile, or has changed its topics, is a new one, and begins by its policy, as in Kafka.
+So does one that joins again before it has committed on its present connection. It is the same there as a listener that never commits.
 
 Until that commit or join, the member may be given records from its old offset on, ahead of the earlier ones. A consumer that is in no group, or commits nothing, is never told.
 Its fetch is the same bytes as that of one which means that offset of the new topic, so only the rejected way could tell them apart. The two expected failures in `test_fetches.py` show it.

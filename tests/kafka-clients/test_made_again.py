@@ -60,15 +60,29 @@ def test_consumers_that_dial_again_read_a_topic_that_was_made_again_from_its_sta
 def test_members_without_epochs_read_a_topic_that_was_made_again_from_its_start(site, consumer, policy):
     """Those that begin at the end stay connected, so they are told that they are out of range."""
     topic, slots, readers = site.create(f"epochless-{policy}", 2), range(2), {}
-    for client in ["kafkajs", "application", "old-application", "kafka-python"]:
+    # kcat has an old librdkafka, which commits nothing at the end until it has read another record.
+    for client in ["kafkajs", "application", "old-application"] + ["kcat"] * (policy == "earliest"):
         group = f"{client}-{policy}"
         consumer(group).commit(offsets=[TopicPartition(topic, it, 0) for it in slots], asynchronous=False)
         if client == "kafkajs":
             settings = {"group.id": group, "auto.offset.reset": policy}
             readers[group] = site.client(client, "read", topic, settings)
+        elif client == "kcat":
+            flags = [
+                "-u",
+                "-f",
+                "%p %o %k %s\n",
+                "-E",
+                "-X",
+                f"auto.offset.reset={policy}",
+                "-G",
+                group,
+                topic,
+            ]
+            readers[group] = site.start(client, "kcat", "-b", site.bootstrap, *flags)
         else:
-            program = [*PYTHON_MEMBER, 60_000] if client == "kafka-python" else [TOOLS / client, "read"]
-            readers[group] = site.start(client, *program, site.bootstrap, topic, group, policy)
+            words = ["read", site.bootstrap, topic, group, policy]
+            readers[group] = site.start(client, TOOLS / client, *words)
 
     def committed():
         wanted = [TopicPartition(topic, it) for it in slots]
@@ -87,6 +101,8 @@ def test_members_without_epochs_read_a_topic_that_was_made_again_from_its_start(
         site.nodes.tidelog("cluster", "down", "--dir", site.nodes.folder / "data")
         site.nodes.up()
     make_again(site, topic, 2, 3)
+    for node in range(3):
+        wait_for(lambda n=node: Connection(site.nodes, n).offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
     for reader in readers.values():
         reader.process.send_signal(signal.SIGCONT)
     wait_for(lambda: set(counts().values()) == {6}, counts, 90)
@@ -280,3 +296,21 @@ def test_franz_go_commits_in_a_topic_that_was_made_again(site, consumer):
     reader.stop()
     if consumer(topic).committed([TopicPartition(topic, 0)], 60)[0].offset != 3:
         raise WrongLog(reader.complaint())
+
+
+@known_issue("it keeps its place through a join, whatever its group's offset is")
+def test_kafka_python_3_reads_a_topic_that_was_made_again_from_its_start(site, consumer):
+    topic = site.create("kept-place", 1)
+    asker, slot = consumer(topic), TopicPartition(topic, 0)
+    asker.commit(offsets=[TopicPartition(topic, 0, 0)], asynchronous=False)
+    write(site, topic, 0, batch(["old"] * 2, key="van"))
+    reader = site.start("kafka-python", *PYTHON_MEMBER, 60_000, site.bootstrap, topic, topic, "latest")
+    wait_for(lambda: asker.committed([slot], 60)[0].offset == 2, reader.complaint)
+    reader.process.send_signal(signal.SIGSTOP)
+    make_again(site, topic, 1, 3)
+    for node in range(3):
+        wait_for(lambda n=node: Connection(site.nodes, n).offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
+    reader.process.send_signal(signal.SIGCONT)
+    wait_for(lambda: asker.committed([slot], 60)[0].offset == 3, reader.complaint)
+    if not any("new-0-0" in it for it in reader.lines()):
+        raise WrongLog("it has committed past records that it never got")

@@ -18,8 +18,8 @@ pub(crate) struct GroupState {
     pub new_member: Option<StrBytes>,
     /// A checksum of the member id with which it has committed an offset of a topic that has been made again.
     pub outdated_member: Option<u64>,
-    /// Whether its client has committed, or been told of a commit. That is unknown until it has been given its slots here.
-    pub uses_offsets: Option<bool>,
+    /// Whether its client has committed, or been told of a commit.
+    pub uses_offsets: bool,
     /// How many a worker of Connect's has sent.
     pub heartbeats: u8,
     pub stamps: Stamps,
@@ -27,7 +27,8 @@ pub(crate) struct GroupState {
     pub had_backlog: bool,
     /// Its client is to be told its group's offsets without their leader epochs.
     pub wants_no_epochs: bool,
-    /// That keeps its place in a slot that it has again after a join, whatever the group's offset is.
+    /// Its client is too old to keep them, though its library now does.
+    pub is_before_epochs: bool,
     pub is_kafka_python: bool,
     /// The broker that listed the groups when the client last asked here which there are, or for the groups.
     pub lister: Option<BrokerId>,

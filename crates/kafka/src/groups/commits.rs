@@ -36,7 +36,7 @@ const FOR_GOOD: ResponseError = ResponseError::RebalanceInProgress;
 pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     let label = arrival.label;
     let (cx, request) = arrival.decode::<OffsetCommitRequest>().await?;
-    lock(&cx.connection.groups).uses_offsets = Some(true);
+    lock(&cx.connection.groups).uses_offsets = true;
     let (ticket, seq) = lock(&cx.connection.groups).stamps.next(&request.group_id);
     // Dropping this ends its task. A client that has hung up may have committed more elsewhere, and must get no ticket.
     let mut task = JoinSet::new();

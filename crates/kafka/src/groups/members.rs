@@ -106,12 +106,11 @@ pub(crate) async fn sync(cx: &Context, request: SyncGroupRequest) -> SyncGroupRe
         (Action::Sync(speaker.clone(), assignments.collect()), Action::Sync(speaker, [].into()));
     match wait(cx, &request.group_id, first, again).await {
         Ok(Answer::Synced(synced)) => {
-            lock(&cx.connection.groups).uses_offsets.get_or_insert(false);
             lock(&cx.connection.groups).stamps.renew(&request.group_id, Some(synced.ticket));
             SyncGroupResponse::default()
                 .with_protocol_type(Some(synced.summary.protocol_type.into()))
                 .with_protocol_name(Some(synced.summary.protocol.into()))
-                .with_assignment(outdated::assignment(cx, &request.member_id, synced.assignment))
+                .with_assignment(synced.assignment)
         }
         other => {
             let error = other.err().unwrap_or(ResponseError::UnknownServerError);

@@ -50,7 +50,7 @@ async fn fetch_group(cx: &Context, group: &str, wanted: Wanted) -> OffsetFetchRe
     let found = current_offsets(cx, group, wanted.as_deref().map(slots)).await;
     let (error_code, offsets) = (code(&found), found.unwrap_or_default());
     if offsets.values().any(|topic| !topic.slots.is_empty()) {
-        lock(&cx.connection.groups).uses_offsets = Some(true);
+        lock(&cx.connection.groups).uses_offsets = true;
     }
     let wanted = wanted.unwrap_or_else(|| {
         let all = offsets

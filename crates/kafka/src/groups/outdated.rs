@@ -23,12 +23,9 @@ use crate::lock;
 use crate::topic::Topic;
 
 const SEPARATOR: char = '~';
-const RESTS: &str = ".rests";
 /// No more of a subscription is looked at.
 const MAX_TOPICS: i32 = 4096;
 const TOPICS_AT_ONCE: usize = 16;
-/// A version, no topics and no data.
-const NO_SLOTS: &[u8] = &[0; 10];
 
 /// What was so at a member's join.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,20 +34,14 @@ pub(super) struct Note {
     /// A checksum of the topics that it subscribed to. One that it adds later is read from where its policy says.
     topics: u32,
     generation: i32,
-    /// It is given no slots, and must join again. That is the only way to have kafka-python 3 forget where it was.
-    rests: bool,
 }
 
 /// The id that the coordinator knows, and its note. An earlier build's has only the last stream.
 pub(super) fn split(told: &str) -> (&str, Option<Note>) {
     let parts = told.rsplit_once(SEPARATOR).and_then(|(id, note)| {
-        let (note, rests) = note.strip_suffix(RESTS).map_or((note, false), |it| (it, true));
         let (last, more) = note.split_once('.').unwrap_or((note, "0.0"));
         let (last_stream, (topics, generation)) = (StreamId(last.parse().ok()?), more.split_once('.')?);
-        Some((
-            id,
-            Note { last_stream, topics: topics.parse().ok()?, generation: generation.parse().ok()?, rests },
-        ))
+        Some((id, Note { last_stream, topics: topics.parse().ok()?, generation: generation.parse().ok()? }))
     });
     parts.map_or((told, None), |(id, note)| (id, Some(note)))
 }
@@ -61,25 +52,23 @@ pub(super) async fn before_join(cx: &Context, request: &JoinGroupRequest) -> Res
     let told = &request.member_id;
     let Some(note) = split(told).1.filter(|it| it.topics == checksum(request)) else { return Ok(None) };
     // One that never commits would be left with that offset, and read everything again at each start.
-    if lock(&cx.connection.groups).uses_offsets == Some(false) && !note.rests {
+    if !lock(&cx.connection.groups).uses_offsets {
         return Ok(None);
     }
     let last_stream = cx.cluster().await.last_stream.max(note.last_stream);
     let newer = made_since(cx, request, note.last_stream).await;
-    let has_yet_to_rest = note.rests && !is_refused_here(cx, told);
-    let rests = lock(&cx.connection.groups).is_kafka_python && (has_yet_to_rest || !newer.is_empty());
     let member = speaker(told, request.group_instance_id.as_deref(), note.generation);
     for topic in &newer {
         match put_at_start(cx, &request.group_id, &member, topic).await {
             Err(error @ ResponseError::CoordinatorNotAvailable) => return Err(error),
             // Its first commit will do it.
             Err(TRY_AGAIN | ResponseError::RebalanceInProgress | ResponseError::IllegalGeneration) => {
-                return Ok(Some(Note { rests, ..note }));
+                return Ok(Some(note));
             }
             _ => {}
         }
     }
-    Ok(Some(Note { last_stream, rests, ..note }))
+    Ok(Some(Note { last_stream, ..note }))
 }
 
 async fn put_at_start(cx: &Context, group: &str, member: &Speaker, topic: &Topic) -> Result<()> {
@@ -101,17 +90,18 @@ pub(super) async fn id_to_tell(
     generation: i32,
 ) -> String {
     let (id, _) = split(&request.member_id);
-    let follows_epochs = lock(&cx.connection.software).follows_epochs();
+    let is_too_old = lock(&cx.connection.groups).is_before_epochs;
+    let follows_epochs = lock(&cx.connection.software).follows_epochs() && !is_too_old;
     if follows_epochs || &*request.protocol_type != "consumer" || !(cx.connection.has_safeguards)() {
         return id.into();
     }
-    let (last_stream, rests) = match note {
-        Some(note) => (note.last_stream, if note.rests { RESTS } else { "" }),
-        None => (cx.cluster().await.last_stream, ""),
+    let last_stream = match note {
+        Some(note) => note.last_stream,
+        None => cx.cluster().await.last_stream,
     };
-    let told = format!("{id}{SEPARATOR}{}.{}.{generation}{rests}", last_stream.0, checksum(request));
+    let told = format!("{id}{SEPARATOR}{}.{}.{generation}", last_stream.0, checksum(request));
     // The topic may have been made while it waited for the others.
-    if rests.is_empty() && !made_since(cx, request, last_stream).await.is_empty() {
+    if !made_since(cx, request, last_stream).await.is_empty() {
         on_refused(cx, &told);
     }
     told
@@ -150,15 +140,6 @@ fn checksum(request: &JoinGroupRequest) -> u32 {
     topics(request).fold(0, |sum, name| sum.wrapping_add(XxHash3_64::oneshot(&name) as u32))
 }
 
-/// What a member is given in place of its `own` assignment.
-pub(super) fn assignment(cx: &Context, told: &str, own: Bytes) -> Bytes {
-    if !rests(told) {
-        return own;
-    }
-    on_refused(cx, told);
-    Bytes::from_static(NO_SLOTS)
-}
-
 pub(super) fn has_joined_before(told: &str, topic: &Topic) -> bool {
     split(told).1.is_some_and(|note| note.last_stream < topic.stream.id)
 }
@@ -186,13 +167,5 @@ pub(super) fn on_refused(cx: &Context, told: &str) {
 }
 
 pub(super) fn must_join_again(cx: &Context, told: &str) -> bool {
-    rests(told) || is_refused_here(cx, told)
-}
-
-fn is_refused_here(cx: &Context, told: &str) -> bool {
     lock(&cx.connection.groups).outdated_member.is_some_and(|it| it == XxHash3_64::oneshot(told.as_bytes()))
-}
-
-fn rests(told: &str) -> bool {
-    split(told).1.is_some_and(|note| note.rests)
 }
