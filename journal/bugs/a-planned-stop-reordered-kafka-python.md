@@ -12,6 +12,9 @@ With the tester's load, kafka-python 2.2, 2.3 and 3.0 and Java 2.3 had none out 
 
 **Cost.** A stop waits up to 2 s for such a client that is resting, and takes its whole 3 s if one ignores the pause.
 
+**A tester of that fix** had a client beside it that ignored the pause. The stop then took its whole 3 s, kafka-python's pause ended just before the hang-up, and all that it had saved up was reordered, at 8 stops of 16.
+Its pause is now 4.5 s, and the first test demands over four. That load then had none in 22 stops.
+
 ## What is left
 
 kafka-python before 2.3 and Java before 2.4, with a `client.id` of their own. `test_known_issue_an_old_kafka_python_pauses_though_it_has_a_client_id_of_its_own` is expected to fail.

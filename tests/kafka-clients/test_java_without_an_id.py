@@ -78,7 +78,8 @@ def is_told_to_pause_at_a_stop(site, client_id, version=7):
             if n == 5:
                 os.kill(site.nodes.nodes[0]["pid"], signal.SIGTERM)
             connection.begin_produce(topic, batch(str(n)), version=version)
-            if int.from_bytes(connection.receive()[-4:]) >= 3000:
+            # A stop takes up to 3 s, and the node hangs up after that.
+            if int.from_bytes(connection.receive()[-4:]) >= 4000:
                 return connection
     return None
 

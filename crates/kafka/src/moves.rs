@@ -31,6 +31,9 @@ const QUIET: Duration = Duration::from_millis(400);
 /// as long as leaves time to answer that before the node must refuse other clients.
 const REST: Duration = Duration::from_millis(1500);
 
+/// One that stays connected must also pause for as long as the node takes to hang up, once its time is over.
+const EXIT: Duration = Duration::from_millis(1500);
+
 /// From this version on, it is the client that pauses for a quota.
 const FIRST_PRODUCE_TO_PAUSE: i16 = 6;
 /// From its 2.3 on. Earlier versions are those of KafkaJS and aiokafka too, and only a `client.id` that is made up tells them apart.
@@ -79,7 +82,8 @@ impl Stay {
     pub fn throttle_ms(&self) -> i32 {
         let is_ending = self.is_ending.load(Relaxed);
         self.is_told.store(is_ending, Relaxed);
-        if is_ending { RECENT.as_millis() as i32 } else { 0 }
+        let pause = if self.is_of_java.load(Relaxed) { RECENT } else { RECENT + EXIT };
+        if is_ending { pause.as_millis() as i32 } else { 0 }
     }
 
     /// Ends when it is time to hang up.
