@@ -29,3 +29,6 @@ Its cause counts as nobody's choice, so it overrules no other history, and it is
 
 **Cost.** Those partitions wait for all their replicas, or for `node give-up`. A live cluster jumps too, if it meets a drill that has run from snapshots of its leader's disk.
 A leader whose later writes the other node never saw still goes on without a jump, as after a loss of power.
+
+**A tester of that fix** had snapshots of former voters stop a live cluster that had since gone on at an operator's word. Their branch put their index past its own, so it no longer knew them to be left behind.
+They now make none while they are in touch with a map that has left theirs. So if that falls silent they go on as before, without a jump. The test is `old_snapshots_do_not_stop_a_cluster_that_an_operator_has_let_go_on`.

@@ -40,6 +40,8 @@ pub(crate) struct Touched {
 pub(crate) struct Parted {
     /// It parted from this one with a branch that no operator agreed to, so it is of copies that are behind this node.
     pub is_of_copies: bool,
+    /// It has left this one behind, on an operator's word.
+    pub is_chosen: bool,
 }
 
 pub(crate) struct MapCopy {
@@ -198,7 +200,7 @@ impl MapCopy {
                     kinship => {
                         let is_of_copies =
                             kinship == Kinship::Forked && map.has_branched_from(self.map.parts_from(&map));
-                        return Err(Parted { is_of_copies });
+                        return Err(Parted { is_of_copies, is_chosen: kinship == Kinship::Superseded });
                     }
                 }
                 return Ok(());
@@ -212,7 +214,7 @@ impl MapCopy {
                 Point { index, stamp: if let Change::Elected(stamp) = change { stamp } else { after.stamp } };
         }
         if began_here && after.index > self.map.index() {
-            Err(Parted { is_of_copies: false })
+            Err(Parted { is_of_copies: false, is_chosen: false })
         } else {
             Ok(())
         }

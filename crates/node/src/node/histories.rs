@@ -27,6 +27,8 @@ pub(super) struct Histories {
     forks: BTreeMap<NodeId, Instant>,
     /// Those of them that are known to run on old copies. They are only ignored.
     copies: BTreeSet<NodeId>,
+    /// Those whose maps have been seen to leave this node's behind.
+    chosen: BTreeSet<NodeId>,
     /// When a controller of this node's own history last answered a report.
     led_at: Option<Instant>,
     /// When a peer last said that this history is disputed, and its latest branch then.
@@ -87,7 +89,9 @@ impl Node {
     pub(super) fn cause_of_a_dispute(&self) -> Option<Cause> {
         let branch = self.map().branched_at();
         let has_shown = |peer| self.cx.suspicion.exposed_by.get(&peer) == Some(&branch);
-        self.histories.disputers().any(has_shown).then_some(Cause::ShownUp(branch))
+        // A branch would put this map's index past theirs, and they could no longer tell that they have left it behind.
+        let is_left = self.histories.disputers().any(|peer| self.histories.chosen.contains(&peer));
+        (self.histories.disputers().any(has_shown) && !is_left).then_some(Cause::ShownUp(branch))
     }
 
     fn is_told_of_dispute(&self) -> bool {
@@ -142,7 +146,7 @@ impl Node {
             cx.suspicion.said_to_be_given_up.insert(node);
         }
         if has_left_another {
-            (self.histories.forks, self.histories.copies) = Default::default();
+            (self.histories.forks, self.histories.copies, self.histories.chosen) = Default::default();
             self.metadata.leave_other_history(map, cx);
             self.shards.leave_other_history(map, cx);
         }
@@ -301,6 +305,7 @@ impl Node {
         if let Err(parted) = self.map.on_update(update, may_be_left) {
             self.note_fork(from);
             self.histories.copies.extend(parted.is_of_copies.then_some(from));
+            self.histories.chosen.extend(parted.is_chosen.then_some(from));
         } else if self.map.map().index() > before {
             self.histories.forks.remove(&from);
         }

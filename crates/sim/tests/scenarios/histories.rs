@@ -455,3 +455,30 @@ fn known_issue_snapshots_that_are_shown_up_use_offsets_again_if_the_map_has_not_
         s.expect(Promise::Checkpoints, offset > used, format_args!("offset {offset} is used again"));
     });
 }
+
+#[test]
+fn old_snapshots_do_not_stop_a_cluster_that_an_operator_has_let_go_on() {
+    Scenario::of(6, 1).losing_records().reaches("a node was held at a fork").play(|s| {
+        let backups = back_up(s);
+        for node in 0..3 {
+            s.administer(AdminChange::Drain(Host::Node(node).address()));
+            s.wait(secs(10));
+        }
+        let later = back_up(s);
+        put_back(s, &later, Restoration::DeclaredBlocks);
+        s.give_up(3).unwrap().unwrap();
+        s.wait(secs(3));
+        let [old, live] = [0, 3].map(|first| Vec::from_iter((first..first + 3).map(Host::Node)));
+        s.cut(&old, &live);
+        (0..3).for_each(|node| s.restore(node, &backups[node], Restoration::Rebooted));
+        (0..3).for_each(|node| s.start(node));
+        s.wait(secs(5));
+        s.calm();
+        s.wait(secs(12));
+        s.write_through(3);
+        let write = s.send(Van(1));
+        s.wait(secs(5));
+        let is_saved = matches!(s.answer(write), Some(Answer::Saved(..)));
+        s.expect(Promise::Majority, is_saved, "the snapshots hold the live cluster");
+    });
+}
