@@ -584,6 +584,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [Nodes saved records in a history that would not last](bugs/two-histories-both-saved-records.md)
   - [A snapshot that was shown up late vouched for the others](bugs/a-snapshot-vouched-for-the-others.md)
   - [A backup from before the upgrade jumped to the same offsets twice](bugs/an-old-backup-jumped-to-the-same-offsets.md)
+  - [An old give-up let snapshots overrule the live nodes](bugs/an-old-give-up-let-snapshots-overrule-live-nodes.md)
   - [A sole voter misjudged its seeds](bugs/a-sole-voter-misjudged-its-seeds.md)
   - [Three guesses that stay: a false majority, a topic's second jump, and a node without a cluster](bugs/three-guesses-that-stay.md)
   - [A backup that was taken node by node lost a whole partition](bugs/a-backup-taken-node-by-node-lost-a-partition.md)

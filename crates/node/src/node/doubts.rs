@@ -159,7 +159,10 @@ impl Node {
         if notices != Notices::default() && self.version() >= Version::SAFEGUARDS {
             self.cx.ask_controller(ControllerRequest::Notices(self.cx.me, notices));
         }
-        if let Some(given_up) = self.cx.suspicion.given_up_to_tell(&self.cx.store) {
+        // The controller of this map's history knows of the others. Any other would take the word for its operator's.
+        let mut given_up = self.cx.suspicion.given_up_to_tell(&self.cx.store).unwrap_or_default();
+        given_up.retain(|node| !self.map().has_settled(Cause::GivenUp(*node)));
+        if !given_up.is_empty() {
             self.cx.ask_controller(ControllerRequest::GivenUp(given_up));
         }
     }

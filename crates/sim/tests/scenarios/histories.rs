@@ -482,3 +482,24 @@ fn old_snapshots_do_not_stop_a_cluster_that_an_operator_has_let_go_on() {
         s.expect(Promise::Majority, is_saved, "the snapshots hold the live cluster");
     });
 }
+
+#[test]
+fn snapshots_do_not_take_a_give_up_of_the_history_that_they_lack_for_their_own() {
+    Scenario::of(5, 1).losing_records().play(|s| {
+        crate::late_nodes::roll_until(s, P1, |on| on.contains(&4));
+        let backups = back_up(s);
+        s.nodes().for_each(|node| s.cut_power(node));
+        (0..4).for_each(|node| s.start(node));
+        s.wait(secs(5));
+        s.give_up(4).unwrap().unwrap();
+        s.wait(secs(3));
+        put_back(s, &backups[..3], Restoration::Rebooted);
+        let maps = s.hold(Mail::about(|gist| matches!(gist, tidelog_node::Gist::Map)));
+        s.start(3);
+        s.wait(secs(5));
+        s.lift(maps);
+        s.wait(secs(10));
+        let has_chosen = s.map_on(0).unwrap().has_chosen_since(0);
+        s.expect(Promise::Saved, !has_chosen, "the snapshots overrule the live node, unasked");
+    });
+}
