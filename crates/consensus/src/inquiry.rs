@@ -190,6 +190,13 @@ impl Inquiry {
         }
     }
 
+    /// The same, for a replica that has lost its whole log, and so knows of nobody to ask.
+    pub fn hear_of_any(&mut self, node: NodeId) {
+        if self.members.1.voters.is_empty() && node != self.me && self.strangers.insert(node) {
+            self.next_ask = Instant::default();
+        }
+    }
+
     pub fn members(&self) -> impl Iterator<Item = NodeId> {
         self.members.1.iter()
     }

@@ -143,6 +143,7 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
             cx.store.log(self.id).set_demoted(true);
         }
         self.reconcile(&wanted, map, cx);
+        self.group_mut().into_iter().for_each(|group| group.ask_for_members(&wanted));
     }
 
     fn leave_office_if_deposed(&mut self) {

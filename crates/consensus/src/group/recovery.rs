@@ -50,6 +50,13 @@ impl Group {
         }
     }
 
+    /// Its log has just been deleted. The members may not know that, and call no more.
+    pub fn ask_for_members(&mut self, nodes: &[NodeId]) {
+        if let Some(inquiry) = &mut self.inquiry {
+            nodes.iter().for_each(|node| inquiry.hear_of_any(*node));
+        }
+    }
+
     /// Whether only a disk that is in doubt says that the group has no other voter.
     pub fn is_alone(&self) -> bool {
         self.inquiry.as_ref().is_some_and(Inquiry::is_alone)

@@ -503,3 +503,24 @@ fn snapshots_do_not_take_a_give_up_of_the_history_that_they_lack_for_their_own()
         s.expect(Promise::Saved, !has_chosen, "the snapshots overrule the live node, unasked");
     });
 }
+
+#[test]
+fn most_voters_return_late_with_logs_of_the_history_that_is_left() {
+    Scenario::of(3, 1).losing_records().on_seeds(20).play(|s| {
+        let backups = back_up(s);
+        s.rolled(P1);
+        let later = back_up(s);
+        put_back(s, &backups, Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        s.wait(secs(5));
+        let [old, live] = [0..2, 2..3].map(|nodes| Vec::from_iter(nodes.map(Host::Node)));
+        (0..2).for_each(|node| s.stop(node));
+        s.cut(&old, &live);
+        (0..2).for_each(|node| s.restore(node, &later[node], Restoration::Files));
+        (0..2).for_each(|node| s.start(node));
+        s.wait(secs(7));
+        s.calm();
+        s.wait(secs(10));
+        s.until_healthy();
+    });
+}
