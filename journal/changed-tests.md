@@ -399,10 +399,7 @@ The idempotent form of `test_a_node_that_is_told_to_stop_answers_every_write_tha
 When the handover had them sent again, those that the slot no longer remembered were called out of order. It now has the same 51 in flight, from eleven producers, and demands the same.
 It names a library, since an unnamed client that changes producers would be taken for KafkaJS and served one request at a time.
 
-## librdkafka's longer wait, and a first turn
-
-A batch of librdkafka's without an id [now waits as long as its request allows](bugs/a-retry-took-new-records-offsets.md#no-retry-for-as-long-as-the-request-may-wait). So that they still have their timeouts after 8 s, three tests give it `request.timeout.ms=10000`:
-`test_a_partition_that_is_stuck_doubles_and_reorders_nothing`, which has gained a form with the default, `test_a_record_that_was_given_up_is_not_stored_long_after`, and the script `a_retry_takes_new_records_offsets`. Their faults and checks are the same.
+## A connection's first turn
 
 `test_a_kafkajs_heartbeat_without_a_key_is_stored_once_though_its_answer_is_lost` dials its second connection when it needs it. On a slow machine that would otherwise have rested, and [been refused once](bugs/a-late-first-try-doubled-a-keyless-record.md#a-connections-first-turn). It demands the same.
 

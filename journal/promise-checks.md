@@ -18,7 +18,7 @@ The verdicts of older runs below counted only what their scenarios saw. These re
 Held in part: 15 at its count was last run at c5236875, and 17 at a tenth of its rate on a quiet machine at 23d386bb. 127 is checked through a model of the KPL. 128 is new, and only `long-first-requests` checks it.
 29 was missed at 455be6a9, while the harness itself stood still. Where all disks are slow, 50 says that a stop loses nothing, and not how long the failover takes.
 
-**To confirm this after a run:** every scenario must pass. A failure breaks the promises that name it in the checklist.
+**To confirm this after a run:** every scenario must pass but `kafka-stuck-partitions`, and that must have no finding but `KA1 an ack has an offset`. Any other failure breaks the promises that name it in the checklist.
 A promise becomes held when all that is beside it below has gone, in every row that has it.
 
 | broken | by |
@@ -55,7 +55,7 @@ A promise becomes held when all that is beside it below has gone, in every row t
 | 109 | a fork that is not noticed; zeros at the end of every log |
 | 116 | an empty shard that is left out of a list by time, while its page is missing |
 | 119 | writes that outrun a merge |
-| 120 | new records in a batch with retries, after an outage of over 28 s; an ack that librdkafka infers after a reset. Seen once: `kafka-reset-connections` |
+| 120 | new records in a batch with retries; an ack that librdkafka infers after a reset. **Seen: `kafka-stuck-partitions` fails,** and `kafka-reset-connections` did once |
 | 121 | a Kafka retry that looks new after a loss |
 | 123 | an SDK's retry after its receipts have gone |
 | 124 | a planned stop of a starved node |

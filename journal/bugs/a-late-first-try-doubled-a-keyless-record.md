@@ -40,7 +40,7 @@ and that one begins no other. So if the producer has moved meanwhile, its new co
 
 **Tests.** `test_nor_does_one_that_is_its_connections_first_without_a_key`, and the one that follows it.
 
-**Cost.** One retry for each topic, on a later connection that has rested, if the records have old times or the producer's clock is half a second out.
+**Cost.** One retry for each topic, on a later connection that has rested, if the records have old times or the producer's clock is half a second out. In 34 kills of a whole cluster a tester had one send run out of retries, probably for that.
 
 ## What is left
 

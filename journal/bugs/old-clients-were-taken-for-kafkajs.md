@@ -10,7 +10,7 @@ aiokafka and Java are known by the timeout for transactions that they ask with, 
 
 **Test.** `test_other_old_clients_are_not_refused_a_heartbeat_that_kafkajs_would_be`. The tester's script had none fail in either form.
 
-**Cost.** None to them. A KafkaJS that is given such an id, or that timeout, would be taken for one of them.
+**Cost.** By reading, aiokafka can no longer pass the gap of a loss that nobody has declared, and must be started again. A KafkaJS that is given such an id, or that timeout, would be taken for one of them.
 
 ## The first form lost a record
 

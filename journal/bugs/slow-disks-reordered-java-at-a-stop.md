@@ -16,3 +16,5 @@ With syncs of 0.2 s the tester's script had 22 records doubled and two stops of 
 
 With syncs of 0.25 s, on busy cores, three stops of 12 still reordered a key, and none doubled any. The earlier batches waited 3 to 8 s for their partitions, and their slots moved meanwhile.
 That is [the slot that moves](a-planned-stop-doubled-kafka-records.md), for which no hold is long enough. And a write that outlasts the stop's 3 s is in doubt, as after a kill.
+
+A later tester had a librdkafka with a `client.software.name` of its own reordered at about half of all stops, with syncs of 0.1 s, and nine clients on busy cores had some records doubled at 0.15 s. Neither was traced, and a3dea9c8 has both.

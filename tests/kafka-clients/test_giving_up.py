@@ -36,7 +36,7 @@ def test_a_record_that_was_given_up_is_not_stored_long_after(site, retries):
     topic = site.create("given-up", 3, "--replicas", 1)
     (holder,) = holders(site, topic)
     address, errors = site.nodes.nodes[holder]["kafka"], []
-    producer = Producer(site.settings() | {"retries": retries, "request.timeout.ms": 10_000, "log_level": 0})
+    producer = Producer(site.settings() | {"retries": retries, "log_level": 0})
     found = producer.list_topics(topic, 60)
     leaders = {slot: found.brokers[it.leader] for slot, it in found.topics[topic].partitions.items()}
     slot = next(slot for slot, it in leaders.items() if f"{it.host}:{it.port}" != address)

@@ -73,18 +73,14 @@ class Writer(logging.Handler):
         return self.said(f"{address}/\\d+: Added new broker")
 
 
-@pytest.mark.parametrize(
-    ("padding", "timeout_ms"),
-    [(0, 10_000), (100_000, 10_000), (0, 30_000)],
-    ids=["timeouts", "refusals", "outwaited"],
-)
-def test_a_partition_that_is_stuck_doubles_and_reorders_nothing(site, padding, timeout_ms):
-    """With large records the node has no room for all that waits. 30 s is the default timeout."""
+@pytest.mark.parametrize("padding", [0, 100_000], ids=["timeouts", "refusals"])
+def test_a_partition_that_is_stuck_doubles_and_reorders_nothing(site, padding):
+    """With large records the node has no room for all that waits."""
     topic = site.create("stuck", 3, "--replicas", 1)
     (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]
     holder = next(it for it in site.nodes.nodes if it["listen"] == partition["leader"])
     others = ",".join(it["kafka"] for it in site.nodes.nodes if it is not holder)
-    writer = Writer({"bootstrap.servers": others, "request.timeout.ms": timeout_ms}, topic, [])
+    writer = Writer({"bootstrap.servers": others}, topic, [])
     writer.slots = [next(slot for slot, it in enumerate(writer.leaders()) if it != holder["kafka"])]
     writer.write(1)
     with paused(holder):
@@ -92,7 +88,6 @@ def test_a_partition_that_is_stuck_doubles_and_reorders_nothing(site, padding, t
         writer.write(12)
     writer.write(2)
     writer.check(site)
-    assert timeout_ms < 30_000 or all(offset is not None for _, _, offset in writer.acks)
 
 
 def test_a_partition_that_is_stuck_doubles_and_reorders_nothing_of_franz_go(site):

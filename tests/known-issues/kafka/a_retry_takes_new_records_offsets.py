@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A partition is frozen for longer than librdkafka's requests may wait, while that writes to it without an id. It sends its retries in one batch with new records.
+"""A partition is frozen for 12 s, while librdkafka writes to it without an id. It sends its retries in one batch with new records.
 
 Right: an ack has its record's offset, unless that has waited the 8 s after which a batch times out. Needs confluent-kafka.
 """
@@ -19,8 +19,7 @@ def main():
         leader = wait_for(lambda: cluster.partitions("readings")[0]["leader"], "a leader")
         holder = next(it for it in cluster.nodes if it["listen"] == leader)
         brokers = ",".join(it["kafka"] for it in cluster.nodes if it is not holder)
-        settings = {"bootstrap.servers": brokers, "request.timeout.ms": 10_000, "log_level": 0}
-        producers, acks = [Producer(settings) for _ in range(4)], []
+        producers, acks = [Producer({"bootstrap.servers": brokers, "log_level": 0}) for _ in range(4)], []
         found = producers[0].list_topics("readings", 30)
         slots = found.topics["readings"].partitions
         slot = next(n for n, it in slots.items() if f":{found.brokers[it.leader].port}" not in holder["kafka"])

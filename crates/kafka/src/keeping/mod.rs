@@ -52,7 +52,6 @@ pub(crate) struct Keeper {
     recalled: BTreeMap<Slot, (Instant, Vec<Sum>)>,
     hearing: Hearing,
     swept_at: Instant,
-    timed_out_at: Option<Instant>,
 }
 
 struct Account {
@@ -92,7 +91,6 @@ impl Keeper {
             recalled: BTreeMap::new(),
             hearing,
             swept_at: Instant::now(),
-            timed_out_at: None,
         }
     }
 
@@ -117,16 +115,6 @@ impl Keeper {
             self.unanswered.retain(|_, it| it.strong_count() > 0);
             self.swept_at = Instant::now();
         }
-    }
-
-    /// A batch has waited as long as it could.
-    pub fn on_timed_out(&mut self) {
-        self.timed_out_at = Some(Instant::now());
-    }
-
-    /// Requests pile up unread behind those that wait. If each waited its longest, their client would soon hang up.
-    pub fn has_lately_timed_out(&self) -> bool {
-        self.timed_out_at.is_some_and(|at| at.elapsed() < 2 * PATIENCE)
     }
 
     /// Whether any record that is queued or stored will come again.
@@ -308,16 +296,16 @@ impl Kept {
     }
 
     /// Its first record's offset, unless they are stored apart.
-    /// It waits for [`PATIENCE`] `since` it came, and for `overtime` more while its leader answers, or it `outwaits_outages`.
+    /// It waits for [`PATIENCE`] `since` it came, and for `overtime` more while its leader answers.
     pub async fn outcome(
         &self,
         writer: &SlotWriter,
-        (since, overtime): (Instant, Duration),
-        outwaits_outages: bool,
+        since: Instant,
+        overtime: Duration,
     ) -> Result<Option<u64>, AppendError> {
         let giving_up = async {
             tokio::time::sleep_until((since + PATIENCE).into()).await;
-            while outwaits_outages || writer.hears_from_leader(self.slot.0, self.slot.1) {
+            while writer.hears_from_leader(self.slot.0, self.slot.1) {
                 tokio::time::sleep(BACKOFF).await;
             }
         };

@@ -497,19 +497,14 @@ impl Verdicts {
                 timeout_at(until.into(), appending).await.unwrap_or(Err(AppendError::TimedOut))
             }
             Wait::Kept(kept, since, overtime) => {
-                let (software, keeper) = (*lock(&cx.connection.software), &cx.connection.keeper);
-                // It would send its retry in one batch with new records, and no one offset is true of those.
-                let outwaits_outages =
-                    software == Software::Librdkafka && !lock(keeper).has_lately_timed_out();
-                let mut outcome = kept.outcome(&session.writer, (since, overtime), outwaits_outages).await;
-                if outcome == Err(AppendError::TimedOut) {
-                    lock(keeper).on_timed_out();
-                }
-                if software == Software::Franz && lock(keeper).recalls(&kept, since, outcome.is_err()) {
+                let mut outcome = kept.outcome(&session.writer, since, overtime).await;
+                if *lock(&cx.connection.software) == Software::Franz
+                    && lock(&cx.connection.keeper).recalls(&kept, since, outcome.is_err())
+                {
                     outcome = outcome.and(Err(AppendError::TimedOut));
                 }
                 if outcome.is_err() { &mut self.expected } else { &mut self.saved }.push(kept);
-                outcome.map(|offset| offset.unwrap_or_else(|| software.no_offset()))
+                outcome.map(|offset| offset.unwrap_or_else(|| lock(&cx.connection.software).no_offset()))
             }
             Wait::Refused(error, kept) => {
                 self.expected.push(kept);
