@@ -9,4 +9,7 @@ If such a join ends between two polls, it never looks at the answer.
 
 **Test.** `test_kafka_python_reads_though_it_polls_only_for_a_moment`. The tester's script found none stuck in 40.
 
-**Cost.** That second. The client's own bug stays, as on Kafka, for a topic that is made after it has joined.
+**Cost.** That second.
+
+**Left.** The client's own bug stays for one whose polls are shorter than a join, and which works between them. A join must reach a majority's disks, and nothing tells a node when its client polls.
+`test_kafka_python_reads_though_it_works_between_short_polls` is expected to fail. That was not compared with Kafka.

@@ -1,6 +1,10 @@
 """Each client's consumer group, while members come and go and nodes are killed."""
 
+import time
+
+from confluent_kafka.admin import AdminClient
 from programs import PYTHON_MEMBER, wait_for
+from test_known_issues import WrongLog, known_issue
 from upheaval import Traffic, check_exactly_once, kill_each_node
 
 # A group is named for its client. Java's and librdkafka's rebalances are eager, and franz-go's cooperative.
@@ -47,3 +51,18 @@ def test_kafka_python_reads_though_it_polls_only_for_a_moment(site):
     site.nodes.produce(topic, [("van", "reading")])
     member = site.start("kafka-python", *PYTHON_MEMBER, 10, site.bootstrap, topic, topic, "earliest")
     wait_for(member.lines, member.complaint, 30)
+
+
+@known_issue("it throws away a join that ends between two polls, and no node can know when it polls")
+def test_kafka_python_reads_though_it_works_between_short_polls(site):
+    topic, admin = site.create("busy", 1), AdminClient(site.settings())
+    site.nodes.produce(topic, [("van", "reading")])
+    member = site.start("kafka-python", *PYTHON_MEMBER, 1, site.bootstrap, topic, topic, "earliest", 2)
+
+    def has_joined():
+        return topic in [it.group_id for it in admin.list_consumer_groups().result(60).valid]
+
+    wait_for(has_joined, member.complaint)
+    time.sleep(5)
+    if not member.lines():
+        raise WrongLog("it has joined, and reads nothing")
