@@ -82,14 +82,15 @@ fn a_checkpoint_of_a_drill_is_valid_only_there_and_in_what_is_restored_from_that
 /// The cluster goes back to a backup with the numbers below 10, and a reader passes that jump. It then goes back to one with
 /// what `second` has added. This gives the reader's next run.
 fn after_two_backups(cluster: TestCluster, second: impl Fn(&TestCluster)) -> Ran {
-    after_two_backups_from(cluster, second, String::new)
+    after_two_backups_from(cluster, second, String::new, |_| {})
 }
 
-/// The same, where `flags` say where the reader was before the first loss.
+/// The same, where `flags` say where the reader was before the first loss, and `edit` changes its place before the second.
 fn after_two_backups_from(
     mut cluster: TestCluster,
     second: impl Fn(&TestCluster),
     flags: impl Fn() -> String,
+    edit: impl Fn(&mut Checkpoint),
 ) -> Ran {
     let mut back_up = |write: &dyn Fn(&TestCluster), name: &str| {
         write(&cluster);
@@ -111,7 +112,9 @@ fn after_two_backups_from(
         cluster.tidelog(&format!("consume s --json --until-end {flags}")).run()
     };
     let last = go_back(&backups[0], 20..30, &flags()).succeeded().json().pop().unwrap();
-    go_back(&backups[1], 30..40, &format!("--checkpoint {}", last["checkpoint"].as_str().unwrap()))
+    let mut place = last["checkpoint"].as_str().unwrap().parse().unwrap();
+    edit(&mut place);
+    go_back(&backups[1], 30..40, &format!("--checkpoint {place}"))
 }
 
 /// Its place is then in a jump that was given up, just as one of a drill's would be.
@@ -198,6 +201,22 @@ fn a_reader_goes_on_when_a_backup_with_an_empty_child_is_put_back_twice() {
     assert_eq!(lines.iter().filter(|it| it["value"].is_string()).count(), 10);
 }
 
+/// Its upper hashes are still at the start, so the merged child is listed for those.
+#[test]
+#[should_panic(expected = "it has skipped records")]
+fn known_issue_a_reader_that_is_past_a_jump_only_in_part_skips_a_second_backups_merged_child() {
+    let second = |cluster: &TestCluster| {
+        let open = cluster.open();
+        cluster.reshard(&format!("merge s {} {}", open[0]["id"], open[1]["id"]));
+        cluster.save_numbers(10..20);
+    };
+    let upper = "8000000000000000..ffffffffffffffff".parse().unwrap();
+    let ran = after_two_backups_from(TestCluster::with_stream(3, 2), second, String::new, |it| {
+        it.next.set(upper, 0)
+    });
+    assert!(ran.code == Some(1) && ran.stderr.contains("later backup"), "it has skipped records: {ran:?}");
+}
+
 /// Before the first loss it had read from both children, and then only the upper one got more, or neither did.
 #[test]
 fn a_reader_that_had_gone_on_into_a_split_is_refused_only_if_it_would_skip() {
@@ -219,7 +238,7 @@ fn a_reader_that_had_gone_on_into_a_split_is_refused_only_if_it_would_skip() {
             place.replace(format!("--checkpoint {}", cluster.place_at_end("s")));
             save(true, usize::from(has_more));
         };
-        let ran = after_two_backups_from(TestCluster::with_stream(3, 1), second, || place.take());
+        let ran = after_two_backups_from(TestCluster::with_stream(3, 1), second, || place.take(), |_| {});
         assert!(
             ran.code == Some(has_more.into()) && ran.stderr.contains("later backup") == has_more,
             "{ran:?}"
