@@ -14,6 +14,6 @@ It looks in each turn, so a folder that has been stopping in this way is mended 
 **Test.** `voters_that_return_with_logs_of_the_history_that_is_left_catch_up`.
 
 **A tester of that fix** found no leader elected in one run of seven, if they met the others late. An empty log names nobody to ask, and the others had already called.
-It now asks the voters of its map. The test is `most_voters_return_late_with_logs_of_the_history_that_is_left`.
+It now asks the voters of its map, in each inquiry of that run: a peer's watermark can begin another. The tests are the two `…_voters_return_late_with_logs_of_the_history_that_is_left`.
 
 **Cost.** Groups' commits that only those logs had are lost, as `node give-up` had said that they might be.

@@ -20,6 +20,8 @@ pub(crate) struct GroupMembership<M: StateMachine, Office> {
     /// The group has let it go during this boot. Its log stays on disk: a lagging member may still count this
     /// node as a voter, and if the replica came back without the log, the two would make a majority.
     is_given_up: bool,
+    /// Its log has been deleted during this boot, so each inquiry must be told whom to ask.
+    has_begun_again: bool,
     snapshot_after_bytes: u64,
     ask_at: Instant,
 }
@@ -33,6 +35,7 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
             vacated_in: None,
             wanted: Vec::new(),
             is_given_up: false,
+            has_begun_again: false,
             snapshot_after_bytes,
             ask_at: Instant(0),
         }
@@ -85,6 +88,9 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
         let mut around = cx.around();
         let applied = replica.group.applied();
         replica.group.hear_of(&self.wanted);
+        if self.has_begun_again {
+            replica.group.ask_for_members(&self.wanted);
+        }
         replica.advance(&mut around, &mut observe);
         if replica.group.applied() != applied && replica.group.leading_term().is_some() {
             replica.group.announce_commit();
@@ -143,7 +149,7 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
             cx.store.log(self.id).set_demoted(true);
         }
         self.reconcile(&wanted, map, cx);
-        self.group_mut().into_iter().for_each(|group| group.ask_for_members(&wanted));
+        self.has_begun_again = true;
     }
 
     fn leave_office_if_deposed(&mut self) {

@@ -50,7 +50,7 @@ impl Group {
         }
     }
 
-    /// Its log has just been deleted. The members may not know that, and call no more.
+    /// Its log has been deleted. The members may not know that, and call no more.
     pub fn ask_for_members(&mut self, nodes: &[NodeId]) {
         if let Some(inquiry) = &mut self.inquiry {
             nodes.iter().for_each(|node| inquiry.hear_of_any(*node));

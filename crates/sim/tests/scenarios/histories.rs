@@ -524,3 +524,24 @@ fn most_voters_return_late_with_logs_of_the_history_that_is_left() {
         s.until_healthy();
     });
 }
+
+#[test]
+fn three_of_five_voters_return_late_with_logs_of_the_history_that_is_left() {
+    Scenario::of(5, 1).bootstrapped_by(5).losing_records().play(|s| {
+        let backups = back_up(s);
+        s.rolled(P1);
+        let later = back_up(s);
+        put_back(s, &backups, Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        s.wait(secs(5));
+        let [old, live] = [0..3, 3..5].map(|nodes| Vec::from_iter(nodes.map(Host::Node)));
+        (0..3).for_each(|node| s.stop(node));
+        s.cut(&old, &live);
+        (0..3).for_each(|node| s.restore(node, &later[node], Restoration::Files));
+        (0..3).for_each(|node| s.start(node));
+        s.wait(secs(7));
+        s.calm();
+        s.wait(secs(10));
+        s.until_healthy();
+    });
+}
