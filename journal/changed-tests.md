@@ -365,6 +365,9 @@ These demanded a release while a voter was dead or had no store, which is [how r
 **On progress they are weaker, by design:** no release is demanded until the voter is mended or replaced, and the limits of 30 or 40 s count from then. No promise needs that release, and two new tests demand it once disks or the map are filling.
 The renamed test forbids it only while that node still votes, which is right for five nodes, and keeps its deadline but for the 10 s that it waits. The expected failure of frequent elections fills the disks, since it would otherwise fail by the new rule, and not for its own reason.
 
+**That reading missed something, which the mutants showed.** Once every voter had to find an object, five rules about disputes mattered only on full disks or with a large map, and their tests passed without them. `pressed_disputes.rs` plays those cases, and each fails under its mutant.
+So it was with the refilling of an emptied store, which other looks hid. Its test is as it was, and has a twin with one node.
+
 ## Groups that are made just after a loss
 
 A member no longer makes a group at the end in the week after a loss. So `go_back_twice` and `a_member_that_has_not_seen_its_group_since_a_restore_does_not_undo_its_deletion` make theirs with `group reset` first, at the same place. Their faults and checks are as they were.

@@ -39,7 +39,17 @@ fn a_store_that_is_emptied_during_an_upload_is_claimed_again() {
 
 #[test]
 fn an_emptied_store_gets_back_more_objects_than_one_look_finds_missing() {
-    let scenario = without_pages(3, 64).with_stream(|it| it.local_retention = secs(3600));
+    refill_an_emptied_store(without_pages(3, 64));
+}
+
+/// No other voter makes it look again, and the look in every twelfth round only names a sole holder's objects.
+#[test]
+fn an_emptied_store_gets_them_all_back_from_one_node_too() {
+    refill_an_emptied_store(without_pages(1, 64).bootstrapped_by(1).with_stream(|it| it.replicas = 1));
+}
+
+fn refill_an_emptied_store(scenario: Scenario) {
+    let scenario = scenario.with_stream(|it| it.local_retention = secs(3600));
     scenario.variant("1,088 objects".into()).play(|s| {
         let stream = s.map().stream_named(STREAM).unwrap().id;
         s.save_everywhere();

@@ -67,6 +67,7 @@ mod moves;
 mod object_store;
 mod other_stores;
 mod overtaking;
+mod pressed_disputes;
 mod producers;
 mod readers;
 mod receipts;
