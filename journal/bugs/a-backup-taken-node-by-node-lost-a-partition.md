@@ -38,4 +38,5 @@ The test is `a_backup_whose_voters_were_copied_first_can_be_given_up`. A node th
 
 ## What is left
 
-If every holder is given a later folder after the cut, they set aside what was given up, and none has the shorter file. The whole one is an orphan, which `dump` reads. `known_issue_holders_that_all_return_…` shows it.
+If every holder is given a later folder after the cut, or after the forced seal of a backup's open partition, they set aside what was given up, and none has the shorter file. The whole one is an orphan, which `dump` reads. `known_issue_holders_that_all_return_…` shows it.
+Left to try: make the shorter file from the whole one, if its digest at the cut agrees.
