@@ -443,7 +443,7 @@ All are now killed, and no rule was dead. No scenario was weakened.
 |---|---|---|
 | a removed voter says what it knows to be committed | That voter now passes its tail on, and can then vote | A second form of its scenario, in which those entries are lost |
 | an observer comes forward unasked | Its observer was always a voter, and those now meet every node at a start | A second form, in which neither node is one |
-| a client is told that the controller is holding its call | A client now waits longer at each node, so the answer came in the end | Its scenario also demands that the client stays. For that it now plays only seeds on which the dead node is neither the entry node nor the controller |
+| a client is told that the controller is holding its call | A client now waits longer at each node, so the answer came in the end | Its scenario also demands that the client stays, if the dead node is neither the entry node nor the controller |
 | a node that was down is told who was given up | The map now says so too, and either word is enough | It now takes out the heeding of both. No test needs the controller's message alone |
 | a read of a topic tells its slots where they ended | An heir now finds that in the records | A test in which the heir had gone on without the object, which is then put back |
 | pieces beyond the brake's limit lower it too | Its two seeds no longer meet a second large batch | Slower disks, on which the merge takes 6 s with the rule and 12 to 31 s without |
@@ -472,3 +472,17 @@ Each has now failed without its fix, and none needed mending.
 | the program or the Python package of 207af5da | the replay after a salvage, a reader through two backups, `join` at a time to come, topics' ids, hundreds of topics, members without epochs, and Connect's workers |
 
 The test with a real worker of Connect's depends on chance: it failed on 207af5da in three runs of four. The two by hand always do.
+
+## A second reading of the latest changes
+
+A reader who wrote none of them compared these with what they were.
+
+| change | verdict |
+|---|---|
+| the check of forced seals | Its new cause is needed by the fix, and holds only once disks have really been put back, for stale partitions, until the cluster is healthy. The other changes only end excuses sooner. Stricter on the whole |
+| what a Kafka batch may fail for | Stricter. Two skews that add up to half a second now count, which is true of the system |
+| `an_operator_waits_for_a_large_clusters_reports` | **It was weaker,** since it passed over the seeds on which the entry node or the controller dies. It plays them again, and only the new demand leaves them out |
+| the reader's look-ahead, the observer of an earlier boot, and the stopping node's refusal | As strict or stricter: the same faults, with a shorter limit, a second form and one more demand |
+| the three backups that are taken in turn | They demand the same records. Where something must be cut they need a command first, which the expected failures did not: that is the fix's cost, and they also demand that nothing is cut without it |
+| members without epochs | The first now waits until every node knows the new topic before it resumes them, so it is **easier in that timing,** and no longer meets a node that is behind. It is stricter in its clients and policies. The second is narrower than its expected failure, since its member must have committed |
+| KafkaJS's heartbeat, Connect's workers, and the reader through two backups | As strict. The last also demands its error's words |

@@ -236,14 +236,15 @@ fn a_node_is_not_safe_to_stop_just_after_another_has_died() {
 fn an_operator_waits_for_a_large_clusters_reports() {
     Scenario::of(72, 1).in_zones(3).play(|s| {
         let [_, dead, next] = s.members(P1);
-        let entry_node = s.cast_one(s.connected_to(Host::Operator));
-        s.assume(entry_node != dead && s.leader_of(METADATA) != Some(dead));
+        let is_in_touch =
+            s.connected_to(Host::Operator).any(|node| node != dead) && s.leader_of(METADATA) != Some(dead);
         s.cut_power(dead);
         let call = s.call(Request::Admin(AdminRequest::SafeToStop(Host::Node(next).address())));
         let dials = s.dials_of(Host::Operator);
         let is_answered = s.comes_true(secs(5), |world| world.reply(call).is_some());
         s.expect(Promise::Recovery, is_answered, "safe-to-stop is never answered");
-        s.expect(Promise::Recovery, s.dials_of(Host::Operator) == dials, "it leaves a node that is in touch");
+        let has_left = s.dials_of(Host::Operator) != dials;
+        s.expect(Promise::Recovery, !(is_in_touch && has_left), "it leaves a node that is in touch");
     });
 }
 
