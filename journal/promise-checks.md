@@ -6,59 +6,111 @@ Each run before f03cd7d had nine or ten scenarios at once on eight cores, which 
 
 ## Where each promise stands
 
-A promise is broken if any [known issue](../README.md#known-issues), or [exception](../audit/CHECKLIST.md#exceptions-that-the-documents-claim) (X), takes something from it, though its scenarios pass.
-The verdicts of older runs below counted only what their scenarios saw. These rest on [the last whole run](#2b7cc887-seed-5520417), and on [the workloads at 4379d870](#4379d870-workloads-and-new-scenarios).
+A promise is broken if any [known issue](../README.md#known-issues), or [exception](../audit/CHECKLIST.md#exceptions-that-the-documents-claim) (X), takes something from it, though its scenarios pass. So is one that a run has seen broken, with no fix since.
+The verdicts of older runs below counted only what their scenarios saw. These are for c441165d, with the known issues as of 1e965a52. They rest on the whole audit at a3dea9c8 (seed 4401), on the first 65 of its 252 scenarios at c441165d (seed 4402), on [a record of three APIs](#c441165d-a-record-of-three-apis), and on testers' runs at a3dea9c8 and 9db341d3.
 
 | verdict | promises |
 |---|---|
-| held (69) | 1, 7 to 11, 13 to 15, 17, 23, 25 to 29, 31, 32, 34, 37, 38, 41, 42, 44, 45, 50 to 52, 54, 56, 57, 60 to 69, 71 to 73, 77, 84 to 86, 90, 91, 94 to 97, 102 to 104, 108, 110 to 114, 117, 118, 122, 125, 127, 128 |
-| broken (56) | 2 to 6, 12, 16, 18 to 22, 24, 30, 33, 35, 36, 39, 40, 43, 46 to 49, 53, 55, 58, 59, 70, 75, 76, 78 to 83, 87, 89, 92, 98 to 101, 105 to 107, 109, 115, 116, 119 to 121, 123, 124, 126 |
-| mostly not checked (3) | 74 (the examples and the demo), 88 (that a client cannot speak Raft) and 93. What is checked of them held |
+| held (56) | 15, 23, 25 to 27, 29, 31, 32, 34, 38, 40, 44, 45, 50 to 52, 54, 56, 60 to 69, 71 to 73, 77, 90, 91, 95, 97, 103, 108, 110 to 112, 114, 116 to 118, 122, 125, 128, 129, 137, 141, 142, 144, 145, 150, 154 |
+| broken in plain use, or after one fault (38) | 3 to 7, 12, 17, 18, 21, 22, 24, 30, 33, 39, 46, 48, 49, 53, 59, 81 to 86, 89, 92, 96, 104, 113, 115, 119, 123, 124, 127, 131 to 133 |
+| broken only by several faults, a disaster or release 0.2 (55) | 1, 2, 8 to 11, 13, 14, 16, 19, 20, 28, 35 to 37, 41 to 43, 47, 55, 57, 58, 70, 75, 76, 78 to 80, 87, 94, 98 to 102, 105 to 107, 109, 120, 121, 126, 130, 134 to 136, 138 to 140, 143, 148, 149, 151, 153, 155 |
+| not checked (6) | 74, 88, 93, 146, 147, 152 |
 
-Held in part: 15 at its count was last run at c5236875, and 17 at a tenth of its rate on a quiet machine at 23d386bb. 127 is checked through a model of the KPL. 128 is new, and only `long-first-requests` checks it.
-29 was missed at 455be6a9, while the harness itself stood still. Where all disks are slow, 50 says that a stop loses nothing, and not how long the failover takes.
+Each is in the row of the least that breaks it, going by the README's headings, so many in the second row are broken by disasters too.
+A promise of the brief counts for every API and client. 3 to 7, for one, are in the second row only through Kafka's and Kinesis's clients.
+Going back to a backup undoes whatever came after it. That is counted against the promises about records, offsets and readers, and not against those about reshards, settings or commits that were made meanwhile.
 
-**To confirm this after a run:** every scenario must pass but `kafka-stuck-partitions`, and that must have no finding but `KA1 an ack has an offset`. Any other failure breaks the promises that name it in the checklist.
-A promise becomes held when all that is beside it below has gone, in every row that has it.
+- **Not checked:** the audit has nothing for 146, 147 and 152, and little for 74, 88 and 93. What it has held. X22 says only that a container and a unit are untried, which 74 does not name.
+- **Held in part:** the checklist says what is left out, which is much for 129, 145, 150 and 154. 15 at its count was last run at 9db341d3. 51 is checked only to 30 s.
+- **Held only as worded:** 129, since the new records that fail as probably stored are the same as earlier ones. 137 allows the word `unknown`, and 154 the listed ways past `--memory`.
+- **Held since a fix:** 29 failed in `storm` at a3dea9c8, and [28817d3b mends that](bugs/a-checkpoint-waited-for-a-silent-node.md).
+
+**To confirm this after a run:** every scenario must pass. A failure breaks the promises that name it in the checklist.
+A promise becomes held when no known issue or exception takes from it. The tables name the chief ones, and the first leaves out most of what takes several faults.
+
+### Broken in plain use, or after one fault
 
 | broken | by |
 |---|---|
-| 2, 46, 47 | a snapshot with memory, and a tail that is not passed on; every copy gone alike; a foreign `wal-N`; and the stubs, replicas of the bucket and clones below. Seen: `documented-loss` |
-| 3, 5 | retries without a Kafka id; Kinesis calls that are made again; KafkaJS's retries. Seen: `kafka-reset-connections` and others, whose checks allow it |
-| 4, 19, 35, 80, 105 | a snapshot with memory; an old folder that is not declared |
-| 6 | X15: through Kinesis it is up to the consumer |
-| 12, 48 | starved nodes, and hundreds of gateways at them; stalled or narrow disks; thin links; a shut window; a backlog; five replicas with cut links and a bad disk; 1,000 nodes; a clean stop or a loss of power beside a dead replica. Seen: `life-after-giving-a-node-up`, which demands that wait. **Seen: `one-thin-link` failed once** |
-| 16, 36, 98 | a changing group beside a thin holder |
+| 3, 5, 46 | retries of a Kafka producer without an id (X13); Kinesis calls that are made again; some retries of KafkaJS, librdkafka, Sarama 1.45 and Connect |
+| 4, 33, 82, 86 | two partitioners that put a key in two slots, or an `ExplicitHashKey` (X26) |
+| 6, 7 | X15: through Kinesis, parents before children is up to the consumer |
+| 12, 48 | starved nodes, and hundreds of gateways at them; stalled or narrow disks; a backlog on a thin link; 1,000 nodes; a frozen node, for most of Kafka's clients (X6, X10, X12) |
+| 17, 119 | writes that outrun a merge's key table; new producers that wait for a roll |
 | 18 | X16: `unknown` without a deadline, if keys expire |
-| 19, 87 | the word `unknown` as a sequence number |
-| 20 | a record that was given up, behind the next producer's |
-| 21, 22, 126 | a first reading that failed elsewhere; an ancestor's keys that are given up |
-| 24, 92 | ways past `--memory`; a flood of new connections; the soak's rise |
-| 30, 101 | a checkpoint or a first contact at another cluster; a Kafka consumer behind retention and a jump; `dump` of an old orphan; X24 |
-| 33 | X26: an `ExplicitHashKey` |
-| 39, 43, 79 | a young group after a restore, or one that was deleted before it |
-| 40 | a pipe that is shared |
+| 21, 22 | a first reading that failed at another producer; X16 |
+| 24, 92 | the ways past `--memory` (X19); the soak's rise; gateways that stall a starved cluster |
+| 30, 113 | a Kafka consumer without leader epochs keeps its old place in a topic that is made again |
+| 39, 96 | half a line, when `consume`'s disk fills or it is killed; X20 |
 | 49 | new producers that wait for a roll, at a node whose producers have twice their share of its memory |
-| 53 | a third node that trickles; a leader that kept its partitions for 5.7 s on a thin link; X11 |
-| 55 | a copy of a sole replica |
-| 58, 59 | stubs in a last copy |
-| 70, 106 | a partition that waits for its ancestors' keys, or for a topic's others; alike batches that fail after a loss |
-| 75, 78, 99 | a replica of the bucket that every voter which answers sees; a clone that stamps the store first |
-| 76 | after a loss, a partition's writes wait for the object with its ancestors' keys |
-| 81 | KafkaJS's records that are taken for retries, and its retries that are not |
-| 82, 115 | an old key in a second slot; a claim that outlives an interrupted read; the 65,000 keys |
-| 83 | librdkafka's pause; overloaded disks; a frozen node; 120 nodes. Seen: their scripts |
-| 89 | a revoked credential, at a node without a seed or at nodes that are cut off |
-| 100 | changes of settings below version 3 |
-| 105 | a needless seal on slow replicas |
-| 107 | a restore that is tried again below version 3; retention that waits for a lost page |
+| 53 | X11: a slow node in a cluster that has found itself full |
+| 59 | only because it repeats 46, 48, 49 and 53. What breaks it alone takes several faults: stubs in the last copies, and damage that keeps shared files |
+| 81, 132 | idempotent retries that are stored twice: KafkaJS's when its answers are held, and librdkafka's with `socket.max.fails=0`. For 81, Sarama 1.45's wrong numbers too |
+| 83 | franz-go's 5 s between questions; overloaded disks; 120 nodes; X12 |
+| 84 | franz-go can join its group afresh when a node is killed. [The table of clients](../docs/kafka.md#clients) admits that, and [it was seen](#c441165d-a-record-of-three-apis) |
+| 85 | `cleanup.policy=compact` is taken, and nothing is compacted |
+| 89 | X21: a node that is cut off does not know of a revocation |
+| 104 | a stopping node that is named with its port closed; a write that outlasts the stop's 3 s. Seen: with syncs of 150 ms at 9db341d3, planned stops doubled records of producers without an id, which was not traced |
+| 115 | the 65,000 keys; keys that are reordered when native producers first come |
+| 123 | an SDK's retry that names no call, or comes after its receipts have gone |
+| 124 | a planned stop of a node that is starved or has slow syncs; kafka-python before 2.3, with a `client.id` of its own |
+| 127 | a proxy that drops the KPL's `User-Agent` |
+| 131 | the issues of KafkaJS, librdkafka, Sarama, franz-go, kafka-python and Connect |
+| 133 | too many retries that wait, one that takes over 4 s, records that are given up, or a slot that moves just then |
+
+### Broken only by several faults, a disaster or release 0.2
+
+| broken | by |
+|---|---|
+| 1, 8, 9, 10, 14, 138 | a first node that goes on alone from an old disk; nodes that go on beside a backup; a copy of a sole replica. Each saves records in a history of its own. For 138, also snapshots that look like a loss of power |
+| 2, 47 | a snapshot with memory; every copy gone alike; a forced seal, or the loss of the metadata majority (X1 to X3); stubs; a foreign `wal-N`; and the two histories above |
+| 11 | five replicas that elect nobody; a replica that waits though a majority is up (X4) |
+| 13, 28, 35, 42, 130 | snapshots and backups that use offsets again, and a second backup behind a jump, so that a reader which resumes skips records |
+| 16, 36, 41, 98 | a changing group beside a thin holder. For 36, also copies that are all damaged alike |
+| 19, 87 | the word `unknown` as a sequence number (X25). For 19, also an old folder that is not declared (X5), and for 87 the KCL on a shard that is lost |
+| 20 | a record that was given up, behind the next producer's |
+| 37 | a copy of keys that have jumped over a loss |
+| 43, 79 | a young group after a restore, or one that was deleted before it |
+| 55 | X18: a copy of a sole replica |
+| 57 | a resumed process that no clock shows, even with `--strict-recovery` |
+| 58 | stubs in the last copies; a foreign `wal-N` |
+| 70, 80, 105, 139 | an old folder that makes a false majority; a salvage of copies; a start that `--keep-to` kept, and later folders |
+| 75, 78, 99, 149 | a replica of the bucket that every voter which answers sees; a clone that reaches the store first; a sole replica's lost object |
+| 76, 106 | after a loss, a partition waits for its ancestors' keys, or for a topic's others. For 106, also alike batches that fail, and a Kafka group that is stopped though it missed nothing |
+| 94 | a first node's old disk, or a node that honoured a revoked `admin.toml`, must be wiped by hand |
+| 100, 143 | changes of settings below version 3, or by a client of release 0.2 |
+| 101, 148 | a client at a drill; a checkpoint of release 0.2, or a first contact, at another cluster. For 101, also a node that has yet to hear of a deletion (X24) |
+| 102 | an old backup that is put back file by file is taken for a move |
+| 107 | a withdrawn salvage's objects; a restore that is tried again below version 3; retention that waits for a lost page |
 | 109 | a fork that is not noticed; zeros at the end of every log |
-| 116 | an empty shard that is left out of a list by time, while its page is missing |
-| 119 | writes that outrun a merge |
-| 120 | new records in a batch with retries; an ack that librdkafka infers after a reset. **Seen: `kafka-stuck-partitions` fails,** and `kafka-reset-connections` did once |
-| 121 | a Kafka retry that looks new after a loss |
-| 123 | an SDK's retry after its receipts have gone |
-| 124 | a planned stop of a starved node |
+| 120 | new records in a batch with retries, after a long outage; an ack that librdkafka infers amid resets. Seen: `kafka-stuck-partitions` and `kafka-reset-connections` |
+| 121, 126, 140 | a Kafka retry that looks new after a loss; ancestors' keys that are given up; a forced seal below version 3 |
+| 134, 153 | an old key in a second slot, until the upgrade has ended |
+| 135 | a consumer passes a gap without a word |
+| 136 | a member's id that was learnt below version 3 |
+| 151 | a damaged object of the right size is not listed |
+| 155 | a node whose seeds lead to no cluster honours a revoked `admin.toml` |
+
+## c441165d: a record of three APIs
+
+Someone who wrote none of the system recorded what clients sent and got back, apart from the audit, on three cores of a machine with a load average of over 100. The folders were in memory. Partitions split, merged or rolled about once a second.
+**All nine runs passed their checks: of 408,272 records, none that was saved was lost, doubled or reordered.** One thing that those checks do not demand broke 84.
+
+| runs | clients | faults | records |
+|---|---|---|---|
+| 2, on three and five nodes | native producers, idempotent librdkafka and boto3 write the same keys of one topic, and two gateways relay the same numbered readings. Each API reads it, as does a group whose members change | 32, one at a time: kills, stops, pauses, whole, partial and one-way cuts, and wipes | 191,920 |
+| 1 | the same | 21, with two nodes of three away, and all killed at once | 94,912 |
+| 1 | native, with deadlines, seeks, groups and an object store | 27, with losses of power, and old and damaged folders | 23,082 |
+| 4 | idempotent Java 3.9, franz-go 1.17, Sarama 1.62 and librdkafka, each with a group. Two runs had franz-go alone | 78, mostly kills of one node or of all | 78,254 |
+| 1 | boto3, with polls, subscriptions and an object store | 16: kills, stops, pauses and cuts | 20,104 |
+
+The first three were judged by a new checker, for 2 to 5, 7, 12, 13, 18 to 21, 28, 35, 36, 39, 40, 46, 62, 63, 81 to 84, 86, 120 and 123, as far as their clients show them. The others had earlier testers' checkers.
+Ten flaws were planted in one record, one at a time, and the new checker caught each: a loss, a double, two reorderings, two skips, a group's repeat, a wrong offset, a refused record that was stored, and a late ack.
+
+- **franz-go joined its group afresh when nodes were killed,** in three runs of four. In one, with 13 kills of single nodes, it read 1,594 records again. In another, with 15, it read none again. It skipped nothing, and the other three clients repeated nothing. The documents say about one consumer in a hundred, of a later franz-go, and the known issues do not list it.
+- **Waits.** In the first three runs, from when there was a majority, a native write took at most 1.5 s, and librdkafka's 3.3 s. boto3's took up to 6.1 s, and were given no limit: each try went to a random node, even one that was cut off, and waited 2 s there.
+- Of three trials at 9db341d3, one failed, since its script named a client that does not exist.
+- **The checklist** has all 155 promises as they were listed at bfbccf96. 154 are word for word, and 151 has since been made stronger.
 
 ## Five Kafka clients, at 85d0e939
 
