@@ -8,8 +8,9 @@ All three stopped with `Metadata has forked`, and again at each start: 3 runs of
 **Cause.** They took the new history's map, as they should. But a node deleted its log of the metadata group then only if that map gave it no vote, since a voter's map may have come from a peer while its log is right.
 So they kept logs with committed entries that the leader's lacked.
 
-**Fix.** A node looks at the map that its log has led to. If its own map has left that one behind, it deletes that log and its shards', and catches up as after damage.
-It looks in each turn, so a folder that has been stopping in this way is mended too.
+**Fix.** Where it would have stopped, a node looks at the map that its log has led to. If its own map has left that one behind, it deletes that log and its shards', and catches up as after damage.
+So a folder that has been stopping in this way is mended too.
+At first it looked in every turn, and a tester had snapshots of all the voters delete the only logs that there were. It now takes a leader that shows the fork: `snapshots_of_every_voter_keep_their_logs_…`.
 
 **Test.** `voters_that_return_with_logs_of_the_history_that_is_left_catch_up`.
 

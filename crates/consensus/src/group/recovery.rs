@@ -9,7 +9,7 @@ use crate::inquiry::{
     Conclusion, DEMAND_LASTS, Footing, Inquiry, InquiryId, LogReport, NOTHING_WILL_DO, SKIPPED_TERMS,
 };
 use crate::log::memberships_after;
-use crate::message::{Body, WireEntry};
+use crate::message::{Body, Message, Raft, WireEntry};
 use crate::{Membership, Misgivings, Peers, Surroundings, Trust};
 
 impl Group {
@@ -267,16 +267,30 @@ impl Group {
     /// A rollback that left no trace can lead the others to commit new entries in place of saved ones. Raft would
     /// not notice, and this replica would go on serving records that its group disowns.
     pub(super) fn stop_if_forked(&self, after: LogPosition, entries: &[WireEntry], commit: u64) {
-        let committed_by_both = commit.min(self.raw.raft.raft_log.committed);
-        let terms = std::iter::once(after.term).chain(entries.iter().map(|entry| entry.term));
-        for (index, term) in (after.index..=committed_by_both).zip(terms) {
-            assert!(
-                self.raw.raft.raft_log.term(index).ok().is_none_or(|ours| ours == term || ours == 0),
+        if let Some(index) = self.fork_in(after, entries, commit) {
+            panic!(
                 "{:?} has forked at entry {index}: another node's disk went back in time, and saved entries may now \
                  be in this folder alone. See 'What cannot be detected' in docs/operations.md",
                 self.id
             );
         }
+    }
+
+    /// Whether the message is from a leader that has committed other entries in place of this replica's.
+    pub fn is_forked_by(&self, Message(body): &Message) -> bool {
+        matches!(body, Body::Raft(_, Raft::Append { after, commit, entries }) if self.fork_in(*after, entries, *commit).is_some())
+    }
+
+    fn fork_in(&self, after: LogPosition, entries: &[WireEntry], commit: u64) -> Option<u64> {
+        let committed_by_both = commit.min(self.raw.raft.raft_log.committed);
+        let terms = std::iter::once(after.term).chain(entries.iter().map(|entry| entry.term));
+        let is_shared = |index, term| {
+            self.raw.raft.raft_log.term(index).ok().is_none_or(|ours| ours == term || ours == 0)
+        };
+        (after.index..=committed_by_both)
+            .zip(terms)
+            .find(|(index, term)| !is_shared(*index, *term))
+            .map(|it| it.0)
     }
 
     /// Whether it may help a candidate, itself included, whose log ends at `last`.

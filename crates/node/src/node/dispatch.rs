@@ -345,6 +345,12 @@ impl Node {
 /// The Raft groups taken together, be they partitions, coordinator shards or the metadata group.
 impl Node {
     fn on_raft_message(&mut self, from: NodeId, log: LogId, message: tidelog_consensus::Message) {
+        if !matches!(log, LogId::Partition(_))
+            && self.map().has_chosen_since(0)
+            && self.groups().any(|group| group.id() == log && group.is_forked_by(&message))
+        {
+            self.forget_superseded_logs();
+        }
         let mut has_room = || {
             let bytes = message.blocks().map(|block| block.len()).sum();
             self.admission.may_follow((&self.cx.store).into())

@@ -153,7 +153,7 @@ impl Node {
     }
 
     /// A voter's logs are kept when its map is left behind, since that may have come from a peer. But if the metadata group's
-    /// has led there, they are all of that history. Call this in each turn too, since a start takes a while to replay it.
+    /// has led there, they are all of that history. Call this only once a leader has shown a fork: there may be no other logs.
     pub(super) fn forget_superseded_logs(&mut self) {
         let (cx, map) = (&mut self.cx, self.map.map());
         if self.metadata.forget_superseded_log(map, cx) {

@@ -338,7 +338,6 @@ impl Node {
         self.batcher.set_cluster(map.nodes().len(), cx.router.hops());
         cx.suspicion.on_reconciled(map, &mut cx.store);
         self.batcher.hurry_writes(|partition| map.settled_since(partition).is_none());
-        self.forget_superseded_logs();
         self.carry_out_effects();
         self.unpark();
     }
@@ -383,7 +382,6 @@ impl Node {
     /// Gives everything that it hosts its turn, and says when one next has work.
     fn advance_hosts(&mut self, net: &mut dyn Network) -> Instant {
         let sees_a_fork = self.histories.is_disputed();
-        self.forget_superseded_logs();
         let shown_up = self.cause_of_a_dispute();
         let metadata_at = self.metadata.turn(&mut self.map, sees_a_fork, shown_up, &mut self.cx);
         self.follow_map();

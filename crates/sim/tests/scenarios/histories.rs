@@ -548,3 +548,20 @@ fn three_of_five_voters_return_late_with_logs_of_the_history_that_is_left() {
         s.until_healthy();
     });
 }
+
+#[test]
+fn snapshots_of_every_voter_keep_their_logs_beside_a_node_that_has_left_them_behind() {
+    Scenario::of(4, 1).losing_records().play(|s| {
+        let backups = back_up(s);
+        put_back(s, &backups, Restoration::DeclaredBlocks);
+        s.give_up(0).unwrap().unwrap();
+        s.wait(secs(3));
+        let elections = s.hold(raft_to(tidelog_node::Purpose::Campaign, METADATA));
+        (0..3).for_each(|node| s.restore(node, &backups[node], Restoration::Rebooted));
+        (0..3).for_each(|node| s.start(node));
+        s.wait(secs(10));
+        s.lift(elections);
+        s.wait(secs(5));
+        expect_problem(s, "the controller changes nothing");
+    });
+}
