@@ -18,3 +18,8 @@ At first it looked in every turn, and a tester had snapshots of all the voters d
 It now asks the voters of its map, in each inquiry of that run: a peer's watermark can begin another. The tests are the two `…_voters_return_late_with_logs_of_the_history_that_is_left`.
 
 **Cost.** Groups' commits that only those logs had are lost, as `node give-up` had said that they might be.
+
+## What is left
+
+If a shard's replica has caught up just before its log is deleted, its leader sends it nothing more. That was one seed in about 200 of `three_of_five_voters_return_late_…`, with `SKIP=23 TAKES=1` when this was written.
+A restart of that node has the leader begin again, by reading. Left to try: tell the leader, as a restart does. It has no test of its own.
