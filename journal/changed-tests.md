@@ -486,3 +486,7 @@ A reader who wrote none of them compared these with what they were.
 | the three backups that are taken in turn | They demand the same records. Where something must be cut they need a command first, which the expected failures did not: that is the fix's cost, and they also demand that nothing is cut without it |
 | members without epochs | The first now waits until every node knows the new topic before it resumes them, so it is **easier in that timing,** and no longer meets a node that is behind. It is stricter in its clients and policies. The second is narrower than its expected failure, since its member must have committed |
 | KafkaJS's heartbeat, Connect's workers, and the reader through two backups | As strict. The last also demands its error's words |
+
+## A reader's own look-ahead
+
+Without its rule, the reader of `a_reader_does_not_wait_behind_its_own_look_ahead` had come to need only 1.4 to 2.5 s, so the mutant survived. The limit is now 1.2 s, for 3. With the rule it needs about 0.6 s, and a hundred seeds pass.

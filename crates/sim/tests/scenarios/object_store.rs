@@ -375,7 +375,7 @@ fn a_reader_does_not_wait_behind_its_own_look_ahead() {
         until_released(s, last);
         let options = ReaderOptions { until_end: true, buffer_bytes: 64 << 10, ..ReaderOptions::default() };
         let reader = s.read(options);
-        let has_finished = s.comes_true(secs(3), |world| *world.progress(reader) == Progress::Finished);
+        let has_finished = s.comes_true(ms(1200), |world| *world.progress(reader) == Progress::Finished);
         s.expect(Promise::Recovery, has_finished, "the reader waits for each partition that it looks into");
     });
 }
