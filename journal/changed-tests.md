@@ -490,3 +490,11 @@ A reader who wrote none of them compared these with what they were.
 ## A reader's own look-ahead
 
 Without its rule, the reader of `a_reader_does_not_wait_behind_its_own_look_ahead` had come to need only 1.4 to 2.5 s, so the mutant survived. The limit is now 1.2 s, for 3. With the rule it needs about 0.6 s, and a hundred seeds pass.
+
+## A second reading of the store's and the forced seals' tests
+
+| change | verdict |
+|---|---|
+| the simulator's operator asks for no takeover | Stricter: the same check of objects must now pass unaided |
+| `booted_clones.rs` | The same faults and demands, but they now hold only while the older objects are kept. **That is weaker, by design:** a clone that has the store for six hours deletes history, which it did not before. An expected failure shows that, and a new test demands that nothing goes sooner |
+| a node that returns with a dropped child, and the emptied store | As strict. Each is played as before, and in a second form |
