@@ -425,7 +425,7 @@ The same reader found as strict the changes under "A dispute after a contest", "
 
 | test | what was done |
 |---|---|
-| `test_members_without_epochs_read_a_topic_that_was_made_again_from_its_start` | It has the same fault and checks, with kcat as a fourth client. It is also played with no restart, by members that begin at the end. |
+| `test_members_without_epochs_read_a_topic_that_was_made_again_from_its_start` | It has the same fault and checks, and waits until every node knows the new topic. It is also played with no restart, by members that begin at the end. |
 | `test_a_member_without_epochs_that_joins_again_first_finds_its_group_at_the_start` | It was expected to fail. Its member now syncs after each join, as real ones do, and has committed. It also checks that a member which has not, and a topic which is added, are left alone. |
 
 ## Snapshots that are shown up now jump

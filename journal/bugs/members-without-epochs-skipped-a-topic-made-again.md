@@ -36,16 +36,15 @@ So it was given no slots for one heartbeat, and then told to join again. That me
 A second form took away only that topic's slots, until a heartbeat showed that it had noticed. The tester's first script then passed. But a member that polled for 30 ms joined 160 times in 25 s, and read nothing more of any topic.
 A topic that is merely new to a member brings the same round, so this risked plain use, and was undone. `test_kafka_python_3_reads_a_topic_that_was_made_again_from_its_start` is expected to fail.
 
-## librdkafka before 2.1
+## An attempt for librdkafka before 2.1
 
-**Found by** a tester, from reading. It was taken for a library that keeps epochs, so its id had no note. kcat, with 2.0.2, got 2 of 6 records.
-
-**Fix.** It is known by its version, and is in the first test above. With a cooperative assignor it keeps its place as kafka-python 3 does, and still skips.
-One that has reset to the end commits nothing until it has read another record, and goes back to the start only then.
+A tester saw that it is taken for a library that keeps epochs, so its id has no note. kcat, with 2.0.2, got 2 of 6 records. It was then known by its version, and got all six.
+But it commits nothing until it has passed its old offset, which can take days. Another tester had it read a new topic rightly from the start, and then be sent back to read 3,200 records again. So this was undone.
+`test_a_member_of_an_old_librdkafka_does_not_commit_an_old_offset_to_a_namesake` is expected to fail. Left to try: have it join again at its first heartbeat after the topic is made.
 
 ## What is left
 
-A member that has lost its place in the group meanwhile, or has changed its topics, is a new one, and begins by its policy, as in Kafka.
+A member that has lost its place in the group meanwhile, or has changed its topics, as some do while one is absent, is a new one, and begins by its policy, as in Kafka.
 So does one that joins again before it has committed on its present connection. It is the same there as a listener that never commits.
 
 Until that commit or join, the member may be given records from its old offset on, ahead of the earlier ones. A consumer that is in no group, or commits nothing, is never told.

@@ -60,26 +60,12 @@ def test_consumers_that_dial_again_read_a_topic_that_was_made_again_from_its_sta
 def test_members_without_epochs_read_a_topic_that_was_made_again_from_its_start(site, consumer, policy):
     """Those that begin at the end stay connected, so they are told that they are out of range."""
     topic, slots, readers = site.create(f"epochless-{policy}", 2), range(2), {}
-    # kcat has an old librdkafka, which commits nothing at the end until it has read another record.
-    for client in ["kafkajs", "application", "old-application"] + ["kcat"] * (policy == "earliest"):
+    for client in ["kafkajs", "application", "old-application"]:
         group = f"{client}-{policy}"
         consumer(group).commit(offsets=[TopicPartition(topic, it, 0) for it in slots], asynchronous=False)
         if client == "kafkajs":
             settings = {"group.id": group, "auto.offset.reset": policy}
             readers[group] = site.client(client, "read", topic, settings)
-        elif client == "kcat":
-            flags = [
-                "-u",
-                "-f",
-                "%p %o %k %s\n",
-                "-E",
-                "-X",
-                f"auto.offset.reset={policy}",
-                "-G",
-                group,
-                topic,
-            ]
-            readers[group] = site.start(client, "kcat", "-b", site.bootstrap, *flags)
         else:
             words = ["read", site.bootstrap, topic, group, policy]
             readers[group] = site.start(client, TOOLS / client, *words)
@@ -314,3 +300,20 @@ def test_kafka_python_3_reads_a_topic_that_was_made_again_from_its_start(site, c
     wait_for(lambda: asker.committed([slot], 60)[0].offset == 3, reader.complaint)
     if not any("new-0-0" in it for it in reader.lines()):
         raise WrongLog("it has committed past records that it never got")
+
+
+@known_issue("it may commit nothing for days, and to send it back then would have it read all that again")
+def test_a_member_of_an_old_librdkafka_does_not_commit_an_old_offset_to_a_namesake(site, consumer):
+    topic = site.create("too-old", 1)
+    member = Connection(site.nodes).name_library("librdkafka", "2.0.2")
+    wait_for(lambda: member.offsets(topic, [0], -1) == [(0, 0)], lambda: "it is unknown")
+    protocols = array([text("range") + blob(b"")])
+    answer = member.ask(11, 0, text(topic) + pack("i", 120_000) + text("") + text("consumer") + protocols)
+    member_id = text(take_text(take_text(answer[6:])[1])[0])
+    speaker = text(topic) + answer[2:6] + member_id
+    assert member.ask(14, 0, speaker + array([member_id + blob(b"own")])) == b"\0\0" + blob(b"own")
+    make_again(site, topic, 1, 3)
+    wait_for(lambda: member.offsets(topic, [0], -1) == [(0, 3)], lambda: "old")
+    member.ask(8, 2, speaker + pack("q", -1) + array([text(topic) + array([pack("iq", 0, 2) + text("")])]))
+    if consumer(topic).committed([TopicPartition(topic, 0)], 60)[0].offset == 2:
+        raise WrongLog("its group skips two records")

@@ -27,8 +27,6 @@ pub(crate) struct GroupState {
     pub had_backlog: bool,
     /// Its client is to be told its group's offsets without their leader epochs.
     pub wants_no_epochs: bool,
-    /// Its client is too old to keep them, though its library now does.
-    pub is_before_epochs: bool,
     pub is_kafka_python: bool,
     /// The broker that listed the groups when the client last asked here which there are, or for the groups.
     pub lister: Option<BrokerId>,

@@ -79,14 +79,6 @@ pub(crate) fn ranks_commits_by_epoch(software: Software, api_versions: &[u8]) ->
     software == Software::Librdkafka && names(api_versions).windows(5).any(is_such)
 }
 
-/// librdkafka keeps leader epochs only from 2.1. A wrapper gives its own version before that of librdkafka.
-pub(crate) fn is_before_epochs(software: Software, api_versions: &[u8]) -> bool {
-    let mut versions = names(api_versions).rsplit(|it| !b"0123456789.".contains(it));
-    let last = versions.find(|it| it.contains(&b'.'));
-    software == Software::Librdkafka
-        && last.is_some_and(|it| it.starts_with(b"1.") || it.starts_with(b"2.0."))
-}
-
 /// With the name's length, since confluent-kafka-python has it too.
 pub(crate) fn is_kafka_python(api_versions: &[u8]) -> bool {
     const NAME: &[u8] = b"\x0dkafka-python";
@@ -122,17 +114,6 @@ const LONGEST_NAMES: usize = 256;
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn librdkafkas_own_version_says_whether_it_keeps_epochs() {
-        let is_old = |version: &str| {
-            let frame =
-                [&[0; BEFORE_CLIENT_ID][..], b"\x0blibrdkafka\x06", version.as_bytes(), b"\0"].concat();
-            is_before_epochs(Software::Librdkafka, &frame)
-        };
-        assert!(["1.9.2", "2.0.2", "2.0.2-rdkafka-2.0.2", "1.8.2-RC1"].map(is_old) == [true; 4]);
-        assert!(["2.1.1", "2.10.0", "1.2.0-librdkafka-2.8.0", ""].map(is_old) == [false; 4]);
-    }
 
     #[test]
     fn a_client_is_known_by_its_library_and_not_by_its_id() {

@@ -90,8 +90,7 @@ pub(super) async fn id_to_tell(
     generation: i32,
 ) -> String {
     let (id, _) = split(&request.member_id);
-    let is_too_old = lock(&cx.connection.groups).is_before_epochs;
-    let follows_epochs = lock(&cx.connection.software).follows_epochs() && !is_too_old;
+    let follows_epochs = lock(&cx.connection.software).follows_epochs();
     if follows_epochs || &*request.protocol_type != "consumer" || !(cx.connection.has_safeguards)() {
         return id.into();
     }

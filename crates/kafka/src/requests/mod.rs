@@ -98,8 +98,6 @@ pub(crate) async fn begin(arrival: Arrival) -> Result<Pending> {
             lock(&connection.software).on_api_versions(label.version, frame);
             let wants_none = crate::software::ranks_commits_by_epoch(*lock(&connection.software), frame);
             lock(&connection.groups).wants_no_epochs = wants_none;
-            let is_old = crate::software::is_before_epochs(*lock(&connection.software), frame);
-            lock(&connection.groups).is_before_epochs = is_old;
             lock(&connection.groups).is_kafka_python = crate::software::is_kafka_python(frame);
             Ok(Box::pin(async move { Ok(Answer { frame: versions(label)?, context: None }) }))
         }
