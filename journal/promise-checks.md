@@ -7,13 +7,13 @@ Each run before f03cd7d had nine or ten scenarios at once on eight cores, which 
 ## Where each promise stands
 
 A promise is broken if any [known issue](../README.md#known-issues), or [exception](../audit/CHECKLIST.md#exceptions-that-the-documents-claim) (X), takes something from it, though its scenarios pass. So is one that a run has seen broken, with no fix since.
-The verdicts of older runs below counted only what their scenarios saw. These are for c441165d, with the known issues as of 1e965a52. They rest on the whole audit at a3dea9c8 (seed 4401), on the first 65 of its 252 scenarios at c441165d (seed 4402), on [a record of three APIs](#c441165d-a-record-of-three-apis), and on testers' runs at a3dea9c8 and 9db341d3.
+The verdicts of older runs below counted only what their scenarios saw. These are for c441165d, with the known issues as of de31289f. They rest on the whole audit at a3dea9c8 (seed 4401), on the first 188 of its 252 scenarios at c441165d (seed 4402), on [a record of three APIs](#c441165d-a-record-of-three-apis), and on testers' runs at a3dea9c8, 9db341d3 and c441165d. Later commits have not been checked.
 
 | verdict | promises |
 |---|---|
-| held (56) | 15, 23, 25 to 27, 29, 31, 32, 34, 38, 40, 44, 45, 50 to 52, 54, 56, 60 to 69, 71 to 73, 77, 90, 91, 95, 97, 103, 108, 110 to 112, 114, 116 to 118, 122, 125, 128, 129, 137, 141, 142, 144, 145, 150, 154 |
-| broken in plain use, or after one fault (38) | 3 to 7, 12, 17, 18, 21, 22, 24, 30, 33, 39, 46, 48, 49, 53, 59, 81 to 86, 89, 92, 96, 104, 113, 115, 119, 123, 124, 127, 131 to 133 |
-| broken only by several faults, a disaster or release 0.2 (55) | 1, 2, 8 to 11, 13, 14, 16, 19, 20, 28, 35 to 37, 41 to 43, 47, 55, 57, 58, 70, 75, 76, 78 to 80, 87, 94, 98 to 102, 105 to 107, 109, 120, 121, 126, 130, 134 to 136, 138 to 140, 143, 148, 149, 151, 153, 155 |
+| held (54) | 15, 23, 25 to 27, 31, 32, 34, 38, 40, 44, 45, 50, 52, 54, 56, 60 to 69, 71 to 73, 77, 90, 91, 95, 97, 103, 108, 110 to 112, 114, 116 to 118, 122, 125, 128, 129, 137, 141, 142, 144, 145, 150, 154 |
+| broken in plain use, or after one fault (39) | 3 to 7, 12, 17, 18, 21, 22, 24, 29, 30, 33, 39, 46, 48, 49, 53, 59, 81 to 86, 89, 92, 96, 104, 113, 115, 119, 123, 124, 127, 131 to 133 |
+| broken only by several faults, a disaster or release 0.2 (56) | 1, 2, 8 to 11, 13, 14, 16, 19, 20, 28, 35 to 37, 41 to 43, 47, 51, 55, 57, 58, 70, 75, 76, 78 to 80, 87, 94, 98 to 102, 105 to 107, 109, 120, 121, 126, 130, 134 to 136, 138 to 140, 143, 148, 149, 151, 153, 155 |
 | not checked (6) | 74, 88, 93, 146, 147, 152 |
 
 Each is in the row of the least that breaks it, going by the README's headings, so many in the second row are broken by disasters too.
@@ -21,9 +21,9 @@ A promise of the brief counts for every API and client. 3 to 7, for one, are in 
 Going back to a backup undoes whatever came after it. That is counted against the promises about records, offsets and readers, and not against those about reshards, settings or commits that were made meanwhile.
 
 - **Not checked:** the audit has nothing for 146, 147 and 152, and little for 74, 88 and 93. What it has held. X22 says only that a container and a unit are untried, which 74 does not name.
-- **Held in part:** the checklist says what is left out, which is much for 129, 145, 150 and 154. 15 at its count was last run at 9db341d3. 51 is checked only to 30 s.
+- **Held in part:** the checklist says what is left out, which is much for 129, 145, 150 and 154. 15 at its count was last run at 9db341d3.
 - **Held only as worded:** 129, since the new records that fail as probably stored are the same as earlier ones. 137 allows the word `unknown`, and 154 the listed ways past `--memory`.
-- **Held since a fix:** 29 failed in `storm` at a3dea9c8, and [28817d3b mends that](bugs/a-checkpoint-waited-for-a-silent-node.md).
+- **29** also failed in `storm` at a3dea9c8. [That cause is mended](bugs/a-checkpoint-waited-for-a-silent-node.md), and `storm` passed at c441165d.
 
 **To confirm this after a run:** every scenario must pass. A failure breaks the promises that name it in the checklist.
 A promise becomes held when no known issue or exception takes from it. The tables name the chief ones, and the first leaves out most of what takes several faults.
@@ -40,6 +40,7 @@ A promise becomes held when no known issue or exception takes from it. The table
 | 18 | X16: `unknown` without a deadline, if keys expire |
 | 21, 22 | a first reading that failed at another producer; X16 |
 | 24, 92 | the ways past `--memory` (X19); the soak's rise; gateways that stall a starved cluster |
+| 29 | no known issue. Seen, and not traced: in `delayed-syncs-large` at c441165d three readers had no checkpoint for 1.6 to 1.9 s, while the harness itself was 0.75 s late |
 | 30, 113 | a Kafka consumer without leader epochs keeps its old place in a topic that is made again |
 | 39, 96 | half a line, when `consume`'s disk fills or it is killed; X20 |
 | 49 | new producers that wait for a roll, at a node whose producers have twice their share of its memory |
@@ -71,6 +72,7 @@ A promise becomes held when no known issue or exception takes from it. The table
 | 20 | a record that was given up, behind the next producer's |
 | 37 | a copy of keys that have jumped over a loss |
 | 43, 79 | a young group after a restore, or one that was deleted before it |
+| 51 | a voter that returns from a history which was given up can stay `replicas catching up` |
 | 55 | X18: a copy of a sole replica |
 | 57 | a resumed process that no clock shows, even with `--strict-recovery` |
 | 58 | stubs in the last copies; a foreign `wal-N` |
