@@ -29,6 +29,9 @@ Those between two points of the grid are now left out: `a_reader_goes_on_when_a_
 
 **Cost.** Two more lookups, only after a second loss that has undone the first one's jump.
 
+That tester also had a reader skip which was past the jump in only one of two partitions that the second backup had merged. Their child was listed for the other's hashes, and was taken for the next of both.
+What ends below a hash's place is now passed over: `a_reader_that_is_past_a_jump_only_in_part_does_not_skip_a_second_backups_merged_child`.
+
 ## What is left
 
 - A checkpoint that an earlier build has taken or passed on says nothing of gaps, nor does one that `group describe` prints.
@@ -36,6 +39,4 @@ Those between two points of the grid are now left out: `a_reader_goes_on_when_a_
   `known_issue_a_reader_remembers_only_its_last_gap` shows the first. Left to try: a token that lists every gap, and where each ended. Its needless edges have no room for that, so earlier builds could not read it.
 - A checkpoint from inside a reader's first batch beyond a jump can lack the gap, if that was noted for a hash of another child: `known_issue_a_place_within_the_first_batch_beyond_a_jump_lacks_its_gap`.
   Left to try: note it for each child. The earlier place cannot stand for the gap's start, since a merge raises offsets too, and a wrong start stops a reader that has missed nothing.
-- A reader that is past the jump in only one of two partitions skips what the second backup has in their merged child, which is listed for the other's hashes: `known_issue_a_reader_that_is_past_a_jump_only_in_part_skips_a_second_backups_merged_child`.
-  Left to try: pass over what ends below a hash's place. That mends the test, and has not been attacked.
 - Partitions narrower than a thousandth of the hashes are only sampled.

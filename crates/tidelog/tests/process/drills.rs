@@ -203,8 +203,7 @@ fn a_reader_goes_on_when_a_backup_with_an_empty_child_is_put_back_twice() {
 
 /// Its upper hashes are still at the start, so the merged child is listed for those.
 #[test]
-#[should_panic(expected = "it has skipped records")]
-fn known_issue_a_reader_that_is_past_a_jump_only_in_part_skips_a_second_backups_merged_child() {
+fn a_reader_that_is_past_a_jump_only_in_part_does_not_skip_a_second_backups_merged_child() {
     let second = |cluster: &TestCluster| {
         let open = cluster.open();
         cluster.reshard(&format!("merge s {} {}", open[0]["id"], open[1]["id"]));

@@ -48,7 +48,9 @@ impl Doubt {
         let place =
             |(hash, start)| Jumped { hashes: HashRange::only(hash), start, next: *position.next().get(hash) };
         let is_about_to_jump = |&Jumped { hashes, start, next }: &Jumped| {
-            let first = chain(page, hashes).next().filter(|_| range.covers(hashes) && start < next);
+            // Some are listed only for other hashes, which are behind.
+            let first = chain(page, hashes).find(|it| it.ending.is_none_or(|end| end.offset > next));
+            let first = first.filter(|_| range.covers(hashes) && start < next);
             first.is_some_and(|it| it.parents.len() == 1 && next < it.start)
         };
         let hashes = Vec::from_iter(position.gap_starts.iter().map(place).filter(is_about_to_jump));
