@@ -7,7 +7,7 @@ Each run before f03cd7d had nine or ten scenarios at once on eight cores, which 
 ## Where each promise stands
 
 A promise is broken if any [known issue](../README.md#known-issues), or [exception](../audit/CHECKLIST.md#exceptions-that-the-documents-claim) (X), takes something from it, though its scenarios pass. So is one that a run has seen broken, with no fix since.
-The verdicts of older runs below counted only what their scenarios saw. These are for c441165d, with the known issues as of de31289f. They rest on the whole audit at a3dea9c8 (seed 4401), on the first 188 of its 252 scenarios at c441165d (seed 4402), on [a record of three APIs](#c441165d-a-record-of-three-apis), and on testers' runs at a3dea9c8, 9db341d3 and c441165d. Later commits have not been checked.
+The verdicts of older runs below counted only what their scenarios saw. These are for c441165d, with the known issues as of de31289f. They rest on the whole audit at a3dea9c8 (seed 4401), and again at c441165d (seed 4402), on [a record of three APIs](#c441165d-a-record-of-three-apis), and on testers' runs at a3dea9c8, 9db341d3 and c441165d. Three later commits change when a voter forgets its logs, or undo a fix for librdkafka before 2.1, and one changes how a reader looks for a second jump. The audit has not been repeated on those.
 
 | verdict | promises |
 |---|---|
@@ -40,7 +40,7 @@ A promise becomes held when no known issue or exception takes from it. The table
 | 18 | X16: `unknown` without a deadline, if keys expire |
 | 21, 22 | a first reading that failed at another producer; X16 |
 | 24, 92 | the ways past `--memory` (X19); the soak's rise; gateways that stall a starved cluster |
-| 29 | no known issue. Seen, and not traced: in `delayed-syncs-large` at c441165d three readers had no checkpoint for 1.6 to 1.9 s, while the harness itself was 0.75 s late |
+| 29 | seen, and not traced: in `delayed-syncs-large` at c441165d three readers had no checkpoint for 1.6 to 1.9 s, while the harness itself was 0.75 s late |
 | 30, 113 | a Kafka consumer without leader epochs keeps its old place in a topic that is made again |
 | 39, 96 | half a line, when `consume`'s disk fills or it is killed; X20 |
 | 49 | new producers that wait for a roll, at a node whose producers have twice their share of its memory |
@@ -93,6 +93,34 @@ A promise becomes held when no known issue or exception takes from it. The table
 | 151 | a damaged object of the right size is not listed |
 | 155 | a node whose seeds lead to no cluster honours a revoked `admin.toml` |
 
+## a3dea9c8 and c441165d: the whole audit, seeds 4401 and 4402
+
+All 252 scenarios were run once on each, on a busy machine. 249 passed on the first, and 250 on the second. No check found a saved record lost, doubled or reordered, but for what scenarios bring about or allow.
+
+| failed | on | promise | what was seen |
+|---|---|---|---|
+| `kafka-stuck-partitions` | both | 120 | 3,747 and 1,829 acks had no offset. [A fix doubled records, and was undone](bugs/a-retry-took-new-records-offsets.md). |
+| `kafka-reset-connections` | a3dea9c8 | 120 | One ack had no offset. It did not repeat, and is a known issue. |
+| `storm` | a3dea9c8 | 29 | A reader had no checkpoint for 1.56 s. [That is mended](bugs/a-checkpoint-waited-for-a-silent-node.md). |
+| `delayed-syncs-large` | c441165d | 29 | Three readers had none for 1.6 to 1.9 s, while the harness was 0.75 s late, at a load average of 69. It is not traced. |
+
+## a3dea9c8 to 3475a4ac: workloads
+
+Each was unchanged, with its folders in memory. None lost, doubled or reordered a record. The two that missed a limit on a busy machine were run once more, on later code and a quieter one.
+
+| workload | commit | load average | what was seen, for what limit |
+|---|---|---|---|
+| `crash-at-peak.toml` | a3dea9c8 | 116 | Writes resumed within 0.37 s, for 1. |
+| `cut-at-peak.toml` | a3dea9c8 | 182 | Within 1.5 s, for 2. |
+| `pause-at-peak.toml` | a3dea9c8 | 165 | **Failed:** 2.6 s, for 2, and a stall of 3.1 s. |
+| `chaos.toml` | 9db341d3 | 71 | Within 1.9 s, for 5. |
+| `stale-maps.toml` | 9db341d3 | 76 | The longest ack took 1.4 s, for 5. |
+| `slow-parent.toml` | 9db341d3 | 77 | History was read in 0.75 s, for 2. |
+| `deep-history.toml` | 9db341d3, on eight cores | 64 | **Failed:** live delivery had a p99 of 183 ms, for 50. |
+| `pause-at-peak.toml` | 3475a4ac | 17 | Writes resumed within 1.1 s, for 2. |
+| `overload.toml` | 3475a4ac | 19 | The p99 after the flood was 11 ms, for 50, and the largest node took 311 MB, for 512. |
+| `deep-history.toml` | 3475a4ac | 8 | History was read in 28 s, for 90. Live delivery had a p99 of 29 ms, for 50. |
+
 ## c441165d: a record of three APIs
 
 Someone who wrote none of the system recorded what clients sent and got back, apart from the audit, on three cores of a machine with a load average of over 100. The folders were in memory. Partitions split, merged or rolled about once a second.
@@ -109,7 +137,7 @@ Someone who wrote none of the system recorded what clients sent and got back, ap
 The first three were judged by a new checker, for 2 to 5, 7, 12, 13, 18 to 21, 28, 35, 36, 39, 40, 46, 62, 63, 81 to 84, 86, 120 and 123, as far as their clients show them. The others had earlier testers' checkers.
 Ten flaws were planted in one record, one at a time, and the new checker caught each: a loss, a double, two reorderings, two skips, a group's repeat, a wrong offset, a refused record that was stored, and a late ack.
 
-- **franz-go joined its group afresh when nodes were killed,** in three runs of four. In one, with 13 kills of single nodes, it read 1,594 records again. In another, with 15, it read none again. It skipped nothing, and the other three clients repeated nothing. The documents say about one consumer in a hundred, of a later franz-go, and the known issues do not list it.
+- **franz-go joined its group afresh when nodes were killed,** in three runs of four. In one, with 13 kills of single nodes, it read 1,594 records again. In another, with 15, it read none again. It skipped nothing, and the other three clients repeated nothing. The documents say about one consumer in a hundred, of a later franz-go.
 - **Waits.** In the first three runs, from when there was a majority, a native write took at most 1.5 s, and librdkafka's 3.3 s. boto3's took up to 6.1 s, and were given no limit: each try went to a random node, even one that was cut off, and waited 2 s there.
 - Of three trials at 9db341d3, one failed, since its script named a client that does not exist.
 - **The checklist** has all 155 promises as they were listed at bfbccf96. 154 are word for word, and 151 has since been made stronger.

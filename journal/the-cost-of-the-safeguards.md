@@ -51,6 +51,23 @@ The same day, on another idle machine of 32 cores, in turn. 57dae422 lacks the l
 
 The wait is no longer. A CPU-second saves 4% fewer records, and 15% more is written to disk. Which fix writes that was not traced.
 
+## All the fixes to bfbccf96
+
+The same day again, in turn. c441165d lacks four small changes, none on a healthy cluster's path. No run lost, doubled or reordered a record.
+**The machine's host was busy during the last three runs, and each of those missed its limits:** one of bfbccf96's, and two of c441165d's. They are in brackets, and say little about the code.
+
+| | bfbccf96 | c441165d |
+|---|---|---|
+| time that its cores waited for the host, s | 4, 3, (1,128) | 3, (1,095), (650) |
+| reshard wait p99, ms | 37.4, 37.4, (212) | 36.6, (3,801), (158) |
+| worst phase's delivery p99, ms | 35.8, 35.8, (774) | 34.8, (5,865), (157) |
+| longest stall, ms | 225, 94, (450) | 66, (9,213), (394) |
+| records a server CPU-second | 26,500, 27,400, (16,400) | 25,400, (15,500), (15,200) |
+| disk bytes a saved byte | 6.01, 6.09, (4.62) | 6.93, (5.55), (6.16) |
+
+The one quiet run agrees with the three above: the wait is no longer, a CPU-second saves 4 to 7% fewer records, and 15% more is written to disk.
+Whether the stall of 9 s came from the host alone, or the newer code takes starvation worse, one run cannot show.
+
 ## Under faults and floods
 
 The same way, with the second batch of fixes. Every run met its workload's limits, and none lost, doubled or reordered a record.
