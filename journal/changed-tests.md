@@ -498,3 +498,7 @@ Without its rule, the reader of `a_reader_does_not_wait_behind_its_own_look_ahea
 | the simulator's operator asks for no takeover | Stricter: the same check of objects must now pass unaided |
 | `booted_clones.rs` | The same faults and demands, but they now hold only while the older objects are kept. **That is weaker, by design:** a clone that has the store for six hours deletes history, which it did not before. An expected failure shows that, and a new test demands that nothing goes sooner |
 | a node that returns with a dropped child, and the emptied store | As strict. Each is played as before, and in a second form |
+
+## A second reading of the last changes to Kafka's tests
+
+From reading. `test_workers.py` is as strict as at a3dea9c8, or stricter, though its expected failure about a first heartbeat accepts any error. The test of KafkaJS's heartbeats has the same requests and demand. It no longer meets a rested second connection, which newer tests do.
