@@ -21,6 +21,31 @@ fn nothing_is_used_twice_when_one_disaster_follows_another() {
     }
 }
 
+/// `journal/bugs/three-seeds-did-not-recover.md`. A change of timing can hide these without fixing them.
+fn play(seed: u64) {
+    if let Err(violation) = watched(|| simulate(seed)).verdict {
+        panic!("{violation}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "lacks write")]
+fn known_issue_a_reader_lags_though_a_majority_is_well() {
+    play(7_400_025);
+}
+
+#[test]
+#[should_panic(expected = "have yet to be made again")]
+fn known_issue_a_lost_disks_replicas_are_not_made_again() {
+    play(7_400_572);
+}
+
+#[test]
+#[should_panic(expected = "is not archived")]
+fn known_issue_a_partition_is_not_archived_after_the_last_fault() {
+    play(7_400_916);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let run = |seed| {
