@@ -270,7 +270,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 
 ## The review of release 0.2
 
-A review reproduced about eighty bugs around the seal and deduplication. Those that are still open are in the [known issues](../README.md#known-issues).
+A review reproduced about eighty bugs around the seal and deduplication. Those that are still open are in the [known issues](../docs/known-issues.md).
 
 - [What the fixes cost](the-cost-of-the-safeguards.md)
 - [Everything that deletes or overwrites a saved record](deleting.md)

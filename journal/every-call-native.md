@@ -7,7 +7,7 @@ Ids of streams and partitions are never used again, so a call that names one can
 
 | call | a late copy | a node that is behind | a stream that was made again |
 |---|---|---|---|
-| a write | dropped by its producer's numbers. One that was given up in doubt [may still be stored](../README.md#known-issues) | only a leader with a majority saves it | it names a partition, and the producer looks the name up again. The old stream [can say "saved"](../README.md#known-issues) until it has heard |
+| a write | dropped by its producer's numbers. One that was given up in doubt [may still be stored](../docs/known-issues.md) | only a leader with a majority saves it | it names a partition, and the producer looks the name up again. The old stream [can say "saved"](../docs/known-issues.md) until it has heard |
 | `Subscribe` | its id is not in use, so its pages are dropped | a follower serves only what is committed, and sends the reader on after half a second without a leader. It says itself [whether keys may have expired](bugs/a-running-copy-dropped-records.md) | it names a partition, and a remainder of its stream's id |
 | `End`, `SlotEnds`, `SlotJumps` | changes nothing | a leader answers, once a majority has confirmed it | it names a partition |
 | `LastKeySeq` | changes nothing | the same | the old stream's leader cannot be confirmed |

@@ -22,7 +22,7 @@ the mistakes that other systems made. Nor does it tell a broken promise from a s
 
 ## What we chose
 
-[`tests/mutants.toml`](../tests/mutants.toml) has 72 entries of about five lines. [`scripts/mutants`](../scripts/mutants) copies the source,
+[`tests/mutants`](../tests/mutants) has 72 entries of about five lines. [`scripts/mutants`](../scripts/mutants) copies the source,
 and turns each quoted expression into `if chosen { mutated } else { original }`. So the switches still exist, but only in a generated copy.
 All 72 are killed, and an entry that changed nothing was reported as surviving. Each test is also run on that copy with no mutant chosen, and must pass.
 

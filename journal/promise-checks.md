@@ -6,7 +6,7 @@ Each run before f03cd7d had nine or ten scenarios at once on eight cores, which 
 
 ## Where each promise stands
 
-A promise is broken if any [known issue](../README.md#known-issues), or [exception](../audit/CHECKLIST.md#exceptions-that-the-documents-claim) (X), takes something from it, though its scenarios pass. So is one that a run has seen broken, with no fix since.
+A promise is broken if any [known issue](../docs/known-issues.md), or [exception](../audit/CHECKLIST.md#exceptions-that-the-documents-claim) (X), takes something from it, though its scenarios pass. So is one that a run has seen broken, with no fix since.
 The verdicts of older runs below counted only what their scenarios saw. These are for c441165d, with the known issues as of de31289f. They rest on the whole audit at a3dea9c8 (seed 4401), and again at c441165d (seed 4402), on [a record of three APIs](#c441165d-a-record-of-three-apis), and on testers' runs at a3dea9c8, 9db341d3 and c441165d. Three later commits change when a voter forgets its logs, or undo a fix for librdkafka before 2.1, and one changes how a reader looks for a second jump. The audit has not been repeated on those.
 
 | verdict | promises |

@@ -52,5 +52,5 @@ def test_the_bug_is_gone(issue):
 
 
 @pytest.mark.parametrize("title", ISSUES)
-def test_the_readme_has_the_issue(title):
-    assert f"**{title}" in (HERE.parents[1] / "README.md").read_text()
+def test_the_manual_has_the_issue(title):
+    assert f"**{title}" in (HERE.parents[1] / "docs/known-issues.md").read_text()
