@@ -7,7 +7,7 @@ mod layout;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Display, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 
@@ -56,7 +56,7 @@ impl Formats {
     /// Panics unless they match the file called `name`. `newest` is the newest cluster version that this build speaks.
     pub fn check(self, name: &str, newest: u16) {
         let released = last_released_version();
-        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../tests/golden/{name}.txt"));
+        let path = path_of(name);
         let golden = std::fs::read_to_string(&path).unwrap_or_default();
         match self.review(&golden, (released, newest), std::env::var(MODE_VARIABLE).ok().as_deref()) {
             Ok(text) if text == golden => {}
@@ -64,6 +64,15 @@ impl Formats {
             Err(difference) => {
                 panic!("tests/golden/{name}.txt does not match the code.\n\n{difference}\n{ADVICE}\n")
             }
+        }
+    }
+
+    /// The same, for formats that are never stored. Nobody depends on those until a version that has them is released, so
+    /// until then the file may lag behind the code.
+    pub fn check_wire(self, name: &str, newest: u16) {
+        let golden = std::fs::read_to_string(path_of(name)).unwrap_or_default();
+        if has_released_lines(&golden, last_released_version()) || std::env::var_os(MODE_VARIABLE).is_some() {
+            self.check(name, newest);
         }
     }
 
@@ -103,6 +112,14 @@ impl Formats {
         }
         Ok(format!("{HEADING}{newest}\n{text}"))
     }
+}
+
+fn path_of(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../tests/golden/{name}.txt"))
+}
+
+fn has_released_lines(golden: &str, released: u16) -> bool {
+    golden.lines().filter_map(|line| line.split_once(' ')?.0.parse().ok()).any(|since: u16| since <= released)
 }
 
 /// The cluster version of the last release. Lines up to that one never change.
@@ -156,6 +173,12 @@ mod tests {
         assert!(longer.review(&golden, (1, 2), Some("add")).unwrap().ends_with("2\n1 a = 1\n2 b = 2\n"));
         let refusal = changed.review(&golden, (1, 2), Some("add")).unwrap_err();
         assert!(refusal.contains("was: a = 1\n  now: a = 2"));
+    }
+
+    #[test]
+    fn wire_formats_are_held_from_the_release_of_their_version() {
+        let golden = format!("{HEADING}5\n4 a = 1\n5 b = 2\n");
+        assert!(!has_released_lines(&golden, 3) && has_released_lines(&golden, 4));
     }
 
     #[test]

@@ -22,7 +22,7 @@ fn golden_formats_between_nodes() {
         .layout::<KeptEndings>("what follows the hello to a node that was given up, from version 3 on")
         .layout::<OtherLogs>("that node's answer")
         .layout::<Told>("what it is then told of each of those")
-        .check("nodes", Versions::OF_THIS_BUILD.newest.0);
+        .check_wire("nodes", Versions::OF_THIS_BUILD.newest.0);
 }
 
 #[test]
@@ -31,6 +31,8 @@ fn golden_formats_of_metadata() {
         .layout::<Change>("an entry of the metadata group")
         .layout::<Map>("its snapshot")
         .layout::<Safeguards>("what follows a map, from version 3 on")
+        .layout::<tidelog_control::Additions>("what follows that, from version 4 on")
+        .layout::<tidelog_protocol::AddedSettings>("the settings that may follow a count of 255 replicas")
         .layout::<tidelog_control::History>("what may follow a map's stamps")
         .layout::<Vec<tidelog_control::Cause>>("the note of causes for a branch")
         .layout::<Vec<tidelog_protocol::PartitionId>>("the note of partitions that are left behind")

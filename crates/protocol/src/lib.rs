@@ -59,7 +59,7 @@ pub use rate_limit::RateLimit;
 pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, RECEIPTS_PER_CALL, Record, Records};
 pub use settings::MAX_PARTITIONS;
 pub use slots::{LastLoss, Partitioner, Slots};
-pub use stream::{Autoscale, Retention, Stream, StreamSettings};
+pub use stream::{AddedSettings, Autoscale, Retention, Stream, StreamSettings};
 pub use time::{Instant, Now, TimeOfDay, Timestamp};
 pub use version::{UnsupportedVersion, Version, Versions};
 

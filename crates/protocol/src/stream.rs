@@ -1,5 +1,7 @@
 //! Streams and their settings.
 
+mod stored;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -42,6 +44,7 @@ impl Stream {
 
 /// How a stream is kept.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "stored::StreamSettings", into = "stored::StreamSettings")]
 pub struct StreamSettings {
     /// How many nodes hold each partition.
     pub replicas: u8,
@@ -60,7 +63,13 @@ pub struct StreamSettings {
     pub key_expiry: Option<Duration>,
     /// Labels for people and tools.
     pub tags: BTreeMap<String, String>,
+    /// The settings that came with cluster version 4.
+    pub added: AddedSettings,
 }
+
+/// The settings that came with cluster version 4. A stream from before then has the defaults.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AddedSettings {}
 
 impl Stream {
     /// It tells these settings, of this very stream, from any others.
@@ -92,6 +101,7 @@ impl Default for StreamSettings {
             local_retention: Duration::from_hours(4),
             key_expiry: None,
             tags: BTreeMap::new(),
+            added: AddedSettings::default(),
         }
     }
 }

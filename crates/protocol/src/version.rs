@@ -22,6 +22,8 @@ impl Version {
     pub const DIRECT_WRITES: Self = Self(2);
     /// What the fixes for lost records and wrong answers need beyond release 0.2. docs/deploying.md lists it.
     pub const SAFEGUARDS: Self = Self(3);
+    /// That of the next release. Its stored formats may change until then.
+    pub const FOURTH: Self = Self(4);
 }
 
 /// The cluster versions that one build can run at.
@@ -35,7 +37,7 @@ pub struct Versions {
 
 impl Versions {
     /// What this build speaks.
-    pub const OF_THIS_BUILD: Self = Self { oldest: Version::FIRST, newest: Version::SAFEGUARDS };
+    pub const OF_THIS_BUILD: Self = Self { oldest: Version::FIRST, newest: Version::FOURTH };
     /// What the last release speaks. Its formats never change, and upgrades are tested from it.
     pub const OF_THE_LAST_RELEASE: Self = Self { oldest: Version::FIRST, newest: Version::DIRECT_WRITES };
 

@@ -1,5 +1,4 @@
-//! What clients and nodes say to each other. Clients are not upgraded with the cluster, so a node may send a new variant
-//! only in answer to a new request.
+//! What clients and nodes say to each other, and the records and checkpoints that they keep.
 
 use tidelog_golden::Formats;
 use tidelog_protocol::net::ConnId;
@@ -19,11 +18,53 @@ fn encoded(record: Record<'_>) -> Vec<u8> {
 
 #[test]
 fn golden_formats_of_clients() {
+    let record = encoded(Record::new(KeyHash(0x0102_0304_0506_0708), b"van", b"reading"));
+    let mut page = PageWriter::new(300, 0);
+    for (offset, time) in [(301, 1000), (302, 1000), (600, 900)] {
+        page.push(offset, Timestamp(time), &record);
+    }
+
+    let batch = Batch {
+        tag: Tag(1, 2),
+        producer: ProducerId(3),
+        stream: StreamId(4),
+        partition: PartitionId(5),
+        epoch: 6,
+        first_seq: 300,
+        unsettled: 7,
+        fresh: true,
+        for_slot: false,
+        follows_gaps: false,
+        wants_refused_keys: false,
+        claimed_in: None,
+        records: &record,
+    };
+    let writes = |batch| Writes::one(ConnId(9), &batch);
+    let acks = |status| codec::encode(&WriteAcks::all(&writes(batch), &status));
+    let saved = AckStatus::Committed { first_seq: 300, next_seq: 302, first_offset: 8, skipped: Vec::new() };
     Formats::default()
-        .layout::<Role>("a greeting's role")
         .layout::<ClientFrame>("a frame from a client")
         .layout::<NodeFrame>("a frame to a client")
         .layout::<AckStatus>("an ack's status")
+        .bytes("a page", &page.finish(700).bytes)
+        .bytes("a batch, after its connection", &writes(batch).encoded)
+        .bytes("a batch that follows gaps", &writes(Batch { follows_gaps: true, ..batch }).encoded)
+        .bytes(
+            "a batch that wants its refused keys",
+            &writes(Batch { wants_refused_keys: true, ..batch }).encoded,
+        )
+        .bytes("a batch that dates its claims", &writes(Batch { claimed_in: Some(300), ..batch }).encoded)
+        .bytes("a batch for a slot", &writes(Batch { fresh: false, for_slot: true, ..batch }).encoded)
+        .bytes("an ack that saves", &acks(saved))
+        .bytes("any other ack", &acks(AckStatus::Busy))
+        .check_wire("clients", Versions::OF_THIS_BUILD.newest.0);
+}
+
+/// Every build reads a greeting, if only to refuse it, and applications keep checkpoints.
+#[test]
+fn golden_formats_that_outlive_a_protocol() {
+    Formats::default()
+        .layout::<Role>("a greeting's role")
         .bytes("a greeting, framed", &{
             let mut bytes = Vec::new();
             frame::write(&Greeting::from(Role::Client), &mut bytes);
@@ -52,7 +93,7 @@ fn golden_formats_of_clients() {
                 ..Checkpoint::origin(StreamId(7), HashRange::ALL)
             },
         )
-        .check("clients", Versions::OF_THIS_BUILD.newest.0);
+        .check("lasting", Versions::OF_THIS_BUILD.newest.0);
 }
 
 #[test]
@@ -81,29 +122,6 @@ fn golden_formats_of_records() {
     block.push(&record);
     block.push_stamped(&record, 5);
     let block = block.finish(Timestamp(1000));
-    let mut page = PageWriter::new(300, 0);
-    for (offset, time) in [(301, 1000), (302, 1000), (600, 900)] {
-        page.push(offset, Timestamp(time), &record);
-    }
-
-    let batch = Batch {
-        tag: Tag(1, 2),
-        producer: ProducerId(3),
-        stream: StreamId(4),
-        partition: PartitionId(5),
-        epoch: 6,
-        first_seq: 300,
-        unsettled: 7,
-        fresh: true,
-        for_slot: false,
-        follows_gaps: false,
-        wants_refused_keys: false,
-        claimed_in: None,
-        records: &record,
-    };
-    let writes = |batch| Writes::one(ConnId(9), &batch);
-    let acks = |status| codec::encode(&WriteAcks::all(&writes(batch), &status));
-    let saved = AckStatus::Committed { first_seq: 300, next_seq: 302, first_offset: 8, skipped: Vec::new() };
     let topic = |partitioner| HashFunction::Slots(Slots::new(12, partitioner).unwrap());
     let hashes =
         [HashFunction::Xxh3, HashFunction::Md5, topic(Partitioner::Murmur2), topic(Partitioner::Crc32)];
@@ -116,22 +134,6 @@ fn golden_formats_of_records() {
         .fold(formats, |all, hash| all.text(&format!("a key's hash by {hash:?}"), hash.hash(b"van-1")))
         .bytes("a block", &block)
         .text("a block's digest", Digest::default().then(&block).0)
-        .bytes("a page", &page.finish(700).bytes)
-        .bytes("a batch, after its connection", &writes(batch).encoded)
-        .bytes("a batch that follows gaps", &writes(Batch { follows_gaps: true, ..batch }).encoded)
-        .bytes(
-            "a batch that wants its refused keys",
-            &writes(Batch { wants_refused_keys: true, ..batch }).encoded,
-        )
-        .bytes("a batch that dates its claims", &writes(Batch { claimed_in: Some(300), ..batch }).encoded)
-        .bytes("a batch for a slot", &writes(Batch { fresh: false, for_slot: true, ..batch }).encoded)
-        .bytes("an ack that saves", &acks(saved))
-        .bytes("any other ack", &acks(AckStatus::Busy))
         .text("a group's shard", GroupKey { stream: StreamId(1), name: "billing".into() }.shard(u32::MAX))
         .check("records", Versions::OF_THIS_BUILD.newest.0);
-}
-
-#[test]
-fn the_code_and_the_golden_files_name_the_same_last_release() {
-    assert_eq!(Versions::OF_THE_LAST_RELEASE.newest.0, tidelog_golden::last_released_version());
 }

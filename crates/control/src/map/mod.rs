@@ -7,6 +7,7 @@
 //! - every node that a partition or a group names is in the map;
 //! - the cluster version never falls, and no node registers a build that does not speak it.
 
+mod additions;
 mod ages;
 mod ancestors;
 mod answers;
@@ -47,6 +48,7 @@ use tidelog_protocol::{
     StreamId, Timestamp, Version,
 };
 
+pub use additions::Additions;
 pub use ancestors::{Ancestors, Testator};
 pub(crate) use answers::Answer;
 use answers::Answers;
@@ -102,6 +104,8 @@ pub struct Map {
     last_producer_at_deletion: u64,
     #[serde(skip)]
     safeguards: Safeguards,
+    #[serde(skip)]
+    additions: Additions,
 }
 
 /// An open or sealed partition, and the map's notes on it.

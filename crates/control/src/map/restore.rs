@@ -224,6 +224,7 @@ impl Map {
         self.last_intent = old.last_intent;
         // Its objects may be in the formats of that version.
         (self.version, self.safeguards) = (old.version, old.safeguards);
+        self.additions = old.additions;
         self.safeguards.stamps = std::mem::take(&mut self.safeguards.stamps).for_a_restore();
         (self.safeguards.takeover.asked_at, self.safeguards.takeover.superseded) = (None, None);
         self.safeguards.takeover.stop_keeping();

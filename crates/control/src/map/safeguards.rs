@@ -47,10 +47,15 @@ struct WithoutSafeguards(#[serde(deserialize_with = "Map::deserialize")] Map);
 impl Serialize for Map {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         debug_assert!(self.has_safeguards() || self.safeguards == Safeguards::default());
-        let mut parts = serializer.serialize_tuple(1 + usize::from(self.has_safeguards()))?;
+        let has_additions = self.version >= Version::FOURTH;
+        let count = 1 + usize::from(self.has_safeguards()) + usize::from(has_additions);
+        let mut parts = serializer.serialize_tuple(count)?;
         parts.serialize_element(&FirstFields(self))?;
         if self.has_safeguards() {
             parts.serialize_element(&self.safeguards)?;
+        }
+        if has_additions {
+            parts.serialize_element(&self.additions)?;
         }
         parts.end()
     }
@@ -58,7 +63,7 @@ impl Serialize for Map {
 
 impl<'de> Deserialize<'de> for Map {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, Parts)
+        deserializer.deserialize_tuple(3, Parts)
     }
 }
 
@@ -76,6 +81,9 @@ impl<'de> Visitor<'de> for Parts {
             parts.next_element()?.ok_or_else(|| Error::invalid_length(0, &self))?;
         if map.has_safeguards() {
             map.safeguards = parts.next_element()?.ok_or_else(|| Error::invalid_length(1, &self))?;
+        }
+        if map.version >= Version::FOURTH {
+            map.additions = parts.next_element()?.ok_or_else(|| Error::invalid_length(2, &self))?;
         }
         Ok(map)
     }

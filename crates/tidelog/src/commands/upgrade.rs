@@ -20,7 +20,7 @@ pub struct Args {
 
 pub async fn run(Args { to, session }: Args) -> Result<()> {
     session.admin()?.upgrade(Version(to)).await?;
-    if Version(to) == Version::SAFEGUARDS {
+    if Version(to) >= Version::SAFEGUARDS {
         let unfinished = || {
             format!("the cluster is at version {to}, but its topics' keys are not all known: run this again")
         };
