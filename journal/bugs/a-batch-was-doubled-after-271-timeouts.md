@@ -19,7 +19,7 @@ The node stops saying so 255 epochs after the last timeout, rather than the firs
 ## Only a refusal that was heard counts
 
 That limit, and the one of 16 changes of node, had one cause. The leader counted the refusals that it gave, and cannot know which arrived. A connection can: a client raises its epoch only when it has all its answers,
-and hangs up if it gives one up. So the leader's count is removed, and a slot doubts such a batch for ever. [The connection counts](../../crates/kafka/src/doubts.rs), and after 16 tells the slot not to doubt.
+and hangs up if it gives one up. So the leader's count is removed, and a slot doubts such a batch for ever. [The connection counts](../../crates/kafka/src/produce/idempotent/epoch_bumps.rs), and after 16 tells the slot not to doubt.
 
 **Tests.** `test_a_batch_whose_refusals_are_lost_is_never_stored_again_and_one_of_many_alike_is` loses 299, and failed before. `a_batch_whose_refusals_were_all_lost_is_not_stored_again` was the one expected to fail.
 In `slot_retries.rs`, the batch that got through after 16 refusals is now refused 66 times, and gets through only when its caller ends the doubt.

@@ -6,7 +6,7 @@
 
 **Cause.** A fetch has only a name and an offset. "Out of range" was said only while the new slot was shorter.
 
-**Fix.** A connection [remembers where its consumer is](../../crates/kafka/src/positions.rs) in each slot, and of which stream. A first fetch of the namesake that goes on from there is out of range, once.
+**Fix.** A connection [remembers where its consumer is](../../crates/kafka/src/fetch/positions.rs) in each slot, and of which stream. A first fetch of the namesake that goes on from there is out of range, once.
 So `auto.offset.reset` acts, as it would have a moment sooner.
 
 **Test.** `test_a_consumer_is_out_of_range_in_a_topic_that_was_made_again_and_has_passed_its_offset`.
@@ -26,7 +26,7 @@ librdkafka drops what it has fetched ahead at a pause, and resumes below where i
 
 **Found by** the same tester, and listed as open: a consumer that dials again, one that resumes below what it had fetched, and a commit of the old offset.
 
-**Fix.** Kafka's clients keep a leader epoch beside each offset, and we gave none. From version 3 each topic has [one of its own](../../crates/kafka/src/epochs.rs), which follows from its id.
+**Fix.** Kafka's clients keep a leader epoch beside each offset, and we gave none. From version 3 each topic has [one of its own](../../crates/kafka/src/fetch/epochs.rs), which follows from its id.
 A fetch with another's is fenced. The client then asks where its epoch ended, is told zero, and reads from there. So `auto.offset.reset=latest` skips nothing either. A commit with another's epoch is refused.
 
 franz-go skipped in one run of that test. If it hears of a new topic id before it is fenced, it checks nothing (`migrateCursorTo`), and counts on a version of Fetch that we lack. So its first fetch of each slot on a connection is fenced too.

@@ -2,7 +2,7 @@
 
 **Found by** the audit, and at first written down as the protocol's limit. A review showed that librdkafka leaves such a node as soon as it asks another who leads.
 
-**Fix.** For four seconds after it loses a peer, a node [refuses one batch or slot](../../crates/kafka/src/departures.rs) each half second with `NOT_LEADER_OR_FOLLOWER`,
+**Fix.** For four seconds after it loses a peer, a node [refuses one batch or slot](../../crates/kafka/src/brokers/departures.rs) each half second with `NOT_LEADER_OR_FOLLOWER`,
 to clients that had the peer as an entry node, until they ask. Producers without an id are not prompted: they would send again what the frozen node may have stored.
 
 The first try prompted KafkaJS too, which then joined its group afresh and repeated records. The short day caught that. Requests in versions as old as its are now left alone.
@@ -18,7 +18,7 @@ that keeps resetting its connections grew to 10 s, until [a later fix](librdkafk
 
 ## librdkafka's pause after resets
 
-While it pauses, it asks another node who leads, about every second. So a node that is [asked the same for a second](../../crates/kafka/src/departures.rs), by a consumer or an idempotent producer, now says that it leads every slot itself.
+While it pauses, it asks another node who leads, about every second. So a node that is [asked the same for a second](../../crates/kafka/src/brokers/departures.rs), by a consumer or an idempotent producer, now says that it leads every slot itself.
 With one node's connections reset for 20 s, the longest write fell from 7.8 s to 0.2 s. The test is `test_a_node_leads_every_slot_for_an_idempotent_producer_that_keeps_asking`.
 
 **Cost.** Such a client uses one node until it next asks, which by default is five minutes. If that node freezes meanwhile, no other can prompt it. One that asks every second or two by habit keeps changing nodes.
@@ -48,7 +48,7 @@ To prompt it again, a node would have to hang up on new connections, which may b
 
 ## The refusal waits, and not the client
 
-Once the client knows of a refusal, nothing reaches it. But we choose when it knows. So before a node refuses idempotent librdkafka for good, it [dials the client's other nodes](../../crates/kafka/src/probes.rs), and waits until each has hung up, or for a second.
+Once the client knows of a refusal, nothing reaches it. But we choose when it knows. So before a node refuses idempotent librdkafka for good, it [dials the client's other nodes](../../crates/kafka/src/brokers/probes.rs), and waits until each has hung up, or for a second.
 If one has been lost by then, the batch gets `NOT_LEADER_OR_FOLLOWER` instead, until the client has asked who leads, or for two seconds. It has left that node when the real refusal comes.
 
 **Test.** `test_idempotent_librdkafka_leaves_a_frozen_node_though_it_has_just_had_records_refused` replaces the script that was expected to fail. Before, 728 records still waited after 45 s. The script passes too. A thin link was not tried again.

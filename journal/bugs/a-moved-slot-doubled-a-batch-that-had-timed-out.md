@@ -5,7 +5,7 @@ Their retries went to the node that was back, which stored them too.
 
 **Cause.** A node sent a batch whose producer had been told that it failed, without knowing where the retry would go.
 
-**Fix, in part.** Once all that a connection had in flight for a slot has failed, its batches there are [held](../../crates/kafka/src/keeping/mod.rs), if they have never been sent. Other connections' pass them.
+**Fix, in part.** Once all that a connection had in flight for a slot has failed, its batches there are [held](../../crates/kafka/src/produce/plain/keeping/mod.rs), if they have never been sent. Other connections' pass them.
 Its next batch for the slot lifts the hold. If the connection ends, or none comes for as long as they are kept, they are dropped, and a retry is then queued in its place.
 The producer has all those records back, and can send them anywhere in their order. No request waits for a hold, and it has no timer of its own.
 

@@ -8,7 +8,7 @@
 
 That was not enough. On a starved machine the audit still had 77 records doubled, some of them sent after the node had exited. The likely cause: librdkafka hangs up on a broker
 that Metadata no longer lists, and sends again what it had in flight, and a node that is slow or has just restarted was left out. Now such a node leads nothing but
-[stays listed](../../crates/kafka/src/departures.rs), except for clients that can repeat themselves without harm.
+[stays listed](../../crates/kafka/src/brokers/departures.rs), except for clients that can repeat themselves without harm.
 
 **Tests.** `test_a_node_that_is_told_to_stop_answers_every_write_that_it_stores` and `test_a_producer_without_an_id_is_not_made_to_hang_up_on_a_node`.
 
@@ -29,7 +29,7 @@ librdkafka sends the second again without waiting for the first, and a batch beh
 ## A planned stop need not move a slot under a batch
 
 **A second reader** tested that argument. It holds for a node that is slow or frozen without limit, and the expected failure stays. But at a planned stop we choose when clients learn of a move.
-librdkafka's log showed three ways in which we chose badly, and [each is now avoided](../../crates/kafka/src/moves.rs):
+librdkafka's log showed three ways in which we chose badly, and [each is now avoided](../../crates/kafka/src/produce/plain/moves.rs):
 
 | what happened | now |
 |---|---|

@@ -4,7 +4,7 @@
 
 **Cause.** A stopping node left requests without a producer id unanswered, since librdkafka puts them back in their order. Java puts each at the front of its queue.
 
-**Fix.** [Such a connection of Java's](../../crates/kafka/src/moves.rs) keeps the node running, which stores all that comes. Its answers tell the client to pause, as a quota does.
+**Fix.** [Such a connection of Java's](../../crates/kafka/src/produce/plain/moves.rs) keeps the node running, which stores all that comes. Its answers tell the client to pause, as a quota does.
 Once nothing has been in flight for 50 ms it is hung up on, and asks who leads with nothing to send again.
 
 **Test.** `test_a_node_that_stops_stores_what_java_sends_and_has_it_pause_before_it_hangs_up`. The real client had none of 3,996 records out of order in six stops.

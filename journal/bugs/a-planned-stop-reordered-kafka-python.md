@@ -4,7 +4,7 @@
 
 **Cause.** When they are hung up on, they put their batches back last first, as a later Java does. Only a client that called itself Java was told to pause, and had its writes stored meanwhile.
 
-**Fix.** [So has](../../crates/kafka/src/moves.rs) any library that a node does not know, if it writes in version 8 or later, or has a `client.id` that one of those two makes up.
+**Fix.** [So has](../../crates/kafka/src/produce/plain/moves.rs) any library that a node does not know, if it writes in version 8 or later, or has a `client.id` that one of those two makes up.
 Such a client writes as soon as it has dialled, so it is not hung up on until the node ends. One that ignores the pause has its last second's writes left unanswered and unstored, as before.
 
 **Tests.** `test_kafka_python_and_an_old_java_pause_too_and_stay_connected_until_the_node_ends` and `test_one_that_does_not_pause_has_every_write_answered_that_is_stored`.

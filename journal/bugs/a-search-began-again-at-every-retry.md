@@ -8,7 +8,7 @@ And while one partition had no majority, a new librdkafka consumer got nothing f
 **Cause.** ListOffsets dropped a search after 8 s, and the retry started from nothing. librdkafka sends a request for each slot, and they were served in turn,
 so sixteen dead slots held the connection for two minutes, again and again. A request's topics were taken in turn too.
 
-**Fix.** A connection [keeps its unfinished searches](../../crates/kafka/src/searches.rs), and a retry takes one up. Each is waited for until 8 s after it began, so only once.
+**Fix.** A connection [keeps its unfinished searches](../../crates/kafka/src/fetch/searches.rs), and a retry takes one up. Each is waited for until 8 s after it began, so only once.
 Requests are begun as they are read, sixteen topics at a time, and share one reader for each topic. An end that an earlier request's search has found is asked for again.
 
 **Tests.** `test_searches_in_a_partition_that_is_down_are_waited_for_together_and_once`. The deep search was checked with the review's script, since it needs a slow store.

@@ -5,7 +5,7 @@
 **Cause.** A contest refuses one batch, but KafkaJS takes back the numbers of all the request's slots, whose batches were stored. Each of those was contested in turn, and its retry twice more for its times.
 A row soon had over 64 displaced batches, and forgot the oldest.
 
-**Fix.** [A connection](../../crates/kafka/src/contests.rs) asks nothing that it knows. After a request that it has answered with an error, each slot's next batch may take those numbers.
+**Fix.** [A connection](../../crates/kafka/src/clients/kafkajs/contests.rs) asks nothing that it knows. After a request that it has answered with an error, each slot's next batch may take those numbers.
 And once a contest has shown who sets a producer's times in a topic, that holds for its other batches, until one shows the opposite.
 
 **Test.** `test_one_failed_send_to_several_slots_has_no_later_one_refused`. The tester's load now has none of 10,000 sends failed or doubled, after a kill or a large record.

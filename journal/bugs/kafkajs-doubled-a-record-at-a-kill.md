@@ -6,7 +6,7 @@ Apache Kafka 4.4.0 loses a record there, in three runs of three, and at times do
 **Cause.** KafkaJS has one counter for each slot, but one lock for each broker id. A send that waited for the dead node held a number while others went on at the new one, and took it back at any later time.
 The slot then took the wrong batch for unanswered.
 
-**Fix.** KafkaJS is shown [one leader, whose id is always 0](../../crates/kafka/src/brokers.rs). So it has one request in flight, and its numbers say which batch had no answer.
+**Fix.** KafkaJS is shown [one leader, whose id is always 0](../../crates/kafka/src/brokers/mod.rs). So it has one request in flight, and its numbers say which batch had no answer.
 A `client.id` that ends in `-wide` no longer shows it more brokers, with which it lost records. The contest stays, since a paused node's request can still land late.
 
 **That fix had a bug, which a tester found.** KafkaJS looks its leader up for each topic of a send. If broker 0 moves in between, it sends the whole request to both nodes, under fresh numbers.

@@ -4,7 +4,7 @@
 
 **Cause.** KafkaJS picks a slot again at each try, and a row is for one slot.
 
-**Fix.** Before a producer's first batch without a key on a later connection, [the gateway](../../crates/kafka/src/keyless.rs) asks every slot for that producer's last batch. It also notes those of its own failed requests.
+**Fix.** Before a producer's first batch without a key on a later connection, [the gateway](../../crates/kafka/src/clients/kafkajs/keyless.rs) asks every slot for that producer's last batch. It also notes those of its own failed requests.
 A request like one of those fails once as probably stored, unless it has the same batches for the same slots. It cannot be acknowledged, since a repeat on purpose is the same bytes.
 
 **Testers broke the first form of that** in three ways. It compared single batches, but a record without a key joins another slot's keyed ones at each try. Now a request is judged whole before any of it is queued, and each batch carries its request's fingerprint.

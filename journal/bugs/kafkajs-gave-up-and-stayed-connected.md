@@ -5,7 +5,7 @@
 **Cause.** At its `requestTimeout` KafkaJS sends its next try down the same connection, and ignores the answer to the last. The gateway took every answer on a living connection for heard:
 an ack cleared a keyless request of suspicion, and an error let the next like batch be stored.
 
-**Fix.** [A request that comes before the last is answered](../../crates/kafka/src/stalls.rs) waits for that, and the connection then forgets what it knew. Those that a stall has held come close together,
+**Fix.** [A request that comes before the last is answered](../../crates/kafka/src/clients/kafkajs/stalls.rs) waits for that, and the connection then forgets what it knew. Those that a stall has held come close together,
 so after a second of silence an answer that will be relied on waits 400 ms for the next, unless its records are new. If the stall holds the answer instead, the kernel ends the connection after 2.5 s.
 The connection forgets too if a request takes back numbers that were acknowledged. The answer to either is not believed, since it is probably given up too: a second tester doubled a record so, with one pause of a node.
 A client that goes on from an unanswered batch is not KafkaJS, and is left to pipeline.

@@ -24,7 +24,7 @@ and the opposite right answer: a retry that KafkaJS gave a new time, and a recor
 
 ## A refusal tells the twins apart
 
-That argument held only for a node that must answer the first request. One that refuses it, with an error that KafkaJS retries, sees [what comes next](../../crates/kafka/src/contests.rs).
+That argument held only for a node that must answer the first request. One that refuses it, with an error that KafkaJS retries, sees [what comes next](../../crates/kafka/src/clients/kafkajs/contests.rs).
 
 | a batch that | is one of | and after a refusal |
 |---|---|---|

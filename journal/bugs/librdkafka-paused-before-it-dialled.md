@@ -6,7 +6,7 @@
 so a second of a dead node nearly fills it. A new address does not end it, and a connection that succeeds does not. Only ten quiet seconds do, or a new handle. It drops the handle of a broker that Metadata leaves out.
 We left dead nodes out for idempotent producers, and [never for the others](a-planned-stop-doubled-kafka-records.md), since it also hangs up and sends again what was in flight.
 
-**Fix.** [A broker is left out](../../crates/kafka/src/redials.rs) whenever that can double nothing. No slot moves for it.
+**Fix.** [A broker is left out](../../crates/kafka/src/brokers/redials.rs) whenever that can double nothing. No slot moves for it.
 
 - A node that is down is dialled. If its machine refuses, its process has ended and nothing is in flight there. A frozen one stays listed.
 - A node that is asked on a connection which replaces one that was reset leaves itself out, once. Its answer comes behind those of all earlier writes, and it begins no later one. The client's next question lists it again.

@@ -4,7 +4,7 @@
 
 **Cause.** Batches with unclaimed keys were refused, and [given turns](native-producers-reordered-kafkas-when-they-came.md). Java retries the last first, so the one whose turn it was lay behind others that were refused again and again, until the turns lapsed.
 
-**Fix.** No client but librdkafka hears of that refusal now. A request with keys that it places itself waits for its slots' answers before the next is read. If one refuses, the node claims the keys and [queues the batch again](../../crates/kafka/src/requests/produce.rs).
+**Fix.** No client but librdkafka hears of that refusal now. A request with keys that it places itself waits for its slots' answers before the next is read. If one refuses, the node claims the keys and [queues the batch again](../../crates/kafka/src/produce/request.rs).
 That also mends two known issues for these clients: retries that a node cannot know, and claims that were lost or revoked.
 
 **Test.** `test_any_other_producer_without_an_id_is_refused_nothing_when_native_producers_first_come`, which takes the place of one that was expected to fail.

@@ -5,7 +5,7 @@
 **Cause.** While Kafka's producers have a whole topic, their keys are left unclaimed. The first native write ends that, and a slot then refuses such a batch, which was queued already.
 The producer's next batch had its keys claimed, or had none to claim, and was stored ahead of the retry.
 
-**Fix.** [Whatever a connection queues behind an unclaimed batch goes as unclaimed too](../../crates/kafka/src/keeping/unclaimed.rs), so a slot that refuses the first refuses the rest.
+**Fix.** [Whatever a connection queues behind an unclaimed batch goes as unclaimed too](../../crates/kafka/src/produce/plain/keeping/unclaimed.rs), so a slot that refuses the first refuses the rest.
 Once the first is refused they all get turns, as after [the node's own refusals](our-own-timeouts-doubled-kafka-records.md). The writer no longer joins a claimed batch to another producer's unclaimed one, whose fate it would share.
 To hold the queue while the keys are claimed was rejected on paper: claims travel in the same queues, and only the gateway can make them.
 

@@ -5,7 +5,7 @@ aiokafka never raises its epoch, so all its later records for that slot failed t
 
 **Cause.** Their requests have KafkaJS's versions, and they do not name themselves where they write. So they got its doubts, though a retry of theirs keeps its numbers, slot and times.
 
-**Fix.** They are [given epoch 1](../../crates/kafka/src/software.rs) with their id, as a Sarama that does not name itself is, and so are judged by its rules. Those differ from any client's only in what they make of a number that is used twice, of a new epoch, and of a gap, which fails at once.
+**Fix.** They are [given epoch 1](../../crates/kafka/src/clients/software.rs) with their id, as a Sarama that does not name itself is, and so are judged by its rules. Those differ from any client's only in what they make of a number that is used twice, of a new epoch, and of a gap, which fails at once.
 aiokafka and Java are known by the timeout for transactions that they ask with, and kafka-python by the `client.id` that it makes up.
 
 **Test.** `test_other_old_clients_are_not_refused_a_heartbeat_that_kafkajs_would_be`. The tester's script had none fail in either form.

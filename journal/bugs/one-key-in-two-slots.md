@@ -22,7 +22,7 @@ still reads one hash, and says so.
 
 **A second reader** found two bugs in this fix, on real nodes. A batch that was *refused* had still claimed the partitions that native producers had not reached:
 after an upgrade, librdkafka had all of 300 records refused, and the native producer 204 of 300, for good. And in a topic that only librdkafka wrote, two dead partitions of six held up
-all of 300 records, where 0aab3ce saved 201. Now a gateway [asks every slot](../../crates/kafka/src/claims/mod.rs) before it takes any, takes all or none, and tells each slot that it has. Later gateways
+all of 300 records, where 0aab3ce saved 201. Now a gateway [asks every slot](../../crates/kafka/src/produce/claims/mod.rs) before it takes any, takes all or none, and tells each slot that it has. Later gateways
 need one answer from any partition. The tests are in `test_partitioners.py`. The cost is three rounds to every slot, once in a topic's life, and that one stray record on a topic that no native producer
 has written since version 3 keeps all of it. Two kinds that begin within the same round trip can still divide a topic.
 

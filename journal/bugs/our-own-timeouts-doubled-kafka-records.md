@@ -5,8 +5,8 @@ With a partition frozen for 20 s, librdkafka's 56th record came behind nearly tw
 
 **Cause.** To answer with a timeout, we gave the batch up. If it was stored, the retry doubled it, and if not, later batches went ahead. A refusal for want of room let them ahead too.
 
-**Fix.** The answer and the batch now part ways. The batch [stays in its queue](../../crates/kafka/src/keeping/mod.rs) while its connection goes on writing to that slot. One connection's records first arrive in the right order,
-so that order is kept. The node [remembers a checksum of each record](../../crates/kafka/src/retries.rs) that it has failed, time included. When one comes again it is not queued, and gets the first one's answer.
+**Fix.** The answer and the batch now part ways. The batch [stays in its queue](../../crates/kafka/src/produce/plain/keeping/mod.rs) while its connection goes on writing to that slot. One connection's records first arrive in the right order,
+so that order is kept. The node [remembers a checksum of each record](../../crates/kafka/src/produce/plain/retries.rs) that it has failed, time included. When one comes again it is not queued, and gets the first one's answer.
 That goes by records, since librdkafka cuts its retries into other batches. Behind a refused batch all are refused, until the refused records are back in their order.
 
 No record can be dropped by mistake. Each remembered one stands for one that comes, and it is queued or stored. If a new record is just like it, down to the millisecond, the retry is stored in the new one's place.
@@ -34,7 +34,7 @@ No way was found to have a record acknowledged and dropped: each one that is rec
   A client sends its retries ahead of new records. So if new ones come 4 s after it was told, and the retry has not, its batch is now released. A connection that has never made a retry has all released, and none kept after.
   That run then had none. With `retries=1` it fell from 396 to 200, where there were none before the fix. `test_a_record_that_was_given_up_is_not_stored_long_after`.
 - **A refusal's 4 s began before its client could know of it,** while the answer waited for another slot of the request. Later records then took its turn. `test_a_refusal_keeps_its_turn_while_its_answer_waits_for_another_slot`.
-- **They also ran on while the connection was not read,** in a wait for room or behind 1,024 requests. [The clock](../../crates/kafka/src/hearing.rs) now stands still. Found by reading, and it has a unit test.
+- **They also ran on while the connection was not read,** in a wait for room or behind 1,024 requests. [The clock](../../crates/kafka/src/produce/plain/hearing.rs) now stands still. Found by reading, and it has a unit test.
 - **Java was given an offset of -4611686018427387904** for records that are stored apart. It takes only -1 for none. `test_java_is_given_no_made_up_offset`.
 - **A `client.id` with `rdkafka` in it made any client librdkafka,** whose every try would then be kept. Found by reading: `a_client_is_known_by_its_library_and_not_by_its_id`.
 

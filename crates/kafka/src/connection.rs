@@ -13,13 +13,14 @@ use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite};
 use tokio::sync::mpsc;
 
 use crate::arrival::{Answer, Arrival, Pending};
+use crate::brokers::redials;
 use crate::context::Connection;
-use crate::keeping::{keep_sweeping, unheard};
+use crate::produce::plain::keeping::{keep_sweeping, unheard};
 use crate::room::Rooms;
 use crate::session::Session;
 use crate::transfer::{receive, send};
 use crate::wire::{self, Label, MAX_REQUEST_BYTES};
-use crate::{Standing, lock, redials, requests};
+use crate::{Standing, lock, requests};
 
 const MAX_REQUESTS_AT_ONCE: usize = 1024;
 /// Answers that are ready together are sent together, up to about this much.

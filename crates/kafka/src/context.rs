@@ -11,26 +11,27 @@ use tidelog_protocol::StreamId;
 use tidelog_protocol::timing::RETRY;
 
 use crate::brokers::Cluster;
-use crate::contests::Contests;
-use crate::departures::Prompts;
-use crate::doubts::Doubts;
-use crate::gaps::GapAges;
-use crate::group_state::GroupState;
-use crate::implied::Implied;
-use crate::keeping::Keeper;
-use crate::keyless::Keyless;
-use crate::moves::Stay;
-use crate::positions::Positions;
-use crate::readers::Readers;
-use crate::redials::Redial;
+use crate::brokers::departures::Prompts;
+use crate::brokers::redials::Redial;
+use crate::clients::implied::Implied;
+use crate::clients::kafkajs::contests::Contests;
+use crate::clients::kafkajs::keyless::Keyless;
+use crate::clients::kafkajs::stalls::Stalls;
+use crate::clients::sarama::Sarama;
+use crate::clients::software::Software;
+use crate::fetch::epochs;
+use crate::fetch::positions::Positions;
+use crate::fetch::readers::Readers;
+use crate::fetch::searches::Searches;
+use crate::groups::state::GroupState;
+use crate::produce::idempotent::epoch_bumps::Doubts;
+use crate::produce::idempotent::out_of_order::GapAges;
+use crate::produce::plain::keeping::Keeper;
+use crate::produce::plain::moves::Stay;
 use crate::room::{Room, Space};
-use crate::sarama::Sarama;
-use crate::searches::Searches;
 use crate::session::Session;
-use crate::software::Software;
-use crate::stalls::Stalls;
 use crate::topic::Topic;
-use crate::{BeginWrite, FindBrokers, epochs, lock};
+use crate::{BeginWrite, FindBrokers, lock};
 
 /// What lasts from one of a connection's requests to the next.
 pub(crate) struct Connection {

@@ -8,59 +8,33 @@
 //! | `connection`, `transfer`, `arrival`, `wire` | how requests arrive and answers leave |
 //! | `records` | how records are batched and compressed |
 //! | `sasl` | who is asking |
-//! | `requests` | what each request means |
-//! | `gaps` | how a producer is told that its batches are out of order |
-//! | `moves` | how a producer without an id keeps its order when its slots move |
-//! | `retries`, `keeping`, `hearing` | how it keeps that order, and is stored once, through our own timeouts and refusals |
-//! | `redials`, `probes` | how librdkafka is kept from pausing before it dials, and whether another node's process is there |
-//! | `doubts` | when a batch that is just like a stored one is new |
-//! | `software` | which library a client is |
-//! | `contests` | how KafkaJS is made to show whether a batch is new |
-//! | `keyless` | when its record without a key may be in another slot already |
-//! | `claims` | when a key may go to another slot than the topic's choice |
+//! | `requests` | which requests are served, and those about topics and brokers |
+//! | `produce` | how batches are stored once and in order, with a producer id or without |
+//! | `fetch` | how records are read, and offsets looked for |
+//! | `groups` | consumer groups |
+//! | `clients` | which library a client is, and what that does where the protocol leaves it open |
+//! | `brokers` | which nodes a client is sent to, and how it hears that one is lost |
 //! | `settings` | what Kafka calls a stream's settings |
-//! | `groups` | the same, for consumer groups |
-//! | `brokers`, `departures` | which nodes a client is sent to, and how it hears that one is lost |
-//! | `epochs`, `positions` | whether a consumer's offset is of a topic that has been made again |
-//! | `searches` | how offsets are looked for, through any number of requests |
-//! | `session`, `readers`, `room`, `share` | one caller's connections, memory and time |
+//! | `session`, `room`, `share` | one caller's connections, memory and time |
 
 #![allow(clippy::disallowed_methods, reason = "this is a shell, and it waits by the real clock")]
 
 mod arrival;
 mod brokers;
-mod claims;
+mod clients;
 mod connection;
-mod contests;
 mod context;
-mod departures;
-mod doubts;
-mod epochs;
 mod error;
-mod gaps;
-mod group_state;
+mod fetch;
 mod groups;
-mod hearing;
-mod implied;
-mod keeping;
-mod keyless;
-mod moves;
-mod positions;
-mod probes;
-mod readers;
+mod produce;
 mod records;
-mod redials;
 mod requests;
-mod retries;
 mod room;
-mod sarama;
 mod sasl;
-mod searches;
 mod session;
 mod settings;
 mod share;
-mod software;
-mod stalls;
 mod topic;
 mod transfer;
 mod wire;
@@ -78,15 +52,17 @@ use tidelog_security::{ClusterKey, NodeIdentity};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::time::timeout;
 
-use contests::Contests;
+use brokers::probes::Probes;
+use clients::kafkajs::contests::Contests;
+use clients::kafkajs::stalls;
+use clients::software::Software;
 use context::Connection;
-use keeping::Keeper;
-use probes::Probes;
-use readers::ReaderRooms;
+use fetch::readers::ReaderRooms;
+use produce::plain::keeping::Keeper;
+use produce::plain::moves;
 use room::Rooms;
 use session::Session;
 use share::Share;
-use software::Software;
 
 /// How long a request waits for the cluster. It outlasts a failover, and is within the clients' own timeouts.
 const PATIENCE: Duration = Duration::from_secs(8);

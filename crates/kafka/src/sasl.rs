@@ -16,10 +16,10 @@ use tidelog_protocol::wire::Refusal;
 use tidelog_security::{ClusterKey, Proof, Secret};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::contests::Contests;
+use crate::clients::kafkajs::contests::Contests;
+use crate::clients::software::Software;
 use crate::requests;
 use crate::session::Session;
-use crate::software::Software;
 use crate::wire::{self, Label, send};
 
 const MECHANISM: &str = "PLAIN";

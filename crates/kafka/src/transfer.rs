@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::READ_BUFFER_BYTES;
-use crate::keeping::{Keeper, unheard};
+use crate::produce::plain::keeping::{Keeper, unheard};
 use crate::room::{Room, Rooms, Space};
 
 /// What a request takes beside its frame and its fields.

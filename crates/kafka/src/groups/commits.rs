@@ -21,10 +21,11 @@ use tokio::task::JoinSet;
 
 use super::{Result, TRY_AGAIN, ask, code, outdated, speaker, take_ticket};
 use crate::arrival::{Answer, Arrival, Pending};
+use crate::clients::software::Software;
 use crate::context::Context;
-use crate::software::Software;
+use crate::fetch::epochs;
+use crate::lock;
 use crate::topic::Topic;
-use crate::{epochs, lock};
 
 /// Each takes a new ticket, so only a busy rival for the same slot could refuse them all.
 const MOST_RETRIES: usize = 4;

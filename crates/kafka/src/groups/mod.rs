@@ -8,6 +8,7 @@ pub(crate) mod commits;
 pub(crate) mod members;
 pub(crate) mod offsets;
 mod outdated;
+pub(crate) mod state;
 pub(crate) mod workers;
 
 use kafka_protocol::ResponseError;

@@ -22,7 +22,8 @@ use tidelog_protocol::wire::{Nonce, Refusal};
 
 use super::{Result, ask, code, trouble};
 use crate::context::Context;
-use crate::{epochs, lock};
+use crate::fetch::epochs;
+use crate::lock;
 
 /// Topics and their partitions, as a client names them. `None` asks for all that have offsets.
 type Wanted = Option<Vec<(TopicName, Vec<i32>)>>;

@@ -7,9 +7,9 @@
 use std::net::Ipv4Addr;
 
 use crate::brokers::Cluster;
+use crate::clients::software::Software;
 use crate::context::Context;
 use crate::lock;
-use crate::software::Software;
 
 /// By default the rest of a worker's `client.id` is its address. Nothing else tells its first request from a consumer's.
 const PREFIX: &str = "connect-";

@@ -16,13 +16,14 @@ use kafka_protocol::messages::{
 use twox_hash::XxHash3_64;
 use uuid::Uuid;
 
+use crate::brokers::departures::still_listed;
+use crate::brokers::redials;
 use crate::brokers::{Broker, Cluster};
-use crate::contests::LATEST_METADATA_OF_KAFKAJS;
+use crate::clients::kafkajs::contests::LATEST_METADATA_OF_KAFKAJS;
 use crate::context::Context;
-use crate::departures::still_listed;
 use crate::groups::workers;
+use crate::lock;
 use crate::topic::Topic;
-use crate::{lock, redials};
 
 /// What a slot takes in the answer, before and after that is encoded.
 const SLOT_BYTES: usize = 200;

@@ -4,13 +4,8 @@
 //! connection, as it does in Kafka.
 
 mod configs;
-mod fetch;
-mod kafkajs;
 mod late_sasl;
 mod metadata;
-mod numbered;
-mod offsets;
-mod produce;
 mod topics;
 
 use anyhow::{Result, bail};
@@ -20,9 +15,10 @@ use kafka_protocol::messages::{self, ApiKey, ApiVersionsResponse};
 use kafka_protocol::protocol::Request;
 
 use crate::arrival::{Answer, Arrival, Pending, at_once, despite_hang_up};
+use crate::fetch::epochs;
 use crate::wire::Label;
-use crate::{epochs, groups, lock};
-pub(crate) use fetch::for_consumer;
+use crate::{fetch, produce};
+use crate::{groups, lock};
 
 const PRODUCE: i16 = ApiKey::Produce as i16;
 const LIST_OFFSETS: i16 = ApiKey::ListOffsets as i16;
@@ -62,10 +58,10 @@ macro_rules! handlers {
 handlers! {
     MetadataRequest 0..=13 => metadata::metadata,
     DescribeClusterRequest 0..=2 => metadata::describe_cluster,
-    FetchRequest 4..=12 => fetch::fetch,
-    ListOffsetsRequest 1..=6 => offsets::list,
+    FetchRequest 4..=12 => fetch::request::fetch,
+    ListOffsetsRequest 1..=6 => fetch::offsets::list,
     OffsetForLeaderEpochRequest 2..=4 => epochs::ends,
-    InitProducerIdRequest 0..=5 => produce::init_producer_id,
+    InitProducerIdRequest 0..=5 => produce::request::init_producer_id,
     CreateTopicsRequest 2..=7 => topics::create,
     DeleteTopicsRequest 1..=6 => topics::delete,
     CreatePartitionsRequest 0..=3 => topics::add_partitions,
@@ -91,14 +87,15 @@ pub(crate) async fn begin(arrival: Arrival) -> Result<Pending> {
     let is_listed =
         AT_ONCE.iter().any(|&(key, min, max)| key == label.key && (min..=max).contains(&label.version));
     match label.key {
-        PRODUCE if is_listed => produce::begin(arrival).await,
+        PRODUCE if is_listed => produce::request::begin(arrival).await,
         API_VERSIONS => {
             lock(&arrival.connection.contests).on_api_versions(label.version);
             let (connection, frame) = (&arrival.connection, &arrival.frame);
             lock(&connection.software).on_api_versions(label.version, frame);
-            let wants_none = crate::software::ranks_commits_by_epoch(*lock(&connection.software), frame);
+            let wants_none =
+                crate::clients::software::ranks_commits_by_epoch(*lock(&connection.software), frame);
             lock(&connection.groups).wants_no_epochs = wants_none;
-            lock(&connection.groups).is_kafka_python = crate::software::is_kafka_python(frame);
+            lock(&connection.groups).is_kafka_python = crate::clients::software::is_kafka_python(frame);
             Ok(Box::pin(async move { Ok(Answer { frame: versions(label)?, context: None }) }))
         }
         METADATA => {

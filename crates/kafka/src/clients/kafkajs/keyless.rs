@@ -14,7 +14,7 @@ use std::time::Instant;
 use tidelog_protocol::StreamId;
 use tidelog_protocol::wire::{Caution, Unheard};
 
-use crate::contests::LONGEST_RETRY;
+use crate::clients::kafkajs::contests::LONGEST_RETRY;
 
 /// One that is forgotten is asked about again.
 const MAX_TOPICS: usize = 1024;
@@ -98,7 +98,7 @@ impl Keyless {
         }
     }
 
-    /// It has [given a request up](crate::stalls), so the slots must be asked as on a new connection.
+    /// It has [given a request up](crate::clients::kafkajs::stalls), so the slots must be asked as on a new connection.
     pub fn on_given_up(&mut self) {
         (self.new_producer, self.asked) = Default::default();
     }

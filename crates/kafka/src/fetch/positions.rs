@@ -1,7 +1,7 @@
 //! Where one connection's consumer has got to in each slot, and in which topic of that name.
 //!
 //! A fetch names a topic and an offset, and no more. If the topic is made again and soon passes that offset, the consumer
-//! would read on from there, and never hear of the records before it. This is for those that [epochs](crate::epochs) do not tell.
+//! would read on from there, and never hear of the records before it. This is for those that [epochs](crate::fetch::epochs) do not tell.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

@@ -17,19 +17,21 @@ use tidelog_protocol::wire::Refusal;
 use tidelog_protocol::{MAX_KEY_BYTES, Record, Stream};
 use tokio::time::{timeout, timeout_at};
 
-use super::kafkajs;
-use super::numbered::{self, Numbered};
+use super::idempotent::numbered::{self, Numbered};
 use crate::arrival::{Answer, Arrival, Pending};
-use crate::claims::Allowance;
+use crate::brokers::departures::{should_put_off_refusal, should_refuse_batch};
+use crate::brokers::redials;
+use crate::clients::kafkajs::requests as kafkajs;
+use crate::clients::software::{Software, first_epoch};
 use crate::context::Context;
-use crate::departures::{should_put_off_refusal, should_refuse_batch};
 use crate::error::{Error, Result};
-use crate::keeping::{Kept, Terms};
+use crate::produce::claims::Allowance;
+use crate::produce::plain::keeping::{Kept, Terms};
+use crate::produce::plain::moves;
 use crate::records::Batch;
 use crate::session::Session;
-use crate::software::{Software, first_epoch};
 use crate::topic::Topic;
-use crate::{PATIENCE, TooLate, lock, moves, redials};
+use crate::{PATIENCE, TooLate, lock};
 
 /// After one that takes this long to copy, other connections have their turn.
 const LONG_BATCH: Duration = Duration::from_micros(200);
@@ -45,7 +47,7 @@ const MAX_CLAIMS: usize = 3;
 const TIME_TO_ANSWER: Duration = Duration::from_secs(2);
 
 /// Queues the request's batches, so that they are stored before those of the connection's next request.
-pub(super) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
+pub(crate) async fn begin(arrival: Arrival) -> anyhow::Result<Pending> {
     let (label, arrived_at) = (arrival.label, Instant::now());
     let (mut cx, mut request) = arrival.decode::<ProduceRequest>().await?;
     if !cx.connection.redial.admits_write(request.acks).await {
@@ -193,7 +195,7 @@ type Parts = Vec<Result<Queued>>;
 /// A batch with keys that it places itself is refused when native producers first come, or its claims are lost. Its client
 /// would send it again behind later ones, so it is queued again here, before the connection's next request is read.
 ///
-/// librdkafka has a request for each slot, and could not wait so. It retries in order, and is given [turns](crate::retries).
+/// librdkafka has a request for each slot, and could not wait so. It retries in order, and is given [turns](crate::produce::plain::retries).
 async fn claim_again(
     cx: &Context,
     written: &[TopicProduceData],
@@ -559,7 +561,7 @@ impl From<AppendError> for Error {
 }
 
 /// As in Kafka, a producer that asks again is given a new id.
-pub(super) async fn init_producer_id(cx: &Context, request: InitProducerIdRequest) -> InitProducerIdResponse {
+pub(crate) async fn init_producer_id(cx: &Context, request: InitProducerIdRequest) -> InitProducerIdResponse {
     let issued = match request.transactional_id {
         // Of the errors that would fit, this is the one that no client retries.
         Some(_) => Err(ResponseError::TransactionalIdAuthorizationFailed),

@@ -20,8 +20,8 @@ use tidelog_protocol::timing::{BACKOFF, IDLE_TIMEOUT, REQUEST_TIMEOUT};
 use tidelog_protocol::{Fingerprints, Record, Stream, StreamId};
 
 pub(crate) use self::unclaimed::Terms;
-use crate::hearing::Hearing;
-use crate::retries::{Queued, Refusal, Retries, Sum};
+use crate::produce::plain::hearing::Hearing;
+use crate::produce::plain::retries::{Queued, Refusal, Retries, Sum};
 use crate::room::{Room, Space};
 use crate::{PATIENCE, lock};
 

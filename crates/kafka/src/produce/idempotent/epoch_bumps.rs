@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use tidelog_client::Sequence;
 
-use crate::keeping::Slot;
+use crate::produce::plain::keeping::Slot;
 
 /// Each connection leaves five unanswered at most.
 const ENOUGH_REFUSALS: u16 = 16;

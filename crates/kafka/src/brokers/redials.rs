@@ -4,7 +4,7 @@
 //! handle when an answer to Metadata leaves the broker out, and makes a new one when the next lists it. But it also hangs
 //! up, and sends again what it had in flight. So a broker is left out only when nothing can be in flight there that is stored:
 //!
-//! - by the others, while its process has [ended](crate::probes).
+//! - by the others, while its process has [ended](crate::brokers::probes).
 //! - by itself, once after each reset, if it is asked. Earlier writes have been answered by then, and it begins no later one.
 //!   After several resets it prompts the client to ask.
 
@@ -21,10 +21,10 @@ use tokio::sync::OwnedMutexGuard;
 use twox_hash::XxHash3_64;
 
 use crate::brokers::Cluster;
+use crate::brokers::probes::Presence;
+use crate::clients::software::Software;
 use crate::context::{Connection, Context};
 use crate::lock;
-use crate::probes::Presence;
-use crate::software::Software;
 
 /// librdkafka's pause ends by itself if it has not dialled for twice its longest.
 const PAUSE_LASTS: Duration = Duration::from_secs(20);

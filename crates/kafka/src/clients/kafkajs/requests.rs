@@ -12,17 +12,17 @@ use tidelog_client::{AppendError, Sequence};
 use tidelog_protocol::wire::{Caution, Look, Unheard};
 use tidelog_protocol::{Fingerprint, Fingerprints, Record, Timestamp};
 
-use super::numbered;
-use crate::contests::{Ending, Fate, Print};
+use crate::clients::kafkajs::contests::{Ending, Fate, Print};
+use crate::clients::kafkajs::stalls::{Numbers, Turn};
 use crate::context::Context;
-use crate::doubts::any_but_zero;
 use crate::error::{Error, Result};
+use crate::produce::idempotent::epoch_bumps::any_but_zero;
+use crate::produce::idempotent::numbered;
 use crate::records::Batch;
-use crate::stalls::{Numbers, Turn};
 use crate::topic::Topic;
 use crate::{PATIENCE, lock};
 
-pub(super) const SPARED: ResponseError = ResponseError::NotEnoughReplicas;
+pub(crate) const SPARED: ResponseError = ResponseError::NotEnoughReplicas;
 
 /// What a request has for one topic.
 struct Share {
@@ -30,7 +30,7 @@ struct Share {
     producer: u64,
     /// Each batch's slot, first number and records.
     batches: Vec<(u32, u32, Fingerprint)>,
-    /// Stands for all its records, if any [lacks a key](crate::keyless).
+    /// Stands for all its records, if any [lacks a key](crate::clients::kafkajs::keyless).
     request: Option<u32>,
     /// Some of its batches differ only in their times, so a slot could be given the wrong one.
     has_twins: bool,
@@ -52,7 +52,7 @@ enum Age {
 }
 
 /// What has been made of a request.
-pub(super) struct Judged {
+pub(crate) struct Judged {
     /// Each topic's [request](Caution::request). With an error, nothing may be queued.
     pub requests: Result<Vec<Option<u32>>>,
     /// Its producer is known to have sent it after a contest.
@@ -94,7 +94,7 @@ impl Judged {
     }
 }
 
-pub(super) async fn judge(cx: &Context, written: &[TopicProduceData]) -> Judged {
+pub(crate) async fn judge(cx: &Context, written: &[TopicProduceData]) -> Judged {
     let connection = &cx.connection;
     let mut judged = Judged {
         requests: Ok(Vec::new()),
@@ -304,7 +304,7 @@ impl Share {
         Ok(told)
     }
 
-    /// Fails if a slot would [contest](crate::contests) its batch, for one that an earlier connection has left there.
+    /// Fails if a slot would [contest](crate::clients::kafkajs::contests) its batch, for one that an earlier connection has left there.
     async fn refuse_if_contested(&self, cx: &Context) -> Result<()> {
         let (Context { session, connection, .. }, Self { topic, producer, batches, .. }) = (cx, self);
         if lock(&connection.keyless).new_producer == Some(*producer) || !(connection.has_safeguards)() {

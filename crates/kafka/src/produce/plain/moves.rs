@@ -13,9 +13,9 @@ use kafka_protocol::messages::ProduceRequest;
 use tidelog_protocol::timing::{BACKOFF, POLL, RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::ClaimStep;
 
+use crate::clients::software::{Software, is_kafka_pythons_id};
 use crate::context::Context;
 use crate::records::Batch;
-use crate::software::{Software, is_kafka_pythons_id};
 use crate::topic::Topic;
 use crate::wire::Label;
 use crate::{TooLate, lock};

@@ -12,10 +12,10 @@ use kafka_protocol::messages::{OffsetForLeaderEpochRequest, OffsetForLeaderEpoch
 use tidelog_client::Fetch;
 use tidelog_protocol::StreamId;
 
+use super::request::for_consumer;
+use crate::clients::software::Software;
 use crate::context::Context;
 use crate::lock;
-use crate::requests::for_consumer;
-use crate::software::Software;
 use crate::topic::Topic;
 
 pub(crate) const NONE: i32 = -1;

@@ -16,13 +16,14 @@ use tidelog_protocol::timing::{BACKOFF, RECENT, RETRY};
 use tidelog_protocol::{FastSet, Slots, StreamId};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::brokers::departures::should_refuse_fetch;
 use crate::context::Context;
-use crate::departures::should_refuse_fetch;
 use crate::error::Error;
-use crate::readers::OpenReader;
+use crate::fetch::epochs;
+use crate::fetch::readers::OpenReader;
 use crate::room::SMALL_BYTES;
 use crate::topic::Topic;
-use crate::{PATIENCE, epochs, lock, records};
+use crate::{PATIENCE, lock, records};
 
 /// Clients ask for 50 MiB, and take less without complaint.
 const MAX_ANSWER_BYTES: usize = 4 << 20;
@@ -36,7 +37,7 @@ struct Wanted {
     refused: Vec<PartitionData>,
 }
 
-pub(super) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse {
+pub(crate) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse {
     if request.session_id != 0 {
         return FetchResponse::default().with_error_code(ResponseError::FetchSessionIdNotFound.code());
     }

@@ -5,6 +5,10 @@
 //! that it knows. They are chosen by rendezvous hashing, so all nodes name the same ones, and when one fails only its
 //! own share moves.
 
+pub(crate) mod departures;
+pub(crate) mod probes;
+pub(crate) mod redials;
+
 use std::net::IpAddr;
 
 use kafka_protocol::messages::BrokerId;

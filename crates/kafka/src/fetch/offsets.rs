@@ -10,17 +10,18 @@ use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
 use tidelog_client::{Found, Mark};
 use tidelog_protocol::{Slots, Timestamp};
 
-use super::fetch::for_consumer;
+use super::request::for_consumer;
 use crate::context::Context;
 use crate::error::Result;
-use crate::{epochs, lock};
+use crate::fetch::epochs;
+use crate::lock;
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 const TOPICS_AT_ONCE: usize = 16;
 
 /// Clients ask again only for the slots that have failed, so one that is slow or down holds up no other for long.
-pub(super) async fn list(cx: &Context, request: ListOffsetsRequest) -> ListOffsetsResponse {
+pub(crate) async fn list(cx: &Context, request: ListOffsetsRequest) -> ListOffsetsResponse {
     let topics = stream::iter(request.topics).map(|topic| answer(cx, topic)).buffer_unordered(TOPICS_AT_ONCE);
     ListOffsetsResponse::default().with_topics(topics.collect().await)
 }

@@ -15,7 +15,7 @@ use tidelog_protocol::{Checkpoint, HashRange, PartitionId, RangeMap, StreamId};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::error::Result;
-use crate::readers::OpenReader;
+use crate::fetch::readers::OpenReader;
 use crate::room::Space;
 use crate::session::Session;
 use crate::topic::Topic;

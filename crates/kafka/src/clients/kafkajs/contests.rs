@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use tidelog_protocol::wire::{Caution, Times};
 
-use crate::keeping::Slot;
+use crate::produce::plain::keeping::Slot;
 
 const MAX_REMEMBERED: usize = 1 << 14;
 /// For one slot, which sets four times as many aside.
@@ -85,7 +85,7 @@ impl Contests {
     }
 
     /// Sarama must not be taken for it: that sets new times when a connection fails, but not after a refusal. It asks for
-    /// ApiVersions as other clients do, or leaves out a batch's latest time, or [has been given an epoch](crate::software::first_epoch).
+    /// ApiVersions as other clients do, or leaves out a batch's latest time, or [has been given an epoch](crate::clients::software::first_epoch).
     pub fn may_be_kafkajs(&self, produce_version: i16, has_latest_time: bool) -> bool {
         produce_version <= LATEST_PRODUCE_OF_KAFKAJS && has_latest_time && !self.is_of_another_client
     }
@@ -108,7 +108,7 @@ impl Contests {
         }
     }
 
-    /// It has [given a request up](crate::stalls), and so may not have heard what it was told.
+    /// It has [given a request up](crate::clients::kafkajs::stalls), and so may not have heard what it was told.
     pub fn on_given_up(&mut self) {
         (self.is_listening, self.failed, self.taken_back, self.settled) = Default::default();
     }

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 use tidelog_client::Sequence;
 use tidelog_protocol::wire::{REMEMBERED_BATCHES, Times};
 
-use crate::keeping::Slot;
-use crate::software::Software;
+use crate::clients::software::Software;
+use crate::produce::plain::keeping::Slot;
 
 const MAX_REMEMBERED: usize = 1 << 14;
 /// All that a slot remembers, and those in flight behind them.

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use tidelog_protocol::Timestamp;
 use tokio::sync::OwnedMutexGuard;
 
-use crate::contests::Counter;
+use crate::clients::kafkajs::contests::Counter;
 use crate::lock;
 
 /// No request is given up sooner.

@@ -10,21 +10,22 @@ use tidelog_protocol::timing::ACK_TIMEOUT;
 use tidelog_protocol::wire::{Caution, Library, Unheard};
 use tidelog_protocol::{Fingerprints, Timestamp};
 
-use crate::contests::{Ending, Fate, Print};
+use crate::clients::kafkajs::contests::{Ending, Fate, Print};
+use crate::clients::sarama;
+use crate::clients::software::{Software, is_kafka_pythons_id};
 use crate::context::Context;
 use crate::error::{Error, Result};
-use crate::gaps::Age;
+use crate::produce::idempotent::out_of_order::Age;
 use crate::records::Batch;
-use crate::software::{Software, is_kafka_pythons_id};
 use crate::topic::Topic;
-use crate::{PATIENCE, lock, sarama};
+use crate::{PATIENCE, lock};
 
 /// With `socket.max.fails=0`, librdkafka gives a request up when its records time out, and stays connected. None that is
 /// younger than this has been through that.
 const YOUNG: Duration = Duration::from_millis(500);
 
 /// One that is on its way to its slot.
-pub(super) struct Numbered {
+pub(crate) struct Numbered {
     appending: Appending,
     slot: u32,
     sequence: Sequence,
@@ -36,8 +37,8 @@ pub(super) struct Numbered {
     caution: Caution,
 }
 
-/// `ours` has the records of `theirs`. Its request `is_listening` if it follows a contest, and may have been [judged as a whole](super::kafkajs::judge).
-pub(super) fn append(
+/// `ours` has the records of `theirs`. Its request `is_listening` if it follows a contest, and may have been [judged as a whole](crate::clients::kafkajs::requests::judge).
+pub(crate) fn append(
     cx: &Context,
     (topic, slot): (&Topic, u32),
     (theirs, sequence): (&Batch<'_>, Sequence),
@@ -85,14 +86,14 @@ pub(super) fn append(
 }
 
 /// The sequence of each of a request's batches, if its client is librdkafka.
-pub(super) fn of_librdkafka(cx: &Context, written: &[TopicProduceData]) -> Vec<Option<Sequence>> {
+pub(crate) fn of_librdkafka(cx: &Context, written: &[TopicProduceData]) -> Vec<Option<Sequence>> {
     let is_librdkafka = *lock(&cx.connection.software) == Software::Librdkafka;
     let slots = written.iter().filter(|_| is_librdkafka).flat_map(|it| &it.partition_data);
     slots.map(|it| Batch::decode(it.records.as_deref()?).ok()?.sequence).collect()
 }
 
-/// Of the batches with those `sequences`, none is acknowledged if that would [imply](crate::implied) another's ack.
-pub(super) fn withhold_acks(cx: &Context, response: &mut ProduceResponse, sequences: Vec<Option<Sequence>>) {
+/// Of the batches with those `sequences`, none is acknowledged if that would [imply](crate::clients::implied) another's ack.
+pub(crate) fn withhold_acks(cx: &Context, response: &mut ProduceResponse, sequences: Vec<Option<Sequence>>) {
     let mut sequences = sequences.into_iter();
     for topic in &mut response.responses {
         for (slot, sequence) in topic.partition_responses.iter_mut().zip(&mut sequences) {
@@ -106,19 +107,19 @@ pub(super) fn withhold_acks(cx: &Context, response: &mut ProduceResponse, sequen
     }
 }
 
-pub(super) fn is_young(made_at: Option<Timestamp>) -> bool {
+pub(crate) fn is_young(made_at: Option<Timestamp>) -> bool {
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     made_at.is_some_and(|at| Duration::from_millis(at.0).abs_diff(now) < YOUNG)
 }
 
 /// What has become of a request's batches. KafkaJS sends them all again if the first that fails may be retried.
 #[derive(Default)]
-pub(super) struct Outcomes {
+pub(crate) struct Outcomes {
     /// Each that may be from KafkaJS, with its [request](Caution::request) and its fate.
     prints: Vec<(Print, Option<u32>, Fate)>,
     contested: usize,
     /// Those that may be stored under an earlier epoch.
-    doubted: Vec<(crate::keeping::Slot, Sequence)>,
+    doubted: Vec<(crate::produce::plain::keeping::Slot, Sequence)>,
 }
 
 impl Outcomes {

@@ -15,11 +15,12 @@ use tidelog_client::Sequence;
 use tidelog_protocol::timing::{ACK_TIMEOUT, BACKOFF};
 use tidelog_protocol::{Address, Brokers, StreamId};
 
+use crate::brokers::probes::Presence;
+use crate::brokers::redials;
 use crate::brokers::{Broker, Cluster};
+use crate::clients::software::Software;
 use crate::context::Context;
-use crate::probes::Presence;
-use crate::software::Software;
-use crate::{lock, redials};
+use crate::lock;
 
 /// A client may well put its question to the frozen node, so it is prompted more than once.
 const NEWS_FOR: Duration = Duration::from_secs(4);

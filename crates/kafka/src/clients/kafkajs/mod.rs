@@ -1,0 +1,6 @@
+//! KafkaJS's idempotent producer, which gives a failed request's sequence numbers to its next one.
+
+pub(crate) mod contests;
+pub(crate) mod keyless;
+pub(crate) mod requests;
+pub(crate) mod stalls;

@@ -1,0 +1,8 @@
+//! Reading: Fetch, ListOffsets and OffsetForLeaderEpoch.
+
+pub(crate) mod epochs;
+pub(crate) mod offsets;
+pub(crate) mod positions;
+pub(crate) mod readers;
+pub(crate) mod request;
+pub(crate) mod searches;

@@ -1,0 +1,5 @@
+//! Idempotent producers, whose batches carry a producer id, an epoch and a sequence number.
+
+pub(crate) mod epoch_bumps;
+pub(crate) mod numbered;
+pub(crate) mod out_of_order;
