@@ -59,7 +59,7 @@ and so are groups once all is healed. The seed fails without that and passes wit
 A second reader checked it by reading, and did not play that seed. The old demand was wrong. No limit, seed or random draw has changed, and the metadata group's electorates are as they were.
 It is looser than it need be in one way: one coordinator without a majority lets off every group, even those of another that has one.
 
-That reader also read the three lines that moved in `map/restore.rs`, and found no fault. A note is judged only by the record of its own restore, so those of earlier restores that have none still count.
+That reader also read the three lines that moved in `map/recovery/restore.rs`, and found no fault. A note is judged only by the record of its own restore, so those of earlier restores that have none still count.
 The two tests in `last_copies.rs` that became functions have their old steps and limits.
 
 ## Later changes, for keys and ends that are rebuilt

@@ -22,7 +22,7 @@ And it cut a partition to nothing while the node that had it was down, or had a 
 Nothing is cut unasked, and nothing that could help is deleted first.
 
 - A node whose old disk goes through a branch keeps each file or log of a sealed partition that the map has moved away, and is made a holder again. A whole file then needs no command. It used to be deleted.
-- While an operator asks `partition force-seal` about a sealed partition that its holders lack, the controller [asks every node](../../crates/control/src/controller/shares.rs) what it has.
+- While an operator asks `partition force-seal` about a sealed partition that its holders lack, the controller [asks every node](../../crates/control/src/controller/recovery/holdings.rs) what it has.
   The command prints the longest start, and `--keep-to OFFSET` is refused if less would be kept. If no holder is down, every other node must be up too, or be named as lost.
 - `status` names such a partition, and the command.
 

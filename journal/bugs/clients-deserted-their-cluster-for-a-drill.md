@@ -15,7 +15,7 @@ The first fix counted earlier failures too, and a second tester showed that a fe
 
 It still joined it, since a restored cluster did not say whose place it had taken.
 
-**Fix.** A restored map lists [its forebears](../../crates/control/src/map/forebears.rs). Each counts as replaced only if every restore since was from the URL of the store that its parent used, which fences that parent.
+**Fix.** A restored map lists [its forebears](../../crates/control/src/map/recovery/forebears.rs). Each counts as replaced only if every restore since was from the URL of the store that its parent used, which fences that parent.
 A node tells a client this with its name, and the client follows only a cluster that has replaced its own. One bit would not do: a second drill in the same copy is restored from its parent's own store.
 The list also keeps a client from going back to an earlier try at a restore. `init --take-over-store` says that a restore from a copy is the real one.
 

@@ -13,7 +13,7 @@
 
 **Cause.** Only a restore made counters jump, and nothing told two maps apart but their index.
 
-**Fix.** [The map has a history](../../crates/control/src/map/history.rs). Each leader commits a random stamp, and every envelope has its map's. One leader makes one change at each index, so that does
+**Fix.** [The map has a history](../../crates/control/src/map/recovery/history.rs). Each leader commits a random stamp, and every envelope has its map's. One leader makes one change at each index, so that does
 what a digest through every change would. It can also be compared at unequal indexes, as a salvage needs. A *branch* makes every counter jump to a floor that rises with the clock.
 A node that knows of a cause for one says so ahead of its Raft messages, so no leader that it helps can miss that. The controller and the shards leave office until the branch is in.
 A node of a superseded history is told nothing but the map, and sets aside what that lacks. At a fork that no branch explains, the controller halts.

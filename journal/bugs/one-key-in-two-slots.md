@@ -115,7 +115,7 @@ A restore raises every epoch by 2^40, so none goes back. A repeat is answered be
 The changed test is as strict: the same steps, an exact error, and a new claim that must be honoured.
 
 **A key could still get two slots,** by an older hole. A forced seal loses a claim, its heir takes no record, and the cluster is then salvaged and restored with no loss. An heir with no records may lack some tables, so the restore's heir reads
-those from before the seal too. It was taken to follow no loss, so it believed them, gathered nothing, and gave the key to a native producer. Now such an heir [inherits the loss](../../crates/control/src/map/heirs.rs):
+those from before the seal too. It was taken to follow no loss, so it believed them, gathered nothing, and gave the key to a native producer. Now such an heir [inherits the loss](../../crates/control/src/map/recovery/heirs.rs):
 `a_claim_that_a_forced_seal_has_lost_is_gathered_after_a_restore_that_loses_nothing`, which failed before. It costs that partition one gathering, and no format changed.
 A second reader could not break that on real nodes, with two restores in a row, before which the seal's heir was left alone, took a Kafka record, rolled or merged. The key was refused each time. Those runs took two minutes, and are not kept as a test.
 

@@ -4,7 +4,7 @@
 
 **Cause.** After a restore every partition is an heir. Each fetched a chunk of up to 16 MB at once, outside any budget.
 
-**Fix.** Those reads [take turns](../../crates/tiering/src/keys.rs), within a quarter of the store's cache and at most four chunks. One may always run. The same node then reaches 84 MB, and knows all of 19,200 resends.
+**Fix.** Those reads [take turns](../../crates/tiering/src/recovery/keys.rs), within a quarter of the store's cache and at most four chunks. One may always run. The same node then reaches 84 MB, and knows all of 19,200 resends.
 
 **Tests.** `a_hundred_heirs_do_not_each_fetch_a_chunk_at_once` and `each_has_its_turn_however_little_room_there_is`.
 

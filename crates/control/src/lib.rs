@@ -13,7 +13,6 @@ mod controller;
 mod map;
 mod policy;
 mod report;
-mod tails;
 
 pub use change::{Applied, Archival, Change, Cut, Edit, ForcedSeal, NewStream, Plan, Registration};
 pub use controller::{Controller, Order, answer_from_map};
@@ -22,10 +21,9 @@ pub use map::{Ancestors, COORDINATOR_SHARDS, Map, NodeInfo, Safeguards, Standing
 pub use map::{
     Attempt, Folder, Inheritance, JUMP, MapPage, Object, Paged, Pages, Salvaged, Unloaded, Upload,
 };
-pub use map::{Branch, Cause, History, Kinship, Point};
+pub use map::{Branch, Cause, History, Kinship, Point, leads_to};
 pub use policy::Policy;
 pub use report::{
-    AT_ODDS_ON_THE_STORE, Capacity, Lack, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY, OUTVOTED_ON_THE_STORE,
-    PartitionReport, Remains, Report, STRAYS_FROM_THE_STORE, Share, Survivor, Wait,
+    AT_ODDS_ON_THE_STORE, Capacity, Holding, Lack, MAX_LACKING, MAX_SAMPLE, NOTICEABLE_DELAY,
+    OUTVOTED_ON_THE_STORE, PartitionReport, Remains, Report, STRAYS_FROM_THE_STORE, Survivor, Wait,
 };
-pub use tails::leads_to;

@@ -27,7 +27,7 @@ pub struct Policy {
     /// operator's reshard. Rollbacks in a row double it.
     pub rest: Duration,
     /// Retention spares a partition for this long after its seal, so that producers can still ask it
-    /// about records in doubt.
+    /// about unacknowledged records.
     pub linger: Duration,
     /// The most intents at once that the controller begins by itself.
     pub max_intents: usize,

@@ -173,7 +173,7 @@ pub struct Survivor {
 
 /// What a node has of a sealed partition that an operator may give up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Share {
+pub enum Holding {
     /// No record that is known to be in it.
     Nothing,
     /// A log that has its records up to this ending, and the first entry of each term up to there.

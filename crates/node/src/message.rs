@@ -254,7 +254,7 @@ pub(crate) enum ControllerRequest {
     /// Sealed partitions that a node has from a history which is left, and is to be a holder of. Since [`Version::SAFEGUARDS`].
     HandedOn(NodeId, Vec<PartitionId>),
     /// The answer to [`PeerMessage::WantShare`].
-    Share((NodeId, BootId), (PartitionId, Ending), tidelog_control::Share),
+    Share((NodeId, BootId), (PartitionId, Ending), tidelog_control::Holding),
 }
 
 impl ControllerRequest {

@@ -62,7 +62,7 @@ pub(crate) struct Cataloguer {
     has_catalogue_to_show: bool,
     /// The voters may have seen different stores, under this leader or an earlier one. So what is called archived may be in
     /// a replica of the bucket, and is to be looked for again.
-    doubts_the_archived: bool,
+    must_recheck_archived: bool,
     /// They all see this one now.
     is_agreed: bool,
     /// A chain has begun, and no look has yet found all that is called archived. One look finds only so many missing.
@@ -136,7 +136,7 @@ impl Cataloguer {
             questions: Vec::new(),
             strays: Strays::default(),
             has_catalogue_to_show: false,
-            doubts_the_archived: true,
+            must_recheck_archived: true,
             is_agreed: false,
             is_refilling: false,
             unwatched_rounds: 0,
@@ -210,7 +210,7 @@ impl Cataloguer {
         has: Option<bool>,
     ) -> bool {
         if has == Some(false) && map.voters().contains(&from) {
-            (self.doubts_the_archived, self.is_agreed) = (true, false);
+            (self.must_recheck_archived, self.is_agreed) = (true, false);
         }
         let is_kept = |it: &Arc<Written>| (number..number + sweep::KEPT_CATALOGUES).contains(&it.number);
         self.written.as_ref().is_some_and(is_kept).then(|| self.strays.on_answer(map, from, has)).is_some()
@@ -386,7 +386,7 @@ impl Cataloguer {
                 return missing;
             }
             Outcome::CheckedAgain(written, presence) => {
-                self.doubts_the_archived |= !presence.as_ref().is_ok_and(Presence::has_all);
+                self.must_recheck_archived |= !presence.as_ref().is_ok_and(Presence::has_all);
                 return self.on_checked(&written.map, presence).missing;
             }
             Outcome::Watched(written, mut presence) => {
@@ -482,11 +482,11 @@ impl Cataloguer {
         self.unwatched_rounds += 1;
         let is_due = self.unwatched_rounds >= MAX_PERIODS && !self.strays.is_disputed(&written.map);
         let is_refilling = std::mem::replace(&mut self.is_refilling, written.begins_a_chain);
-        let has_doubts = !is_refilling && self.is_agreed && std::mem::take(&mut self.doubts_the_archived);
-        if (is_refilling || has_doubts || is_due) && written.map.all_held().next().is_some() {
+        let must_recheck = !is_refilling && self.is_agreed && std::mem::take(&mut self.must_recheck_archived);
+        if (is_refilling || must_recheck || is_due) && written.map.all_held().next().is_some() {
             self.unwatched_rounds = 0;
             let written = written.clone();
-            let outcome = match (is_refilling, has_doubts) {
+            let outcome = match (is_refilling, must_recheck) {
                 (true, _) => Outcome::Refilled,
                 (_, true) => Outcome::CheckedAgain,
                 _ => Outcome::Watched,

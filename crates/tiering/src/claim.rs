@@ -12,10 +12,9 @@ use tidelog_protocol::wire::{AfterGaps, Bootstrap, Restored, StorePlan};
 use tidelog_protocol::{ClusterId, CredentialId, NodeId, Timestamp, Version, marks};
 
 use crate::catalogue::{self, Shards};
-use crate::horizon::Horizon;
-use crate::lost_objects::LostObjects;
 use crate::name::DATA;
-use crate::{Bucket, Catalogue, Error, Name, Options, Stored, choice, salvage, unlisted};
+use crate::recovery::{Horizon, LostObjects, choice};
+use crate::{Bucket, Catalogue, Error, Name, Options, Stored, salvage, unlisted};
 
 /// How many writes race for one name. Some stores honour the condition only when they are not busy.
 const RACERS: usize = 8;

@@ -13,7 +13,7 @@
 //! | `second_look` | has another node find them too |
 //! | `strays` | finds the nodes that see another store than most |
 //! | `claim` | checks a store for a new cluster, and makes a restored cluster's first map |
-//! | [`salvage`] | uploads what a stopped node holds |
+//! | `recovery` | serves restores and heirs, and has [`salvage`] upload what a stopped node holds |
 //!
 //! Nothing here does I/O or reads a clock. Work that takes requests is a [`Job`]: a future over a [`Bucket`].
 //! The server runs it on a real store. The simulator runs the same one, and may fail, delay or drop it at any
@@ -23,21 +23,17 @@ mod bad_objects;
 mod bucket;
 mod catalogue;
 mod cataloguer;
-mod choice;
 mod claim;
 #[cfg(test)]
 mod golden;
-mod horizon;
 mod job;
-mod keys;
-mod lost_objects;
 mod name;
 mod pages;
 mod presence;
 mod reads;
 mod record;
+mod recovery;
 mod releases;
-pub mod salvage;
 mod second_look;
 mod strays;
 mod sweep;
@@ -47,11 +43,11 @@ mod uploads;
 pub use bucket::{Bucket, Error, Parts};
 pub use catalogue::Catalogue;
 pub use job::Work;
-pub use keys::Keys;
 pub use name::Name;
 pub use pages::{Lookup, Pinned, read_page, write_page};
 pub use presence::unlisted;
 pub use reads::{Ask, Stored};
+pub use recovery::{Keys, salvage};
 pub use second_look::Look;
 pub use tiering::{Done, Event, Job, Options, Tiering};
 pub use uploads::verify;

@@ -16,9 +16,9 @@ use tidelog_protocol::{Partition, marks};
 
 use crate::bucket::LISTING_LENGTH;
 use crate::catalogue::has;
-use crate::horizon::Horizon;
 use crate::name::{CATALOGUE_COPIES, CATALOGUES, DATA, PAGES, SALVAGE};
 use crate::presence::Listing;
+use crate::recovery::Horizon;
 use crate::{Bucket, Error, Name, record, salvage};
 
 /// A listing that is not atomic must not miss the newest catalogue because that was replaced as it went.

@@ -14,9 +14,9 @@ use tidelog_storage::{Part, Store};
 use crate::bad_objects::{BadObjects, Failed, MAX_BAD_OBJECTS};
 use crate::cataloguer::{self, Cataloguer};
 use crate::job::{Jobs, Work};
-use crate::keys::Turns;
 use crate::pages::{Loaded, PageCache};
 use crate::reads::{Fetched, Key, Reads};
+use crate::recovery::Turns;
 use crate::second_look::{self, Look, MAX_LOOKS};
 use crate::strays::{self, Finding};
 use crate::uploads::{Failure, Uploaded, Uploads};
@@ -121,7 +121,7 @@ pub struct Tiering {
 
 enum Health {
     /// The store is to be probed at this time, which is `NEVER` while it is. Until then nothing is uploaded.
-    Doubtful(Instant, Option<Error>),
+    Unproven(Instant, Option<Error>),
     Working,
 }
 
@@ -136,7 +136,7 @@ impl Tiering {
             rebuilds: Turns::new(&options),
             pages: PageCache::new(),
             cataloguer: None,
-            health: Health::Doubtful(Instant(0), None),
+            health: Health::Unproven(Instant(0), None),
             bad_objects: BadObjects::default(),
             refusal: None,
             outvoted: None,
@@ -297,13 +297,13 @@ impl Tiering {
                 tracing::info!(url = &*self.jobs.url, "the object store is working");
                 self.health = Health::Working;
             }
-            Outcome::Probed(Err(error)) => self.health = Health::Doubtful(now + self.period, Some(error)),
+            Outcome::Probed(Err(error)) => self.health = Health::Unproven(now + self.period, Some(error)),
             Outcome::Uploaded((id, attempt, result)) => {
                 self.uploads.finish(id, attempt, result.as_ref().ok().copied());
                 match result {
                     Ok(object) => tracing::debug!(%id, object.bytes, "uploaded a partition"),
                     Err(Failure::File) => self.events.push_back(Event::Unreadable(id)),
-                    Err(Failure::Store(error)) => self.doubt(now, error),
+                    Err(Failure::Store(error)) => self.note_failure(now, error),
                 }
             }
             Outcome::Retried((name, is_good)) => {
@@ -319,7 +319,7 @@ impl Tiering {
                     Some(Finding::There) => Some(true),
                     Some(Finding::Absent) => Some(false),
                     Some(Finding::Foreign(cluster)) => {
-                        self.doubt(now, claim::belongs_to(cluster));
+                        self.note_failure(now, claim::belongs_to(cluster));
                         None
                     }
                     None => None,
@@ -390,7 +390,7 @@ impl Tiering {
         if self.cataloguer.as_ref().map(|it| it.term) != leading {
             // It must not seem fit to lead again until it has reached the store.
             let error = self.cataloguer.as_ref().and_then(Cataloguer::error).cloned();
-            error.into_iter().for_each(|error| self.doubt(now.instant, error));
+            error.into_iter().for_each(|error| self.note_failure(now.instant, error));
             self.cataloguer =
                 leading.map(|term| Cataloguer::new((store.boot(), term), self.period, now.instant));
         }
@@ -407,7 +407,7 @@ impl Tiering {
         let due =
             due.min(self.jobs.lend(Outcome::Fetched, |jobs| self.reads.turn(now, jobs, &mut self.events)));
         let due = due.min(self.jobs.lend(Outcome::Retried, |jobs| self.bad_objects.turn(now, map, jobs)));
-        if let Health::Doubtful(_, Some(_)) = self.health {
+        if let Health::Unproven(_, Some(_)) = self.health {
             self.uploads.give_up(map, store);
         }
         match &mut self.health {
@@ -417,8 +417,8 @@ impl Tiering {
                 self.jobs.lend(Outcome::Uploaded, |jobs| self.uploads.start(map, store, chunk_bytes, jobs));
                 due
             }
-            Health::Doubtful(probe_at, _) if *probe_at > now => due.min(*probe_at),
-            Health::Doubtful(probe_at, _) => {
+            Health::Unproven(probe_at, _) if *probe_at > now => due.min(*probe_at),
+            Health::Unproven(probe_at, _) => {
                 let cluster = bootstrap.cluster;
                 self.jobs.spawn(async move |bucket| Outcome::Probed(claim::probe(&*bucket, cluster).await));
                 *probe_at = Instant::NEVER;
@@ -450,7 +450,7 @@ impl Tiering {
 
     /// Why it cannot use the store, if it cannot.
     pub fn error(&self) -> Option<&Error> {
-        let own = if let Health::Doubtful(_, error) = &self.health { error.as_ref() } else { None };
+        let own = if let Health::Unproven(_, error) = &self.health { error.as_ref() } else { None };
         let leaders = self.cataloguer.as_ref().and_then(Cataloguer::error);
         self.outvoted.as_ref().or(self.refusal.as_ref()).or(own).or(leaders)
     }
@@ -470,14 +470,14 @@ impl Tiering {
     fn on_read_failed(&mut self, now: Instant, failed: Failed, error: &Error) {
         match error.bad_object() {
             Some(_) => self.bad_objects.note(failed, now + self.period),
-            None => self.doubt(now, error.clone()),
+            None => self.note_failure(now, error.clone()),
         }
     }
 
-    fn doubt(&mut self, now: Instant, error: Error) {
+    fn note_failure(&mut self, now: Instant, error: Error) {
         if let Health::Working = self.health {
             tracing::warn!(url = &*self.jobs.url, %error, "the object store is failing");
-            self.health = Health::Doubtful(now + self.period, Some(error));
+            self.health = Health::Unproven(now + self.period, Some(error));
         }
     }
 }

@@ -246,15 +246,15 @@ fn may_upload(survey: &Survey, node: NodeId, entry: &Entry) -> bool {
 }
 
 /// Merges and drains seal a hundred large partitions within a second, and uploading them all at once would take the
-/// disks from the writes. So each waits for some share of a few seconds, and a small one for less.
+/// disks from the writes. So each waits for some fraction of a few seconds, and a small one for less.
 fn is_due(survey: &Survey, entry: &Entry) -> bool {
     let window = survey.policy.catalogue_every * SPREAD_OVER_CATALOGUES;
     let window = window.min(Duration::from_secs_f64(entry.bytes() as f64 / BYTES_A_SECOND_OF_SPREAD));
-    // Multiples of the golden ratio fall evenly, where random shares would bunch.
-    let share = entry.partition.id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) as f64 / u64::MAX as f64;
+    // Multiples of the golden ratio fall evenly, where random fractions would bunch.
+    let fraction = entry.partition.id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) as f64 / u64::MAX as f64;
     // One that a fast clock has dated does not wait for that date.
     let (now, sealed_at) = (survey.time.latest, entry.sealed_at);
-    (now - sealed_at).max(sealed_at - now) >= window.mul_f64(share)
+    (now - sealed_at).max(sealed_at - now) >= window.mul_f64(fraction)
 }
 
 fn enqueue((files, bytes): &mut (usize, u64), entry: &Entry) {
@@ -263,7 +263,7 @@ fn enqueue((files, bytes): &mut (usize, u64), entry: &Entry) {
 
 fn releases(survey: &Survey) -> Option<Archival> {
     let (map, policy) = (survey.map, survey.policy);
-    // Producers that have records in doubt ask soon after the seal, and must not have to wait for the store.
+    // Producers that have unacknowledged records ask soon after the seal, and must not have to wait for the store.
     let is_older = |entry: &Entry, age| survey.time.earliest - entry.sealed_at >= policy.linger.max(age);
     let mut ids: Vec<PartitionId> = Vec::new();
     let has_every_voter = awaited_voter(survey).is_none();

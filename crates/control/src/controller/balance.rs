@@ -1,6 +1,6 @@
 //! Evening out replicas and leaders, after nodes have joined or restarted.
 //!
-//! Every move narrows a gap that is wider than the thing moved, so moves come to an end. Each pauses a
+//! Every move narrows a difference that is wider than the thing moved, so moves come to an end. Each pauses a
 //! partition's writes for several syncs, so none is made merely for balance while its disks are slow.
 
 use std::collections::BTreeMap;
@@ -18,8 +18,8 @@ use crate::Plan;
 const UNDERLOADED: f64 = 0.7;
 /// It is filled well past that line, or noise would carry it back over.
 const FILLED: f64 = 0.9;
-/// A replica moves only across a gap of this many times its own weight.
-const WORTHWHILE_GAP: f64 = 1.5;
+/// A replica moves only across a difference of this many times its own weight.
+const WORTHWHILE_DIFFERENCE: f64 = 1.5;
 /// The most moves in one tick. Each pauses a partition's writes for a moment.
 const MOVES_PER_TICK: usize = 8;
 /// A change of leader takes up to eight syncs. With slower ones than this, balance is not worth the pause.
@@ -84,7 +84,9 @@ fn move_replica(
     let heavy = partition.replicas.iter().copied().filter(|from| load(*from) > mean);
     let (from, to) = heavy
         .flat_map(|from| light.iter().map(move |to| (from, *to)))
-        .filter(|&(from, to)| load(to) < FILLED * mean && load(from) - load(to) > WORTHWHILE_GAP * weight)
+        .filter(|&(from, to)| {
+            load(to) < FILLED * mean && load(from) - load(to) > WORTHWHILE_DIFFERENCE * weight
+        })
         .filter(|(_, to)| !partition.replicas.contains(to))
         .filter(|&(from, to)| survey.sites().crowding(&swapped(from, to)).is_within(crowding))
         .max_by(|a, b| (load(a.0) - load(a.1)).total_cmp(&(load(b.0) - load(b.1))))?;

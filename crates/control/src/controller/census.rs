@@ -5,9 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use tidelog_protocol::{PartitionId, StreamId, Version};
+use tidelog_protocol::{NodeId, PartitionId, StreamId, Version};
 
-use super::copies::{keepers, wanted_copies};
 use super::liveness::Fitness;
 use super::spread::{Candidates, Sites};
 use super::survey::Survey;
@@ -110,4 +109,19 @@ fn misfit(survey: &Survey, entry: &Entry, basis: &Basis) -> Option<Misfit> {
     }
     let shared = basis.sites.needlessly_shared(&keepers(survey, holders, wanted), &basis.usable);
     shared.map(Misfit::Crowded).or((usize::from(entry.copies) > wanted).then_some(Misfit::Spare))
+}
+
+/// How many copies a sealed file should have. Until the map can be told of a lower count, it keeps the one that it has.
+pub(super) fn wanted_copies(survey: &Survey, entry: &Entry) -> usize {
+    let replicas = survey.map.stream(entry.partition.stream).map_or(entry.copies, |it| it.settings.replicas);
+    if survey.map.has_safeguards() { replicas } else { replicas.max(entry.copies) }.into()
+}
+
+/// The first `wanted` of `holders`, unless later ones spread them further.
+pub(super) fn keepers(survey: &Survey, holders: &[NodeId], wanted: usize) -> Vec<NodeId> {
+    let (first, later) = holders.split_at(wanted.min(holders.len()));
+    let mut kept = first.to_vec();
+    // One that has given way for its zone may be wanted again for its machine. No new copy could stand in for it.
+    survey.sites().spread_out(&mut kept, &[later, first].concat());
+    kept
 }

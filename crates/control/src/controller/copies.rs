@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidelog_protocol::{NodeId, PartitionId};
 
 use super::archiving;
-use super::census::Census;
+use super::census::{Census, keepers, wanted_copies};
 use super::liveness::Fitness;
 use super::survey::Survey;
 use crate::map::Entry;
@@ -145,21 +145,6 @@ impl Inbound {
             .get(&node)
             .is_some_and(|&(files, bytes)| files >= policy.max_copies || bytes >= policy.max_copy_bytes)
     }
-}
-
-/// How many copies a sealed file should have. Until the map can be told of a lower count, it keeps the one that it has.
-pub(super) fn wanted_copies(survey: &Survey, entry: &Entry) -> usize {
-    let replicas = survey.map.stream(entry.partition.stream).map_or(entry.copies, |it| it.settings.replicas);
-    if survey.map.has_safeguards() { replicas } else { replicas.max(entry.copies) }.into()
-}
-
-/// The first `wanted` of `holders`, unless later ones spread them further.
-pub(super) fn keepers(survey: &Survey, holders: &[NodeId], wanted: usize) -> Vec<NodeId> {
-    let (first, later) = holders.split_at(wanted.min(holders.len()));
-    let mut kept = first.to_vec();
-    // One that has given way for its zone may be wanted again for its machine. No new copy could stand in for it.
-    survey.sites().spread_out(&mut kept, &[later, first].concat());
-    kept
 }
 
 /// Where the next copy of a partition should go, if it is sealed, is short of one or crowded, and has a source.

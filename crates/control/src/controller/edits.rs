@@ -7,8 +7,8 @@ use tidelog_protocol::{
     Address, KinesisChange, MAX_PARTITIONS, Member, Stream, StreamId, StreamSettings, Version,
 };
 
-use super::force_seal;
 use super::placement::{IDLE_WEIGHT, Placer};
+use super::recovery::Recovery;
 use super::sizing::largest_group;
 use super::survey::Survey;
 use crate::{Change, Edit, Map, NewStream, NodeInfo};
@@ -16,7 +16,12 @@ use crate::{Change, Edit, Map, NewStream, NodeInfo};
 const MAX_REPLICAS: u8 = 9;
 const MAX_STREAMS: usize = 10_000;
 
-pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) -> Result<Edit, Refusal> {
+pub(super) fn edit(
+    survey: &Survey,
+    recovery: &Recovery,
+    placer: &mut Placer,
+    change: AdminChange,
+) -> Result<Edit, Refusal> {
     let map = survey.map;
     let named = |name: String| map.stream_named(&name).ok_or(Refusal::UnknownStream(name));
     match change {
@@ -53,10 +58,10 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
         }
         AdminChange::DeleteStream(name) => Ok(Edit::DeleteStream(named(name)?.id)),
         AdminChange::DeleteThisStream(name, id) => {
-            edit(survey, placer, AdminChange::DeleteStream(still_naming(map, name, id)?))
+            edit(survey, recovery, placer, AdminChange::DeleteStream(still_naming(map, name, id)?))
         }
         AdminChange::KinesisOfThisStream(name, id, change) => {
-            edit(survey, placer, AdminChange::Kinesis(still_naming(map, name, id)?, change))
+            edit(survey, recovery, placer, AdminChange::Kinesis(still_naming(map, name, id)?, change))
         }
         AdminChange::Reshard(name, reshard) => {
             if let Reshard::Merge(left, right) = reshard {
@@ -68,9 +73,9 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, change: AdminChange) ->
         }
         AdminChange::Drain(address) => set_draining(survey, &address, true),
         AdminChange::Undrain(address) => set_draining(survey, &address, false),
-        AdminChange::ForceSeal(name, id) => force_seal::edit(survey, placer, (&name, id, None)),
+        AdminChange::ForceSeal(name, id) => recovery.edit(survey, placer, (&name, id, None)),
         AdminChange::ForceSealAsAgreed(name, id, consent) => {
-            force_seal::edit(survey, placer, (&name, id, Some(&consent)))
+            recovery.edit(survey, placer, (&name, id, Some(&consent)))
         }
         AdminChange::RemoveNode(address) => remove_node(survey, &address),
         AdminChange::Issue(credential) => Ok(Edit::Issue(credential)),

@@ -10,9 +10,13 @@ use tidelog_protocol::{FastMap, Instant, LogId, NodeId};
 
 use super::clock::Clock;
 use super::quarantine::Quarantine;
-use super::soundness::{LONG_WRITE, SLOW_WRITE};
 use crate::map::Entry;
 use crate::{Change, Edit, Map, Policy, Registration, Report};
+
+/// A failover that needs a disk takes up to twenty of its writes, if its node's work is being moved away meanwhile.
+const SLOW_WRITE: Duration = Duration::from_millis(200);
+/// In a flood, a node's pace keeps its writes a little longer than this.
+const LONG_WRITE: Duration = Duration::from_millis(100);
 
 /// How much a node should be given, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,7 +44,6 @@ pub(super) struct Liveness {
     pub clock: Clock,
     pub quarantine: Quarantine,
     pub given_up: BTreeSet<NodeId>,
-    pub shares: super::shares::Shares,
     /// No sealed file has been given a new holder since this index.
     holder_added_at: Option<u64>,
     /// No group has been given other voters to aim for since this index.
@@ -73,7 +76,6 @@ impl Liveness {
         Self {
             me,
             policy,
-            shares: Default::default(),
             listening_since: now,
             heard,
             voters,

@@ -19,8 +19,7 @@
 //! | [`retention`] | old history deleted |
 //! | [`deletions`] | deleted streams' names freed |
 //! | [`sizing`] | as many nodes as the load asks for |
-//! | [`jumps`] | offsets never used twice, where disks have gone back in time |
-//! | [`force_seal`] | forced seals finished. For a sealed partition it goes by the nodes' [`shares`] |
+//! | [`recovery`] | forced seals finished, and no offset used twice where disks have gone back in time |
 
 mod ageing;
 mod agenda;
@@ -29,30 +28,25 @@ mod autoscale;
 mod balance;
 mod census;
 mod clock;
-mod consents;
 mod copies;
 mod deletions;
 mod edits;
 mod exposure;
-mod force_seal;
-mod heirs;
-mod jumps;
 mod liveness;
 mod loads;
 mod placement;
 mod quarantine;
 mod questions;
+mod recovery;
 mod requests;
 mod retention;
 mod rolls;
-mod shares;
 mod sizing;
 mod soundness;
 mod spread;
 mod status;
 mod stopping;
 mod survey;
-mod survivors;
 mod voters;
 mod weight;
 
@@ -67,16 +61,15 @@ use agenda::Agenda;
 use autoscale::Autoscaler;
 use balance::Balancer;
 use census::Census;
-use consents::Consents;
 use copies::Copier;
 use liveness::Liveness;
 use loads::Loads;
 use placement::Placer;
 pub use questions::answer_from_map;
+use recovery::Recovery;
 use requests::Requests;
 use sizing::Sizer;
 use survey::Survey;
-use survivors::Survivors;
 use weight::Weight;
 
 /// Something for the controller's host to do.
@@ -111,13 +104,10 @@ pub struct Controller {
     autoscaler: Autoscaler,
     balancer: Balancer,
     census: Census,
-    consents: Consents,
+    recovery: Recovery,
     copier: Copier,
     sizer: Sizer,
     steady_clock: SteadyClock,
-    survivors: Survivors,
-    /// The partitions that nodes have lately found to rest on copied folders.
-    copied: std::collections::BTreeSet<tidelog_protocol::PartitionId>,
     /// Kept for a tick, so that a burst of requests pays for one.
     placer: Option<Placer>,
     /// Kept for a tick too, and the index of the map that it was found from.
@@ -138,12 +128,10 @@ impl Controller {
             autoscaler: Autoscaler::default(),
             balancer: Balancer::default(),
             census: Census::default(),
-            consents: Consents::default(),
+            recovery: Recovery::default(),
             copier: Copier::default(),
             sizer: Sizer::default(),
             steady_clock: SteadyClock::default(),
-            survivors: Survivors::default(),
-            copied: Default::default(),
             placer: None,
             weight: None,
             last_tick: now.instant,
@@ -266,7 +254,7 @@ impl Controller {
     /// How many things keep the cluster from being healthy, by the reports that it has.
     pub fn count_problems(&self, now: Now, map: &Map) -> usize {
         let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
-        status::problems(&survey, &self.census).len()
+        status::problems(&survey, &self.census, &self.recovery).len()
     }
 
     /// Whether the map may forget a partition's object, which is missing. Unless a holder can upload an archived one again, the
@@ -351,11 +339,10 @@ impl Controller {
         self.census.update(&survey);
         changes.extend(self.copier.changes(&survey, &mut self.census));
         changes.extend(deletions::changes(&survey));
-        changes.extend(jumps::changes(&survey, &mut self.copied));
+        changes.extend(self.recovery.begin_jumps(&survey));
         if self.liveness.clock.is_set() {
             let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
-            self.consents.forget_the_answered(map);
-            changes.extend(force_seal::changes(&survey, (&mut self.survivors, &self.consents), placer));
+            changes.extend(self.recovery.finish_seals(&survey, placer));
             changes.extend(retention::changes(&survey));
             changes.extend(archiving::changes(&survey));
         }

@@ -12,7 +12,7 @@ use tidelog_protocol::{Instant, Now, PartitionId};
 
 use super::placement::Placer;
 use super::survey::Survey;
-use super::{Controller, Order, edits, force_seal, questions, status, stopping, weigh};
+use super::{Controller, Order, edits, questions, status, stopping, weigh};
 use crate::map::Answer;
 use crate::{Change, Map};
 
@@ -115,25 +115,20 @@ impl Controller {
     }
 
     fn serve(&mut self, now: Now, map: &Map, held: Held, orders: &mut Vec<Order>) {
-        let forced = forced_by(&held.request, map);
-        forced.into_iter().for_each(|id| self.ask_for_shares(now, map, id));
         let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
+        let is_inquiring = forced_by(&held.request, map).is_some_and(|id| self.recovery.inquire(&survey, id));
         let deadline = held.asked_at + LONGEST_HOLD;
         if let AdminRequest::Change(nonce, change, by) = &held.request
             && !by.is_some_and(|by| map.is_revoked(by))
-            && let Some(first) = self.consents.on_request(&survey, *nonce, change)
+            && let Some(first) = self.recovery.on_request(&survey, *nonce, change)
         {
             return self.requests.wait(first, held.call);
         }
         let answer = match &held.request {
-            _ if now.instant < held.asked_at + LONGEST_INQUIRY
-                && forced.is_some_and(|id| super::shares::are_awaited(&survey, id)) =>
-            {
-                None
-            }
+            _ if now.instant < held.asked_at + LONGEST_INQUIRY && is_inquiring => None,
             AdminRequest::Status => {
                 self.census.update(&survey);
-                status::cluster(&survey, &self.census, deadline).map(|mut status| {
+                status::cluster(&survey, &self.census, &self.recovery, deadline).map(|mut status| {
                     status.warnings.extend(weigh(&mut self.weight, &survey).warning(&survey));
                     Ok(AdminResponse::Status(status))
                 })
@@ -149,7 +144,7 @@ impl Controller {
             AdminRequest::ListCredentials => Some(Ok(questions::credentials(map))),
             AdminRequest::Claim(_) => Some(Err(questions::not_secured())),
             AdminRequest::AssessForceSeal(stream, id) => {
-                Some(force_seal::assess(&survey, stream, *id).map(AdminResponse::Risks))
+                Some(self.recovery.assess(&survey, stream, *id).map(AdminResponse::Risks))
             }
             AdminRequest::SafeToStop(address) => self
                 .requests
@@ -178,9 +173,10 @@ impl Controller {
                 None if !is_ready_for(&survey, change, held.asked_at) => None,
                 None => {
                     let placer = self.placer.get_or_insert_with(|| Placer::new(&survey, &mut self.random));
-                    let edit = edits::edit(&survey, placer, change.clone()).and_then(|edit| {
-                        weigh(&mut self.weight, &survey).admit(&survey, &edit).map(|()| edit)
-                    });
+                    let edit =
+                        edits::edit(&survey, &self.recovery, placer, change.clone()).and_then(|edit| {
+                            weigh(&mut self.weight, &survey).admit(&survey, &edit).map(|()| edit)
+                        });
                     // A refusal stays in every node's map, with thousands of others.
                     let edit = edit.map_err(Refusal::shortened);
                     self.agenda.propose(now.instant, Change::Asked(*nonce, edit, *by), orders);

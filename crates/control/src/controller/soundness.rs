@@ -17,10 +17,6 @@ const IS_OVERLOADED: &str = "is one of several whose disks are overloaded";
 /// An operator may overrule this one, or a cluster of slow disks could never be upgraded.
 pub(super) const IS_AMONG_SLOW_DISKS: &str = "is one of several whose disks are slow";
 
-/// A failover that needs a disk takes up to twenty of its writes, if its node's work is being moved away meanwhile.
-pub(super) const SLOW_WRITE: Duration = Duration::from_millis(200);
-/// In a flood, a node's pace keeps its writes a little longer than this.
-pub(super) const LONG_WRITE: Duration = Duration::from_millis(100);
 /// Not every report in a flood tells of a long write, or of the overload.
 const SAME_FLOOD: Duration = Duration::from_secs(3);
 /// One long write is reason enough to put off a stop, but not to call the cluster unhealthy.

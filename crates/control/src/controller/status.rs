@@ -7,12 +7,12 @@ use tidelog_protocol::{Address, ClusterId, FastMap, Instant, LogId, NodeId, Stre
 
 use super::archiving;
 use super::census::Census;
-use super::heirs;
 use super::liveness::Fitness;
+use super::recovery::Recovery;
 use super::sizing;
 use super::soundness::{Evidence, flaw_of_node};
 use super::survey::Survey;
-use super::voters;
+use super::voters::{self, name_of};
 use crate::{Map, NodeInfo};
 
 /// Many may be so at once, and a status lists only so much.
@@ -22,13 +22,18 @@ const MAX_NAMED_WITHOUT_A_COPY: usize = 8;
 const MAX_PROBLEMS: usize = 20;
 
 /// How the cluster is, or `None` if it is worth waiting for more reports, which it is not after `deadline`.
-pub(super) fn cluster(survey: &Survey, census: &Census, deadline: Instant) -> Option<ClusterStatus> {
+pub(super) fn cluster(
+    survey: &Survey,
+    census: &Census,
+    recovery: &Recovery,
+    deadline: Instant,
+) -> Option<ClusterStatus> {
     let Survey { now, map, liveness, .. } = *survey;
     let may_wait = now < deadline;
     if may_wait && !liveness.is_warm(now, map) {
         return None;
     }
-    let mut problems = problems(survey, census);
+    let mut problems = problems(survey, census, recovery);
     if problems.is_empty() {
         problems.extend(unconfirmed(survey, deadline).map(|node| format!("{node} is late with its report")));
         if may_wait && !problems.is_empty() {
@@ -67,14 +72,6 @@ pub(super) fn abridged(mut problems: Vec<String>) -> Vec<String> {
         problems.push(format!("and {rest} more"));
     }
     problems
-}
-
-/// The metadata group or a coordinator shard, in words.
-pub(super) fn name_of(group: LogId) -> String {
-    match group {
-        LogId::CoordinatorShard(shard) => format!("coordinator shard {shard} of the consumer groups"),
-        _ => "the metadata group".into(),
-    }
 }
 
 /// As much of a status as the map alone can tell.
@@ -116,14 +113,11 @@ pub(super) fn outline(map: &Map) -> ClusterStatus {
 
 /// Whatever keeps some data from having its full count of good replicas, on as many machines and in as many zones
 /// as it could.
-pub(super) fn problems(survey: &Survey, census: &Census) -> Vec<String> {
+pub(super) fn problems(survey: &Survey, census: &Census, recovery: &Recovery) -> Vec<String> {
     let Survey { now, map, liveness, .. } = *survey;
     let needed = map.nodes().filter(|node| map.needs(node.member.id));
     // These come first, since many nodes may be down, and a status lists only so much.
-    let mut problems = heirs::problems(survey);
-    problems.extend(super::force_seal::problems(map));
-    problems.extend(super::shares::problems(survey));
-    problems.extend(super::jumps::problem(map));
+    let mut problems = recovery.problems(survey);
     problems.extend(needed.filter_map(|node| node_problem(survey, node)));
     problems.extend(without_a_whole_copy(survey));
     let evidence = Evidence { survey, stop: None };

@@ -9,7 +9,7 @@ use tidelog_protocol::{Address, Instant, LogId, NodeId, marks};
 
 use super::soundness::{Evidence, IS_AMONG_SLOW_DISKS, Stop};
 use super::survey::Survey;
-use super::{edits, status};
+use super::{edits, status, voters};
 use crate::{Report, Standing};
 
 /// What would be lost without a node, or `None` if it is worth waiting for more reports.
@@ -82,7 +82,7 @@ impl<'a> Outlook<'a> {
                 _ if actual.is_none() => Some("has no leader".into()),
                 voters => self.lost_majority(group, voters),
             };
-            obstacles.extend(why.map(|why| format!("{} {why}", status::name_of(group))));
+            obstacles.extend(why.map(|why| format!("{} {why}", voters::name_of(group))));
         }
         for id in map.placed_on(self.node) {
             let why = match map.standing(id) {

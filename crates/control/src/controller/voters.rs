@@ -10,7 +10,6 @@ use tidelog_protocol::{LogId, NodeId};
 
 use super::exposure::Exposure;
 use super::liveness::Fitness;
-use super::status::name_of;
 use super::survey::Survey;
 use crate::Change;
 
@@ -185,5 +184,13 @@ impl VoterPlan<'_, '_> {
                 (exposure.of_newcomer(*id, stayers), survey.fitness(*id), crowding, memberships(id))
             })?;
         Some([stayers, &[newcomer]].concat())
+    }
+}
+
+/// The metadata group or a coordinator shard, in words.
+pub(super) fn name_of(group: LogId) -> String {
+    match group {
+        LogId::CoordinatorShard(shard) => format!("coordinator shard {shard} of the consumer groups"),
+        _ => "the metadata group".into(),
     }
 }

@@ -9,17 +9,12 @@
 
 mod additions;
 mod ages;
-mod ancestors;
 mod answers;
 mod apply;
 mod archive;
 mod deletions;
 mod files;
 mod for_clients;
-mod force_seal;
-mod forebears;
-mod heirs;
-mod history;
 mod keyring;
 mod kinesis;
 mod lineage;
@@ -27,14 +22,12 @@ mod listing;
 mod pages;
 mod producer_ids;
 mod progress;
+mod recovery;
 mod reshard;
-mod restore;
 mod roster;
 mod safeguards;
-mod salvage;
 mod stamps;
 mod stream_ids;
-mod takeover;
 mod traces;
 mod version;
 
@@ -49,24 +42,24 @@ use tidelog_protocol::{
 };
 
 pub use additions::Additions;
-pub use ancestors::{Ancestors, Testator};
 pub(crate) use answers::Answer;
 use answers::Answers;
 pub use apply::COORDINATOR_SHARDS;
 use archive::Archive;
 pub use archive::{Attempt, Object, Upload};
 pub(crate) use deletions::Deletion;
-use force_seal::Forcing;
-pub use history::{Branch, Cause, History, Kinship, Point};
 use keyring::Keyring;
 pub(crate) use lineage::Lineage;
 pub use pages::{MapPage, Paged, Pages, Unloaded};
-pub use restore::{Inheritance, JUMP};
+use recovery::Forcing;
+pub(crate) use recovery::meet_every_majority;
+pub use recovery::{
+    Ancestors, Branch, Cause, Folder, History, Inheritance, JUMP, Kinship, Point, Salvaged, Superseded,
+    Testator, leads_to,
+};
 pub use roster::NodeInfo;
 use roster::Roster;
 pub use safeguards::Safeguards;
-pub use salvage::{Folder, Salvaged};
-pub use takeover::Superseded;
 use version::OldKeys;
 
 /// Nodes, streams, lineage and intents, as of one index of the metadata group's log.

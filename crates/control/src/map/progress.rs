@@ -31,9 +31,9 @@ impl Progress {
 
     /// Its lowest in `range`, if it reads any of that.
     pub fn lowest_in(&self, range: HashRange) -> Option<Offset> {
-        let shared = range.intersection(self.range)?;
+        let common = range.intersection(self.range)?;
         let after = |hash| self.firsts.len() + self.firsts.partition_point(|first| *first <= hash);
-        let (mut start, mut end, mut lowest) = (after(shared.first()) - 1, after(shared.last()), Offset::MAX);
+        let (mut start, mut end, mut lowest) = (after(common.first()) - 1, after(common.last()), Offset::MAX);
         while start < end {
             lowest = lowest.min(self.lowest[start]).min(self.lowest[end - 1]);
             (start, end) = (start.div_ceil(2), end / 2);
@@ -58,7 +58,7 @@ mod tests {
             let progress = Progress::of(&from);
             assert_eq!(progress.lowest(), from.next.lowest(from.range));
             for asked in (0..50).flat_map(|first| (first..50).map(move |last| range(first, last))) {
-                let walked = asked.intersection(from.range).map(|shared| from.next.lowest(shared));
+                let walked = asked.intersection(from.range).map(|common| from.next.lowest(common));
                 assert_eq!(progress.lowest_in(asked), walked);
             }
         }

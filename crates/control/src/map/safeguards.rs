@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_protocol::Version;
 
 use super::Map;
-use super::heirs::Heirs;
+use super::recovery::{Heirs, KeptEndings, KeptTerms, RestoredFrom, Takeover};
 use super::stamps::Stamps;
 
 /// Below that version it must stay as it begins, since no snapshot would keep it.
@@ -16,15 +16,15 @@ use super::stamps::Stamps;
 pub struct Safeguards {
     pub(super) stamps: Stamps,
     /// Each map that has been restored on the way to this one.
-    pub(super) restored_from: Vec<super::restore::RestoredFrom>,
+    pub(super) restored_from: Vec<RestoredFrom>,
     /// For each page that has been made since that version, the latest date of any seal or record in it.
     pub(super) page_dates: std::collections::BTreeMap<super::Attempt, tidelog_protocol::Timestamp>,
-    pub(super) takeover: super::takeover::Takeover,
+    pub(super) takeover: Takeover,
     pub(super) ages: super::ages::Ages,
     pub(super) deletions: std::collections::BTreeMap<tidelog_protocol::StreamId, super::Deletion>,
     pub(super) heirs: Heirs,
-    pub(super) kept_endings: super::force_seal::KeptEndings,
-    pub(super) kept_terms: super::force_seal::KeptTerms,
+    pub(super) kept_endings: KeptEndings,
+    pub(super) kept_terms: KeptTerms,
     pub(super) old_topics: std::collections::BTreeMap<tidelog_protocol::StreamId, super::OldKeys>,
 }
 

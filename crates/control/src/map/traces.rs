@@ -56,13 +56,13 @@ impl Map {
     fn after_gone(&self, stream: StreamId, gone: PartitionId) -> Option<Vec<Relative>> {
         let (lineage, traces) = (self.streams.get(&stream)?, self.safeguards.stamps.traces.0.get(&stream)?);
         let &(_, range) = traces.iter().find(|(id, _)| *id == gone)?;
-        let sharing = |range: HashRange| {
+        let overlapping = |range: HashRange| {
             let all = traces.iter().copied().chain(lineage.ranges());
             let mut found = Vec::from_iter(all.filter(|it| it.1.intersection(range).is_some()));
             found.sort_unstable();
             found
         };
-        let mut later = sharing(range);
+        let mut later = overlapping(range);
         later.retain(|(id, _)| *id > gone);
         let rolls = &later[..later.iter().take_while(|it| it.1 == range).count()];
         let first_kept = rolls.partition_point(|(id, _)| self.standing(*id) == Standing::Gone);
@@ -70,7 +70,7 @@ impl Map {
             return Some(vec![Relative { id, range, parents: vec![gone] }]);
         }
         let child = |(id, range): Trace| {
-            let earlier = sharing(range).into_iter().rev().filter(|it| it.0 < id);
+            let earlier = overlapping(range).into_iter().rev().filter(|it| it.0 < id);
             Relative { id, range, parents: nearest(range, earlier).into_iter().map(|it| it.0).collect() }
         };
         Some(nearest(range, later.into_iter()).into_iter().map(child).collect())
@@ -93,7 +93,7 @@ impl Map {
 fn nearest(range: HashRange, in_order: impl Iterator<Item = Trace>) -> Vec<Trace> {
     let mut taken = RangeMap::<bool>::default();
     let is_first = |(_, own): &Trace| {
-        let is_first = own.intersection(range).is_some_and(|shared| !taken.lowest(shared));
+        let is_first = own.intersection(range).is_some_and(|common| !taken.lowest(common));
         taken.set(*own, true);
         is_first
     };

@@ -17,7 +17,7 @@ pub(crate) struct OldKeys {
 
 impl OldKeys {
     /// The kinds of producer whose claims a forced seal or a restore may have lost since the last read, if there was one.
-    fn in_doubt(self) -> Option<Writers> {
+    fn forgotten(self) -> Option<Writers> {
         self.read.filter(|(epoch, _)| *epoch < self.lost_in).map(|(_, writers)| writers)
     }
 }
@@ -81,15 +81,15 @@ impl Map {
 
     /// Those that have been told, and may have forgotten.
     pub(crate) fn topics_to_read_again(&self) -> impl Iterator<Item = &Stream> {
-        let in_doubt = self.safeguards.old_topics.iter().filter(|(_, keys)| keys.in_doubt().is_some());
-        in_doubt.filter_map(|(id, _)| self.stream(*id))
+        let forgotten = self.safeguards.old_topics.iter().filter(|(_, keys)| keys.forgotten().is_some());
+        forgotten.filter_map(|(id, _)| self.stream(*id))
     }
 
     /// The kinds of producer that may have old keys in `range` which its slots no longer know of.
     pub fn forgotten_writers(&self, topic: StreamId, range: HashRange) -> Writers {
         let is_lossy = || self.lossy_hashes(topic).is_some_and(|it| it.ranges_within(range).next().is_some());
-        let in_doubt = self.safeguards.old_topics.get(&topic).and_then(|keys| keys.in_doubt());
-        in_doubt.filter(|_| is_lossy()).unwrap_or_default()
+        let forgotten = self.safeguards.old_topics.get(&topic).and_then(|keys| keys.forgotten());
+        forgotten.filter(|_| is_lossy()).unwrap_or_default()
     }
 
     /// It does nothing for a later topic.
@@ -102,7 +102,7 @@ impl Map {
     }
 
     /// A partition that may follow a loss has opened in this epoch.
-    pub(super) fn doubt_old_keys(&mut self, topic: StreamId, epoch: u64) {
+    pub(super) fn note_loss_of_old_keys(&mut self, topic: StreamId, epoch: u64) {
         self.safeguards.old_topics.entry(topic).and_modify(|it| it.lost_in = it.lost_in.max(epoch));
     }
 

@@ -90,7 +90,8 @@ impl MetadataHost {
                 if let Some(given_up) = cx.suspicion.given_up_to_tell(&cx.store) {
                     cx.peers.post(report.member.id, PeerMessage::GivenUp(given_up));
                 }
-                for (id, ending) in office.controller.shares_wanted(now, map, (report.member.id, report.boot))
+                for (id, ending) in
+                    office.controller.holdings_wanted(now, map, (report.member.id, report.boot))
                 {
                     cx.peers.post(report.member.id, PeerMessage::WantShare(id, ending));
                 }
@@ -102,7 +103,7 @@ impl MetadataHost {
             ControllerRequest::Survivors(node, boot, logs) => {
                 office.controller.on_survivors(node, boot, logs)
             }
-            ControllerRequest::Share(run, of, share) => office.controller.on_share(now, run, of, share),
+            ControllerRequest::Share(run, of, share) => office.controller.on_holding(now, run, of, share),
             ControllerRequest::Copied(partitions) => office.controller.on_copied(partitions),
             ControllerRequest::HandedOn(node, files) => {
                 let is_news = |id: &_| map.node(node).is_some() && !map.should_hold(node, *id);

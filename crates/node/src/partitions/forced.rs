@@ -3,7 +3,7 @@
 //! A condemned partition has no replica here, ever again. Its log is only read: first to tell the
 //! controller what it holds, and then, if the chosen ending is in it, to make the sealed file. Whatever else it holds is set aside first.
 
-use tidelog_control::{Map, Remains, Share, Standing, Survivor};
+use tidelog_control::{Holding, Map, Remains, Standing, Survivor};
 use tidelog_protocol::{Ending, LogId, LogPosition, Offset, Partition, PartitionId, Retention, Version};
 use tidelog_replica::SurvivingLog;
 use tidelog_storage::{Kept, Store};
@@ -73,11 +73,11 @@ impl Partitions {
             && registered_at(map, &cx.store).is_some()
         {
             let share = match map.should_hold(cx.me, id) {
-                _ if self.handed_on().any(|it| it == id) => Share::Coming,
-                true if self.left_behind.contains(id) => Share::Nothing,
-                true if cx.store.has_sealed(id) => Share::File,
-                true => self.share_in_log(sealed, ending, map, cx).unwrap_or(Share::Nothing),
-                false => Share::Nothing,
+                _ if self.handed_on().any(|it| it == id) => Holding::Coming,
+                true if self.left_behind.contains(id) => Holding::Nothing,
+                true if cx.store.has_sealed(id) => Holding::File,
+                true => self.share_in_log(sealed, ending, map, cx).unwrap_or(Holding::Nothing),
+                false => Holding::Nothing,
             };
             cx.ask_controller(ControllerRequest::Share((cx.me, cx.store.boot()), (id, ending), share));
         }
@@ -91,7 +91,7 @@ impl Partitions {
         real: Ending,
         map: &Map,
         cx: &mut Context,
-    ) -> Option<Share> {
+    ) -> Option<Holding> {
         let log = cx.store.has_log(sealed.id.into()).then(|| cx.store.log(sealed.id.into()))?;
         let (spec, _) = self.spec_of(sealed.id, map, cx)?;
         let last = log.last_index().min(real.position.index);
@@ -101,14 +101,14 @@ impl Partitions {
         if read.ending().position.index < sure && cx.store.search_for_lost_stubs(sealed.id)
             || read.ending() == real
         {
-            return Some(Share::Coming);
+            return Some(Holding::Coming);
         }
         let (ending @ Ending { offset, position, digest, .. }, mut terms) = (read.ending(), log.terms());
         terms.retain(|first| first.index <= position.index);
         let is_a_start = read.start() == Some(sealed.start)
             && (position.index < real.position.index && position.term <= real.position.term)
             && (offset < real.offset || (offset, digest) == (real.offset, real.digest));
-        (is_a_start && offset > sealed.start).then_some(Share::Start(ending, terms))
+        (is_a_start && offset > sealed.start).then_some(Holding::Start(ending, terms))
     }
 
     /// What to tell the controller. It waits until a restart could neither lose nor change it.

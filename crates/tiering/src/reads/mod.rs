@@ -296,7 +296,7 @@ impl Reads {
         if at_hand.is_none() && self.fetches.len() >= self.max_fetches {
             return Err(Wait::Room(Instant::NEVER));
         }
-        let bytes = self.large_runs.get(key).unwrap_or_else(|| source.share(chunk, range));
+        let bytes = self.large_runs.get(key).unwrap_or_else(|| source.expected_bytes(chunk, range));
         self.runs.reserve(now, key, bytes, need).map_err(Wait::Room)?;
         let room_bytes = bytes + bytes / 4 + self.options.small_bytes as usize;
         if let Some(pages) = at_hand {

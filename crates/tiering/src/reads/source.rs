@@ -79,7 +79,7 @@ impl Source {
     }
 
     /// About how many bytes of a chunk are records of `range`.
-    pub fn share(&self, chunk: usize, range: HashRange) -> usize {
+    pub fn expected_bytes(&self, chunk: usize, range: HashRange) -> usize {
         let span = self.layout.chunk_span(chunk);
         (u128::from(span.end - span.start) * range.width() / self.layout.range().width()) as usize
     }
@@ -98,7 +98,7 @@ impl Source {
         let run = |buckets: &Buckets, bytes: &[u8]| {
             buckets.pages(bytes, page_bytes).map(Part::Run).map_err(|_| self.damaged())
         };
-        if all.end - all.start - self.share(chunk, range) as u64 > self.small_bytes {
+        if all.end - all.start - self.expected_bytes(chunk, range) as u64 > self.small_bytes {
             let index = self.get(bucket, index.clone()).await?;
             let buckets = self.buckets((chunk, range), &index)?;
             let ties = self.get(bucket, self.layout.ties_span(chunk, &buckets)).await?;

@@ -48,7 +48,7 @@ struct Part<'a> {
     /// Its load, with no key counting for more than one partition's worth.
     load: f64,
     /// How far off that may be.
-    doubt: f64,
+    margin: f64,
 }
 
 impl<'a> Choice<'a> {
@@ -149,7 +149,7 @@ impl<'a> Choice<'a> {
             };
             let is_cold = has_stayed_cold(left)
                 && has_stayed_cold(right)
-                && load + left.doubt.hypot(right.doubt) < COLD
+                && load + left.margin.hypot(right.margin) < COLD
                 && load < COLD * stream_load / self.count as f64;
             let reason = if self.count > self.max {
                 format!("the stream has {} partitions, and its maximum is {}", self.count, self.max)
@@ -185,20 +185,20 @@ impl<'a> Part<'a> {
         worth: f64,
     ) -> Self {
         let Some(known) = survey.loads.get(partition.id) else {
-            return Self { partition, report: None, gross: 0.0, load: 0.0, doubt: 0.0 };
+            return Self { partition, report: None, gross: 0.0, load: 0.0, margin: 0.0 };
         };
         let gross = trend.total() * known.share / shares / worth;
         // Only a busy partition can hide a hot key, which saves sorting the others' samples.
         let profile = (gross > FULLEST_MERGE).then(|| Profile::new(&known.sample, hash, gross)).flatten();
         let load = profile.map_or(gross, |profile| profile.load());
-        let doubt = SURE * trend.noise(load.max(COLD) * worth, known.share_window_s) / worth;
+        let margin = SURE * trend.noise(load.max(COLD) * worth, known.share_window_s) / worth;
         let is_measured = known.reported_for >= survey.map.report_interval() / 2;
         Self {
             partition,
             report: (is_measured && survey.is_free(partition)).then_some(known),
             gross,
             load,
-            doubt,
+            margin,
         }
     }
 
@@ -207,7 +207,7 @@ impl<'a> Part<'a> {
     }
 
     fn is_hot(&self) -> bool {
-        self.load - self.doubt > HOT
+        self.load - self.margin > HOT
     }
 }
 

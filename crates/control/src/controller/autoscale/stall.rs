@@ -30,9 +30,9 @@ struct Stall {
 }
 
 impl StallWatch {
-    /// The stream is saving `seen` units, give or take `doubt`.
-    pub fn observe(&mut self, seen: f64, doubt: f64, elapsed_s: f64) {
-        let is_dip = seen + doubt < DIP * self.usual;
+    /// The stream is saving `seen` units, give or take `margin`.
+    pub fn observe(&mut self, seen: f64, margin: f64, elapsed_s: f64) {
+        let is_dip = seen + margin < DIP * self.usual;
         if !is_dip && self.stall.is_none() {
             self.usual += (elapsed_s / USUAL_WINDOW_S).min(1.0) * (seen - self.usual);
             return;

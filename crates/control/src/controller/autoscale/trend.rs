@@ -1,7 +1,7 @@
 //! How many partitions a stream should have.
 //!
 //! The count follows the load closely for as long as the load keeps going the same way. To start, or to
-//! turn round, it needs a gap that is wide, beyond doubt, and lasting. So a ramp is tracked without lag,
+//! turn round, it needs a difference that is wide, significant, and lasting. So a ramp is tracked without lag,
 //! and a steady load changes nothing. A fall is then followed with a delay, so that a burst finds the
 //! partitions of the last one.
 
@@ -15,7 +15,7 @@ use super::stall::StallWatch;
 /// The total is averaged over about this many records, or [`LONGEST_WINDOW_S`] if that is sooner.
 const TOTAL_RECORDS: f64 = 400.0;
 const LONGEST_WINDOW_S: f64 = 5.0;
-/// How many standard deviations put a difference beyond doubt.
+/// How many standard deviations make a difference significant.
 pub(super) const SURE: f64 = 3.0;
 /// The count starts to move once it is off by this part of itself, and [`SLACK`] partitions more.
 const DEAD_BAND: f64 = 0.2;
@@ -95,13 +95,13 @@ impl Trend {
 
     /// How many partitions to have instead of `count`, when `load` units could be spread over them.
     pub fn steer(&mut self, now: Instant, count: usize, load: f64) -> usize {
-        let doubt = SURE * self.noise(load, self.window_s);
-        let (least, most, have) = (load - doubt, load + doubt, count as f64);
-        let gap = DEAD_BAND * have + SLACK;
-        let skew = if least > have + gap {
+        let margin = SURE * self.noise(load, self.window_s);
+        let (least, most, have) = (load - margin, load + margin, count as f64);
+        let band = DEAD_BAND * have + SLACK;
+        let skew = if least > have + band {
             Some(Way::Up)
         } else {
-            (most < have - gap && self.is_warm(now)).then_some(Way::Down)
+            (most < have - band && self.is_warm(now)).then_some(Way::Down)
         };
         let Motion { moved, skewed } = &mut self.motion;
         *skewed = skew.map(|way| skewed.filter(|(old, _)| *old == way).unwrap_or((way, now)));

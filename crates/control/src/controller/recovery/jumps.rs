@@ -7,17 +7,9 @@ use std::collections::BTreeSet;
 use tidelog_protocol::wire::Nonce;
 use tidelog_protocol::{Digest, NodeId, PartitionId};
 
-use super::Controller;
-use super::force_seal::{group_of, is_replaced};
-use super::survey::Survey;
+use super::replicas::{group_of, is_replaced};
+use crate::controller::survey::Survey;
 use crate::{Change, Edit, Map, Report, Standing};
-
-impl Controller {
-    /// Takes the partitions that a node has found to rest on copied folders.
-    pub fn on_copied(&mut self, partitions: Vec<PartitionId>) {
-        self.copied.extend(partitions);
-    }
-}
 
 /// Begins the forced seals whose replicas are all there.
 pub(super) fn changes(survey: &Survey, copied: &mut BTreeSet<PartitionId>) -> Vec<Change> {

@@ -17,10 +17,10 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Bootstrap, Commits, Loss};
 use tidelog_protocol::{Ending, Intent, Member, NodeId, PartitionId, Timestamp, marks};
 
-use super::reshard::participants;
 use super::salvage::{Completeness, Folder, Salvage, Salvaged};
-use super::{Entry, Map, Object, Standing};
 use crate::Applied;
+use crate::map::reshard::participants;
+use crate::map::{Entry, Map, Object, Standing};
 
 /// More than a cluster uses of any of those in years.
 pub const JUMP: u64 = 1 << 40;
@@ -47,7 +47,7 @@ fn stored_start(entry: &Entry, logs: &[&Salvaged]) -> Option<(Ending, Object)> {
 }
 
 /// A map that has been restored: its last partition and attempt, and the children of the reshards that were rolled back.
-pub type RestoredFrom = (PartitionId, super::Attempt, Vec<PartitionId>);
+pub type RestoredFrom = (PartitionId, crate::map::Attempt, Vec<PartitionId>);
 
 impl Map {
     /// The first map of the cluster `bootstrap`, and where the old one's history breaks off.
@@ -141,7 +141,7 @@ impl Map {
     }
 
     /// Takes a [restored](Self::restored) map for its own, if it has none yet.
-    pub(super) fn restore(&mut self, restored: &Self, applied: &mut Applied) {
+    pub(in crate::map) fn restore(&mut self, restored: &Self, applied: &mut Applied) {
         if self.bootstrap.is_none() {
             *self = Self { index: self.index, ..restored.clone() };
             self.partitions.values_mut().for_each(|entry| entry.planned_at = self.index);
@@ -199,7 +199,7 @@ impl Map {
                 let (stream, from) = (lineage.stream.name.clone(), sure.offset.max(entry.partition.start));
                 losses.push(Loss { stream, range, from, since, has_majority: is_whole });
             }
-            // A salvaged object has no producer table, so records in doubt are unknown there too.
+            // A salvaged object has no producer table, so unacknowledged records are unknown there too.
             if kept.is_none() || entry.object.is_none() {
                 self.forcing.condemn(id);
             }

@@ -9,8 +9,9 @@ use tidelog_protocol::wire::{AdminChange, Nonce};
 use tidelog_protocol::{Address, NodeId};
 
 use super::force_seal;
-use super::survey::Survey;
+use super::holdings::Holdings;
 use crate::Map;
+use crate::controller::survey::Survey;
 use crate::map::Answer;
 
 #[derive(Debug, Default)]
@@ -18,7 +19,13 @@ pub(super) struct Consents(BTreeMap<Nonce, Vec<Address>>);
 
 impl Consents {
     /// Call this for each attempt at a change. If it asks for a forced seal that is under way, gives the nonce that began that.
-    pub fn on_request(&mut self, survey: &Survey, nonce: Nonce, change: &AdminChange) -> Option<Nonce> {
+    pub fn on_request(
+        &mut self,
+        survey: &Survey,
+        holdings: &Holdings,
+        nonce: Nonce,
+        change: &AdminChange,
+    ) -> Option<Nonce> {
         let asked @ (_, id, consent) = match change {
             AdminChange::ForceSeal(stream, id) => (&**stream, *id, None),
             AdminChange::ForceSealAsAgreed(stream, id, consent) => (&**stream, *id, Some(&**consent)),
@@ -28,7 +35,7 @@ impl Consents {
             (Some(Answer::Given(_)), _) => return None,
             (Some(Answer::Awaited), _) if self.0.contains_key(&nonce) => return None,
             (Some(Answer::Awaited), Some(consent)) => consent.lost.clone(),
-            _ => force_seal::agree(survey, asked).ok()?.lost,
+            _ => force_seal::agree(survey, holdings, asked).ok()?.lost,
         };
         let first = survey.map.nonce_of_forcing(id);
         self.0.insert(first.unwrap_or(nonce), lost);

@@ -5,7 +5,7 @@
 use tidelog_protocol::ClusterId;
 use tidelog_protocol::wire::Forebear;
 
-use super::Map;
+use crate::map::Map;
 
 impl Map {
     /// The oldest first. Restores by earlier builds, and below version 3, noted none.

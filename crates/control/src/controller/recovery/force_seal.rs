@@ -1,26 +1,29 @@
-//! The controller's part in a forced seal: saying what is at risk, and choosing the best surviving logs.
+//! An operator's request for a forced seal: what it would put at risk, and whether they have agreed to that.
 
 use tidelog_protocol::wire::{Act, Consent, Refusal, Risk};
-use tidelog_protocol::{HashRange, LogId, NodeId, PartitionId};
+use tidelog_protocol::{LogId, NodeId, PartitionId};
 
-use super::consents::Consents;
 use super::heirs::{self, to_waive};
-use super::liveness::Fitness;
-use super::placement::{IDLE_WEIGHT, Placer};
-use super::shares::{self, sealed_already};
-use super::survey::Survey;
-use super::survivors::{self, Survivors};
-use crate::{Change, Edit, ForcedSeal, Map, Standing};
+use super::holdings::{self, Holdings, sealed_already};
+use super::replicas::{group_of, is_lost, is_replaced};
+use crate::controller::placement::Placer;
+use crate::controller::survey::Survey;
+use crate::{Edit, Map, Standing};
 
 /// The stream and the partition that an operator has named, and what they have agreed to, if the request says.
 pub(super) type Asked<'a> = (&'a str, PartitionId, Option<&'a Consent>);
 
 /// What an operator's request to force a seal comes to.
-pub(super) fn edit(survey: &Survey, placer: &mut Placer, asked: Asked) -> Result<Edit, Refusal> {
+pub(super) fn edit(
+    survey: &Survey,
+    holdings: &Holdings,
+    placer: &mut Placer,
+    asked: Asked,
+) -> Result<Edit, Refusal> {
     let (stream, id, _) = asked;
-    Ok(match agree(survey, asked)?.act {
+    Ok(match agree(survey, holdings, asked)?.act {
         Act::WaiveKeys => Edit::Waive(to_waive(survey, stream, id)?),
-        Act::GiveUpHistory | Act::KeepTo(_) => match shares::best_start(survey, id) {
+        Act::GiveUpHistory | Act::KeepTo(_) => match holdings::best_start(survey, holdings, id) {
             Some(cut) => Edit::KeepStart(Box::new(cut)),
             None => {
                 let copies = survey.map.entry(id).map_or(0, |sealed| sealed.copies);
@@ -32,13 +35,16 @@ pub(super) fn edit(survey: &Survey, placer: &mut Placer, asked: Asked) -> Result
 }
 
 /// Gives the consent that the request goes ahead on, if that covers all that is at risk now.
-pub(super) fn agree(survey: &Survey, (stream, id, consent): Asked) -> Result<Consent, Refusal> {
-    let mut risks = assess(survey, stream, id)?;
+pub(super) fn agree(
+    survey: &Survey,
+    holdings: &Holdings,
+    (stream, id, consent): Asked,
+) -> Result<Consent, Refusal> {
+    let mut risks = assess(survey, holdings, stream, id)?;
     let act = match survey.map.standing(id) {
         _ if !to_waive(survey, stream, id)?.is_empty() => Act::WaiveKeys,
-        Standing::Sealed(_) => {
-            shares::best_start(survey, id).map_or(Act::GiveUpHistory, |it| Act::KeepTo(it.to.offset))
-        }
+        Standing::Sealed(_) => holdings::best_start(survey, holdings, id)
+            .map_or(Act::GiveUpHistory, |it| Act::KeepTo(it.to.offset)),
         _ => Act::Seal,
     };
     let implied = || Consent::to(if act == Act::WaiveKeys { act } else { Act::Seal }, &risks);
@@ -70,7 +76,12 @@ pub(super) fn problems(map: &Map) -> impl Iterator<Item = String> {
 }
 
 /// What forcing the seal of `id` would put at risk. It is refused unless the partition is really stuck.
-pub(super) fn assess(survey: &Survey, stream: &str, id: PartitionId) -> Result<Vec<Risk>, Refusal> {
+pub(super) fn assess(
+    survey: &Survey,
+    holdings: &Holdings,
+    stream: &str,
+    id: PartitionId,
+) -> Result<Vec<Risk>, Refusal> {
     let Survey { now, map, liveness, policy, .. } = *survey;
     let waits = to_waive(survey, stream, id)?;
     if !waits.is_empty() {
@@ -80,7 +91,7 @@ pub(super) fn assess(survey: &Survey, stream: &str, id: PartitionId) -> Result<V
     if let Standing::Sealed(sealed) = map.standing(id)
         && sealed.stream == stream.id
     {
-        return shares::risk(survey, sealed).map(|risk| vec![risk]);
+        return holdings::risk(survey, holdings, sealed).map(|risk| vec![risk]);
     }
     if map.stream_of_paged(id) == Some(stream.id) {
         return Err(sealed_already(id));
@@ -151,94 +162,4 @@ fn risk(survey: &Survey, id: PartitionId) -> Option<Risk> {
     let reported =
         load.zip(survey.map.entry(id)).map(|(load, entry)| entry.partition.start..load.next_offset);
     Some(Risk { partition: id, range, lost: addresses(true), survivors: addresses(false), reported })
-}
-
-/// Ends each forced seal for which every surviving replica has reported its remains.
-pub(super) fn changes(
-    survey: &Survey,
-    (survivors, consents): (&mut Survivors, &Consents),
-    placer: &mut Placer,
-) -> Vec<Change> {
-    if survey.map.forcing().next().is_none() {
-        survivors.clear();
-    }
-    survey.map.forcing().filter_map(|id| best_remains(survey, (survivors, consents), placer, id)).collect()
-}
-
-fn best_remains(
-    survey: &Survey,
-    (survivors, consents): (&Survivors, &Consents),
-    placer: &mut Placer,
-    partition: PartitionId,
-) -> Option<Change> {
-    let (map, nonce) = (survey.map, survey.map.nonce_of_forcing(partition)?);
-    let is_left_out =
-        |node| is_replaced(map, node) || is_lost(survey, node) && consents.name(nonce, node, map);
-    let is_unasked = super::jumps::is_unasked(map, partition);
-    let (mut groups, mut is_a_move) = (Vec::new(), map.has_only_moved(partition));
-    for id in survey.map.entangled(partition) {
-        let replicas = group_of(survey.map, id)?.1;
-        let nodes = replicas.iter().filter(|node| !is_left_out(**node));
-        let mut logs: Vec<_> = nodes.map(|node| survivors.get(survey, *node, id)).collect::<Option<_>>()?;
-        let is_logless =
-            matches!(map.standing(id), Standing::Open(_)) && logs.iter().all(|it| it.whole.is_nothing());
-        let is_short = is_logless || survivors::fall_short(&logs, replicas.len());
-        // Only an operator may give up records that are known to have been saved.
-        if is_unasked && is_short && !consents.has(nonce) {
-            return None;
-        }
-        let is_whole = is_unasked && logs.len() == replicas.len();
-        is_a_move &= is_whole && !is_short;
-        logs.iter_mut().for_each(|log| log.is_sound |= is_whole);
-        survivors::learn_commits(&mut logs, replicas.len());
-        groups.push((id, replicas.len(), logs));
-    }
-    let ending_by_a_child = |id| {
-        let intent = survey.map.intent_of(id)?;
-        let place = intent.parents().position(|parent| parent == id)?;
-        let children = groups.iter().filter(|(id, ..)| intent.children.iter().any(|child| child.id == *id));
-        children.flat_map(|(.., logs)| logs).find_map(|log| log.parents_endings.get(place).copied())
-    };
-    let best =
-        |(id, replicas, logs): &(_, _, Vec<_>)| survivors::best(logs, *replicas, ending_by_a_child(*id));
-    let remains: Vec<_> = groups.iter().filter_map(best).collect();
-    tracing::warn!(%partition, ?remains, "sealing by force");
-    let count = survey.map.stream(survey.map.entry(partition)?.partition.stream)?.settings.replicas;
-    let replicas = [(); 2].map(|()| placer.place(survey, count.into(), IDLE_WEIGHT));
-    let terms = |(id, _, logs): &(PartitionId, _, Vec<_>)| {
-        Some((*id, survivors::terms(logs, remains.iter().find(|it| it.partition == *id)?)))
-    };
-    let terms = groups.iter().filter_map(terms).collect();
-    // A child's tables count all that its parents really had.
-    let is_cut_short = |id: &PartitionId| {
-        let kept = remains.iter().find(|it| it.partition == *id).map_or(0, |it| it.ending.offset);
-        let start = map.entry(*id).map_or(0, |it| it.partition.start);
-        ending_by_a_child(*id).is_some_and(|real| kept.max(start) < real.offset)
-    };
-    let gaps: Vec<_> = groups.iter().map(|it| it.0).filter(is_cut_short).collect();
-    let seal = ForcedSeal { partition, remains, replicas, at: survey.time.latest };
-    Some(if is_a_move && gaps.is_empty() {
-        Change::ForcedSealOfAMove(seal, terms)
-    } else if survey.map.has_safeguards() {
-        Change::ForcedSealWithGaps(seal, terms, gaps)
-    } else {
-        Change::ForcedSeal(seal)
-    })
-}
-
-pub(super) fn is_lost(survey: &Survey, node: NodeId) -> bool {
-    survey.fitness(node) == Fitness::Gone
-}
-
-/// Such a node can never come back, so it takes no consent to do without it.
-pub(super) fn is_replaced(map: &Map, node: NodeId) -> bool {
-    map.node(node).is_none_or(|it| it.superseded)
-}
-
-pub(super) fn group_of(map: &Map, id: PartitionId) -> Option<(HashRange, &[NodeId])> {
-    match map.standing(id) {
-        Standing::Open(open) => Some((open.range, &open.replicas)),
-        Standing::Reserved(_, child) => Some((child.range, &child.replicas)),
-        Standing::Unborn | Standing::Sealed(_) | Standing::Paged | Standing::Gone => None,
-    }
 }

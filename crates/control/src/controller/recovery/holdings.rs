@@ -4,18 +4,18 @@
 //! say so, and nodes are asked only while an operator is asking. Nothing here happens without that operator's word.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tidelog_protocol::wire::{Refusal, Risk};
-use tidelog_protocol::{BootId, Ending, Instant, NodeId, Now, Partition, PartitionId};
+use tidelog_protocol::{BootId, Ending, Instant, NodeId, Partition, PartitionId};
 
-use super::Controller;
-use super::force_seal::{is_lost, is_replaced};
-use super::survey::Survey;
-use crate::{Cut, Map, Share, Standing};
+use super::replicas::{is_lost, is_replaced};
+use crate::controller::survey::Survey;
+use crate::{Cut, Holding, Standing};
 
 /// The partitions that operators have lately asked about.
 #[derive(Debug, Default)]
-pub(super) struct Shares(BTreeMap<PartitionId, Inquiry>);
+pub(super) struct Holdings(BTreeMap<PartitionId, Inquiry>);
 
 #[derive(Debug)]
 struct Inquiry {
@@ -24,47 +24,44 @@ struct Inquiry {
     holders_since: u64,
     /// When an operator last asked.
     asked_at: Instant,
-    answers: BTreeMap<(NodeId, BootId), (Instant, Share)>,
+    answers: BTreeMap<(NodeId, BootId), (Instant, Holding)>,
 }
 
-impl Controller {
-    pub(super) fn ask_for_shares(&mut self, now: Now, map: &Map, id: PartitionId) {
-        let survey = Survey::new(now, map, &self.policy, &self.liveness, &self.loads, &self.agenda);
-        let Some(ending) =
-            out_of_reach(&survey, id).and_then(|it| it.ending).filter(|_| map.has_safeguards())
+impl Holdings {
+    /// Begins or prolongs the inquiry about `id`, if no holder has its file.
+    pub fn ask(&mut self, survey @ &Survey { now, map, .. }: &Survey, id: PartitionId) {
+        let Some(ending) = out_of_reach(survey, id).and_then(|it| it.ending).filter(|_| map.has_safeguards())
         else {
             return;
         };
-        let Shares(all) = &mut self.liveness.shares;
+        let Self(all) = self;
         let holders_since = map.entry(id).map_or(0, |it| it.holders_since);
         let earlier = all.remove(&id).filter(|it| (it.ending, it.holders_since) == (ending, holders_since));
         let answers = earlier.map(|it| it.answers).unwrap_or_default();
-        all.insert(id, Inquiry { ending, holders_since, asked_at: now.instant, answers });
+        all.insert(id, Inquiry { ending, holders_since, asked_at: now, answers });
     }
 
-    /// The sealed partitions that a run of a node is to tell its share of, each with its ending.
-    pub fn shares_wanted(
+    /// The inquiries that `run` has not answered within `patience`. One that no operator has repeated for that long ends.
+    pub fn wanted(
         &mut self,
-        now: Now,
-        map: &Map,
+        now: Instant,
+        patience: Duration,
         run: (NodeId, BootId),
     ) -> Vec<(PartitionId, Ending)> {
-        let (patience, Shares(all)) = (self.liveness.patience(map), &mut self.liveness.shares);
-        all.retain(|_, it| now.instant - it.asked_at < patience);
-        let is_due = |it: &Inquiry| it.answers.get(&run).is_none_or(|(at, _)| now.instant - *at >= patience);
-        all.iter().filter(|(_, it)| is_due(it)).map(|(id, it)| (*id, it.ending)).collect()
+        self.0.retain(|_, it| now - it.asked_at < patience);
+        let is_due = |it: &Inquiry| it.answers.get(&run).is_none_or(|(at, _)| now - *at >= patience);
+        self.0.iter().filter(|(_, it)| is_due(it)).map(|(id, it)| (*id, it.ending)).collect()
     }
 
-    /// Takes its answer.
-    pub fn on_share(
+    pub fn record(
         &mut self,
-        now: Now,
+        now: Instant,
         run: (NodeId, BootId),
         (id, ending): (PartitionId, Ending),
-        share: Share,
+        holding: Holding,
     ) {
-        if let Some(inquiry) = self.liveness.shares.0.get_mut(&id).filter(|it| it.ending == ending) {
-            inquiry.answers.insert(run, (now.instant, share));
+        if let Some(inquiry) = self.0.get_mut(&id).filter(|it| it.ending == ending) {
+            inquiry.answers.insert(run, (now, holding));
         }
     }
 }
@@ -83,38 +80,39 @@ fn out_of_reach<'a>(
 }
 
 /// What a node that is up has lately said.
-fn share_of<'a>(
+fn holding_of<'a>(
     &Survey { now, map, liveness, .. }: &Survey<'a>,
+    holdings: &'a Holdings,
     sealed: &Partition,
     node: NodeId,
-) -> Option<&'a Share> {
-    let inquiry = liveness.shares.0.get(&sealed.id).filter(|it| Some(it.ending) == sealed.ending)?;
-    let (at, share) = inquiry.answers.get(&(node, liveness.latest(now, map, node)?.report.boot))?;
-    (now - *at < liveness.patience(map) * 2).then_some(share)
+) -> Option<&'a Holding> {
+    let inquiry = holdings.0.get(&sealed.id).filter(|it| Some(it.ending) == sealed.ending)?;
+    let (at, holding) = inquiry.answers.get(&(node, liveness.latest(now, map, node)?.report.boot))?;
+    (now - *at < liveness.patience(map) * 2).then_some(holding)
 }
 
 /// Whether a node that is up has yet to say what it has of `id`.
-pub(super) fn are_awaited(survey: &Survey, id: PartitionId) -> bool {
+pub(super) fn are_awaited(survey: &Survey, holdings: &Holdings, id: PartitionId) -> bool {
     let up = || survey.map.nodes().map(|it| it.member.id).filter(|node| survey.is_up(*node));
     survey.map.has_safeguards()
         && out_of_reach(survey, id)
-            .is_some_and(|sealed| up().any(|node| share_of(survey, sealed, node).is_none()))
+            .is_some_and(|sealed| up().any(|node| holding_of(survey, holdings, sealed, node).is_none()))
 }
 
 /// The longest start that a holder has.
-pub(super) fn best_start(survey: &Survey, id: PartitionId) -> Option<Cut> {
+pub(super) fn best_start(survey: &Survey, holdings: &Holdings, id: PartitionId) -> Option<Cut> {
     let sealed = out_of_reach(survey, id)?;
-    let cut = |node: &NodeId| match share_of(survey, sealed, *node)? {
-        Share::Start(to, terms) => {
+    let cut = |node: &NodeId| match holding_of(survey, holdings, sealed, *node)? {
+        Holding::Start(to, terms) => {
             Some(Cut { partition: id, from: sealed.ending?, to: *to, terms: terms.clone(), source: *node })
         }
-        Share::Nothing | Share::File | Share::Coming => None,
+        Holding::Nothing | Holding::File | Holding::Coming => None,
     };
     sealed.replicas.iter().filter_map(cut).max_by_key(|it| it.to.position)
 }
 
 /// What giving up a sealed partition would lose. That waits until every node has answered, or is gone.
-pub(super) fn risk(survey: &Survey, sealed: &Partition) -> Result<Risk, Refusal> {
+pub(super) fn risk(survey: &Survey, holdings: &Holdings, sealed: &Partition) -> Result<Risk, Refusal> {
     let (map, id, holders) = (survey.map, sealed.id, &sealed.replicas);
     let ending = out_of_reach(survey, id).and_then(|it| it.ending).ok_or_else(|| sealed_already(id))?;
     if !map.has_safeguards() {
@@ -126,18 +124,21 @@ pub(super) fn risk(survey: &Survey, sealed: &Partition) -> Result<Risk, Refusal>
     let mut lost = Vec::from_iter(holders.iter().copied().filter(|node| !survey.is_up(*node)));
     if lost.is_empty() {
         // Its holders may be repairing each other's.
-        if holders.iter().any(|node| share_of(survey, sealed, *node) == Some(&Share::File)) {
+        if holders.iter().any(|node| holding_of(survey, holdings, sealed, *node) == Some(&Holding::File)) {
             return Err(sealed_already(id));
         }
         // They have all gone back in time, so any other node may have been a holder.
         lost.extend(nodes().filter(|node| !survey.is_up(*node)));
     }
-    let is_coming = |node| share_of(survey, sealed, node) == Some(&Share::Coming);
-    if are_awaited(survey, id) || nodes().any(is_coming) || !lost.iter().all(|node| is_lost(survey, *node)) {
+    let is_coming = |node| holding_of(survey, holdings, sealed, node) == Some(&Holding::Coming);
+    if are_awaited(survey, holdings, id)
+        || nodes().any(is_coming)
+        || !lost.iter().all(|node| is_lost(survey, *node))
+    {
         return Err(Refusal::not_yet_gone(id));
     }
     let address = |node| Some(map.member(node)?.address.clone());
-    let best = best_start(survey, id);
+    let best = best_start(survey, holdings, id);
     Ok(Risk {
         partition: id,
         range: sealed.range,

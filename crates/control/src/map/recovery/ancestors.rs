@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tidelog_protocol::{Partition, PartitionId, RangeMap, Timestamp};
 
-use super::{Attempt, Map, Object, Paged, Pages, Unloaded};
+use crate::map::{Attempt, Map, Object, Paged, Pages, Unloaded};
 
 /// The ancestors that an heir has yet to read, each with the hashes that it is needed for.
 #[derive(Debug, Default)]

@@ -6,7 +6,7 @@
 //!    their hashes, all in one change.
 //!
 //! The lost replicas may have saved more, and readers may have seen it. So the fresh partitions start
-//! [`OFFSET_GAP`] further on: no offset is used twice, and no checkpoint covers a record it has not seen.
+//! [`OFFSET_JUMP`] further on: no offset is used twice, and no checkpoint covers a record it has not seen.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,20 +16,20 @@ use tidelog_protocol::{
     Decision, Ending, Intent, LogPosition, NodeId, Offset, Partition, PartitionId, StreamId, Timestamp, marks,
 };
 
-use super::apply::just_deleted;
-use super::pages::PageSummary;
-use super::reshard::{already_resharding, participants};
-use super::safeguards::Safeguards;
-use super::{Map, Standing};
+use crate::map::apply::just_deleted;
+use crate::map::pages::PageSummary;
+use crate::map::reshard::{already_resharding, participants};
+use crate::map::safeguards::Safeguards;
+use crate::map::{Map, Standing};
 use crate::{Applied, Cut, ForcedSeal, Remains};
 
 /// Far more records than a partition takes before it rolls.
-const OFFSET_GAP: Offset = 1 << 32;
+const OFFSET_JUMP: Offset = 1 << 32;
 /// No offset is above the floor, unless a clock has been fast. One that is this close shows that.
 const MARGIN: Offset = 1 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Forcing {
+pub(in crate::map) struct Forcing {
     /// The forced seals under way, by the partition that was named.
     pending: BTreeMap<PartitionId, Nonce>,
     /// These stay here once they are sealed.
@@ -39,10 +39,10 @@ pub(super) struct Forcing {
 }
 
 /// What was kept of the condemned partitions that the map shows no more: those in pages, and children that were dropped.
-pub(super) type KeptEndings = BTreeMap<PartitionId, (StreamId, Ending)>;
+pub(in crate::map) type KeptEndings = BTreeMap<PartitionId, (StreamId, Ending)>;
 
 /// The first entry of each term in the logs that forced seals have kept.
-pub(super) type KeptTerms = BTreeMap<PartitionId, Vec<LogPosition>>;
+pub(in crate::map) type KeptTerms = BTreeMap<PartitionId, Vec<LogPosition>>;
 
 impl Forcing {
     pub fn forget(&mut self, id: PartitionId) {
@@ -91,12 +91,12 @@ impl Map {
     }
 
     /// Terms stay for as long as their ending does.
-    pub(super) fn forget_kept_terms(&mut self) {
+    pub(in crate::map) fn forget_kept_terms(&mut self) {
         let Safeguards { kept_terms, kept_endings, .. } = &mut self.safeguards;
         kept_terms.retain(|id, _| self.forcing.condemned.contains(id) || kept_endings.contains_key(id));
     }
 
-    pub(super) fn note_kept_ending(&mut self, id: PartitionId, stream: StreamId, ending: Ending) {
+    pub(in crate::map) fn note_kept_ending(&mut self, id: PartitionId, stream: StreamId, ending: Ending) {
         if self.has_safeguards() {
             self.safeguards.kept_endings.insert(id, (stream, ending));
         }
@@ -122,7 +122,7 @@ impl Map {
         self.intent_of(id).map_or(vec![id], |intent| participants(intent).collect())
     }
 
-    pub(super) fn condemn(
+    pub(in crate::map) fn condemn(
         &mut self,
         id: PartitionId,
         nonce: Nonce,
@@ -138,7 +138,7 @@ impl Map {
     }
 
     /// A sealed partition keeps its place in the lineage and loses its records, so that readers can get past it.
-    pub(super) fn give_up_history(
+    pub(in crate::map) fn give_up_history(
         &mut self,
         id: PartitionId,
         holders: &[NodeId],
@@ -152,7 +152,7 @@ impl Map {
     }
 
     /// The same, but it keeps what a holder's log has. That makes the file as after a forced seal, and the others fetch it.
-    pub(super) fn keep_start(&mut self, cut: &Cut, applied: &mut Applied) -> Result<(), Refusal> {
+    pub(in crate::map) fn keep_start(&mut self, cut: &Cut, applied: &mut Applied) -> Result<(), Refusal> {
         let (id, it) = (cut.partition, &self.entry(cut.partition).ok_or_else(just_deleted)?.partition);
         if it.ending != Some(cut.from) || !it.replicas.contains(&cut.source) {
             return Err(Refusal::Invalid(format!(
@@ -185,7 +185,7 @@ impl Map {
     }
 
     /// Without a list of `gaps`, it has lost nothing at all.
-    pub(super) fn seal_by_force(
+    pub(in crate::map) fn seal_by_force(
         &mut self,
         seal: &ForcedSeal,
         terms: &[(PartitionId, Vec<LogPosition>)],
@@ -225,12 +225,12 @@ impl Map {
     /// Where the hashes of `id` go on, if what is left of them ends at `end`. After a branch that must be above all that
     /// another history has used, so it goes by the floor.
     fn start_after_a_loss(&self, id: PartitionId, end: Offset, now: Timestamp) -> Offset {
-        let Some(floor) = self.floor(now) else { return end.saturating_add(OFFSET_GAP) };
+        let Some(floor) = self.floor(now) else { return end.saturating_add(OFFSET_JUMP) };
         // A topic's clients know a jump by its length.
         let is_topic =
             self.stream_of(id).and_then(|it| self.stream(it)).is_some_and(|it| it.hash.slots().is_some());
-        let least = end.saturating_add(if is_topic { OFFSET_GAP } else { MARGIN });
-        floor.saturating_add(least.saturating_sub(floor).next_multiple_of(OFFSET_GAP))
+        let least = end.saturating_add(if is_topic { OFFSET_JUMP } else { MARGIN });
+        floor.saturating_add(least.saturating_sub(floor).next_multiple_of(OFFSET_JUMP))
     }
 
     /// Ends an intent the way that the surviving logs say it went. Returns the partitions left open.
@@ -294,7 +294,7 @@ impl Map {
     }
 
     /// A partition has left the map.
-    pub(super) fn forget_forcing(&mut self, id: PartitionId, applied: &mut Applied) {
+    pub(in crate::map) fn forget_forcing(&mut self, id: PartitionId, applied: &mut Applied) {
         self.forcing.forget(id);
         if let Some(nonce) = self.forcing.pending.remove(&id) {
             self.answers.give(nonce, Err(just_deleted()));

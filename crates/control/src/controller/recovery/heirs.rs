@@ -3,8 +3,8 @@
 use tidelog_protocol::wire::{Refusal, Risk};
 use tidelog_protocol::{NodeId, Partition, PartitionId};
 
-use super::liveness::Fitness;
-use super::survey::Survey;
+use crate::controller::liveness::Fitness;
+use crate::controller::survey::Survey;
 use crate::{Lack, Standing, Wait};
 
 /// What would end each wait.

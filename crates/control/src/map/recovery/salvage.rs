@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{BootId, Ending, Intent, IntentId, LogPosition, NodeId, Offset, PartitionId};
 
-use super::{Map, Object};
+use super::tails::{leads_to, meet_every_majority};
 use crate::Remains;
-use crate::tails::{leads_to, meet_every_majority};
+use crate::map::{Map, Object};
 
 /// What one stopped node held, and has put in the store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,10 +56,10 @@ pub(super) struct Salvage<'a> {
     /// Those whose nodes cannot have saved anything since.
     current: Vec<&'a Folder>,
     /// The unsealed partitions of which too few logs are intact to say that none of the best one has been replaced.
-    in_doubt: BTreeSet<PartitionId>,
+    unproven: BTreeSet<PartitionId>,
     /// How parents really ended, by the word of their children.
     real_endings: BTreeMap<PartitionId, Ending>,
-    /// Of those in doubt, the last entry that a majority has had in its own term. No later leader can lack it.
+    /// Of those that are unproven, the last entry that a majority has had in its own term. No later leader can lack it.
     committed: BTreeMap<PartitionId, LogPosition>,
 }
 
@@ -91,21 +91,21 @@ impl Folder {
 impl<'a> Salvage<'a> {
     pub fn new(map: &Map, all: &'a [Folder]) -> Self {
         let current = all.iter().filter(|folder| !folder.is_outdated(map, all)).collect();
-        let (in_doubt, real_endings, committed) = Default::default();
-        let mut salvage = Self { all, current, in_doubt, real_endings, committed };
+        let (unproven, real_endings, committed) = Default::default();
+        let mut salvage = Self { all, current, unproven, real_endings, committed };
         let parents = map.intents().flat_map(|intent| intent.parents().map(move |id| (id, intent)));
         salvage.real_endings =
             parents.filter_map(|(id, intent)| Some((id, salvage.ending_by_a_child(id, intent)?))).collect();
         let open = map.all_open().map(|it| (it.partition.id, &it.partition.replicas));
         let reserved = map.intents().flat_map(|it| &it.children).map(|child| (child.id, &child.replicas));
-        let is_in_doubt = |(id, replicas): &(_, &Vec<_>)| {
+        let is_unproven = |(id, replicas): &(_, &Vec<_>)| {
             !meet_every_majority(salvage.intact(*id, replicas), replicas.len())
         };
-        let in_doubt = Vec::from_iter(open.chain(reserved).filter(is_in_doubt));
+        let unproven = Vec::from_iter(open.chain(reserved).filter(is_unproven));
         let committed =
             |(id, replicas): &(_, &Vec<_>)| Some((*id, salvage.accepted_by_a_majority(*id, replicas)?));
-        salvage.committed = in_doubt.iter().filter_map(committed).collect();
-        salvage.in_doubt = in_doubt.into_iter().map(|(id, _)| id).collect();
+        salvage.committed = unproven.iter().filter_map(committed).collect();
+        salvage.unproven = unproven.into_iter().map(|(id, _)| id).collect();
         salvage
     }
 
@@ -116,7 +116,7 @@ impl<'a> Salvage<'a> {
         logs.retain(|log| log.object.is_some() || log.remains.start.is_none());
         logs.sort_by_key(|log| log.remains.ending.position);
         let real = self.real_endings.get(&id);
-        if real.is_some() || self.in_doubt.contains(&id) {
+        if real.is_some() || self.unproven.contains(&id) {
             let is_sure = |log: &Salvaged| {
                 !log.has_tail()
                     || real.map_or(self.is_committed(&log.remains), |real| leads_to(&log.remains, real))
@@ -129,7 +129,7 @@ impl<'a> Salvage<'a> {
         logs
     }
 
-    /// Whether a majority has had all of a log that is in doubt, in the term of its last entry.
+    /// Whether a majority has had all of a log that is unproven, in the term of its last entry.
     pub fn is_committed(&self, remains: &Remains) -> bool {
         let last = remains.ending.position;
         self.committed.get(&remains.partition).is_some_and(|it| it.term == last.term && last <= *it)

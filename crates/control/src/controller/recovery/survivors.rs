@@ -1,26 +1,22 @@
-//! Which surviving log a forced seal keeps, and how much of it, by the rules for [tails](crate::tails).
+//! Which surviving log a forced seal keeps, and how much of it, by the rules for [tails](leads_to).
 
 use std::collections::BTreeMap;
 
 use tidelog_protocol::{BootId, Ending, LogPosition, NodeId, PartitionId, marks};
 
-use super::Controller;
-use super::survey::Survey;
-use crate::tails::{leads_to, meet_every_majority};
+use crate::controller::survey::Survey;
+use crate::map::{leads_to, meet_every_majority};
 use crate::{Remains, Survivor};
 
 /// What each run of a node last said of its condemned logs.
 #[derive(Debug, Default)]
 pub(super) struct Survivors(BTreeMap<(NodeId, BootId), Vec<Survivor>>);
 
-impl Controller {
-    /// Takes what a node has of the partitions that are being sealed by force.
-    pub fn on_survivors(&mut self, node: NodeId, boot: BootId, logs: Vec<Survivor>) {
-        self.survivors.0.insert((node, boot), logs);
-    }
-}
-
 impl Survivors {
+    pub fn record(&mut self, run: (NodeId, BootId), logs: Vec<Survivor>) {
+        self.0.insert(run, logs);
+    }
+
     pub fn clear(&mut self) {
         self.0.clear();
     }

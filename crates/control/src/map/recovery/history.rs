@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{BootId, NodeId, Partition, PartitionId, Timestamp, marks};
 
-use super::{JUMP, Map, Standing};
+use crate::map::{JUMP, Map, Standing};
 
 /// A point that is older than all of these is taken to be in the map's past.
 const KEPT_STAMPS: usize = 256;
@@ -29,7 +29,7 @@ const SKEW_MS: u64 = 10_000;
 const STREAM_SCALE: u64 = 64;
 
 /// For so long after a loss, a group that is missing is not taken for a new one.
-const GROUPS_IN_DOUBT_MS: u64 = 7 * 24 * 3600 * 1000;
+const GROUPS_UNSURE_MS: u64 = 7 * 24 * 3600 * 1000;
 
 /// One map, among those of all histories.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,7 +109,7 @@ pub struct History {
 
 impl History {
     /// What a restored cluster keeps of it. Its index begins again.
-    pub(super) fn for_a_restore(self) -> Self {
+    pub(in crate::map) fn for_a_restore(self) -> Self {
         let Self { floor, skipped_partitions, skipped_intents, .. } = self;
         Self { floor, skipped_partitions, skipped_intents, ..Self::default() }
     }
@@ -173,11 +173,11 @@ impl Map {
     /// The last index at which this map and `other` were the same.
     pub fn parts_from(&self, other: &Self) -> u64 {
         let stamps = [self, other].into_iter().flat_map(|it| &it.past().stamps).map(|(since, _)| since - 1);
-        let is_shared = |index: &u64| {
+        let is_common = |index: &u64| {
             let is_past = |point| [self, other].iter().all(|it| it.kinship(point) == Kinship::Past);
             self.point_at(*index).or(other.point_at(*index)).is_none_or(is_past)
         };
-        stamps.chain([self.index, other.index]).filter(is_shared).max().unwrap_or(0)
+        stamps.chain([self.index, other.index]).filter(is_common).max().unwrap_or(0)
     }
 
     /// The partitions that were planned after `index`.
@@ -238,7 +238,7 @@ impl Map {
     pub fn has_lately_lost_groups(&self, stream: tidelog_protocol::StreamId, now: Timestamp) -> bool {
         let has_lost = !self.restored_from().is_empty() || self.has_chosen_since(0);
         let Some((then, _)) = self.past().floor.filter(|_| has_lost) else { return false };
-        now.0.saturating_sub(then.0) < GROUPS_IN_DOUBT_MS
+        now.0.saturating_sub(then.0) < GROUPS_UNSURE_MS
             && self.stream(stream).is_none_or(|it| it.created_at <= then)
     }
 
@@ -282,12 +282,12 @@ impl Map {
     }
 
     /// Where the floor is by now, once there has been a branch or a restore.
-    pub(super) fn floor(&self, now: Timestamp) -> Option<u64> {
+    pub(in crate::map) fn floor(&self, now: Timestamp) -> Option<u64> {
         self.past().floor.map(|_| self.past().floor_at(now))
     }
 
     /// `parent` is the index of the change before.
-    pub(super) fn note_leader(&mut self, parent: u64, stamp: u32) {
+    pub(in crate::map) fn note_leader(&mut self, parent: u64, stamp: u32) {
         let stamps = &mut self.safeguards.stamps.history.stamps;
         if stamps.len() == KEPT_STAMPS {
             stamps.pop_front();
@@ -295,7 +295,7 @@ impl Map {
         stamps.push_back((parent + 1, stamp));
     }
 
-    pub(super) fn branch(&mut self, parent: u64, Branch { causes, stamp, at }: &Branch) {
+    pub(in crate::map) fn branch(&mut self, parent: u64, Branch { causes, stamp, at }: &Branch) {
         marks::reached("the map began a new history");
         let history = &mut self.safeguards.stamps.history;
         causes.iter().for_each(|cause| _ = history.settled.entry(*cause).or_insert(self.last_partition));

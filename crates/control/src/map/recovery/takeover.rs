@@ -10,10 +10,10 @@
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Refusal;
 
-use super::{Attempt, JUMP, Map};
+use crate::map::{Attempt, JUMP, Map};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Takeover {
+pub(in crate::map) struct Takeover {
     /// The index at which it was asked for, until it has been done or has proved needless.
     pub asked_at: Option<u64>,
     /// The one catalogue that may be followed though it is not in this map's past.
@@ -80,14 +80,14 @@ impl Map {
         self.keeps_through().is_some_and(|last| attempt <= last || self.last_attempt() < attempt)
     }
 
-    pub(super) fn keep_objects(&mut self) {
+    pub(in crate::map) fn keep_objects(&mut self) {
         if self.last_attempt() != KEPT && !self.is_taking_over() {
             self.safeguards.takeover.stop_keeping();
             self.safeguards.takeover.skipped.push((KEPT, self.last_attempt()));
         }
     }
 
-    pub(super) fn ask_for_takeover(&mut self) -> Result<(), Refusal> {
+    pub(in crate::map) fn ask_for_takeover(&mut self) -> Result<(), Refusal> {
         let ours = self.bootstrap().map(|it| it.cluster);
         let why = match self.replaced_by().filter(|other| Some(*other) != ours) {
             _ if !self.has_safeguards() => "that needs a newer cluster version".into(),
@@ -103,7 +103,7 @@ impl Map {
         Err(Refusal::Invalid(why))
     }
 
-    pub(super) fn take_over(&mut self, theirs: Superseded) {
+    pub(in crate::map) fn take_over(&mut self, theirs: Superseded) {
         if self.safeguards.takeover.asked_at.take().is_some() {
             self.skip_attempts_through(self.last_attempt().max(theirs.last_attempt).0 + JUMP);
             self.safeguards.takeover.superseded = Some(theirs);

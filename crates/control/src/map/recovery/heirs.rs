@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{HashRange, LastLoss, Partition, PartitionId, RangeMap, StreamId, Timestamp};
 
-use super::{Entry, Map, Standing};
+use crate::map::{Entry, Map, Standing};
 use crate::{Applied, Lack, Wait};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Heirs {
+pub(in crate::map) struct Heirs {
     /// Partitions below this were planned before the cluster had its safeguards, and inherit nothing.
     pub first: PartitionId,
     /// Those below this may have objects without tables. A restore from an older store raises it too.
@@ -40,7 +40,7 @@ impl Map {
         !self.safeguards.heirs.lossless.contains(&heir)
     }
 
-    /// Whether an heir's [testators](super::Testator) go back past a loss, since the heir of that loss has no records.
+    /// Whether an heir's [testators](crate::map::Testator) go back past a loss, since the heir of that loss has no records.
     pub(super) fn inherits_a_loss(&self, heir: &Partition) -> bool {
         heir.parents.iter().filter_map(|id| self.entry(*id)).any(|Entry { partition, .. }| {
             match partition.ending {
@@ -88,7 +88,7 @@ impl Map {
             let loss = LastLoss { before: opened_at.0, last_producer: self.last_producer, start };
             self.safeguards.heirs.last_loss.entry(stream).or_default().update(range, |it| it.raise(loss));
             self.safeguards.heirs.lossy.entry(stream).or_default().set(range, true);
-            self.doubt_old_keys(stream, epoch);
+            self.note_loss_of_old_keys(stream, epoch);
         }
     }
 
@@ -124,13 +124,13 @@ impl Map {
     }
 
     /// Whether an operator has let an heir in this stream go on without an object or a page.
-    pub(super) fn has_waived_history(&self, stream: StreamId) -> bool {
+    pub(in crate::map) fn has_waived_history(&self, stream: StreamId) -> bool {
         let mut own = self.safeguards.heirs.waivers.iter().filter(|it| self.stream_of(*it.0) == Some(stream));
         own.any(|(_, waivers)| waivers.iter().any(|(lack, _)| *lack != Lack::Table))
     }
 
     /// To its keys and its Kafka producers, it is then as if records had been lost.
-    pub(super) fn waive(&mut self, waits: &[Wait], applied: &mut Applied) {
+    pub(in crate::map) fn waive(&mut self, waits: &[Wait], applied: &mut Applied) {
         let mut waivers = std::mem::take(&mut self.safeguards.heirs.waivers);
         for &Wait { heir, ancestor, lack } in waits {
             waivers.entry(heir).or_default().extend(lack.map(|lack| (lack, ancestor)));

@@ -1,0 +1,20 @@
+//! The store's part in recovering from a disaster.
+//!
+//! | part | does |
+//! |---|---|
+//! | [`salvage`] | uploads what a stopped node holds |
+//! | [`lost_objects`] | lists the records that a restored map has and the store lacks |
+//! | [`choice`] | notes what a restore did with the records after a gap |
+//! | [`horizon`] | keeps the sweep from objects that a restored map does not know |
+//! | [`keys`] | reads an ancestor's keys for an heir |
+
+pub(crate) mod choice;
+mod horizon;
+mod keys;
+mod lost_objects;
+pub mod salvage;
+
+pub(crate) use horizon::Horizon;
+pub use keys::Keys;
+pub(crate) use keys::Turns;
+pub(crate) use lost_objects::LostObjects;
