@@ -45,12 +45,12 @@ pub(crate) async fn serve(
         biased;
         ending = answer(pending, output, &session.rooms) => ending,
         ending = read(&connection, session.clone(), input, begun) => ending,
-        () = connection.stay.until_over(until_stopping) => Ok(()),
-        never = connection.readers.close_unused() => match never {},
-        never = connection.searches.end_unwanted() => match never {},
-        never = keep_sweeping(&connection.keeper, IDLE_TIMEOUT) => match never {},
+        () = connection.plain.stay.until_over(until_stopping) => Ok(()),
+        never = connection.fetch.readers.close_unused() => match never {},
+        never = connection.fetch.searches.end_unwanted() => match never {},
+        never = keep_sweeping(&connection.plain.keeper, IDLE_TIMEOUT) => match never {},
     };
-    ending.inspect_err(|_| redials::on_reset(&connection, &session.resets))
+    ending.inspect_err(|_| redials::on_reset(&connection.redial, &session.resets))
 }
 
 struct OnDrop<F: Fn()>(F);
@@ -67,9 +67,9 @@ async fn read(
     mut input: impl AsyncBufRead + Unpin,
     begun: mpsc::Sender<Pending>,
 ) -> Result<()> {
-    let keeper = &connection.keeper;
+    let keeper = &connection.plain.keeper;
     while !input.fill_buf().await?.is_empty() {
-        connection.stay.set_reading(true);
+        connection.plain.stay.set_reading(true);
         let place = unheard(keeper, begun.reserve()).await?;
         let length =
             wire::read_length(&mut input, MAX_REQUEST_BYTES.min(session.rooms.largest_request_bytes()))
@@ -83,12 +83,12 @@ async fn read(
                 return std::future::pending().await;
             }
         };
-        let may_be_kafkajs = lock(&connection.contests).may_be_kafkajs(0, true);
+        let may_be_kafkajs = lock(&connection.client.contests).may_be_kafkajs(0, true);
         let mut more = Ok(0);
         let watching = async {
             more = input.fill_buf().await.map(<[u8]>::len);
             if matches!(more, Ok(0) | Err(_)) {
-                connection.stalls.on_hang_up();
+                connection.client.stalls.on_hang_up();
             }
             std::future::pending::<Infallible>().await
         };
@@ -104,7 +104,7 @@ async fn read(
             never = watching, if may_be_kafkajs => match never {},
             pending = unheard(keeper, requests::begin(arrival)) => pending?,
         });
-        connection.stay.set_reading(false);
+        connection.plain.stay.set_reading(false);
         more?;
     }
     Ok(())

@@ -1,9 +1,7 @@
 //! What a request's handler is given beside the request.
 
 use std::net::IpAddr;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::protocol::StrBytes;
@@ -11,23 +9,14 @@ use tidelog_protocol::StreamId;
 use tidelog_protocol::timing::RETRY;
 
 use crate::brokers::Cluster;
-use crate::brokers::departures::Prompts;
-use crate::brokers::redials::Redial;
-use crate::clients::implied::Implied;
-use crate::clients::kafkajs::contests::Contests;
-use crate::clients::kafkajs::keyless::Keyless;
-use crate::clients::kafkajs::stalls::Stalls;
-use crate::clients::sarama::Sarama;
-use crate::clients::software::Software;
+use crate::brokers::dials::Redial;
+use crate::brokers::news::Prompts;
+use crate::clients::state::ClientState;
 use crate::fetch::epochs;
-use crate::fetch::positions::Positions;
-use crate::fetch::readers::Readers;
-use crate::fetch::searches::Searches;
+use crate::fetch::state::FetchState;
 use crate::groups::state::GroupState;
-use crate::produce::idempotent::epoch_bumps::Doubts;
-use crate::produce::idempotent::out_of_order::GapAges;
-use crate::produce::plain::keeping::Keeper;
-use crate::produce::plain::moves::Stay;
+use crate::produce::idempotent::state::IdempotentState;
+use crate::produce::plain::state::PlainState;
 use crate::room::{Room, Space};
 use crate::session::Session;
 use crate::topic::Topic;
@@ -41,26 +30,13 @@ pub(crate) struct Connection {
     pub keep_listening: Arc<dyn Fn() -> Arc<()> + Send + Sync>,
     pub has_just_paused: Arc<dyn Fn() -> bool + Send + Sync>,
     pub has_safeguards: Arc<dyn Fn() -> bool + Send + Sync>,
+    pub client: ClientState,
     pub prompts: Mutex<Prompts>,
-    pub contests: Mutex<Contests>,
-    pub software: Mutex<Software>,
-    pub doubts: Mutex<Doubts>,
-    pub keyless: Mutex<Keyless>,
-    pub gap_ages: Mutex<GapAges>,
-    pub implied: Mutex<Implied>,
-    pub sarama: Mutex<Sarama>,
-    pub stalls: Stalls,
-    pub stay: Stay,
-    /// When a request last waited in vain to know that its keys were taken.
-    pub stalled_at: Mutex<Option<Instant>>,
     pub redial: Redial,
-    pub keeper: Mutex<Keeper>,
-    /// It was made soon after a restart, and has not written yet.
-    pub may_be_moving_back: AtomicBool,
+    pub idempotent: IdempotentState,
+    pub plain: PlainState,
+    pub fetch: FetchState,
     pub groups: Mutex<GroupState>,
-    pub readers: Readers,
-    pub searches: Searches,
-    pub positions: Mutex<Positions>,
     /// For what is small, when its credential's rooms are full.
     pub room: Room,
 }

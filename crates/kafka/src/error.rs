@@ -2,7 +2,7 @@
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::protocol::StrBytes;
-use tidelog_client::Error as ClientError;
+use tidelog_client::{AppendError, Error as ClientError};
 use tidelog_protocol::wire::Refusal;
 
 pub(crate) type Result<T> = std::result::Result<T, Error>;
@@ -41,5 +41,36 @@ impl From<ClientError> for Error {
             _ => ResponseError::UnknownServerError,
         };
         Self::new(kind, error)
+    }
+}
+
+impl From<AppendError> for Error {
+    fn from(error: AppendError) -> Self {
+        let kind = match error {
+            AppendError::Gap | AppendError::Unclaimed | AppendError::Contested => {
+                ResponseError::NotEnoughReplicas
+            }
+            // Of the errors that no client retries, only this one does not say that nothing was stored.
+            AppendError::MayBeStored => ResponseError::UnknownServerError,
+            AppendError::NoRoom => ResponseError::KafkaStorageError,
+            AppendError::Behind => ResponseError::OutOfOrderSequenceNumber,
+            // Clients take it for success.
+            AppendError::AlreadyStored => ResponseError::DuplicateSequenceNumber,
+            AppendError::StaleEpoch => ResponseError::InvalidProducerEpoch,
+            AppendError::TimedOut => ResponseError::RequestTimedOut,
+            AppendError::StreamDeleted => ResponseError::UnknownTopicOrPartition,
+            AppendError::Denied(_) => ResponseError::TopicAuthorizationFailed,
+            AppendError::Invalid(_) => ResponseError::InvalidRecord,
+        };
+        Self::new(kind, error)
+    }
+}
+
+/// Java's consumer throws at any code that it does not expect here, even one that can be retried.
+pub(crate) fn for_consumer(error: &Error) -> ResponseError {
+    match error.kind {
+        ResponseError::RequestTimedOut => ResponseError::NotLeaderOrFollower,
+        ResponseError::InvalidTopicException => ResponseError::UnknownTopicOrPartition,
+        kind => kind,
     }
 }

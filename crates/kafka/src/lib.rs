@@ -54,12 +54,12 @@ use tokio::time::timeout;
 
 use brokers::probes::Probes;
 use clients::kafkajs::contests::Contests;
-use clients::kafkajs::stalls;
 use clients::software::Software;
+use clients::state::ClientState;
 use context::Connection;
 use fetch::readers::ReaderRooms;
-use produce::plain::keeping::Keeper;
 use produce::plain::moves;
+use produce::plain::state::PlainState;
 use room::Rooms;
 use session::Session;
 use share::Share;
@@ -171,7 +171,6 @@ impl Service {
                 }
                 None => (None, self.deputy.session(None)),
             };
-            let (groups, readers, searches, prompts, redial, doubts, keyless, gap_ages) = Default::default();
             let connection = Connection {
                 peer,
                 find_brokers,
@@ -179,24 +178,16 @@ impl Service {
                 keep_listening: standing.keep_listening.clone(),
                 has_just_paused: standing.has_just_paused.clone(),
                 has_safeguards: standing.has_safeguards.clone(),
-                groups,
-                readers,
-                searches,
-                positions: Default::default(),
-                prompts,
-                redial,
-                doubts,
-                keyless,
-                gap_ages,
-                implied: Default::default(),
-                sarama: Default::default(),
-                stalls: stalls::Stalls::new(standing.patience.clone()),
-                stay: Default::default(),
-                stalled_at: Default::default(),
-                contests: greeting.0.into(),
-                software: greeting.1.into(),
-                keeper: Keeper::new(session.writer.clone()).into(),
-                may_be_moving_back: self.restarted_at.is_some_and(moves::may_be_moving_back).into(),
+                client: ClientState::new(greeting, standing.patience.clone()),
+                prompts: Default::default(),
+                redial: Default::default(),
+                idempotent: Default::default(),
+                plain: PlainState::new(
+                    session.writer.clone(),
+                    self.restarted_at.is_some_and(moves::may_be_moving_back),
+                ),
+                fetch: Default::default(),
+                groups: Default::default(),
                 room: session.rooms.for_connection(),
             };
             let refused = async { until_refused(caller?).map(Some).await };

@@ -10,14 +10,14 @@ use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::Routes;
 use tidelog_protocol::{RangeMap, Stream, StreamId};
 
-use crate::brokers::departures::Departures;
+use crate::brokers::dials::Resets;
+use crate::brokers::news::Departures;
 use crate::brokers::probes::Probes;
-use crate::brokers::redials::Resets;
 use crate::error::{Error, Result};
 use crate::fetch::readers::{ReaderRooms, ReaderSupply};
 use crate::lock;
 use crate::produce::claims::Claims;
-use crate::produce::idempotent::out_of_order::Gaps;
+use crate::produce::idempotent::out_of_order::FinalRefusals;
 use crate::room::Rooms;
 use crate::share::Share;
 use crate::topic::{Topic, check_name};
@@ -28,7 +28,7 @@ const MAX_TOPICS: usize = 4096;
 pub(crate) struct Session {
     pub admin: Admin,
     pub writer: SlotWriter,
-    pub gaps: Gaps,
+    pub final_refusals: FinalRefusals,
     /// Held while a batch is read in pieces, which takes memory that no room counts.
     pub in_pieces: tokio::sync::Mutex<()>,
     pub claims: Claims,
@@ -58,7 +58,7 @@ impl Session {
         Self {
             admin: client.admin(),
             writer: client.slot_writer(),
-            gaps: Gaps::default(),
+            final_refusals: FinalRefusals::default(),
             in_pieces: Default::default(),
             claims: Claims::default(),
             departures: Departures::default(),

@@ -3,9 +3,12 @@
 use std::sync::Arc;
 
 use kafka_protocol::ResponseError;
-use tidelog_protocol::{PartitionId, RangeMap, Slots, Stream};
+use tidelog_protocol::{PartitionId, RangeMap, Slots, Stream, StreamId};
 
 use crate::error::{Error, Result};
+
+/// A topic's id, and the number of one of its slots.
+pub(crate) type Slot = (StreamId, u32);
 
 /// A stream that has slots.
 #[derive(Clone, Debug)]

@@ -6,7 +6,6 @@
 //!
 //! Only fetches and idempotent batches are. Any other producer would store what it had in flight a second time.
 
-use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
@@ -24,9 +23,6 @@ use crate::lock;
 
 /// A client may well put its question to the frozen node, so it is prompted more than once.
 const NEWS_FOR: Duration = Duration::from_secs(4);
-/// A client that keeps asking the same question this often, for this long, cannot use the answer.
-const ASKS_AGAIN_WITHIN: Duration = Duration::from_millis(2500);
-const STUCK_AFTER: Duration = Duration::from_millis(900);
 /// A client that uses a single node cannot be prompted if that one freezes. So it is soon made to ask again.
 const LED_FOR: Duration = Duration::from_secs(3);
 
@@ -36,60 +32,6 @@ const REFUSALS_WAIT_FOR: Duration = Duration::from_secs(2);
 /// KafkaJS would join its group afresh, and repeat what it had not committed. It has a single entry node anyway.
 const FIRST_FETCH_TO_PROMPT: i16 = 12;
 const FIRST_PRODUCE_TO_PROMPT: i16 = 8;
-
-/// What a node has lately seen of the brokers.
-#[derive(Default)]
-pub(crate) struct Departures(Mutex<Seen>);
-
-#[derive(Default)]
-struct Seen {
-    looked_at: Option<Instant>,
-    brokers: Option<Arc<Brokers>>,
-    lost: Vec<(Address, Instant)>,
-}
-
-/// When one connection's client last asked who leads, and when it was last looked at for a prompt.
-#[derive(Default)]
-pub(crate) struct Prompts {
-    informed_at: Option<Instant>,
-    /// Whether its client can send again what it has in flight, with no harm. That is unknown until it reads or writes.
-    pub may_repeat: Option<bool>,
-    checked_at: Option<Instant>,
-    /// A checksum of the topics that it last asked about, and since when it has kept asking about those.
-    question: Option<(u64, Instant)>,
-    /// When it was last told that this node leads everything, unless it has been prompted since.
-    pub led_at: Option<Instant>,
-    /// The batch that was refused for the last one, until it comes again, and when that was.
-    batch: Option<((StreamId, u32), Sequence, Instant)>,
-}
-
-impl Prompts {
-    /// Its client has asked who leads these topics. Returns whether it is stuck, and would come to no harm here.
-    ///
-    /// librdkafka asks every second while it has no connection to a leader. That one may be sound, and the client only
-    /// pausing before it dials, for up to 10 s. A producer without an id could overtake itself if its slots moved.
-    pub fn on_question(&mut self, now: Instant, topics: u64) -> bool {
-        let is_soon = self.informed_at.replace(now).is_some_and(|at| now - at <= ASKS_AGAIN_WITHIN);
-        self.question.take_if(|(before, _)| !is_soon || *before != topics);
-        let (_, since) = self.question.get_or_insert((topics, now));
-        now - *since >= STUCK_AFTER && self.may_repeat == Some(true)
-    }
-}
-
-impl Seen {
-    fn update(&mut self, brokers: Brokers) {
-        // One that has been slow for a while is news again when it goes down.
-        let was_better = |now: &tidelog_protocol::Broker| {
-            let mut before =
-                self.brokers.iter().flat_map(|it| &it.all).filter(|it| it.address == now.address);
-            before.any(|it| it.is_usable || it.is_up && !now.is_up)
-        };
-        let lost = brokers.all.iter().filter(|it| !it.is_usable && was_better(it));
-        let lost: Vec<_> = lost.map(|it| (it.address.clone(), Instant::now())).collect();
-        self.lost.extend(lost);
-        self.brokers = Some(brokers.into());
-    }
-}
 
 /// The brokers that a client is shown although they lead nothing.
 ///
@@ -132,7 +74,7 @@ pub(crate) fn should_refuse_batch(cx: &Context, slot: (StreamId, u32), sequence:
 /// Idempotent librdkafka would send nothing more until every node had answered it, so it could not be told to leave a frozen one.
 pub(crate) async fn should_put_off_refusal(cx: &Context, since: Instant) -> bool {
     let may_repeat = lock(&cx.connection.prompts).may_repeat == Some(true);
-    if !may_repeat || *lock(&cx.connection.software) != Software::Librdkafka {
+    if !may_repeat || *lock(&cx.connection.client.software) != Software::Librdkafka {
         return false;
     }
     join_all(cx.cluster().await.others.iter().map(|node| cx.session.probes.of(node, since))).await;
@@ -150,7 +92,7 @@ fn should_prompt(cx: &Context, first_version: i16) -> bool {
     if cx.version < first_version {
         return false;
     }
-    let producer = (first_version == FIRST_PRODUCE_TO_PROMPT).then(|| *lock(&cx.connection.software));
+    let producer = (first_version == FIRST_PRODUCE_TO_PROMPT).then(|| *lock(&cx.connection.client.software));
     if lock(&cx.connection.prompts).led_at.take_if(|at| at.elapsed() >= LED_FOR).is_some() {
         return true;
     }
@@ -188,23 +130,4 @@ fn should_prompt(cx: &Context, first_version: i16) -> bool {
         return is_due;
     }
     is_news
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_client_that_may_repeat_and_keeps_asking_the_same_is_stuck() {
-        let start = Instant::now();
-        let ask = |may_repeat, questions: &[(u64, u64)]| {
-            let mut prompts = Prompts { may_repeat, ..Prompts::default() };
-            questions.iter().fold(false, |_, (ms, topics)| {
-                prompts.on_question(start + Duration::from_millis(*ms), *topics)
-            })
-        };
-        let again = [(0, 7), (1000, 7)];
-        assert_eq!([Some(true), Some(false), None].map(|it| ask(it, &again)), [true, false, false]);
-        assert_eq!([(100, 7), (1000, 8), (60_000, 7)].map(|it| ask(Some(true), &[(0, 7), it])), [false; 3]);
-    }
 }

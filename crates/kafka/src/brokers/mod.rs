@@ -6,6 +6,8 @@
 //! own share moves.
 
 pub(crate) mod departures;
+pub(crate) mod dials;
+pub(crate) mod news;
 pub(crate) mod probes;
 pub(crate) mod redials;
 

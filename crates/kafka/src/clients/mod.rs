@@ -4,3 +4,4 @@ pub(crate) mod implied;
 pub(crate) mod kafkajs;
 pub(crate) mod sarama;
 pub(crate) mod software;
+pub(crate) mod state;

@@ -9,7 +9,7 @@ use tidelog_client::Sequence;
 use tidelog_protocol::wire::{REMEMBERED_BATCHES, Times};
 
 use crate::clients::software::Software;
-use crate::produce::plain::keeping::Slot;
+use crate::topic::Slot;
 
 const MAX_REMEMBERED: usize = 1 << 14;
 /// All that a slot remembers, and those in flight behind them.

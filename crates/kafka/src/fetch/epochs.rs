@@ -3,24 +3,11 @@
 //! A topic has one epoch for all its slots, and for all its life. A client keeps it beside each offset, and when it hears of
 //! another, asks where its own has ended. That is at zero, so it reads a topic that has been made again from the start.
 
-use kafka_protocol::ResponseError;
-use kafka_protocol::messages::offset_for_leader_epoch_request::OffsetForLeaderPartition;
-use kafka_protocol::messages::offset_for_leader_epoch_response::{
-    EpochEndOffset, OffsetForLeaderTopicResult,
-};
-use kafka_protocol::messages::{OffsetForLeaderEpochRequest, OffsetForLeaderEpochResponse};
-use tidelog_client::Fetch;
 use tidelog_protocol::StreamId;
-
-use super::request::for_consumer;
-use crate::clients::software::Software;
-use crate::context::Context;
-use crate::lock;
-use crate::topic::Topic;
 
 pub(crate) const NONE: i32 = -1;
 /// Lower ones are Kafka's own, and come with offsets that were copied from there. They say nothing.
-const FIRST: i32 = 1 << 20;
+pub(super) const FIRST: i32 = 1 << 20;
 
 /// A namesake's is higher, unless restores that are years apart have taken it round. Clients then go by the topic's id.
 pub(crate) fn of(stream: StreamId) -> i32 {
@@ -30,62 +17,4 @@ pub(crate) fn of(stream: StreamId) -> i32 {
 /// Whether what a client has sent with `epoch` is meant for a namesake.
 pub(crate) fn is_of_another(epoch: i32, stream: StreamId) -> bool {
     epoch >= FIRST && epoch != of(stream)
-}
-
-/// Refuses a fetch whose offset may be of a namesake. Its client takes the slot's epoch to be `current`.
-pub(crate) fn vet(
-    cx: &Context,
-    (name, stream): (&str, StreamId),
-    fetch: &Fetch,
-    current: i32,
-) -> Result<(), ResponseError> {
-    let mut positions = lock(&cx.connection.positions);
-    if is_of_another(current, stream) {
-        return Err(ResponseError::FencedLeaderEpoch);
-    }
-    if positions.refuses(name, stream, fetch) {
-        return Err(ResponseError::OffsetOutOfRange);
-    }
-    // If franz-go hears of the namesake from Metadata, it takes the new epoch and checks nothing, unless it is fenced.
-    let may_be_unchecked =
-        *lock(&cx.connection.software) == Software::Franz && current >= FIRST && fetch.offset > 0;
-    if may_be_unchecked && positions.take_first(name, stream, fetch, cx.session.readers.room_for_positions())
-    {
-        return Err(ResponseError::FencedLeaderEpoch);
-    }
-    Ok(())
-}
-
-/// OffsetForLeaderEpoch. Clients ask whenever a slot moves, so it waits for no partition.
-pub(crate) async fn ends(cx: &Context, request: OffsetForLeaderEpochRequest) -> OffsetForLeaderEpochResponse {
-    let mut response = OffsetForLeaderEpochResponse::default();
-    for asked in request.topics {
-        let topic = cx.session.topic(&asked.topic).await.map_err(|error| for_consumer(&error));
-        let slots = asked.partitions.iter().map(|slot| {
-            let answer = EpochEndOffset::default().with_partition(slot.partition);
-            match topic.as_ref().map_err(|error| *error).and_then(|topic| end(topic, slot)) {
-                Ok((epoch, offset)) => answer.with_leader_epoch(epoch).with_end_offset(offset),
-                Err(error) => answer.with_error_code(error.code()),
-            }
-        });
-        let slots = slots.collect();
-        response
-            .topics
-            .push(OffsetForLeaderTopicResult::default().with_topic(asked.topic).with_partitions(slots));
-    }
-    response
-}
-
-fn end(
-    Topic { stream, slots, .. }: &Topic,
-    asked: &OffsetForLeaderPartition,
-) -> Result<(i32, i64), ResponseError> {
-    if is_of_another(asked.current_leader_epoch, stream.id) {
-        return Err(ResponseError::FencedLeaderEpoch);
-    }
-    if asked.partition as u32 >= slots.count() {
-        return Err(ResponseError::UnknownTopicOrPartition);
-    }
-    // The topic's own has no end. An offset beyond the slot's is for a fetch to refuse.
-    Ok((of(stream.id), if is_of_another(asked.leader_epoch, stream.id) { 0 } else { i64::MAX }))
 }

@@ -10,9 +10,8 @@ use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
 use tidelog_client::{Found, Mark};
 use tidelog_protocol::{Slots, Timestamp};
 
-use super::request::for_consumer;
 use crate::context::Context;
-use crate::error::Result;
+use crate::error::{Result, for_consumer};
 use crate::fetch::epochs;
 use crate::lock;
 
@@ -47,8 +46,8 @@ async fn search(
     }
     let asked: Vec<_> = partitions.iter().map(|it| place(it, topic.slots)).collect();
     let places: Vec<_> = asked.iter().flatten().copied().collect();
-    places.iter().for_each(|(slot, _)| lock(&cx.connection.positions).on_search(name, *slot));
-    let mut found = cx.connection.searches.find(&cx.session, &topic, &places).await?.into_iter();
+    places.iter().for_each(|(slot, _)| lock(&cx.connection.fetch.positions).on_search(name, *slot));
+    let mut found = cx.connection.fetch.searches.find(&cx.session, &topic, &places).await?.into_iter();
     let found = asked.into_iter().map(|it| it.and_then(|_| found.next().expect("each place has an outcome")));
     Ok((cx.epoch(topic.stream.id), found.collect()))
 }

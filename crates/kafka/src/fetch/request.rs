@@ -18,7 +18,8 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::brokers::departures::should_refuse_fetch;
 use crate::context::Context;
-use crate::error::Error;
+use crate::error::{Error, for_consumer};
+use crate::fetch::epoch_checks;
 use crate::fetch::epochs;
 use crate::fetch::readers::OpenReader;
 use crate::room::SMALL_BYTES;
@@ -46,7 +47,7 @@ pub(crate) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
     for (name, partitions) in by_topic(request.topics) {
         named.push((cx.session.topic(&name).await, name, partitions));
     }
-    named.sort_by_cached_key(|(topic, ..)| cx.connection.readers.last_turn(topic.as_ref().ok()?));
+    named.sort_by_cached_key(|(topic, ..)| cx.connection.fetch.readers.last_turn(topic.as_ref().ok()?));
     let mut topics: Vec<_> =
         named.into_iter().map(|(topic, name, partitions)| Wanted::new(cx, topic, name, partitions)).collect();
     // An answer has room for only so much, and a backlog in one topic must not keep the others out.
@@ -109,7 +110,7 @@ pub(crate) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
     if let Some((topic, slot)) = slots.find(|(_, slot)| slot.error_code != 0)
         && slot.error_code == ResponseError::OffsetOutOfRange.code()
     {
-        lock(&cx.connection.positions).on_told(&topic.topic, slot.partition_index as u32);
+        lock(&cx.connection.fetch.positions).on_told(&topic.topic, slot.partition_index as u32);
     }
     FetchResponse::default().with_responses(answers)
 }
@@ -181,8 +182,9 @@ impl Wanted {
         partitions: Vec<FetchPartition>,
     ) -> Self {
         let slots = partitions.iter().map(|it| it.partition as usize);
-        let opened = topic
-            .and_then(|topic| Ok((cx.connection.readers.of(&topic, slots, &cx.session.readers)?, topic)));
+        let opened = topic.and_then(|topic| {
+            Ok((cx.connection.fetch.readers.of(&topic, slots, &cx.session.readers)?, topic))
+        });
         let (mut fetches, mut refused) = (Vec::with_capacity(partitions.len()), Vec::new());
         let mut seen = FastSet::default();
         for partition in partitions {
@@ -191,7 +193,7 @@ impl Wanted {
                 if !seen.insert(fetch.slot) {
                     return Err(ResponseError::InvalidRequest);
                 }
-                epochs::vet(cx, (&name, topic.stream.id), &fetch, partition.current_leader_epoch)
+                epoch_checks::vet(cx, (&name, topic.stream.id), &fetch, partition.current_leader_epoch)
                     .map(|()| fetch)
             });
             match fetch {
@@ -210,7 +212,8 @@ impl Wanted {
         ends: Vec<Option<u64>>,
     ) -> FetchableTopicResponse {
         let Self { name, stream, reader, fetches, refused } = self;
-        let (mut positions, room) = (lock(&cx.connection.positions), cx.session.readers.room_for_positions());
+        let (mut positions, room) =
+            (lock(&cx.connection.fetch.positions), cx.session.readers.room_for_positions());
         for (fetch, found) in fetches.iter().zip(&found) {
             if found.as_ref().is_err_and(|it| *it == FetchError::MayHaveMissed) {
                 stream.inspect(|stream| cx.session.on_stopped_consumer(*stream, &name, fetch));
@@ -272,15 +275,6 @@ fn describe(
 
 fn refusal(slot: i32, error: ResponseError) -> PartitionData {
     PartitionData::default().with_partition_index(slot).with_error_code(error.code()).with_high_watermark(-1)
-}
-
-/// Java's consumer throws at any code that it does not expect here, even one that can be retried.
-pub(crate) fn for_consumer(error: &Error) -> ResponseError {
-    match error.kind {
-        ResponseError::RequestTimedOut => ResponseError::NotLeaderOrFollower,
-        ResponseError::InvalidTopicException => UnknownTopicOrPartition,
-        kind => kind,
-    }
 }
 
 fn size(number: i32) -> usize {

@@ -25,7 +25,7 @@ pub(crate) async fn begin_list(arrival: Arrival) -> anyhow::Result<Pending> {
     let (cx, request) = arrival.decode::<ListGroupsRequest>().await?;
     Ok(Box::pin(async move {
         let mut cluster = cx.cluster().await;
-        if lock(&cx.connection.contests).may_be_kafkajs_listing(cx.version) {
+        if lock(&cx.connection.client.contests).may_be_kafkajs_listing(cx.version) {
             cluster.lead_under_one_id();
         }
         let known_lister = *lock(&cx.connection.groups).lister.get_or_insert(cluster.lister);

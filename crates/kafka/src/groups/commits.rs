@@ -84,10 +84,10 @@ async fn discard_if_refused(
     {
         return true;
     }
-    if !(lock(&connection.groups).had_backlog && connection.stay.is_reading()) {
+    if !(lock(&connection.groups).had_backlog && connection.plain.stay.is_reading()) {
         tokio::time::sleep(TIME_TO_CATCH_UP).await;
     }
-    let (mut state, has_backlog) = (lock(&connection.groups), connection.stay.is_reading());
+    let (mut state, has_backlog) = (lock(&connection.groups), connection.plain.stay.is_reading());
     state.had_backlog = has_backlog;
     if !has_backlog {
         state.stamps.discard(group, ticket);
@@ -99,7 +99,7 @@ async fn discard_if_refused(
 ///
 /// A member takes a ticket at each sync, so only its own later connection can have got ahead of it.
 fn is_retried_here(cx: &Context, request: &OffsetCommitRequest) -> bool {
-    request.generation_id_or_member_epoch < 0 && *lock(&cx.connection.software) == Software::Librdkafka
+    request.generation_id_or_member_epoch < 0 && *lock(&cx.connection.client.software) == Software::Librdkafka
 }
 
 fn is_refused(response: &OffsetCommitResponse) -> bool {
@@ -114,7 +114,7 @@ async fn commit(
 ) -> OffsetCommitResponse {
     let (mut offsets, mut topics, mut namesakes) = (Offsets::new(), Vec::new(), BTreeMap::new());
     // What an offset of a deleted namesake gets. Java would retry an unknown topic for a minute, and read nothing meanwhile.
-    let of_another = match *lock(&cx.connection.software) {
+    let of_another = match *lock(&cx.connection.client.software) {
         software if !software.follows_epochs() => None,
         // It was of that topic, and has gone with it.
         Software::Java if request.generation_id_or_member_epoch >= 0 => Some(Ok(())),

@@ -15,7 +15,7 @@ use tidelog_protocol::wire::Nonce;
 use tidelog_protocol::wire::kafka_group::{Action, Answer, Join, Joined, MemberName, Profile};
 use uuid::Uuid;
 
-use super::{Result, ask, code, name, outdated, speaker, take_ticket, workers};
+use super::{Result, ask, code, member_ids, name, outdated, speaker, take_ticket, workers};
 use crate::context::Context;
 use crate::lock;
 
@@ -54,7 +54,7 @@ pub(crate) async fn join(cx: &Context, mut request: JoinGroupRequest) -> JoinGro
     if skips_assignment && cx.version < 9 {
         (leader, members, skips_assignment) = Default::default();
     }
-    let own = outdated::split(&request.member_id).0;
+    let own = member_ids::split(&request.member_id).0;
     let told = Box::pin(outdated::id_to_tell(cx, &request, note, generation)).await;
     let tell = |id: String| StrBytes::from(if id == own { told.clone() } else { id });
     let member = |(MemberName { id, instance }, subscription)| {

@@ -5,6 +5,8 @@
 
 pub(crate) mod admin;
 pub(crate) mod commits;
+pub(crate) mod coordinator;
+mod member_ids;
 pub(crate) mod members;
 pub(crate) mod offsets;
 mod outdated;
@@ -12,11 +14,6 @@ pub(crate) mod state;
 pub(crate) mod workers;
 
 use kafka_protocol::ResponseError;
-use kafka_protocol::messages::find_coordinator_response::Coordinator;
-use kafka_protocol::messages::{
-    ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse, FindCoordinatorRequest,
-    FindCoordinatorResponse,
-};
 use tidelog_client::Error as ClientError;
 use tidelog_protocol::codec;
 use tidelog_protocol::wire::Refusal;
@@ -25,8 +22,6 @@ use tidelog_protocol::wire::kafka_group::{Action, Answer, Error, MemberName, Spe
 use crate::context::Context;
 use crate::lock;
 
-const GROUP_KEY: i8 = 0;
-const TRANSACTION_KEY: i8 = 1;
 /// An answer of this size is covered by the room that its request has.
 const SMALL_ANSWER_BYTES: usize = 512;
 /// A coordinator's answer takes so many times its encoded size, once it is decoded and encoded for Kafka.
@@ -37,56 +32,6 @@ const ITEM_BYTES: usize = 160;
 const TRY_AGAIN: ResponseError = ResponseError::CoordinatorLoadInProgress;
 
 type Result<T> = std::result::Result<T, ResponseError>;
-
-pub(crate) async fn find_coordinator(
-    cx: &Context,
-    request: FindCoordinatorRequest,
-) -> FindCoordinatorResponse {
-    let refusal = |error: ResponseError, why: &'static str| {
-        let nobody = Coordinator::default().with_node_id((-1).into()).with_port(-1);
-        nobody.with_error_code(error.code()).with_error_message(Some(why.into()))
-    };
-    let found = match request.key_type {
-        GROUP_KEY => {
-            let entry_node = match workers::cluster(cx).await {
-                Some(cluster) => cluster.entry_node().clone(),
-                None => cx.cluster().await.entry_node().clone(),
-            };
-            Coordinator::default()
-                .with_node_id(entry_node.id)
-                .with_host(entry_node.host)
-                .with_port(entry_node.port)
-        }
-        // It is the one error that a transactional producer does not retry.
-        TRANSACTION_KEY => {
-            refusal(ResponseError::TransactionalIdAuthorizationFailed, "tidelog has no transactions")
-        }
-        _ => refusal(ResponseError::InvalidRequest, "tidelog has no share groups"),
-    };
-    let response = FindCoordinatorResponse::default();
-    if cx.version >= 4 {
-        let keys = request.coordinator_keys.into_iter();
-        return response.with_coordinators(keys.map(|key| found.clone().with_key(key)).collect());
-    }
-    response
-        .with_node_id(found.node_id)
-        .with_host(found.host)
-        .with_port(found.port)
-        .with_error_code(found.error_code)
-        .with_error_message(found.error_message)
-}
-
-/// It is what Kafka says when KIP-848 is turned off. If the request were merely not listed, librdkafka would wait for ever.
-pub(crate) async fn refuse_new_protocol(
-    _: &Context,
-    _: ConsumerGroupHeartbeatRequest,
-) -> ConsumerGroupHeartbeatResponse {
-    ConsumerGroupHeartbeatResponse::default()
-        .with_error_code(ResponseError::UnsupportedVersion.code())
-        .with_error_message(Some(
-            "tidelog has only the classic group protocol: set group.protocol=classic".into(),
-        ))
-}
 
 /// Asks the group's coordinator. A large answer for which there is no room is dropped, to be asked for again.
 async fn ask(cx: &Context, group: &str, action: Action) -> Result<Answer> {
@@ -129,7 +74,7 @@ async fn take_ticket(cx: &Context, group: &str) -> Result<Ticket> {
 }
 
 fn name(id: &str, instance: Option<&str>) -> MemberName {
-    MemberName { id: outdated::split(id).0.into(), instance: instance.map(String::from) }
+    MemberName { id: member_ids::split(id).0.into(), instance: instance.map(String::from) }
 }
 
 fn speaker(id: &str, instance: Option<&str>, generation: i32) -> Speaker {

@@ -17,34 +17,15 @@ use tidelog_protocol::wire::kafka_group::{Action, Answer, Committed, Offsets, Sp
 use tokio::time::timeout;
 use twox_hash::XxHash3_64;
 
+use super::member_ids::{Note, SEPARATOR, split};
 use super::{Result, TRY_AGAIN, ask, hold_items, speaker};
 use crate::context::Context;
 use crate::lock;
 use crate::topic::Topic;
 
-const SEPARATOR: char = '~';
 /// No more of a subscription is looked at.
 const MAX_TOPICS: i32 = 4096;
 const TOPICS_AT_ONCE: usize = 16;
-
-/// What was so at a member's join.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Note {
-    last_stream: StreamId,
-    /// A checksum of the topics that it subscribed to. One that it adds later is read from where its policy says.
-    topics: u32,
-    generation: i32,
-}
-
-/// The id that the coordinator knows, and its note. An earlier build's has only the last stream.
-pub(super) fn split(told: &str) -> (&str, Option<Note>) {
-    let parts = told.rsplit_once(SEPARATOR).and_then(|(id, note)| {
-        let (last, more) = note.split_once('.').unwrap_or((note, "0.0"));
-        let (last_stream, (topics, generation)) = (StreamId(last.parse().ok()?), more.split_once('.')?);
-        Some((id, Note { last_stream, topics: topics.parse().ok()?, generation: generation.parse().ok()? }))
-    });
-    parts.map_or((told, None), |(id, note)| (id, Some(note)))
-}
 
 /// Puts the group at the start of any of this member's topics that is newer than its last join. No generation can begin
 /// meanwhile. It gives the note that the member is to have next, unless that is as a new member's.
@@ -90,7 +71,7 @@ pub(super) async fn id_to_tell(
     generation: i32,
 ) -> String {
     let (id, _) = split(&request.member_id);
-    let follows_epochs = lock(&cx.connection.software).follows_epochs();
+    let follows_epochs = lock(&cx.connection.client.software).follows_epochs();
     if follows_epochs || &*request.protocol_type != "consumer" || !(cx.connection.has_safeguards)() {
         return id.into();
     }

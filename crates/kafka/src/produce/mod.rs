@@ -1,6 +1,10 @@
 //! Writing: Produce and InitProducerId.
 
 pub(crate) mod claims;
+mod copy;
 pub(crate) mod idempotent;
 pub(crate) mod plain;
+mod queue;
 pub(crate) mod request;
+mod sender;
+mod verdicts;

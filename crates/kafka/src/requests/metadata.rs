@@ -44,7 +44,7 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
     let is_stuck = is_stuck && cluster.passed_over.is_empty();
     // When KafkaJS retries a send, it drops the records of slots that have moved to a broker which has answered already,
     // and reports success. With one broker that cannot happen. Nothing but its versions tells it from other clients.
-    if lock(&cx.connection.contests).may_be_kafkajs_asking(cx.version) {
+    if lock(&cx.connection.client.contests).may_be_kafkajs_asking(cx.version) {
         cluster.lead_under_one_id();
     } else if cx.version <= LATEST_METADATA_OF_KAFKAJS {
         cluster.keep_one_entry_node();

@@ -15,10 +15,8 @@ use kafka_protocol::messages::{self, ApiKey, ApiVersionsResponse};
 use kafka_protocol::protocol::Request;
 
 use crate::arrival::{Answer, Arrival, Pending, at_once, despite_hang_up};
-use crate::fetch::epochs;
 use crate::wire::Label;
-use crate::{fetch, produce};
-use crate::{groups, lock};
+use crate::{fetch, groups, lock, produce};
 
 const PRODUCE: i16 = ApiKey::Produce as i16;
 const LIST_OFFSETS: i16 = ApiKey::ListOffsets as i16;
@@ -60,19 +58,19 @@ handlers! {
     DescribeClusterRequest 0..=2 => metadata::describe_cluster,
     FetchRequest 4..=12 => fetch::request::fetch,
     ListOffsetsRequest 1..=6 => fetch::offsets::list,
-    OffsetForLeaderEpochRequest 2..=4 => epochs::ends,
-    InitProducerIdRequest 0..=5 => produce::request::init_producer_id,
+    OffsetForLeaderEpochRequest 2..=4 => fetch::epoch_checks::ends,
+    InitProducerIdRequest 0..=5 => produce::idempotent::producer_ids::init_producer_id,
     CreateTopicsRequest 2..=7 => topics::create,
     DeleteTopicsRequest 1..=6 => topics::delete,
     CreatePartitionsRequest 0..=3 => topics::add_partitions,
     DescribeConfigsRequest 1..=4 => configs::describe,
     IncrementalAlterConfigsRequest 0..=1 => configs::alter,
-    FindCoordinatorRequest 0..=6 => groups::find_coordinator,
+    FindCoordinatorRequest 0..=6 => groups::coordinator::find_coordinator,
     JoinGroupRequest 0..=9 => groups::members::join,
     SyncGroupRequest 0..=5 => groups::members::sync,
     HeartbeatRequest 0..=4 => groups::members::heartbeat,
     LeaveGroupRequest 0..=5 => groups::members::leave,
-    ConsumerGroupHeartbeatRequest 0..=1 => groups::refuse_new_protocol,
+    ConsumerGroupHeartbeatRequest 0..=1 => groups::coordinator::refuse_new_protocol,
     OffsetFetchRequest 1..=9 => groups::offsets::fetch,
     OffsetDeleteRequest 0..=0 => groups::offsets::delete,
     DescribeGroupsRequest 0..=6 => groups::admin::describe,
@@ -89,11 +87,11 @@ pub(crate) async fn begin(arrival: Arrival) -> Result<Pending> {
     match label.key {
         PRODUCE if is_listed => produce::request::begin(arrival).await,
         API_VERSIONS => {
-            lock(&arrival.connection.contests).on_api_versions(label.version);
+            lock(&arrival.connection.client.contests).on_api_versions(label.version);
             let (connection, frame) = (&arrival.connection, &arrival.frame);
-            lock(&connection.software).on_api_versions(label.version, frame);
+            lock(&connection.client.software).on_api_versions(label.version, frame);
             let wants_none =
-                crate::clients::software::ranks_commits_by_epoch(*lock(&connection.software), frame);
+                crate::clients::software::ranks_commits_by_epoch(*lock(&connection.client.software), frame);
             lock(&connection.groups).wants_no_epochs = wants_none;
             lock(&connection.groups).is_kafka_python = crate::clients::software::is_kafka_python(frame);
             Ok(Box::pin(async move { Ok(Answer { frame: versions(label)?, context: None }) }))

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use tidelog_protocol::wire::{Caution, Times};
 
-use crate::produce::plain::keeping::Slot;
+use crate::topic::Slot;
 
 const MAX_REMEMBERED: usize = 1 << 14;
 /// For one slot, which sets four times as many aside.
@@ -61,7 +61,7 @@ pub(crate) enum Fate {
     Stored,
     TimedOut,
     /// It is like one that is stored.
-    Doubted,
+    MayBeStored,
     Refused,
 }
 
@@ -147,7 +147,7 @@ impl Contests {
             self.failed.retain(|it| *it != batch);
             self.taken_back.remove(&batch.counter);
         }
-        if (fate, ending) == (Fate::Doubted, Ending::Failed) {
+        if (fate, ending) == (Fate::MayBeStored, Ending::Failed) {
             self.failed.push_back(batch);
             self.failed.drain(..self.failed.len().saturating_sub(MAX_FAILED));
         }
@@ -189,9 +189,9 @@ mod tests {
             let Caution { repeats_a_failure, follows_a_failure, .. } = contests.caution(&batch, false);
             (repeats_a_failure, follows_a_failure)
         };
-        assert_eq!(after(Fate::Doubted, Ending::Retried), (false, false));
+        assert_eq!(after(Fate::MayBeStored, Ending::Retried), (false, false));
         assert_eq!(after(Fate::Stored, Ending::Failed), (false, true));
-        assert_eq!(after(Fate::Doubted, Ending::Failed), (true, true));
+        assert_eq!(after(Fate::MayBeStored, Ending::Failed), (true, true));
         assert_eq!(after(Fate::Refused, Ending::Retried), (true, true));
         assert_eq!(after(Fate::TimedOut, Ending::Failed), (false, false));
         assert_eq!(after(Fate::Stored, Ending::Retried), (false, false));

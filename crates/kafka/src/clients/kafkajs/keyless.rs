@@ -3,7 +3,7 @@
 //! So a request that has any is judged as a whole, by a fingerprint of its records that ignores their slots and their order.
 //! It fails, as one that may be stored, if a slot has a batch of a request like it which may have had no answer, and it does
 //! not have that very batch again. It cannot be acknowledged, since a repeat on purpose is the same bytes. A connection knows
-//! its own failed requests, and asks the slots about those of earlier connections. There it doubts every batch that its
+//! its own failed requests, and asks the slots about those of earlier connections. There it suspects every batch that its
 //! producer has not gone on from, since only the next number shows that an answer was heard. To ask begins its
 //! [turn](tidelog_protocol::wire::Look::Begin), so that an earlier connection can store nothing that it has not been told of.
 
@@ -165,7 +165,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_request_is_doubted_once_and_only_if_it_has_moved() {
+    fn a_request_is_refused_once_and_only_if_it_has_moved() {
         let (now, writer) = (Instant::now(), (StreamId(1), 7));
         let batch = |request, value: &str| Unheard::new(request, Fingerprint::of(value.as_bytes()));
         let told = [(1, "parked"), (2, "open"), (3, "a"), (3, "b"), (1, "parked")];
@@ -175,13 +175,13 @@ mod tests {
             writer,
             &Vec::from_iter((0..).zip(told.map(|(request, it)| batch(request, it)))),
         );
-        let mut is_doubted = |request, batches: &[(u32, &str)]| {
+        let mut is_refused = |request, batches: &[(u32, &str)]| {
             let batches = batches.iter().map(|(slot, it)| (*slot, batch(request, it))).collect();
             !keyless.holders(now, (writer, request..=request), &batches).is_empty()
         };
-        assert!(!is_doubted(3, &[(2, "a"), (3, "b")]) && !is_doubted(4, &[(5, "closed")]));
+        assert!(!is_refused(3, &[(2, "a"), (3, "b")]) && !is_refused(4, &[(5, "closed")]));
         for (request, moved) in [(3, (2, "ab")), (2, (5, "open")), (1, (0, "parked"))] {
-            assert_eq!([(); 2].map(|()| is_doubted(request, &[moved])), [true, false]);
+            assert_eq!([(); 2].map(|()| is_refused(request, &[moved])), [true, false]);
         }
     }
 }

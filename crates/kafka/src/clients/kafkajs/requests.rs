@@ -25,7 +25,7 @@ use crate::{PATIENCE, lock};
 pub(crate) const SPARED: ResponseError = ResponseError::NotEnoughReplicas;
 
 /// What a request has for one topic.
-struct Share {
+struct TopicPart {
     topic: Topic,
     producer: u64,
     /// Each batch's slot, first number and records.
@@ -81,12 +81,12 @@ impl Judged {
 
     /// Its answer is ready. The next request waits until this is dropped.
     pub async fn before_answer(&self, cx: &Context, has_failed: bool) {
-        let (Some(turn), stalls) = (&self.turn, &cx.connection.stalls) else { return };
+        let (Some(turn), stalls) = (&self.turn, &cx.connection.client.stalls) else { return };
         if self.is_keyless {
             stalls.insist();
         }
         if has_failed || self.is_keyless {
-            stalls.before_answer(turn, || cx.connection.stay.is_reading()).await;
+            stalls.before_answer(turn, || cx.connection.plain.stay.is_reading()).await;
         }
         if !has_failed {
             stalls.on_saved(turn);
@@ -103,34 +103,35 @@ pub(crate) async fn judge(cx: &Context, written: &[TopicProduceData]) -> Judged 
         is_keyless: false,
         bad: BTreeSet::new(),
     };
-    if cx.write.is_none() || !lock(&connection.contests).may_be_kafkajs(cx.version, true) {
+    if cx.write.is_none() || !lock(&connection.client.contests).may_be_kafkajs(cx.version, true) {
         return judged;
     }
-    let (mut shares, has_just_paused) = (Vec::new(), (connection.has_just_paused)());
+    let (mut parts, has_just_paused) = (Vec::new(), (connection.has_just_paused)());
     for data in written {
-        match Share::of(cx, data).await {
-            Ok(share) => shares.push(share),
+        match TopicPart::of(cx, data).await {
+            Ok(part) => parts.push(part),
             Err(error) => return Judged { requests: Err(error), ..judged },
         }
     }
-    let numbers = Vec::from_iter(shares.iter().flatten().flat_map(|it| it.numbers.iter().copied()));
+    let numbers = Vec::from_iter(parts.iter().flatten().flat_map(|it| it.numbers.iter().copied()));
     if !numbers.is_empty() {
-        let made_at = shares.iter().flatten().filter_map(|it| it.made_at).max();
-        judged.turn = connection.stalls.take_turn(numbers, (made_at, numbered::is_young(made_at))).await;
+        let made_at = parts.iter().flatten().filter_map(|it| it.made_at).max();
+        judged.turn =
+            connection.client.stalls.take_turn(numbers, (made_at, numbered::is_young(made_at))).await;
     }
-    if judged.turn.as_ref().is_some_and(|it| it.is_in_doubt) {
-        lock(&connection.contests).on_given_up();
-        lock(&connection.keyless).on_given_up();
-        lock(&connection.doubts).on_unanswered();
+    if judged.turn.as_ref().is_some_and(|it| it.may_have_missed_answer) {
+        lock(&connection.client.contests).on_given_up();
+        lock(&connection.client.keyless).on_given_up();
+        lock(&connection.idempotent.epoch_bumps).on_unanswered();
     }
-    judged.is_keyless = shares.iter().flatten().any(|it| it.request.is_some());
-    for (place, share) in shares.iter().enumerate().filter_map(|(place, it)| Some((place, it.as_ref()?))) {
-        if lock(&connection.keyless).new_producer != Some(share.producer) {
-            judged.bad.extend(share.bad.iter().map(|slot| (place, *slot)));
+    judged.is_keyless = parts.iter().flatten().any(|it| it.request.is_some());
+    for (place, part) in parts.iter().enumerate().filter_map(|(place, it)| Some((place, it.as_ref()?))) {
+        if lock(&connection.client.keyless).new_producer != Some(part.producer) {
+            judged.bad.extend(part.bad.iter().map(|slot| (place, *slot)));
         }
     }
     // Its retry may be stored already, in other slots, and its producer may have gone on from that.
-    let has_left = || judged.is_keyless && connection.stalls.has_hung_up();
+    let has_left = || judged.is_keyless && connection.client.stalls.has_hung_up();
     let age = match &judged.turn {
         _ if has_just_paused => Age::MayBeGivenUp,
         Some(turn) if turn.is_blind => Age::MayBeGivenUp,
@@ -138,8 +139,8 @@ pub(crate) async fn judge(cx: &Context, written: &[TopicProduceData]) -> Judged 
         _ => Age::Fresh,
     };
     if !has_left() {
-        judged.is_listening = lock(&connection.contests).on_request();
-        judged.requests = judge_shares(cx, shares, (judged.is_listening, age)).await;
+        judged.is_listening = lock(&connection.client.contests).on_request();
+        judged.requests = judge_parts(cx, parts, (judged.is_listening, age)).await;
     }
     if has_left() {
         judged.requests = Err(ResponseError::NotLeaderOrFollower.into());
@@ -147,45 +148,45 @@ pub(crate) async fn judge(cx: &Context, written: &[TopicProduceData]) -> Judged 
     judged
 }
 
-async fn judge_shares(
+async fn judge_parts(
     cx: &Context,
-    shares: Vec<Option<Share>>,
+    parts: Vec<Option<TopicPart>>,
     (is_listening, age): (bool, Age),
 ) -> Result<Vec<Option<u32>>> {
-    let count: usize = shares.iter().flatten().map(|it| it.batches.len()).sum();
+    let count: usize = parts.iter().flatten().map(|it| it.batches.len()).sum();
     let verdict = async {
-        for share in shares.iter().flatten() {
-            share.catch_up(cx, age).await?;
+        for part in parts.iter().flatten() {
+            part.catch_up(cx, age).await?;
         }
-        if shares.iter().flatten().any(|it| it.is_unconfirmed(cx)) {
+        if parts.iter().flatten().any(|it| it.is_unconfirmed(cx)) {
             let why = "these records may have been held on their way, so send them again";
             return Err(Error::new(ResponseError::NotEnoughReplicas, why));
         }
-        for share in shares.iter().flatten() {
-            share.refuse_if_moved(cx, shares.len() > 1)?;
+        for part in parts.iter().flatten() {
+            part.refuse_if_moved(cx, parts.len() > 1)?;
         }
-        for share in shares.iter().flatten().filter(|_| count > 1 && !is_listening) {
-            share.refuse_if_contested(cx).await?;
+        for part in parts.iter().flatten().filter(|_| count > 1 && !is_listening) {
+            part.refuse_if_contested(cx).await?;
         }
         Ok(())
     };
     let verdict: Result<()> = verdict.await;
-    for Share { topic, producer, batches, .. } in shares.iter().flatten().filter(|_| verdict.is_err()) {
-        let mut contests = lock(&cx.connection.contests);
+    for TopicPart { topic, producer, batches, .. } in parts.iter().flatten().filter(|_| verdict.is_err()) {
+        let mut contests = lock(&cx.connection.client.contests);
         batches
             .iter()
             .for_each(|(slot, ..)| _ = contests.on_taken_back(((topic.stream.id, *slot), *producer)));
     }
     verdict?;
-    let connection = match shares.len() {
+    let connection = match parts.len() {
         1 => None,
-        _ => Some(lock(&cx.connection.doubts).connection() & Caution::CONNECTION_IN_REQUEST),
+        _ => Some(lock(&cx.connection.idempotent.epoch_bumps).connection() & Caution::CONNECTION_IN_REQUEST),
     };
     let named = |request| connection.map_or(request, |it| request & !Caution::CONNECTION_IN_REQUEST | it);
-    Ok(shares.into_iter().map(|it| it?.request.map(named)).collect())
+    Ok(parts.into_iter().map(|it| it?.request.map(named)).collect())
 }
 
-impl Share {
+impl TopicPart {
     /// Unless it is not an idempotent KafkaJS's.
     async fn of(cx: &Context, data: &TopicProduceData) -> Result<Option<Self>> {
         let (mut request, mut lacks_a_key, mut batches, mut id) = (0u32, false, Vec::new(), None);
@@ -232,7 +233,7 @@ impl Share {
 
     /// Learns what earlier connections may have stored of records without a key.
     async fn catch_up(&self, cx: &Context, age: Age) -> Result<()> {
-        let (keyless, writer) = (&cx.connection.keyless, (self.topic.stream.id, self.producer));
+        let (keyless, writer) = (&cx.connection.client.keyless, (self.topic.stream.id, self.producer));
         if self.request.is_none() {
             return Ok(());
         }
@@ -247,7 +248,7 @@ impl Share {
 
     fn is_unconfirmed(&self, cx: &Context) -> bool {
         self.request.is_some()
-            && lock(&cx.connection.keyless).is_unconfirmed((self.topic.stream.id, self.producer))
+            && lock(&cx.connection.client.keyless).is_unconfirmed((self.topic.stream.id, self.producer))
     }
 
     /// Fails if its records may be stored in other slots.
@@ -259,14 +260,14 @@ impl Share {
         let batches = batches.filter(|_| !self.has_twins).collect();
         let any = if has_several_topics { Caution::CONNECTION_IN_REQUEST } else { 0 };
         let requests = request & !any..=request | any;
-        let holders = lock(&connection.keyless).holders(Instant::now(), (writer, requests), &batches);
+        let holders = lock(&connection.client.keyless).holders(Instant::now(), (writer, requests), &batches);
         if holders.is_empty() {
             return Ok(());
         }
-        let mut contests = lock(&connection.contests);
+        let mut contests = lock(&connection.client.contests);
         for (slot, records) in holders {
             let copy = Print { counter: ((writer.0, slot), *producer), records };
-            contests.on_answer(copy, Fate::Doubted, Ending::Failed);
+            contests.on_answer(copy, Fate::MayBeStored, Ending::Failed);
         }
         let why = "these records are probably stored in other partitions, by a try that had no answer";
         Err(Error::new(ResponseError::UnknownServerError, why))
@@ -282,7 +283,7 @@ impl Share {
             return Ok(told);
         }
         let (keyless, own, mut first) =
-            (&cx.connection.keyless, (stream.id, self.producer), Look::Request(0));
+            (&cx.connection.client.keyless, (stream.id, self.producer), Look::Request(0));
         if may_be_given_up && !lock(keyless).has_a_turn(own) {
             return Err(ResponseError::NotEnoughReplicas.into());
         } else if !may_be_given_up && lock(keyless).takes_turns() {
@@ -307,11 +308,13 @@ impl Share {
     /// Fails if a slot would [contest](crate::clients::kafkajs::contests) its batch, for one that an earlier connection has left there.
     async fn refuse_if_contested(&self, cx: &Context) -> Result<()> {
         let (Context { session, connection, .. }, Self { topic, producer, batches, .. }) = (cx, self);
-        if lock(&connection.keyless).new_producer == Some(*producer) || !(connection.has_safeguards)() {
+        if lock(&connection.client.keyless).new_producer == Some(*producer) || !(connection.has_safeguards)()
+        {
             return Ok(());
         }
-        let is_open =
-            |slot: &u32| lock(&connection.contests).may_be_contested(((topic.stream.id, *slot), *producer));
+        let is_open = |slot: &u32| {
+            lock(&connection.client.contests).may_be_contested(((topic.stream.id, *slot), *producer))
+        };
         let slots = Vec::from_iter(batches.iter().map(|it| it.0).filter(is_open));
         let latest = session.writer.look(&topic.stream, (&slots, *producer), Look::Numbers, PATIENCE).await?;
         let latest = BTreeMap::from_iter(latest);
@@ -319,7 +322,7 @@ impl Share {
             latest.get(&slot).is_some_and(|it| it.number() == first && *it != Unheard::new(first, records))
         };
         if batches.iter().any(is_contested) {
-            lock(&connection.contests).on_contested();
+            lock(&connection.client.contests).on_contested();
             return Err(AppendError::Contested.into());
         }
         Ok(())

@@ -60,7 +60,7 @@ pub(crate) struct Turn {
     /// A stall may have held it, for all that its connection and its records show.
     pub may_be_stale: bool,
     /// The last answer may not have been heard.
-    pub is_in_doubt: bool,
+    pub may_have_missed_answer: bool,
     /// It was sent before that answer, so it does not show that its producer is still here.
     pub is_blind: bool,
 }
@@ -91,7 +91,7 @@ impl Stalls {
         let (since, guard) = (Instant::now(), self.turn.clone().try_lock_owned().ok());
         batches.sort_unstable();
         let is_blind = std::mem::take(&mut lock(&self.state).was_passed) || guard.is_none();
-        let (may_be_stale, is_in_doubt) = {
+        let (may_be_stale, may_have_missed_answer) = {
             let mut state = lock(&self.state);
             let (mut goes_on, mut goes_back) = (false, false);
             for (counter, number, _) in &batches {
@@ -106,17 +106,17 @@ impl Stalls {
             state.may_be_stale &= has_overtaken || !is_young;
             // The last may have been given up just before its answer. Its retry is then due now, with new times or the same.
             let may_be_retry = |(at, before)| since - at < LEAST_TIMEOUT && (is_young || before == made_at);
-            let is_in_doubt = std::mem::replace(&mut state.had_overtaken, has_overtaken)
+            let may_have_missed_answer = std::mem::replace(&mut state.had_overtaken, has_overtaken)
                 | state.held.take().is_some_and(may_be_retry)
                 | has_overtaken;
             (state.last_at, state.last) = (since, batches);
-            (!state.is_pipelining).then_some((state.may_be_stale, is_in_doubt))?
+            (!state.is_pipelining).then_some((state.may_be_stale, may_have_missed_answer))?
         };
         let _guard = match guard {
             Some(guard) => guard,
             None => self.turn.clone().lock_owned().await,
         };
-        Some(Turn { _guard, since, made_at, may_be_stale, is_in_doubt, is_blind })
+        Some(Turn { _guard, since, made_at, may_be_stale, may_have_missed_answer, is_blind })
     }
 
     /// All of a request is about to be acknowledged.

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use tidelog_client::Sequence;
 
-use crate::produce::plain::keeping::Slot;
+use crate::topic::Slot;
 
 /// Each connection leaves five unanswered at most.
 const ENOUGH_REFUSALS: u16 = 16;
@@ -23,7 +23,7 @@ const BEFORE_A_RETRY: Duration = Duration::from_millis(150);
 const SETTLED_AFTER: Duration = Duration::from_secs(60);
 
 /// One connection's.
-pub(crate) struct Doubts {
+pub(crate) struct EpochBumps {
     /// For each slot and producer, in how many epochs it has been refused, and the last of them.
     refused: BTreeMap<(Slot, u64), (u16, u16)>,
     connection: u32,
@@ -31,7 +31,7 @@ pub(crate) struct Doubts {
     opened_at: Option<Instant>,
 }
 
-impl Default for Doubts {
+impl Default for EpochBumps {
     fn default() -> Self {
         Self { refused: BTreeMap::new(), connection: any_but_zero(), opened_at: Some(Instant::now()) }
     }
@@ -41,13 +41,13 @@ pub(crate) fn any_but_zero() -> u32 {
     (std::hash::RandomState::new().hash_one(0) as u32).max(1)
 }
 
-impl Doubts {
+impl EpochBumps {
     /// See [`Caution::connection`](tidelog_protocol::wire::Caution::connection).
     pub fn connection(&self) -> u32 {
         self.connection
     }
 
-    /// A batch may be stored, though its producer is not told so. Slots must doubt it as if it had come another way.
+    /// A batch may be stored, though its producer is not told so. Slots must suspect it as if it had come another way.
     pub fn on_unanswered(&mut self) {
         self.connection = any_but_zero();
     }
@@ -90,15 +90,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_refusals_that_a_producer_has_heard_end_the_doubt() {
-        let (mut doubts, slot) = (Doubts::default(), (StreamId(1), 0));
+    fn only_refusals_that_a_producer_has_heard_end_the_suspicion() {
+        let (mut epoch_bumps, slot) = (EpochBumps::default(), (StreamId(1), 0));
         let at = |epoch| Sequence { producer: 7, epoch, first: 0 };
         for epoch in (100..116).flat_map(|epoch| [epoch; 2]) {
-            assert!(doubts.may_be_retry(slot, at(epoch)));
-            doubts.on_refused(slot, at(epoch));
+            assert!(epoch_bumps.may_be_retry(slot, at(epoch)));
+            epoch_bumps.on_refused(slot, at(epoch));
         }
-        assert_eq!([115, 116].map(|epoch| doubts.may_be_retry(slot, at(epoch))), [true, false]);
-        doubts.on_stored(slot, 7);
-        assert!(doubts.may_be_retry(slot, at(117)));
+        assert_eq!([115, 116].map(|epoch| epoch_bumps.may_be_retry(slot, at(epoch))), [true, false]);
+        epoch_bumps.on_stored(slot, 7);
+        assert!(epoch_bumps.may_be_retry(slot, at(117)));
     }
 }

@@ -3,3 +3,5 @@
 pub(crate) mod epoch_bumps;
 pub(crate) mod numbered;
 pub(crate) mod out_of_order;
+pub(crate) mod producer_ids;
+pub(crate) mod state;

@@ -46,8 +46,8 @@ pub(crate) fn append(
     (is_listening, has_several_topics, request): (bool, bool, Option<u32>),
 ) -> Result<Numbered> {
     let (Context { session, connection, .. }, slot_id) = (cx, (topic.stream.id, slot));
-    let may_be_kafkajs = lock(&connection.contests).may_be_kafkajs(cx.version, theirs.has_latest_time);
-    let library = lock(&connection.software).library(
+    let may_be_kafkajs = lock(&connection.client.contests).may_be_kafkajs(cx.version, theirs.has_latest_time);
+    let library = lock(&connection.client.software).library(
         may_be_kafkajs,
         theirs.has_latest_time,
         (cx.version, sequence.epoch),
@@ -61,21 +61,25 @@ pub(crate) fn append(
         Print { counter: (slot_id, sequence.producer), records: Unheard::new(0, all.finish().0).records() }
     });
     let mut caution = match &print {
-        Some(print) => lock(&connection.contests).caution(print, is_listening),
+        Some(print) => lock(&connection.client.contests).caution(print, is_listening),
         None if library == Library::Sarama => {
-            if !lock(&connection.sarama).admits(slot_id, sequence) {
+            if !lock(&connection.client.sarama).admits(slot_id, sequence) {
                 return Err(AppendError::Behind.into());
             }
-            Caution { times: sarama::times_of(*lock(&connection.software), sequence), ..Caution::default() }
+            Caution {
+                times: sarama::times_of(*lock(&connection.client.software), sequence),
+                ..Caution::default()
+            }
         }
         None => Caution::default(),
     };
     caution.may_be_sent_twice = has_several_topics && library == Library::KafkaJs;
     (caution.library, caution.request) = (library, request);
-    caution.turn = request.map_or(0, |_| lock(&connection.keyless).turn((slot_id.0, sequence.producer)));
+    caution.turn =
+        request.map_or(0, |_| lock(&connection.client.keyless).turn((slot_id.0, sequence.producer)));
     (caution.connection, caution.doubts_new_epochs) = {
-        let doubts = lock(&connection.doubts);
-        (doubts.connection(), doubts.may_be_retry(slot_id, sequence))
+        let epoch_bumps = lock(&connection.idempotent.epoch_bumps);
+        (epoch_bumps.connection(), epoch_bumps.may_be_retry(slot_id, sequence))
     };
     caution.may_ignore_answers = library == Library::Librdkafka
         && sequence.first == 0
@@ -87,7 +91,7 @@ pub(crate) fn append(
 
 /// The sequence of each of a request's batches, if its client is librdkafka.
 pub(crate) fn of_librdkafka(cx: &Context, written: &[TopicProduceData]) -> Vec<Option<Sequence>> {
-    let is_librdkafka = *lock(&cx.connection.software) == Software::Librdkafka;
+    let is_librdkafka = *lock(&cx.connection.client.software) == Software::Librdkafka;
     let slots = written.iter().filter(|_| is_librdkafka).flat_map(|it| &it.partition_data);
     slots.map(|it| Batch::decode(it.records.as_deref()?).ok()?.sequence).collect()
 }
@@ -99,9 +103,9 @@ pub(crate) fn withhold_acks(cx: &Context, response: &mut ProduceResponse, sequen
         for (slot, sequence) in topic.partition_responses.iter_mut().zip(&mut sequences) {
             let (place, error) =
                 ((&**topic.name, slot.index as u32), ResponseError::try_from_code(slot.error_code));
-            if sequence.is_some_and(|it| lock(&cx.connection.implied).withholds(place, it, error)) {
+            if sequence.is_some_and(|it| lock(&cx.connection.client.implied).withholds(place, it, error)) {
                 (slot.error_code, slot.base_offset) = (ResponseError::RequestTimedOut.code(), -1);
-                lock(&cx.connection.doubts).on_unanswered();
+                lock(&cx.connection.idempotent.epoch_bumps).on_unanswered();
             }
         }
     }
@@ -119,7 +123,7 @@ pub(crate) struct Outcomes {
     prints: Vec<(Print, Option<u32>, Fate)>,
     contested: usize,
     /// Those that may be stored under an earlier epoch.
-    doubted: Vec<(crate::produce::plain::keeping::Slot, Sequence)>,
+    maybe_stored: Vec<(crate::topic::Slot, Sequence)>,
 }
 
 impl Outcomes {
@@ -134,48 +138,54 @@ impl Outcomes {
         let fate = match outcome {
             Ok(_) => Fate::Stored,
             Err(AppendError::TimedOut) => Fate::TimedOut,
-            Err(AppendError::MayBeStored) => Fate::Doubted,
+            Err(AppendError::MayBeStored) => Fate::MayBeStored,
             Err(_) => Fate::Refused,
         };
         self.prints.extend(print.map(|it| (it, caution.request, fate)));
         if library == Library::Sarama && outcome.is_err() {
-            lock(&connection.sarama).on_failed(slot_id, sequence);
+            lock(&connection.client.sarama).on_failed(slot_id, sequence);
         }
         self.contested += usize::from(outcome == Err(AppendError::Contested));
-        if fate == Fate::Doubted && print.is_some() {
-            connection.stalls.insist();
+        if fate == Fate::MayBeStored && print.is_some() {
+            connection.client.stalls.insist();
         }
-        if caution.may_be_sent_twice && lock(&connection.keyless).new_producer != Some(producer) {
-            lock(&connection.doubts).on_copy_answered(since, caution.repeats_a_failure);
+        if caution.may_be_sent_twice && lock(&connection.client.keyless).new_producer != Some(producer) {
+            lock(&connection.idempotent.epoch_bumps).on_copy_answered(since, caution.repeats_a_failure);
         }
         // If it has been sent twice, a refusal of one copy says nothing of the other.
         if outcome == Err(AppendError::TimedOut) || outcome.is_err() && since.elapsed() >= ACK_TIMEOUT {
-            lock(&connection.doubts).on_unanswered();
+            lock(&connection.idempotent.epoch_bumps).on_unanswered();
         }
         match outcome {
             Ok(_) | Err(AppendError::AlreadyStored | AppendError::TimedOut) => {
-                lock(&connection.doubts).on_stored(slot_id, producer);
+                lock(&connection.idempotent.epoch_bumps).on_stored(slot_id, producer);
             }
             Err(AppendError::MayBeStored) => {
-                self.doubted.push((slot_id, sequence));
-                session.gaps.on_refused(producer);
+                self.maybe_stored.push((slot_id, sequence));
+                session.final_refusals.on_refused(producer);
             }
             Err(AppendError::Gap) => {
-                let age =
-                    lock(&connection.gap_ages).on_gap(Instant::now(), (&topic.stream.name, slot), sequence);
+                let age = lock(&connection.idempotent.early_batches).on_early(
+                    Instant::now(),
+                    (&topic.stream.name, slot),
+                    sequence,
+                );
                 if age == Age::Old && library == Library::Librdkafka {
                     // It sends in order. So if it has no earlier batch, none that has failed here may hold this one back.
                     session.writer.on_given_up(&topic.stream.name, slot, producer);
                 }
-                return Err(Error::new(session.gaps.error_for(producer, library, age), AppendError::Gap));
+                return Err(Error::new(
+                    session.final_refusals.error_for(producer, library, age),
+                    AppendError::Gap,
+                ));
             }
             // Kafka's error for that would be fatal to it.
             Err(AppendError::Behind) if library == Library::Librdkafka => {
-                session.gaps.on_refused(producer);
+                session.final_refusals.on_refused(producer);
                 return Err(Error::new(ResponseError::UnknownServerError, AppendError::Behind));
             }
             Err(AppendError::StaleEpoch) if caution.request.is_some() => {
-                lock(&connection.keyless).on_turn_lost((slot_id.0, producer), caution.turn);
+                lock(&connection.client.keyless).on_turn_lost((slot_id.0, producer), caution.turn);
                 let why = "this producer has written through another connection since";
                 return Err(Error::new(ResponseError::NotEnoughReplicas, why));
             }
@@ -186,25 +196,27 @@ impl Outcomes {
 
     /// Whether the request may come again with no harm.
     pub fn may_be_retried(&self, cx: &Context) -> bool {
-        let contests = lock(&cx.connection.contests);
+        let contests = lock(&cx.connection.client.contests);
         self.prints.iter().all(|(print, _, fate)| !fate.may_be_taken() || contests.may_await(*print))
     }
 
     /// The refusals for good will not be sent after all.
     pub fn withdraw_refusals(&mut self) {
-        self.doubted.clear();
+        self.maybe_stored.clear();
     }
 
     /// The request is about to be answered with these errors.
     pub fn report(self, Context { connection, .. }: &Context, errors: &[ResponseError]) {
-        self.doubted.into_iter().for_each(|(slot, it)| lock(&connection.doubts).on_refused(slot, it));
+        self.maybe_stored
+            .into_iter()
+            .for_each(|(slot, it)| lock(&connection.idempotent.epoch_bumps).on_refused(slot, it));
         let ending = match errors.first() {
             None => Ending::Saved,
             Some(error) if error.is_retriable() => Ending::Retried,
             Some(_) => Ending::Failed,
         };
         let (mut contests, mut keyless, now) =
-            (lock(&connection.contests), lock(&connection.keyless), Instant::now());
+            (lock(&connection.client.contests), lock(&connection.client.keyless), Instant::now());
         if ending == Ending::Retried {
             keyless.on_trouble(now);
         }

@@ -2,7 +2,7 @@
 //!
 //! Usually those are still on their way, or will be sent again. Given Kafka's `OUT_OF_ORDER_SEQUENCE_NUMBER` then,
 //! librdkafka raises its epoch, and fails what may be stored. So it is given an error that it only retries. But a batch that
-//! was refused for good, or that its producer has given up, leaves a gap that nothing will fill. Only a new epoch gets past that.
+//! was refused for good, or that its producer has given up, leaves a hole in its numbers that nothing will fill. Only a new epoch gets past that.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -16,16 +16,16 @@ use twox_hash::XxHash3_64;
 
 use crate::lock;
 
-/// A producer that has been forgotten gets past its gap when its records time out.
+/// A producer that has been forgotten gets past its hole when its records time out.
 const MAX_PRODUCERS: usize = 4096;
 /// A producer that still had the missing batch would have sent it again by then.
 const OLD: Duration = Duration::from_millis(600);
 
-/// When each producer last had a batch refused. With several in flight, the gaps last into its next few epochs.
+/// When each producer last had a batch refused. With several in flight, the holes last into its next few epochs.
 #[derive(Debug, Default)]
-pub(crate) struct Gaps(Mutex<BTreeMap<u64, Instant>>);
+pub(crate) struct FinalRefusals(Mutex<BTreeMap<u64, Instant>>);
 
-impl Gaps {
+impl FinalRefusals {
     pub fn on_refused(&self, producer: u64) {
         let mut refused_at = lock(&self.0);
         if refused_at.len() >= MAX_PRODUCERS {
@@ -38,14 +38,14 @@ impl Gaps {
         let was_refused = lock(&self.0).get(&producer).is_some_and(|at| at.elapsed() < IDLE_TIMEOUT);
         // Java only retries that too, unless the batch is its oldest.
         // Sarama goes on while it retries one, and up to 1.45 at least its numbers are wrong after a failure: later records would
-        // fill the gap, and the retry would be stored behind them.
+        // fill the hole, and the retry would be stored behind them.
         let is_lasting =
             was_refused || age == Age::Lasting || matches!(library, Library::Java | Library::Sarama);
         if is_lasting { OutOfOrderSequenceNumber } else { NotEnoughReplicas }
     }
 }
 
-/// For how long a batch has found a gap, with no earlier one coming.
+/// For how long a batch has found a hole, with no earlier one coming.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Age {
     Young,
@@ -54,9 +54,9 @@ pub(crate) enum Age {
     Lasting,
 }
 
-/// One connection's. For each topic's name, slot and producer, the first batch that has found a gap.
+/// One connection's. For each topic's name, slot and producer, the first batch that has found a hole.
 #[derive(Default)]
-pub(crate) struct GapAges(BTreeMap<(u64, u32, u64), Waiting>);
+pub(crate) struct EarlyBatches(BTreeMap<(u64, u32, u64), Waiting>);
 
 struct Waiting {
     sequence: Sequence,
@@ -65,7 +65,7 @@ struct Waiting {
     age: Age,
 }
 
-impl GapAges {
+impl EarlyBatches {
     /// A batch has come, whatever becomes of it.
     pub fn on_batch(&mut self, place: (&str, u32), sequence: Sequence) {
         let key = key(place, sequence);
@@ -78,7 +78,7 @@ impl GapAges {
         }
     }
 
-    pub fn on_gap(&mut self, now: Instant, place: (&str, u32), sequence: Sequence) -> Age {
+    pub fn on_early(&mut self, now: Instant, place: (&str, u32), sequence: Sequence) -> Age {
         if self.0.len() >= MAX_PRODUCERS {
             self.0.pop_last();
         }
@@ -109,12 +109,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_gap_lasts_only_while_no_earlier_batch_comes() {
-        let (mut ages, start, place) = (GapAges::default(), Instant::now(), ("readings", 0));
+    fn a_hole_lasts_only_while_no_earlier_batch_comes() {
+        let (mut ages, start, place) = (EarlyBatches::default(), Instant::now(), ("readings", 0));
         let mut try_at = |(ms, first)| {
             let sequence = Sequence { producer: 7, epoch: 0, first };
             ages.on_batch(place, sequence);
-            (first > 0).then(|| ages.on_gap(start + Duration::from_millis(ms), place, sequence))
+            (first > 0).then(|| ages.on_early(start + Duration::from_millis(ms), place, sequence))
         };
         let tries = [(0, 5), (1000, 0), (1000, 5), (1000, 9), (2000, 5), (2000, 9), (2100, 5)];
         let (young, old, lasting) = (Some(Age::Young), Some(Age::Old), Some(Age::Lasting));

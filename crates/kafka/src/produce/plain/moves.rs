@@ -4,13 +4,12 @@
 //! a batch says what it follows. So a node that stops gives it no reason to move before it has taken its batches back, and one
 //! that has come back takes none until the client has settled, and its stand-in has had time to store the earlier ones.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use kafka_protocol::messages::ProduceRequest;
-use tidelog_protocol::timing::{BACKOFF, POLL, RECENT, REQUEST_TIMEOUT};
+use tidelog_protocol::timing::{BACKOFF, POLL, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::ClaimStep;
 
 use crate::clients::software::{Software, is_kafka_pythons_id};
@@ -25,94 +24,14 @@ const MOVES_BACK_WITHIN: Duration = Duration::from_secs(11 * 60);
 /// What is left of a stop by the time that a client has moved.
 const LONGEST_HANDOVER: Duration = Duration::from_millis(2500);
 
-/// By then, whatever Java had sent before its last answer has come, and it is still pausing.
-const QUIET: Duration = Duration::from_millis(400);
-/// One that is resting has been told nothing, and may begin a burst just as it is hung up on. So its next request is awaited for
-/// as long as leaves time to answer that before the node must refuse other clients.
-const REST: Duration = Duration::from_millis(1500);
-
-/// One that stays connected must also pause for as long as the node takes to hang up, once its time is over.
-const EXIT: Duration = Duration::from_millis(1500);
-
 /// From this version on, it is the client that pauses for a quota.
 const FIRST_PRODUCE_TO_PAUSE: i16 = 6;
 /// From its 2.3 on. Earlier versions are those of KafkaJS and aiokafka too, and only a `client.id` that is made up tells them apart.
 const PRODUCE_OF_KAFKA_PYTHON: i16 = 8;
 
-/// A connection of Java's, which puts the batches that it was hung up on back last first.
-///
-/// So it keeps a stopping node running, which stores all that comes, and has it pause as for a quota. Once it has nothing in
-/// flight it is hung up on.
-///
-/// kafka-python and Java up to 2.3 do the same, but do not name themselves. They cannot be turned away before they write, so they
-/// are left connected, and paused, until the node ends. In case one does not pause, what it sends in the last second is treated
-/// as any other client's.
-#[derive(Default)]
-pub(crate) struct Stay {
-    write: Mutex<Option<Box<dyn Send + Sync>>>,
-    is_of_java: AtomicBool,
-    is_ending: AtomicBool,
-    /// An answer has told it to pause.
-    is_told: AtomicBool,
-    /// When its last request had been begun, unless another is being read.
-    quiet_since: Mutex<Option<Instant>>,
-    /// Each write has a share of it until it has been answered.
-    writes: Arc<()>,
-}
-
-impl Stay {
-    fn is_held(&self) -> bool {
-        lock(&self.write).is_some()
-    }
-
-    /// Whether its writes are stored even once the node takes no others.
-    pub fn outlasts_others(&self) -> bool {
-        self.is_of_java.load(Relaxed)
-    }
-
-    pub fn set_reading(&self, is_reading: bool) {
-        *lock(&self.quiet_since) = (!is_reading).then(Instant::now);
-    }
-
-    pub fn is_reading(&self) -> bool {
-        lock(&self.quiet_since).is_none()
-    }
-
-    /// For how long its client should send nothing. That is as long as a stop can take, or it would go on while slow answers are due.
-    pub fn throttle_ms(&self) -> i32 {
-        let is_ending = self.is_ending.load(Relaxed);
-        self.is_told.store(is_ending, Relaxed);
-        let pause = if self.is_of_java.load(Relaxed) { RECENT } else { RECENT + EXIT };
-        if is_ending { pause.as_millis() as i32 } else { 0 }
-    }
-
-    /// Ends when it is time to hang up.
-    pub async fn until_over(&self, stopping: impl Future<Output = ()>) {
-        stopping.await;
-        let (began, mut idle_since) = (Instant::now(), Instant::now());
-        loop {
-            self.is_ending.store(self.is_held(), Relaxed);
-            let quiet_since =
-                lock(&self.quiet_since).filter(|_| self.is_held() && Arc::strong_count(&self.writes) == 1);
-            let may_hang_up = self.is_told.load(Relaxed) || began.elapsed() >= REST;
-            match quiet_since {
-                Some(since) if may_hang_up && since.max(idle_since).elapsed() >= QUIET => {
-                    if self.is_of_java.load(Relaxed) {
-                        return;
-                    }
-                    *lock(&self.write) = None;
-                }
-                Some(_) => {}
-                None => idle_since = Instant::now(),
-            }
-            tokio::time::sleep(POLL).await;
-        }
-    }
-}
-
 /// A write has been begun, or refused.
 pub(crate) fn on_write(cx: &mut Context, request: &ProduceRequest) {
-    let (stay, software) = (&cx.connection.stay, *lock(&cx.connection.software));
+    let (stay, software) = (&cx.connection.plain.stay, *lock(&cx.connection.client.software));
     if !stay.is_held()
         && (software == Software::Java
             || software == Software::Other && may_be_javas_kin(cx.version, &cx.client_id))
@@ -148,7 +67,7 @@ pub(crate) async fn let_clients_leave(restarted_at: Instant) {
 /// Holds a connection's first write. What makes a client move back is often the next node's stop, so its last batch at
 /// the stand-in may be waiting for a handover. That takes as long as the disks do, so the time runs once every partition answers.
 pub(crate) async fn let_earlier_batches_land(cx: &Context, request: &ProduceRequest) {
-    if cx.connection.may_be_moving_back.swap(false, Relaxed) && needs_order(request) {
+    if cx.connection.plain.may_be_moving_back.swap(false, Relaxed) && needs_order(request) {
         let asking = join_all(request.topic_data.iter().map(|it| ask_every_partition(cx, &it.name)));
         _ = tokio::time::timeout(LONGEST_HANDOVER, Box::pin(asking)).await;
         tokio::time::sleep(BACKOFF).await;

@@ -17,12 +17,13 @@ use futures_util::future::Shared;
 use kafka_protocol::ResponseError;
 use tidelog_client::{AppendError, Appending, SlotBatch, SlotWriter};
 use tidelog_protocol::timing::{BACKOFF, IDLE_TIMEOUT, REQUEST_TIMEOUT};
-use tidelog_protocol::{Fingerprints, Record, Stream, StreamId};
+use tidelog_protocol::{Fingerprints, Record, Stream};
 
 pub(crate) use self::unclaimed::Terms;
 use crate::produce::plain::hearing::Hearing;
 use crate::produce::plain::retries::{Queued, Refusal, Retries, Sum};
 use crate::room::{Room, Space};
+use crate::topic::Slot;
 use crate::{PATIENCE, lock};
 
 /// What it takes to remember a record.
@@ -32,7 +33,6 @@ const SLOT_BYTES: usize = 1 << 10;
 
 /// A batch that was queued: its number on this connection, and what will become of it.
 type Fate = (u64, Shared<Appending>);
-pub(crate) type Slot = (StreamId, u32);
 
 /// One connection's.
 pub(crate) struct Keeper {

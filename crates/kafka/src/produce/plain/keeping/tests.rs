@@ -1,5 +1,5 @@
 use tidelog_client::Client;
-use tidelog_protocol::{HashFunction, KeyHash, Partitioner, Slots, StreamSettings, Timestamp};
+use tidelog_protocol::{HashFunction, KeyHash, Partitioner, Slots, StreamId, StreamSettings, Timestamp};
 
 use super::*;
 

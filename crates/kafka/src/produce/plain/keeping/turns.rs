@@ -1,7 +1,7 @@
 //! A refusal keeps its turn.
 
 use tidelog_client::Client;
-use tidelog_protocol::{HashFunction, KeyHash, Partitioner, Slots, Timestamp};
+use tidelog_protocol::{HashFunction, KeyHash, Partitioner, Slots, StreamId, Timestamp};
 
 use super::*;
 use crate::room::Rooms;

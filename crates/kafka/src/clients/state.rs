@@ -1,0 +1,35 @@
+//! Which library one connection's client is, and what the rules for that library keep.
+
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use super::implied::Implied;
+use super::kafkajs::contests::Contests;
+use super::kafkajs::keyless::Keyless;
+use super::kafkajs::stalls::Stalls;
+use super::sarama::Sarama;
+use super::software::Software;
+
+pub(crate) struct ClientState {
+    pub software: Mutex<Software>,
+    pub implied: Mutex<Implied>,
+    pub sarama: Mutex<Sarama>,
+    pub contests: Mutex<Contests>,
+    pub keyless: Mutex<Keyless>,
+    pub stalls: Stalls,
+}
+
+impl ClientState {
+    /// `patience` is [the connection's](crate::Standing::patience).
+    pub fn new((contests, software): (Contests, Software), patience: Arc<OnceLock<Duration>>) -> Self {
+        let (implied, sarama, keyless) = Default::default();
+        Self {
+            software: software.into(),
+            implied,
+            sarama,
+            contests: contests.into(),
+            keyless,
+            stalls: Stalls::new(patience),
+        }
+    }
+}

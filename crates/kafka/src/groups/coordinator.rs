@@ -1,0 +1,64 @@
+//! Naming a group's coordinator, and refusing the protocols that it does not speak.
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::find_coordinator_response::Coordinator;
+use kafka_protocol::messages::{
+    ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse, FindCoordinatorRequest,
+    FindCoordinatorResponse,
+};
+
+use super::workers;
+use crate::context::Context;
+
+const GROUP_KEY: i8 = 0;
+const TRANSACTION_KEY: i8 = 1;
+
+pub(crate) async fn find_coordinator(
+    cx: &Context,
+    request: FindCoordinatorRequest,
+) -> FindCoordinatorResponse {
+    let refusal = |error: ResponseError, why: &'static str| {
+        let nobody = Coordinator::default().with_node_id((-1).into()).with_port(-1);
+        nobody.with_error_code(error.code()).with_error_message(Some(why.into()))
+    };
+    let found = match request.key_type {
+        GROUP_KEY => {
+            let entry_node = match workers::cluster(cx).await {
+                Some(cluster) => cluster.entry_node().clone(),
+                None => cx.cluster().await.entry_node().clone(),
+            };
+            Coordinator::default()
+                .with_node_id(entry_node.id)
+                .with_host(entry_node.host)
+                .with_port(entry_node.port)
+        }
+        // It is the one error that a transactional producer does not retry.
+        TRANSACTION_KEY => {
+            refusal(ResponseError::TransactionalIdAuthorizationFailed, "tidelog has no transactions")
+        }
+        _ => refusal(ResponseError::InvalidRequest, "tidelog has no share groups"),
+    };
+    let response = FindCoordinatorResponse::default();
+    if cx.version >= 4 {
+        let keys = request.coordinator_keys.into_iter();
+        return response.with_coordinators(keys.map(|key| found.clone().with_key(key)).collect());
+    }
+    response
+        .with_node_id(found.node_id)
+        .with_host(found.host)
+        .with_port(found.port)
+        .with_error_code(found.error_code)
+        .with_error_message(found.error_message)
+}
+
+/// It is what Kafka says when KIP-848 is turned off. If the request were merely not listed, librdkafka would wait for ever.
+pub(crate) async fn refuse_new_protocol(
+    _: &Context,
+    _: ConsumerGroupHeartbeatRequest,
+) -> ConsumerGroupHeartbeatResponse {
+    ConsumerGroupHeartbeatResponse::default()
+        .with_error_code(ResponseError::UnsupportedVersion.code())
+        .with_error_message(Some(
+            "tidelog has only the classic group protocol: set group.protocol=classic".into(),
+        ))
+}

@@ -1,0 +1,17 @@
+//! Copying a producer's records to the batch that its slot is sent.
+
+use kafka_protocol::ResponseError;
+use tidelog_client::{SlotBatch, TooLarge};
+use tidelog_protocol::{MAX_KEY_BYTES, Record};
+
+use crate::error::{Error, Result};
+
+pub(super) fn copy(record: Record<'_>, ours: &mut SlotBatch) -> Result<()> {
+    ours.push(record).map_err(|TooLarge| too_large(&record))
+}
+
+pub(super) fn too_large(record: &Record<'_>) -> Error {
+    // Told that a small batch is too large, Java's producer would split it and send it again for ever.
+    let is_key = record.key.len() > MAX_KEY_BYTES;
+    Error::new(if is_key { ResponseError::InvalidRecord } else { ResponseError::MessageTooLarge }, TooLarge)
+}

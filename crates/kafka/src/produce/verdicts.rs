@@ -1,0 +1,79 @@
+//! Waiting for a request's batches, and describing what has become of each.
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::ProduceResponse;
+use kafka_protocol::messages::produce_response::PartitionProduceResponse;
+use tidelog_client::AppendError;
+
+use super::idempotent::numbered;
+use super::plain::append as plain;
+use super::queue::{Parts, Queued, Wait};
+use crate::context::Context;
+use crate::error::{Error, Result};
+use crate::lock;
+
+pub(super) fn describe(index: i32, outcome: Result<u64>) -> PartitionProduceResponse {
+    let response = PartitionProduceResponse::default().with_index(index);
+    match outcome {
+        Ok(offset) => response.with_base_offset(offset as i64),
+        Err(Error { kind, message }) => {
+            response.with_base_offset(-1).with_error_code(kind.code()).with_error_message(message)
+        }
+    }
+}
+
+/// What has become of a request's batches.
+#[derive(Default)]
+pub(super) struct Verdicts {
+    pub numbered: numbered::Outcomes,
+    plain: plain::Outcomes,
+}
+
+impl Verdicts {
+    /// Other producers' records may have come between a batch's pieces, and then it has no offset.
+    pub async fn wait_for_all(&mut self, parts: Parts, cx: &Context) -> Result<u64> {
+        let (mut outcome, mut count) = (None::<Result<u64>>, 0);
+        for part in parts {
+            let next = self.wait_for(part, cx).await;
+            outcome = Some(match (outcome, next) {
+                (None, next) => next,
+                (Some(Ok(first)), Ok(next)) if first.checked_add(count) == Some(next) => Ok(first),
+                (Some(Ok(_)), Ok(_)) => Ok(lock(&cx.connection.client.software).no_offset()),
+                (Some(Err(error)), _) | (_, Err(error)) => Err(error),
+            });
+            count += self.plain.count_of_last_piece();
+        }
+        let outcome = outcome.expect("a batch has a piece");
+        self.plain.end_batch(outcome.as_ref().is_err_and(|it| it.kind.is_retriable()));
+        outcome
+    }
+
+    async fn wait_for(&mut self, queued: Result<Queued>, cx: &Context) -> Result<u64> {
+        let session = &cx.session;
+        let Queued { wait, topic, .. } = queued?;
+        let outcome = match wait {
+            Wait::Numbered(batch) => self.numbered.wait_for(*batch, &topic, cx).await?,
+            Wait::Plain(batch) => self.plain.wait_for(batch, cx).await?,
+        };
+        if outcome == Err(AppendError::Unclaimed) {
+            session.claims.on_native_producers(&topic);
+            session.forget(&topic.stream.name);
+        }
+        Ok(outcome?)
+    }
+
+    /// Makes its errors final if KafkaJS must not send it again. Says whether it has any.
+    pub fn limit_retries(&self, cx: &Context, response: &mut ProduceResponse) -> bool {
+        let slots = response.responses.iter_mut().flat_map(|topic| &mut topic.partition_responses);
+        let mut failed = Vec::from_iter(slots.filter(|it| it.error_code != 0));
+        if !failed.is_empty() && !self.numbered.may_be_retried(cx) {
+            failed.iter_mut().for_each(|it| **it = describe(it.index, Err(AppendError::MayBeStored.into())));
+        }
+        !failed.is_empty()
+    }
+
+    pub fn report(self, cx: &Context, errors: &[ResponseError]) {
+        self.numbered.report(cx, errors);
+        self.plain.report(cx);
+    }
+}
