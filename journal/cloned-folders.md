@@ -39,7 +39,7 @@ The other three come from reasoning about the argument above, and no scenario re
 
 ## Ending it: dial the other copy
 
-That alone would have two copies demote each other for ever. So [a node looks for its double](../crates/node/src/identity.rs): at a start at the address
+That alone would have two copies demote each other for ever. So [a node looks for its double](../crates/node/src/recovery/identity.rs): at a start at the address
 that the folder last ran at and at its own, and later wherever a peer has seen a foreign boot. It is silent meanwhile, and exits if its own id answers.
 The one that looks is the one that stops, so trying out a backup does not disturb the running node.
 

@@ -24,7 +24,7 @@ The third came from the starting design, and has been in the wrapper since its f
 `--strict-recovery`. The first can be had in the simulator, by switching off "a replica inquires after every start", and
 `the_only_observer_restarts_and_forgets` then fails.
 
-The asking is the [*inquiry*](../crates/consensus/src/inquiry.rs). The replica counts the highest term that it hears as one that it has voted in,
+The asking is the [*inquiry*](../crates/consensus/src/recovery/inquiry.rs). The replica counts the highest term that it hears as one that it has voted in,
 and backs no log that is behind the best answer. The design allowed two seconds for a silent member, and the code gives one.
 
 ## The signs
@@ -33,7 +33,7 @@ and backs no log that is behind the best answer. The design allowed two seconds 
 |---|---|
 | a file's inode or birth time is not the one in the manifest | a folder restored with `cp` or `tar` |
 | [a damaged write](torn-or-damaged.md) | a disk that has lost part of what it synced |
-| a peer remembers a write that the disk has not made: its [*mark*](../crates/node/src/suspicion.rs) | a snapshot restored beneath the file system |
+| a peer remembers a write that the disk has not made: its [*mark*](../crates/node/src/recovery/suspicion.rs) | a snapshot restored beneath the file system |
 | the operator gives `--restored` | the same, with no peer to tell |
 
 An empty folder needs none of this. It draws a new id, and so is a member of nothing.

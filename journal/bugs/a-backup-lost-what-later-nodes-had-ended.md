@@ -9,7 +9,7 @@ And a partition whose replicas were all left out of the backup was sealed empty 
 
 **Fix.**
 - A node whose start is in doubt deletes nothing until its map knows of that start. Only a controller that is at work can have put it there. A tester found that groups were still forgotten, so it holds for those too.
-- Such a partition's log [is a survivor](../../crates/node/src/partitions/reopened.rs) in its forced seal, even if it has become a file. So is one that the lost history was resharding, which had been stuck.
+- Such a partition's log [is a survivor](../../crates/node/src/recovery/reopened.rs) in its forced seal, even if it has become a file. So is one that the lost history was resharding, which had been stuck.
 - If the lost history has deleted every log of it, the seal waits for `partition force-seal`, which says that all its records are lost.
 
 **Tests.** In `scenarios/late_nodes.rs`: `a_node_that_runs_on_beside_a_backup_…`, `a_partition_whose_replicas_were_all_left_out_…`, `only_an_operator_seals_…` and `a_partition_that_only_the_lost_history_was_resharding_…`.

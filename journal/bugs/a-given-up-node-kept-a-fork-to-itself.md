@@ -5,7 +5,7 @@ The records were still in its log, but nothing said so.
 
 **Cause.** It was told only of the partitions whose seal was forced. The map has no terms of any other, and no node links with one that was given up.
 
-**Fix.** It names its other logs to the peer that it has met. That one [asks their holders](../../crates/node/src/send_off.rs) for the first entry of each term in what they have committed, and passes the answers on.
+**Fix.** It names its other logs to the peer that it has met. That one [asks their holders](../../crates/node/src/recovery/send_off.rs) for the first entry of each term in what they have committed, and passes the answers on.
 A holder of a sealed file [finds those by bisection](../../crates/storage/src/store/histories.rs). If the node has committed another entry than a holder, it sets aside all from there on.
 Whatever nobody vouches for goes to `unchecked-P`, so silence, a lagging holder or a broken connection errs towards keeping records.
 

@@ -5,7 +5,7 @@ But A's disk was full or stalled, or it was linked to too few of five replicas.
 
 **Cause.** Nobody [waits for a log that cannot lead](longest-log-could-not-lead.md#is-it-safe-not-to-wait), beyond what that knows to be committed. Only a holder that was in doubt, or whose vote a candidate asked for, passed its tail on.
 
-**Fix.** A replica that has just started, and hears of such a log, [asks for its tail](../../crates/consensus/src/group/tail.rs). It backs no shorter log until that has come, or it has asked four times.
+**Fix.** A replica that has just started, and hears of such a log, [asks for its tail](../../crates/consensus/src/group/recovery/tail.rs). It backs no shorter log until that has come, or it has asked four times.
 The tail is [the append that its leader could have sent](an-old-disk-voted.md#a-second-reader), as before. The request is a report that answers no inquiry, which older builds ignore, so no format changes.
 We had written that a hung disk has no fix. That was wrong, since such a tail is still in memory.
 

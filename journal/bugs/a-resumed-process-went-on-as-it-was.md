@@ -7,7 +7,7 @@ And the tester's nodes acknowledged what waited in their sockets, in a history t
 
 **Cause.** All that a node checks, it checked at its start alone.
 
-**Fix.** A node [notices a gap between two of its turns](../../crates/node/src/node/waking.rs).
+**Fix.** A node [notices a gap between two of its turns](../../crates/node/src/node/recovery/waking.rs).
 - With `--strict-recovery`, 3 s by either clock make it stop at once and run its program again. Only a new boot also doubts the groups that the other run had joined.
 - Otherwise, after 6 s by the monotonic clock, it hangs up on its peers, resigns, and holds a roll call and an inquiry in each group, as after a restart with proof. What waited in the connections says nothing of the present.
   The wall clock is not heeded here, or any step of it would cost every leadership.

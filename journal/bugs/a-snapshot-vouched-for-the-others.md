@@ -8,7 +8,7 @@ It took one snapshot that heard the running node 100 ms after the others.
 **Cause.** An exposed replica waited for a controller only while no member said that it was sound. One that has yet to be exposed says just that.
 And a node that the running one had never talked to was not exposed at all.
 
-**Fix.** A metadata leader that finds its log to lack committed changes [asks a majority whether it still leads](../../crates/node/src/metadata/history.rs). One that was merely deposed is never confirmed.
+**Fix.** A metadata leader that finds its log to lack committed changes [asks a majority whether it still leads](../../crates/node/src/metadata/recovery.rs). One that was merely deposed is never confirmed.
 One that is confirmed knows that most voters have gone back, so it at once holds itself and every node that it is in touch with, as at a fork.
 
 The first try had every exposed replica wait for a controller. Then one old disk could not catch up while the metadata group was down, which `an_observer_comes_forward_…` demands.

@@ -7,12 +7,12 @@ snapshot. B and C went on without A after a second.
 
 ## The fix
 
-A start is now in [doubt](../../crates/node/src/doubt.rs) unless there is proof for it, and the doubt outlasts restarts.
+A start is now in [doubt](../../crates/node/src/recovery/doubt.rs) unless there is proof for it, and the doubt outlasts restarts.
 
 1. **The process has restarted.** After each sync, and before any ack, the node writes the number of that write to [a locked file](../../crates/storage/src/disk/run_file.rs) outside its folder.
    The file names the kernel's boot. A folder that reaches it is trusted, and one that does not is demoted.
 2. **The machine has rebooted cleanly.** A stopping node falls silent in Raft, and tells the other members. Where a group cannot do without it, it names one that has answered as its
-   [witness](../../crates/node/src/witness.rs), on its own disk. The witness vouches to the next run that it meets, and to no other.
+   [witness](../../crates/node/src/recovery/witness.rs), on its own disk. The witness vouches to the next run that it meets, and to no other.
 3. **Enough others are sound.** A replica in doubt need hear only so many members, not in doubt themselves, that every majority has one. It first moves them on to a much later term.
    Otherwise a leader that it cannot hear could still use an ack that it has forgotten.
 4. **Otherwise it waits,** and says for whom. [An operator can end that](one-lost-disk-ended-a-cluster.md).
@@ -49,7 +49,7 @@ The random search asks five seconds of a majority without the disks that have ju
 ## A second reader
 
 **The fix had lost a record that the last release kept,** and splitting `the_only_observer_restarts_and_forgets` had hidden that. A has the record, has lost power, and cannot hear C. B has gone back with its memory.
-A may not lead now, so B elected C. Waiting for A would stop two sound replicas for as long as the cut lasts. So A [sends its last entries to B](../../crates/consensus/src/group/tail.rs), as the append that their leader
+A may not lead now, so B elected C. Waiting for A would stop two sound replicas for as long as the cut lasts. So A [sends its last entries to B](../../crates/consensus/src/group/recovery/tail.rs), as the append that their leader
 could have sent, and B waits up to 1.5 s for them. That needs no new message. The test is as it was, and fails without this. The split one stays, as `the_only_observer_restarts_in_other_ways`.
 
 If a later term has begun, B takes them only where they overwrite nothing, and does not acknowledge them: `the_only_observer_loses_power_before_an_election_and_is_cut_off_from_one_member` lost the record without that.

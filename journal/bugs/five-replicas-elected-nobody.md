@@ -14,7 +14,7 @@ Calling a replica stranded after 2 s without a leader would have closed the firs
 **Cost.** A leader whose majority rests on a hung disk gives way up to 1.5 s later, and only where others that it cannot reach could do better.
 
 **A fifth cause,** which the audit found. Only one member reached a majority, and it needed the vote of one whose log was longer. That one had been sent an entry just before the first was killed.
-It reached nobody else, so it could neither lead nor vote, as in plain Raft. Now a replica that reaches no majority [sends a candidate what that lacks](../../crates/consensus/src/group/tail.rs), as one in doubt does.
+It reached nobody else, so it could neither lead nor vote, as in plain Raft. Now a replica that reaches no majority [sends a candidate what that lacks](../../crates/consensus/src/group/recovery/tail.rs), as one in doubt does.
 Scenarios: `the_only_member_that_reaches_a_majority_…`.
 
 **A sixth,** which a second reader found. The longer log did reach a majority, but only with a member whose disk was hung or full. So it passed nothing on, and could not win.

@@ -31,7 +31,7 @@ A producer that still had the old routes got `unknown` for its first records aft
 | how it showed | fix | test |
 |---|---|---|
 | A node that was down during the command linked with the member, which then took part again. | Nodes tell the controller whom they have given up, and it says so in answer to each report. | `a_node_that_was_down_is_told_of_one_that_was_given_up` |
-| The member's extra records stayed in its log, where no tool could read them. | The hello that dismisses it is followed by the endings of the partitions that were sealed by force. It [sets aside](../../crates/node/src/departure.rs) what goes further, and only then stops. | `a_node_that_was_given_up_sets_its_records_aside` |
+| The member's extra records stayed in its log, where no tool could read them. | The hello that dismisses it is followed by the endings of the partitions that were sealed by force. It [sets aside](../../crates/node/src/recovery/departure.rs) what goes further, and only then stops. | `a_node_that_was_given_up_sets_its_records_aside` |
 
 **Cost.** Two messages and one frame, all of cluster version 3. Once a node has been given up, each other sends and gets one more small message a second.
 A member that returns before the seals are forced, or on a full disk, sets its records aside at its next start. Partitions that only its own map ever had stay in its log.

@@ -26,7 +26,7 @@ A partition's members never change, so it is left as it was.
 A tester showed that the harm is not kept to that node. Before the map had a history, the sound nodes took its map once that had got further than theirs, and deleted their only sealed files as gone.
 Since then they have kept those in four runs of four. Version 2 has no such history, and was not tried.
 
-**Fix.** A sole voter that is in doubt now [hears each of its seeds, and each node of its map](../../crates/node/src/roll_call.rs), however long that takes. None of its groups goes on meanwhile, not even a partition of one replica.
+**Fix.** A sole voter that is in doubt now [hears each of its seeds, and each node of its map](../../crates/node/src/recovery/roll_call.rs), however long that takes. None of its groups goes on meanwhile, not even a partition of one replica.
 It does without a node that has been drained or given up. The tests are `the_first_node_waits_for_its_seeds_…` and those of `a_sole_voter_…`.
 
 A tester at once found it waiting in vain: for a seed that was itself under another name, since two dials of one name ended each other; for the address that a node had moved from; and at an upgrade, for a node that had been removed.

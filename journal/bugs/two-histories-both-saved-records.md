@@ -10,7 +10,7 @@
 | After a loss of power, `give-up` set saved records aside | A late node showed watermarks of the lost history, so the restored disks counted as old once more | `a_late_node_does_not_make_a_loss_of_power_…` |
 
 **Fix.** A node that is in touch with a fork is *held*: it sends its clients away, takes no request and acknowledges no record. Only old copies are ignored, and only by a node that has a controller.
-So that it is in touch in time, a node that starts [compares maps with each voter that answers](../../crates/node/src/roll_call.rs) before any of its groups goes on.
+So that it is in touch in time, a node that starts [compares maps with each voter that answers](../../crates/node/src/recovery/roll_call.rs) before any of its groups goes on.
 
 And a node that has yet to leave the lost history proves nothing against the new one. Its watermarks do not count against a disk that was demoted whole and has been through a branch since,
 nor does its word that a node was given up. It forgets that word when it leaves.

@@ -15,23 +15,21 @@
 #[cfg(test)]
 mod golden;
 mod group;
-mod inquiry;
 mod log;
 mod membership;
 mod message;
-mod misgivings;
-mod replay;
+mod recovery;
 mod replicated;
 
 use tidelog_protocol::{LogId, NodeId, Now, Random};
 use tidelog_storage::Store;
 
 pub use group::{Committed, Group, Round};
-pub use inquiry::Trust;
 pub use membership::Membership;
 pub use message::{Appending, Message, Purpose};
-pub use misgivings::{Loss, Misgivings, Wait};
-pub use replay::replay_uncommitted;
+pub use recovery::inquiry::Trust;
+pub use recovery::misgivings::{Loss, Misgivings, Wait};
+pub use recovery::replay::replay_uncommitted;
 pub use replicated::{Replicated, StateMachine, Transition};
 
 /// The other nodes, as a group sees them.

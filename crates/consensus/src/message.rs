@@ -8,8 +8,8 @@ use raft::eraftpb::{self, MessageType as Kind};
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{LogPosition, NodeId};
 
-use crate::inquiry::{InquiryId, LogReport, NOTHING_WILL_DO};
 use crate::log::Image;
+use crate::recovery::inquiry::{InquiryId, LogReport, NOTHING_WILL_DO};
 
 /// A message between two replicas of one group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -123,7 +123,7 @@ pub(crate) enum Body {
     Raft(u64, Raft),
     /// "I have just started. Where do you stand?"
     Inquire {
-        /// See [`Inquiry::demand`](crate::inquiry::Inquiry::demand).
+        /// See [`Inquiry::demand`](crate::recovery::inquiry::Inquiry::demand).
         demand: LogPosition,
         id: InquiryId,
     },

@@ -1,4 +1,4 @@
-//! A state machine on a [`Group`] whose log is compacted and whose members can be replaced.
+//! A state machine on a [`Group`] whose log is trimmed after each snapshot, and whose members can be replaced.
 
 use std::collections::VecDeque;
 

@@ -49,7 +49,7 @@ pub(crate) fn check_isolation(map: &Map, cx: &mut Context, is_maintenance: bool)
     let health = cx.peers.health();
     if !health.reaches_most_voters() {
         let all = cx.router.witnesses(health).chain(map.voters().iter().copied());
-        let doubted: Vec<_> = all.filter(|node| is_maintenance || !health.knows(*node)).collect();
-        doubted.into_iter().for_each(|node| cx.peers.check(node));
+        let suspects: Vec<_> = all.filter(|node| is_maintenance || !health.knows(*node)).collect();
+        suspects.into_iter().for_each(|node| cx.peers.check(node));
     }
 }

@@ -17,10 +17,10 @@ use crate::Counters;
 use crate::admission::Pace;
 use crate::forwarding::Forwarding;
 use crate::message::{ControllerRequest, MAX_DETOURS, PeerMessage};
-use crate::notices::NoticeBoard;
 use crate::peers::Peers;
+use crate::recovery::notices::NoticeBoard;
+use crate::recovery::suspicion::Suspicion;
 use crate::routing::Router;
-use crate::suspicion::Suspicion;
 use crate::version::VersionCheck;
 
 /// An answer to an operator that is this large, such as a long lineage, must wait its turn on a link.
@@ -121,7 +121,7 @@ impl Context {
             return None;
         }
         let member = self.router.referral(group, self.peers.health());
-        self.check_doubted(self.router.doubted_members(group, self.peers.health()));
+        self.check_suspects(self.router.suspect_members(group, self.peers.health()));
         Some(map.member(member?)?.address.clone())
     }
 
@@ -139,12 +139,12 @@ impl Context {
             }
         }
         if request.is_at_entry_node() {
-            let relays = self.router.doubted_relays(
+            let relays = self.router.suspect_relays(
                 LogId::Partition(request.partition()),
                 members,
                 self.peers.health(),
             );
-            self.check_doubted(&relays);
+            self.check_suspects(&relays);
         }
     }
 
@@ -160,7 +160,7 @@ impl Context {
     }
 
     /// Finds out whether these answer, as far as that takes only a few dials.
-    pub fn check_doubted(&mut self, nodes: &[NodeId]) {
+    pub fn check_suspects(&mut self, nodes: &[NodeId]) {
         for node in nodes {
             if self.router.may_check(self.now.instant, *node, self.peers.health()) {
                 self.peers.check(*node);

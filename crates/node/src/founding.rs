@@ -8,13 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::RECENT;
-use tidelog_protocol::{Address, Instant, NodeId};
+use tidelog_protocol::{Address, Instant};
 
 use crate::message::Hello;
 use crate::peers::Peers;
-
-/// A hello to this node asks whoever has no cluster to follow its own with its seeds. Release 0.2 just hangs up after its hello.
-pub(crate) const ANY_SEED: NodeId = NodeId(0);
 
 #[derive(Default)]
 pub(crate) struct SeedCheck {

@@ -8,10 +8,10 @@ use tidelog_golden::Formats;
 use tidelog_groups::{Command, CoordinatorShard, DeletedGroups};
 use tidelog_protocol::{BootId, NodeId, Versions};
 
-use crate::departure::{KeptEndings, OtherLogs, Told};
-use crate::doubt::Doubt;
 use crate::message::{Envelope, Hello, PeerMessage, Sighting};
-use crate::witness::{Named, SavedWords, Unmet};
+use crate::recovery::departure::{KeptEndings, OtherLogs, Told};
+use crate::recovery::doubt::Doubt;
+use crate::recovery::witness::{Named, SavedWords, Unmet};
 
 #[test]
 fn golden_formats_between_nodes() {
@@ -36,7 +36,7 @@ fn golden_formats_of_metadata() {
         .layout::<tidelog_control::History>("what may follow a map's stamps")
         .layout::<Vec<tidelog_control::Cause>>("the note of causes for a branch")
         .layout::<Vec<tidelog_protocol::PartitionId>>("the note of partitions that are left behind")
-        .layout::<crate::partitions::ReopenedFiles>("the note of partitions that are open again")
+        .layout::<crate::map_copy::ReopenedFiles>("the note of partitions that are open again")
         .layout::<Option<Vec<tidelog_protocol::Address>>>("the note of known seeds")
         .layout::<Command>("an entry of a coordinator shard")
         .layout::<CoordinatorShard>("a coordinator shard's snapshot")

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use tidelog_consensus::{Committed, Group, Replicated, StateMachine, Transition, replay_uncommitted};
+use tidelog_consensus::{Group, Replicated, Transition};
 use tidelog_control::{COORDINATOR_SHARDS, Inheritance, Map};
 use tidelog_groups::{Coordinator, Order, Partitions};
 use tidelog_protocol::wire::kafka_group::Action;
-use tidelog_protocol::wire::{Call, Commits, GroupRequest, NodeFrame, Refusal, Response, Shards};
-use tidelog_protocol::{Instant, LogId, NodeId, codec, marks};
-use tidelog_storage::Store;
+use tidelog_protocol::wire::{Call, GroupRequest, NodeFrame, Refusal, Response, Shards};
+use tidelog_protocol::{Instant, LogId, NodeId, marks};
 
 use crate::context::{self, Context};
 
@@ -18,31 +17,6 @@ use crate::shard_state::ShardState;
 
 /// One of these is each shard's room. Its state is in snapshots and catalogues too, and a node may have all four shards.
 const PARTS_OF_THE_MEMORY: usize = 64;
-
-/// The commits in a stopped node's logs, each with its shard's number and how far that had got. One that was never
-/// acknowledged counts too, since its member had finished with those records.
-pub(crate) fn surviving_commits(store: &mut Store, map: &Map) -> Vec<(u32, (u64, Commits))> {
-    let mut found = Vec::new();
-    for number in 0..COORDINATOR_SHARDS {
-        let (id, mut state) = (LogId::CoordinatorShard(number), ShardState::default());
-        if !store.has_log(id) {
-            continue;
-        }
-        let last = replay_uncommitted(&store.log(id), u64::MAX, |entry| match entry {
-            Committed::Snapshot(bytes) => state = codec::decode(bytes).unwrap_or_default(),
-            Committed::Entry { position, command, .. } => {
-                codec::decode(command).iter().for_each(|command| drop(state.apply(position.index, command)))
-            }
-        });
-        // A restored cluster's shard may have yet to take in its groups.
-        if state.0.first_fence() > 0 || map.bootstrap().is_none_or(|it| it.restore_from.is_none()) {
-            let (index, commits) = state.0.commits();
-            let progress = tidelog_tiering::salvage::progress_of_a_log(last.term, index);
-            found.push((number, (if map.has_safeguards() { progress } else { index }, commits)));
-        }
-    }
-    found
-}
 
 /// This node's part in each shard. Most nodes have none, and only pass requests on.
 pub(crate) struct CoordinatorShards {

@@ -18,22 +18,18 @@
 //! `map_copy`. The hosts are lent a `Context`, and ask things of each other through its effects.
 
 mod admission;
-mod backups;
 mod batching;
 mod bootstrap;
 mod brokers;
 mod clients;
 mod config;
 mod context;
-mod departure;
-mod doubt;
 mod forwarding;
 mod founding;
 #[cfg(test)]
 mod golden;
 mod groups;
 mod health;
-mod identity;
 mod laggards;
 mod lookup;
 mod map_copy;
@@ -42,35 +38,29 @@ mod message;
 mod metadata;
 mod metrics;
 mod node;
-mod notices;
 mod partitions;
 mod peers;
+mod recovery;
 mod reporting;
-mod roll_call;
 mod routing;
-mod salvage;
-mod salvage_marker;
-mod send_off;
 mod shard_state;
 mod signals;
-mod suspicion;
 #[cfg(test)]
 mod testing;
 mod transport;
 mod version;
 mod wiretap;
-mod witness;
 
 use std::time::Duration;
 
 pub use batching::Wait;
 pub use config::Config;
-pub use departure::GivenUp;
 pub use health::{LONG_TURN, ReadBudget};
-pub use identity::DuplicateNode;
 pub use metrics::{Counters, Metrics, ReplicaView};
 pub use node::{Node, Suspended};
-pub use salvage::{Salvage, SalvageError, SalvageReport};
+pub use recovery::departure::GivenUp;
+pub use recovery::identity::DuplicateNode;
+pub use recovery::salvage::{Salvage, SalvageError, SalvageReport};
 pub use tidelog_consensus::{Group, Purpose};
 pub use tidelog_replica::{Phase, Signal, Tuning};
 pub use wiretap::{Gist, PeerFrame, describe_peer_frame};

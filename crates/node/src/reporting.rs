@@ -9,7 +9,7 @@ use tidelog_protocol::timing::{REQUEST_TIMEOUT, RETRY};
 use tidelog_protocol::{Address, Instant, LogId};
 
 use crate::context::Context;
-use crate::suspicion::registered_at;
+use crate::recovery::suspicion::registered_at;
 
 pub(crate) struct Reporter {
     /// The other nodes through which it can join, or find its way back.

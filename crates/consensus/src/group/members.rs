@@ -4,9 +4,9 @@ use bytes::Bytes;
 use tidelog_protocol::{LogPosition, NodeId, marks};
 
 use super::Group;
-use crate::inquiry::InquiryId;
 use crate::log::Command;
 use crate::message::Body;
+use crate::recovery::inquiry::InquiryId;
 use crate::{Membership, Peers, Surroundings};
 
 impl Group {

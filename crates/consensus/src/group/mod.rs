@@ -5,7 +5,6 @@
 //! leader's duties, which begin in [`leading`].
 
 mod confirming;
-mod doubt;
 mod election;
 mod heartbeats;
 mod leader_transfer;
@@ -14,7 +13,6 @@ mod members;
 mod progress;
 mod recovery;
 mod snapshots;
-mod tail;
 #[cfg(test)]
 mod tests;
 
@@ -30,9 +28,9 @@ pub use self::confirming::Round;
 use self::leading::Tenure;
 pub use self::progress::Committed;
 use self::progress::Unsynced;
-use crate::inquiry::{Footing, Inquiry, InquiryId};
 use crate::log::{Image, RaftLog, memberships_after};
 use crate::message::{Body, Raft};
+use crate::recovery::inquiry::{Footing, Inquiry, InquiryId};
 use crate::{Membership, Message, Peers, Surroundings, Trust};
 
 /// With [`MAX_APPENDS_IN_FLIGHT`], this bounds what a slow follower can have queued for it.

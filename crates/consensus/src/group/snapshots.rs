@@ -1,4 +1,4 @@
-//! Snapshots: where replay starts after a restart, and how a newcomer to a compacted log catches up.
+//! Snapshots: where replay starts after a restart, and how a newcomer to a trimmed log catches up.
 
 use bytes::Bytes;
 use raft::eraftpb;

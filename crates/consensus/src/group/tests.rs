@@ -8,8 +8,8 @@ use tidelog_protocol::{Now, Random};
 use tidelog_storage::{MemoryDisk, Options, Store};
 
 use super::*;
-use crate::inquiry::LogReport;
 use crate::log::Command;
+use crate::recovery::inquiry::LogReport;
 
 /// All are well, and none says anything. It keeps what is sent to them.
 #[derive(Default)]

@@ -17,7 +17,7 @@ use crate::bootstrap;
 use crate::context::{Context, Effect};
 use crate::lookup::{Lookup, look_up};
 use crate::message::ControllerRequest;
-use crate::suspicion::registered_at;
+use crate::recovery::suspicion::registered_at;
 
 fn identify(call: CallId, identity: Identity, map: &Map) -> Response {
     let is_restored = identity

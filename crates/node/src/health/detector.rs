@@ -221,11 +221,11 @@ impl Detector {
     pub fn follow(&mut self, slow: &BTreeSet<NodeId>, silent: &BTreeSet<NodeId>, voters: &[NodeId]) {
         voters.clone_into(&mut self.voters);
         // An answer here outweighs that word, but a quiet link may not have been asked for long.
-        let doubted: Vec<_> =
+        let suspects: Vec<_> =
             silent.difference(&self.silent).copied().filter(|node| self.is_connected(*node)).collect();
         let returned = self.silent.difference(silent).copied().filter(|node| !self.is_reachable(*node));
-        let doubted: Vec<_> = doubted.into_iter().chain(returned).collect();
-        doubted.into_iter().for_each(|node| _ = self.want(node, Interest::Message));
+        let suspects: Vec<_> = suspects.into_iter().chain(returned).collect();
+        suspects.into_iter().for_each(|node| _ = self.want(node, Interest::Message));
         for (held, latest) in [(&mut self.quarantined, slow), (&mut self.silent, silent)] {
             if held != latest {
                 self.changed.extend(held.symmetric_difference(latest));
@@ -259,8 +259,8 @@ impl Detector {
         self.peers.get(&node).is_some_and(|peer| peer.liveness.is_wanted(self.now))
     }
 
-    pub fn shares_a_group(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.liveness.is_shared(self.now))
+    pub fn has_common_group(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.liveness.has_common_group(self.now))
     }
 
     pub fn on_connected(&mut self, node: NodeId) {
@@ -356,7 +356,7 @@ impl Detector {
             let round_trip = latency.take_longest_round_trip().min(now - self.woke_at);
             let others = long_frames
                 .iter()
-                .filter(|(other, _)| !self.zones.share_a_way(*other, node))
+                .filter(|(other, _)| !self.zones.have_common_way(*other, node))
                 .map(|(_, it)| *it);
             let excuse = arrival.excuse(others).min(self.gauge.longest_excuse(now, node));
             let is_late = round_trip >= usual.max(arrival.patience(now) + latency.allowance())
@@ -413,12 +413,12 @@ impl Detector {
     /// A peer has fallen silent, and it may be this node that is cut off. Quiet links would hide that for long, and
     /// clients would be kept waiting here. So the voters are checked now, and all if no other is being heard.
     fn check_for_isolation(&mut self) -> Vec<NodeId> {
-        let mut doubted: Vec<_> = self.voters.iter().copied().filter(|voter| *voter != self.me).collect();
+        let mut suspects: Vec<_> = self.voters.iter().copied().filter(|voter| *voter != self.me).collect();
         if !self.peers.values().any(|peer| peer.liveness.is_confirmed(self.now)) {
-            doubted.extend(self.connected());
+            suspects.extend(self.connected());
         }
-        doubted.iter().for_each(|node| _ = self.want(*node, Interest::Message));
-        doubted
+        suspects.iter().for_each(|node| _ = self.want(*node, Interest::Message));
+        suspects
     }
 
     fn set_down(&mut self, node: NodeId, is_down: bool) {
@@ -429,12 +429,12 @@ impl Detector {
         self.is_watching = true;
         self.changed.push(node);
         if is_down {
-            self.doubt_zone_of(node);
+            self.suspect_zone_of(node);
         }
     }
 
     /// Finds out whether `lost` has gone alone, unless another node of its zone has just answered.
-    fn doubt_zone_of(&mut self, lost: NodeId) {
+    fn suspect_zone_of(&mut self, lost: NodeId) {
         self.zones.on_lost(lost);
         let is_confirmed =
             |node| self.is_connected(node) && self.peers[&node].liveness.is_confirmed(self.now);

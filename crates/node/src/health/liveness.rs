@@ -19,7 +19,7 @@ use crate::MAINTENANCE_EVERY;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Interest {
     /// The two nodes share a group.
-    Shared,
+    CommonGroup,
     /// It is being sent an ack. It is the peer that waits for that, and that will look for another way.
     Ack,
     /// It is being sent any other message.
@@ -34,7 +34,7 @@ pub(super) struct Liveness {
     wanted_at: Instant,
     /// The map calls it silent too, and will say when it is back.
     is_given_up: bool,
-    shared_until: Instant,
+    common_group_until: Instant,
     watched_until: Instant,
     is_awaited: bool,
     heard_at: Option<Instant>,
@@ -49,7 +49,7 @@ impl Liveness {
             is_down: false,
             wanted_at: now,
             is_given_up: false,
-            shared_until: now,
+            common_group_until: now,
             watched_until: now,
             is_awaited: true,
             heard_at: None,
@@ -60,7 +60,7 @@ impl Liveness {
 
     pub fn want(&mut self, now: Instant, interest: Interest) {
         match interest {
-            Interest::Shared => self.shared_until = now + RECENT,
+            Interest::CommonGroup => self.common_group_until = now + RECENT,
             Interest::Ack => {}
             Interest::Message | Interest::Raft => self.await_answer(now),
         }
@@ -86,7 +86,10 @@ impl Liveness {
 
     /// Pings a peer that is not watched, if it is time that it was checked.
     pub fn check_if_due(&mut self, now: Instant) {
-        if self.is_shared(now) && !self.is_watched(now) && now - self.confirmed_at >= MAINTENANCE_EVERY * 2 {
+        if self.has_common_group(now)
+            && !self.is_watched(now)
+            && now - self.confirmed_at >= MAINTENANCE_EVERY * 2
+        {
             self.await_answer(now);
         }
     }
@@ -114,8 +117,8 @@ impl Liveness {
         now - self.wanted_at < if self.is_down && !self.is_given_up { IDLE_TIMEOUT } else { RECENT }
     }
 
-    pub fn is_shared(&self, now: Instant) -> bool {
-        now < self.shared_until
+    pub fn has_common_group(&self, now: Instant) -> bool {
+        now < self.common_group_until
     }
 
     pub fn is_watched(&self, now: Instant) -> bool {
@@ -170,7 +173,7 @@ mod tests {
 
     #[test]
     fn a_quiet_peer_is_checked_only_if_it_shares_a_group() {
-        for (interest, is_checked) in [(Interest::Shared, true), (Interest::Message, false)] {
+        for (interest, is_checked) in [(Interest::CommonGroup, true), (Interest::Message, false)] {
             let mut peer = answered(interest);
             peer.check_if_due(at(1900));
             assert!(!peer.needs_ping(at(1900)) && peer.silent_for(at(1900)).is_zero());
@@ -182,7 +185,7 @@ mod tests {
 
     #[test]
     fn silence_counts_from_the_first_unanswered_message() {
-        let mut peer = answered(Interest::Shared);
+        let mut peer = answered(Interest::CommonGroup);
         peer.want(at(1000), Interest::Message);
         peer.want(at(1600), Interest::Message);
         assert_eq!(peer.silent_for(at(1700)), ms(700));

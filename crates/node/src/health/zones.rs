@@ -48,7 +48,7 @@ impl Zones {
     }
 
     /// Whether the two are one node, or are together in another zone.
-    pub(super) fn share_a_way(&self, one: NodeId, other: NodeId) -> bool {
+    pub(super) fn have_common_way(&self, one: NodeId, other: NodeId) -> bool {
         one == other || (!self.is_near(one) && self.zone_of(one) == self.zone_of(other))
     }
 

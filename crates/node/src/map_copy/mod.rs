@@ -2,6 +2,7 @@
 //!
 //! It takes changes only on top of the map that they follow, and a whole map only if that follows from it or has left it behind.
 
+mod reopened;
 mod spreading;
 
 use std::collections::VecDeque;
@@ -11,9 +12,10 @@ use tidelog_control::{Change, Kinship, Map, Point, Standing};
 use tidelog_protocol::{LogId, LogPosition, PartitionId, codec, marks};
 use tidelog_storage::{Entry, Log, Snapshot, Store};
 
+pub(crate) use self::reopened::ReopenedFiles;
+use self::reopened::survivor_by;
 use self::spreading::Spreading;
 use crate::message::MapUpdate;
-use crate::partitions::{ReopenedFiles, survivor_by};
 
 /// How many changes are kept for nodes that are behind. Anyone further back is sent the whole map.
 const RECENT_CHANGES: usize = 2048;

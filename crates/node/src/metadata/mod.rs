@@ -1,6 +1,6 @@
 //! The metadata group, and the controller that runs wherever it is led.
 
-mod history;
+mod recovery;
 mod requests;
 
 use std::collections::{BTreeSet, VecDeque};

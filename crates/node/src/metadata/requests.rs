@@ -93,7 +93,7 @@ impl MetadataHost {
                 for (id, ending) in
                     office.controller.holdings_wanted(now, map, (report.member.id, report.boot))
                 {
-                    cx.peers.post(report.member.id, PeerMessage::WantShare(id, ending));
+                    cx.peers.post(report.member.id, PeerMessage::WantHolding(id, ending));
                 }
                 office.controller.on_report(now, map, report, orders);
             }
@@ -103,7 +103,9 @@ impl MetadataHost {
             ControllerRequest::Survivors(node, boot, logs) => {
                 office.controller.on_survivors(node, boot, logs)
             }
-            ControllerRequest::Share(run, of, share) => office.controller.on_holding(now, run, of, share),
+            ControllerRequest::Holding(run, of, holding) => {
+                office.controller.on_holding(now, run, of, holding)
+            }
             ControllerRequest::Copied(partitions) => office.controller.on_copied(partitions),
             ControllerRequest::HandedOn(node, files) => {
                 let is_news = |id: &_| map.node(node).is_some() && !map.should_hold(node, *id);

@@ -2,11 +2,9 @@
 
 mod access;
 mod dispatch;
-mod doubts;
-mod histories;
 mod inspect;
+mod recovery;
 mod scouting;
-mod waking;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,34 +17,35 @@ use tidelog_protocol::timing::{ACK_TIMEOUT, HEARTBEAT};
 use tidelog_protocol::{Headroom, Instant, Member, Now, Random, frame};
 use tidelog_storage::{Disk, Done, Fatal, Job, OpenError, SLOW_SYNC, Store};
 
-pub use self::waking::Suspended;
+pub use self::recovery::waking::Suspended;
+use self::recovery::{histories, waking};
 use crate::admission::{Admission, Budget, Pace};
 use crate::batching::{Aligned, Batcher};
 use crate::clients::Clients;
 use crate::context::Context;
-use crate::departure::Departure;
 use crate::forwarding::Forwarding;
 use crate::founding::SeedCheck;
 use crate::groups::CoordinatorShards;
 use crate::health::Load;
-use crate::identity::IdentityCheck;
 use crate::laggards::Laggards;
 use crate::map_copy::MapCopy;
 use crate::message::{ControllerRequest, PeerMessage};
 use crate::metadata::MetadataHost;
 use crate::partitions::{Files, Partitions};
 use crate::peers::Peers;
+use crate::recovery::departure::Departure;
+use crate::recovery::identity::IdentityCheck;
+use crate::recovery::roll_call::RollCall;
+use crate::recovery::send_off::SendOffs;
+use crate::recovery::suspicion::Suspicion;
+use crate::recovery::witness::{Claims, Farewell, LastWords};
 use crate::reporting::Reporter;
-use crate::roll_call::RollCall;
 use crate::routing::{Cells, Parking, Router};
-use crate::send_off::SendOffs;
-use crate::suspicion::Suspicion;
 use crate::version::VersionCheck;
-use crate::witness::{Claims, Farewell, LastWords};
 use crate::{Config, MAINTENANCE_EVERY, ReadBudget, Wait, bootstrap, brokers};
 
 /// The map and group state change slowly, and are replayed in one go.
-const SMALL_SNAPSHOT_SHARE: u64 = 16;
+const SMALL_SNAPSHOT_DIVISOR: u64 = 16;
 
 /// One node. See the [crate's introduction](crate).
 pub struct Node {
@@ -73,7 +72,7 @@ pub struct Node {
     laggards: Laggards,
     seed_check: SeedCheck,
     roll_call: RollCall,
-    keeping: crate::backups::Keeping,
+    keeping: crate::recovery::backups::Keeping,
     sleep: waking::Sleep,
     /// When a peer was last heard to have no newer map, or else when this node started.
     map_compared_at: Instant,
@@ -95,10 +94,10 @@ impl Node {
         let mut store = Store::open(disk.clone(), budget.fit(config.storage), &mut random)?;
         let me = Member { id: store.node(), address: config.advertise.clone() };
         let suspicion = Suspicion::at_start(&config, &mut store);
-        let snapshot_after_bytes = config.tuning.snapshot_after_bytes / SMALL_SNAPSHOT_SHARE;
-        crate::backups::at_start(&config, &mut store);
+        let snapshot_after_bytes = config.tuning.snapshot_after_bytes / SMALL_SNAPSHOT_DIVISOR;
+        crate::recovery::backups::at_start(&config, &mut store);
         let map = MapCopy::load(&mut store, snapshot_after_bytes);
-        crate::salvage::at_start(&*disk, &store, map.map())?;
+        crate::recovery::salvage::at_start(&*disk, &store, map.map())?;
         let bootstrap = bootstrap::load(&store).or_else(|| map.map().bootstrap().cloned());
         let archive = Archive::new(&mut store, config.archive, Random::from_rng(&mut random));
         let seeds = config.seeds.iter().filter(|seed| **seed != config.advertise).cloned().collect();
@@ -131,7 +130,7 @@ impl Node {
             laggards: Laggards::default(),
             seed_check: SeedCheck::default(),
             roll_call: RollCall::load(&store),
-            keeping: crate::backups::Keeping::new(config.control.keep_after_boot),
+            keeping: crate::recovery::backups::Keeping::new(config.control.keep_after_boot),
             sleep: Default::default(),
             map_compared_at: now.instant,
             cx: Context {
@@ -220,7 +219,8 @@ impl Node {
         } else if self.cx.peers.transport().owns(conn) {
             self.on_peer_frame(conn, body, net);
         } else if self.send_offs.owns(conn) {
-            self.send_offs.on_frame(body, self.map.map(), &mut self.cx);
+            let Context { suspicion, tiering, peers, .. } = &mut self.cx;
+            self.send_offs.on_frame(body, self.map.map(), &suspicion.misgivings.given_up, tiering, peers);
         } else if self.identity.owns(conn) {
             self.identity.on_frame(conn, body, &self.cx.store, net);
         } else {
@@ -232,7 +232,7 @@ impl Node {
     fn turn_tiering(&mut self) -> Instant {
         let (cx, leading) = (&mut self.cx, self.metadata.term_in_office());
         let Some(bootstrap) = &cx.peers.transport().bootstrap else { return Instant::NEVER };
-        let is_real = crate::backups::review(self.map.map(), &mut cx.store);
+        let is_real = crate::recovery::backups::review(self.map.map(), &mut cx.store);
         let leaders_links = leading.map(|_| cx.peers.transport());
         let keeping = self.keeping.review(cx.now.instant, self.map.map(), leaders_links, &mut cx.store);
         cx.tiering.turn(cx.now, self.map.map(), bootstrap, (leading, is_real, keeping), &cx.store)

@@ -22,9 +22,9 @@ impl Node {
     }
 
     /// `request` is about to take `hop`.
-    pub(super) fn scout_if_in_doubt(&mut self, request: &PartitionRequest, hop: Hop) {
+    pub(super) fn scout_if_unproven(&mut self, request: &PartitionRequest, hop: Hop) {
         if let (Hop::Relay(relay), Task::Ask(_, partition, _)) = (hop, &request.task)
-            && self.cx.router.is_in_doubt(self.cx.now.instant, *partition)
+            && self.cx.router.is_unproven(self.cx.now.instant, *partition)
         {
             self.scout(*partition, relay);
         }

@@ -9,7 +9,7 @@ use tidelog_storage::Store;
 
 use crate::context::Context;
 use crate::message::PeerMessage;
-use crate::suspicion::registered_at;
+use crate::recovery::suspicion::registered_at;
 
 /// After a start, writes wait for logs to be replayed, and nothing but health waits for files to be checked. So
 /// replay has the disk to itself, unless it takes this long.

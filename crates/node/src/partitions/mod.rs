@@ -4,15 +4,10 @@
 mod advancing;
 mod commit_waits;
 mod files;
-mod forced;
-mod forks;
-mod gathering;
-mod heirs;
-mod left_behind;
 mod reconcile;
+mod recovery;
 mod redirects;
 mod released;
-mod reopened;
 mod replicas;
 mod supply;
 mod tables;
@@ -32,19 +27,16 @@ use tidelog_storage::{Event, Progress, Store, Upkeep};
 
 use self::commit_waits::CommitWaits;
 pub(crate) use self::files::Files;
-pub(crate) use self::forced::remains_of;
-use self::forks::Forks;
-use self::heirs::Heirs;
-pub(crate) use self::heirs::TableMessage;
-use self::left_behind::LeftBehind;
+use self::recovery::forks::Forks;
+use self::recovery::heirs::Heirs;
 use self::redirects::Redirects;
-use self::reopened::Reopened;
-pub(crate) use self::reopened::{ReopenedFiles, survivor_by};
 use self::replicas::Replicas;
 use self::tables::Tables;
 use crate::admission::Budget;
 use crate::context::Context;
 use crate::message::Shortage;
+use crate::recovery::left_behind::{self, LeftBehind};
+use crate::recovery::reopened::Reopened;
 
 pub(crate) struct Partitions {
     tuning: Tuning,

@@ -11,10 +11,10 @@ use tidelog_protocol::{Child, Instant, LogId, Partition, PartitionId, marks};
 use tidelog_replica::{Replica, Spec};
 
 use super::Partitions;
-use super::heirs::{as_heir, heed_waivers};
+use super::recovery::heirs::{as_heir, heed_waivers};
 use crate::context::{Context, Effect};
 use crate::map_copy::Touched;
-use crate::suspicion::registered_at;
+use crate::recovery::suspicion::registered_at;
 
 impl Partitions {
     /// Acts on whatever has changed in the map.

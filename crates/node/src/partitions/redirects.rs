@@ -1,4 +1,4 @@
-//! Requests for a partition that has ended: saying which records in doubt it holds, and where the rest go.
+//! Requests for a partition that has ended: saying which unconfirmed records it holds, and where the rest go.
 
 use tidelog_control::{Map, Standing};
 use tidelog_protocol::net::ConnId;

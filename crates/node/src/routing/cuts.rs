@@ -20,9 +20,9 @@ const CHECKED_AT_ONCE: usize = 5;
 const FEWEST_STRANGERS: usize = 16;
 const WITNESSES: usize = 12;
 /// A cut that follows no zone can leave nearly all of so few on the smaller side, by chance.
-const WITNESSES_IN_DOUBT: usize = 4 * WITNESSES;
+const MORE_WITNESSES: usize = 4 * WITNESSES;
 /// With so many of those lost, a node may still be on the smaller side.
-const CLOSE_CALL: RangeInclusive<usize> = 20..=WITNESSES_IN_DOUBT / 2;
+const CLOSE_CALL: RangeInclusive<usize> = 20..=MORE_WITNESSES / 2;
 
 impl Router {
     /// A node to take a message to one that is down. One drawn at random is often on this side of the cut.
@@ -49,10 +49,10 @@ impl Router {
         let lost = |count| self.drawn_evenly(count).filter(|node| !health.is_reachable(*node)).count();
         self.drawn_evenly(if !(1..=WITNESSES / 2).contains(&lost(WITNESSES)) {
             WITNESSES
-        } else if !CLOSE_CALL.contains(&lost(WITNESSES_IN_DOUBT)) {
-            WITNESSES_IN_DOUBT
+        } else if !CLOSE_CALL.contains(&lost(MORE_WITNESSES)) {
+            MORE_WITNESSES
         } else {
-            WITNESSES_IN_DOUBT * 4
+            MORE_WITNESSES * 4
         })
     }
 
@@ -62,7 +62,7 @@ impl Router {
         (0..count).map(move |n| others[(shift + n * others.len() / count) % others.len()])
     }
 
-    /// Whether a doubted node may be checked now. When a zone is lost every partition has some, and checking them all would
+    /// Whether a suspect node may be checked now. When a zone is lost every partition has some, and checking them all would
     /// have each entry node dial the whole cluster. So only as many strangers are dialled in a second as a cell has nodes.
     pub fn may_check(&mut self, now: Instant, node: NodeId, health: &Detector) -> bool {
         if health.knows(node) || seems_lost(node, health) {
@@ -91,10 +91,10 @@ impl Router {
     }
 
     /// The members of `group` to check at once. Trying them in turn would take longer than a client stays.
-    pub fn doubted_members<'a>(&self, group: &'a [NodeId], health: &Detector) -> &'a [NodeId] {
-        let is_in_doubt =
+    pub fn suspect_members<'a>(&self, group: &'a [NodeId], health: &Detector) -> &'a [NodeId] {
+        let may_be_cut_off =
             !health.reaches_most_voters() || group.iter().any(|member| seems_lost(*member, health));
-        if is_in_doubt { group } else { &[] }
+        if may_be_cut_off { group } else { &[] }
     }
 
     /// Whether this node has lost its first two relays to `node`, and is in touch with nobody in that cell.
@@ -107,7 +107,7 @@ impl Router {
 
     /// If a relay has been lost and the next has never answered, many may be behind one cut, and each would cost a
     /// retry to rule out. So several are to be checked at once, and the replicas too.
-    pub fn doubted_relays(&self, log: LogId, replicas: &[NodeId], health: &Detector) -> Vec<NodeId> {
+    pub fn suspect_relays(&self, log: LogId, replicas: &[NodeId], health: &Detector) -> Vec<NodeId> {
         let relays = self.relays_for(log, replicas, health).map_or(&[][..], |(_, relays)| relays);
         let (lost, rest) =
             relays.split_at(relays.iter().take_while(|node| seems_lost(**node, health)).count());

@@ -21,7 +21,7 @@ pub(super) struct Scouting {
     began_at: FastMap<PartitionId, Instant>,
     proven: FastMap<PartitionId, (NodeId, Instant)>,
     /// Until when it is remembered that a relay has referred a question, which does not say for what partition.
-    doubted_until: Instant,
+    cut_suspected_until: Instant,
 }
 
 impl Scouting {
@@ -65,11 +65,11 @@ impl Router {
     pub fn on_referral(&mut self, now: Instant, peer: NodeId) {
         self.on_refusal(now, peer);
         self.scouting.proven.retain(|_, (relay, _)| *relay != peer);
-        self.scouting.doubted_until = now + RECENT;
+        self.scouting.cut_suspected_until = now + RECENT;
     }
 
     /// Whether a question about `partition` should have scouts go with it.
-    pub fn is_in_doubt(&self, now: Instant, partition: PartitionId) -> bool {
-        now < self.scouting.doubted_until && !self.scouting.proven.contains_key(&partition)
+    pub fn is_unproven(&self, now: Instant, partition: PartitionId) -> bool {
+        now < self.scouting.cut_suspected_until && !self.scouting.proven.contains_key(&partition)
     }
 }

@@ -244,8 +244,8 @@ impl Transport {
     /// Gives up on overdue dials, and looks at what the network has taken.
     ///
     /// Two followers have nothing to say to each other, but each keeps the other's watermark. So each peer that
-    /// `shares_a_group` is told of a new one now and then.
-    pub fn tick(&mut self, shares_a_group: impl Fn(NodeId) -> bool, net: &mut dyn Network) {
+    /// `has_common_group` is told of a new one now and then.
+    pub fn tick(&mut self, has_common_group: impl Fn(NodeId) -> bool, net: &mut dyn Network) {
         let (mut overdue, mut untold) = (Vec::new(), Vec::new());
         self.waiting_bytes = 0;
         for (&node, link) in &mut self.links {
@@ -254,7 +254,7 @@ impl Transport {
             overdue.extend(link.take_overdue_dial(self.now));
             let is_stale =
                 link.told.is_some_and(|(told, at)| told != self.watermark && self.now - at >= BACKOFF);
-            link.owes_envelope |= is_stale && shares_a_group(node);
+            link.owes_envelope |= is_stale && has_common_group(node);
             untold.extend(link.owes_envelope.then_some(node));
         }
         overdue.into_iter().for_each(|conn| self.close(conn, net));

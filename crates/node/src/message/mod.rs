@@ -1,0 +1,115 @@
+//! What nodes say to each other.
+//!
+//! The one that dials sends a greeting and a [`Hello`], and the other answers with its own. After that,
+//! each frame is an [`Envelope`] followed by the [`PeerMessage`]s of one turn, whichever groups and clients
+//! they are for. A turn with many records makes several frames.
+
+mod controller;
+mod health;
+mod link;
+mod recovery;
+pub(crate) mod witness;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidelog_control::Cause;
+use tidelog_protocol::wire::{Call, Caller, GroupRequest, Request, WriteAcks, Writes};
+use tidelog_protocol::{Ending, LogId, NodeId, PartitionId, TimeOfDay};
+use tidelog_replica::{Answer, PartitionRequest, Signal, Task};
+
+pub(crate) use self::controller::{ControllerRequest, MapUpdate};
+pub(crate) use self::health::{DiskTimes, Heartbeat, Timing};
+pub(crate) use self::link::{ANY_SEED, EDITION, Envelope, Fragment, FragmentBody, GIVEN_UP, Hello, Sighting};
+pub(crate) use self::recovery::{Notices, TableMessage, TablePart};
+
+/// Requests pass an entry node, perhaps a follower or two, and reach the leader. More is a loop.
+pub(crate) const MAX_HOPS: u8 = 4;
+/// Two nodes that are each partly cut off may have no neighbour in common.
+pub(crate) const MAX_DETOURS: u8 = 2;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum PeerMessage {
+    /// Between the replicas of a group.
+    Raft(LogId, tidelog_consensus::Message),
+    /// On its way to a partition's leader.
+    PartitionRequest(PartitionRequest),
+    /// On its way back to a client of the receiver.
+    Answer(Caller, Answer),
+    /// "That node leads this: next time, go the shortest way to it."
+    Leader(LogId, NodeId),
+    /// Between the partitions in a reshard.
+    Signal(PartitionId, Signal),
+    /// An encoded answer or signal for that node, which the sender cannot reach, and its detours so far.
+    Detour(NodeId, u8, Bytes),
+    /// "This client is held up by a reshard, and has forwarded a signal across a cut."
+    Forwarder(Caller),
+    /// On its way to the leader of the metadata group, after so many hops.
+    ControllerRequest(u8, Box<ControllerRequest>),
+    /// On its way to a coordinator of consumer groups, after so many hops.
+    GroupCall(u8, Call, Box<GroupRequest>),
+    /// "I know of nobody who leads this coordinator shard: try another of its voters."
+    NoCoordinator(u32),
+    /// From the controller: hand this leadership to that node.
+    TransferLeadership(LogId, NodeId),
+    /// From the controller, in answer to a report: the time by which keys age.
+    Time(TimeOfDay),
+    /// "Send me what follows this index of the map."
+    WantMap(u64),
+    /// Some of the map.
+    Map(MapUpdate),
+    /// Part of a large map or snapshot, or the ack of one.
+    Fragment(Fragment),
+    /// About copying or repairing a partition's file.
+    Archive(tidelog_archive::Message),
+    /// "My tables have outgrown my memory."
+    Shortage(Shortage),
+    /// A `PartitionRequest` on its first hop, for the sender's own clients. Since [`Version::DIRECT_WRITES`].
+    DirectWrites(Writes),
+    /// An `Answer` for the receiver's own clients. Since [`Version::DIRECT_WRITES`].
+    DirectAcks(WriteAcks),
+    /// About the tables of an heir's ancestor. Since [`Version::SAFEGUARDS`].
+    Tables(TableMessage),
+    /// Between a node that stops or has started, and its witnesses. Since [`Version::SAFEGUARDS`].
+    Witness(witness::Message),
+    /// From the controller, in answer to a report: the nodes that have been given up. Since [`Version::SAFEGUARDS`].
+    GivenUp(Vec<NodeId>),
+    /// About whether the store has some objects. Since [`Version::SAFEGUARDS`], and before it between builds that speak it.
+    Look(tidelog_tiering::Look),
+    /// The sender is timing its link, and wants an answer. Since [`Version::SAFEGUARDS`].
+    Padding(Bytes),
+    /// That answer.
+    PaddingArrived,
+    /// From the controller, which cannot fetch the pages of the map that this call needs. Since [`Version::SAFEGUARDS`].
+    Listing(Call, Box<Request>),
+    /// On behalf of a node that was given up. Since [`Version::SAFEGUARDS`].
+    WantHistory(PartitionId),
+    /// The answer, from a holder that has one.
+    History(PartitionId, tidelog_storage::History),
+    /// Goes ahead of all that the metadata group and the shards say while a branch is due. Since [`Version::SAFEGUARDS`].
+    Causes(Vec<Cause>),
+    /// "A node is in touch with a fork of our history, whose latest branch has this index." Since [`Version::SAFEGUARDS`].
+    Disputed(u64),
+    /// From the controller: "what have you of the sealed partition that has this ending?" Since [`Version::SAFEGUARDS`].
+    WantHolding(PartitionId, Ending),
+}
+
+impl PeerMessage {
+    /// The runs of records inside it, in order.
+    pub fn records(&self) -> impl Iterator<Item = &Bytes> {
+        let (blocks, writes) = match self {
+            Self::Raft(_, message) => (Some(message.blocks()), None),
+            Self::PartitionRequest(PartitionRequest { task: Task::Write(writes), .. })
+            | Self::DirectWrites(writes) => (None, Some(&writes.encoded)),
+            _ => (None, None),
+        };
+        blocks.into_iter().flatten().chain(writes)
+    }
+}
+
+/// What a node that is short of memory asks of its partitions' leaders.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Shortage {
+    pub refuses_new_keys: bool,
+    /// Partitions with this many sessions should roll.
+    pub too_many_producers: Option<usize>,
+}

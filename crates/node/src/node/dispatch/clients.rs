@@ -1,0 +1,90 @@
+//! Frames from this node's own clients.
+
+use tidelog_protocol::net::{ConnId, Network};
+use tidelog_protocol::wire::{Call, ClientFrame, Greeting, NodeFrame, Push, Request, Response, Role};
+
+use crate::admission::Payer;
+use crate::batching::MAX_BACKLOG_BYTES;
+use crate::node::Node;
+use crate::node::recovery::histories;
+use crate::{clients, signals};
+
+impl Node {
+    pub(in crate::node) fn on_greeting(&mut self, conn: ConnId, body: &[u8], net: &mut dyn Network) {
+        match Greeting::accept(body) {
+            Ok(Role::Client) => self.clients.on_greeted(conn),
+            Ok(Role::Node) => self.cx.peers.on_greeted(conn),
+            Err(why) => self.dismiss(conn, &why.to_string(), net),
+        }
+    }
+
+    pub(in crate::node) fn on_client_frame(
+        &mut self,
+        payer @ (_, conn): Payer,
+        body: &[u8],
+        net: &mut dyn Network,
+    ) {
+        let (now, caller) = (self.cx.now.instant, clients::caller_on(conn, &self.cx));
+        let (is_held, feeds) = (self.is_held(), self.partitions.feeds_mut());
+        self.batcher.on_client_frame(conn);
+        match ClientFrame::decode(body) {
+            Ok(frame) if is_held && !histories::is_for_an_operator(&frame) => {
+                self.dismiss(conn, histories::HELD, net)
+            }
+            Ok(ClientFrame::Produce(batches)) => {
+                if self.on_batches(conn, &batches).is_err() {
+                    self.dismiss(conn, "that frame holds a malformed batch", net)
+                }
+            }
+            Ok(ClientFrame::Call(..)) if net.backlog(conn) > MAX_BACKLOG_BYTES => {
+                self.dismiss(conn, "read your answers", net)
+            }
+            Ok(ClientFrame::Call(id, _)) if !self.admission.may_call(now, payer, body.len()) => {
+                let refusal =
+                    tidelog_protocol::wire::Refusal::Unavailable("this node is short of memory".into());
+                self.cx.reply(Call { caller, id }, Err(refusal))
+            }
+            Ok(ClientFrame::Call(id, Request::Waits)) => {
+                let waits = self.waits();
+                self.cx.reply(Call { caller, id }, Ok(Response::Waits(waits)))
+            }
+            Ok(ClientFrame::Call(id, Request::GiveUp(what))) => {
+                let reply = self.give_up(what, net);
+                self.cx.reply(Call { caller, id }, reply)
+            }
+            Ok(ClientFrame::Call(id, request)) => {
+                self.clients.on_call(Call { caller, id }, request, self.map.map(), &mut self.cx)
+            }
+            Ok(ClientFrame::Subscribe(subscription)) => {
+                let stream = self.map.map().stream_of(subscription.partition);
+                if stream.is_some_and(|stream| subscription.id.names_another(stream)) {
+                    return net.send(conn, &NodeFrame::Push(subscription.id, Push::Elsewhere));
+                }
+                feeds.subscribe(now, conn, (&subscription, stream), net)
+            }
+            Ok(ClientFrame::Credit(id, bytes)) => feeds.credit(now, conn, id, bytes),
+            Ok(ClientFrame::Unsubscribe(id)) => feeds.unsubscribe(conn, id),
+            Ok(ClientFrame::Forwarded(bytes)) => {
+                signals::on_forwarded(caller, &bytes, &self.map, &mut self.cx)
+            }
+            Ok(ClientFrame::Ping) => self.answer(caller, NodeFrame::Pong.into()),
+            Ok(ClientFrame::Gather(count)) => self.batcher.gather_acks(conn, count),
+            Err(undecoded) => match undecoded.answer() {
+                Some(refusal) => net.send(conn, &refusal),
+                None => self.dismiss(conn, "that frame is not a request that this node knows", net),
+            },
+        }
+    }
+
+    pub(in crate::node) fn dismiss(&mut self, conn: ConnId, why: &str, net: &mut dyn Network) {
+        tracing::debug!(conn = conn.0, why, "closing a client's connection");
+        net.send(conn, &NodeFrame::Goodbye(why.into()));
+        net.close(conn);
+        self.forget_client(conn);
+    }
+
+    pub(in crate::node) fn forget_client(&mut self, conn: ConnId) {
+        self.clients.on_closed(conn);
+        self.partitions.feeds_mut().on_closed(conn);
+    }
+}

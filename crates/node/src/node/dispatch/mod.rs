@@ -1,0 +1,7 @@
+//! Getting each frame, message and effect to the part that it is for.
+
+mod clients;
+mod groups;
+mod links;
+mod messages;
+mod writes;

@@ -1,0 +1,5 @@
+//! Where [`recovery`](crate::recovery) acts on the whole node.
+
+mod doubt;
+pub(super) mod histories;
+pub(super) mod waking;

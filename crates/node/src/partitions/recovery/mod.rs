@@ -1,0 +1,6 @@
+//! Where [`recovery`](crate::recovery) acts on partitions: forced seals, logs that may have forked, and heirs.
+
+mod forced;
+pub(super) mod forks;
+mod gathering;
+pub(super) mod heirs;

@@ -1,0 +1,91 @@
+//! Queueing messages for peers, and sending them at the end of a turn.
+
+use tidelog_control::Map;
+use tidelog_protocol::NodeId;
+use tidelog_protocol::net::Network;
+use tidelog_replica::Answer;
+use tidelog_storage::Store;
+
+use super::Peers;
+use crate::admission::Budget;
+use crate::health::Interest;
+use crate::message::PeerMessage;
+
+impl Peers {
+    /// Has `message` sent at the end of this turn. It is dropped if `to` cannot take it.
+    pub fn post(&mut self, to: NodeId, message: PeerMessage) {
+        if self.enqueue(to, message) {
+            self.flush_soon(to);
+        }
+    }
+
+    /// Posts a message of version 3, which below that version goes only to a run that is known to speak it.
+    pub fn post_if_understood(&mut self, to: NodeId, message: PeerMessage, map: &Map) {
+        let is_known_run = || self.transport.boot_of(to) == map.node(to).map(|it| it.boot);
+        if map.has_safeguards() || map.speaks_safeguards(to) && is_known_run() {
+            self.post(to, message);
+        }
+    }
+
+    /// As [`post`](Self::post), but it waits for the next envelope to `to`. Returns whether it does.
+    pub fn enqueue(&mut self, to: NodeId, message: PeerMessage) -> bool {
+        if to == self.me {
+            self.to_self.push_back(message);
+            return false;
+        }
+        let (interest, carries_records) = match &message {
+            PeerMessage::Raft(_, raft) => (Interest::Raft, raft.carries_records()),
+            PeerMessage::Answer(_, Answer::Acks(acks)) if acks.are_saved() => (Interest::Ack, false),
+            _ => (Interest::Message, false),
+        };
+        let is_reachable = self.detector.want(to, interest);
+        if is_reachable && !self.transfers.send_if_large(self.now, to, &message) {
+            let message = self.transport.shorten(to, message);
+            self.transport.enqueue(to, message, self.budget.for_one_peer(carries_records));
+        }
+        is_reachable
+    }
+
+    /// Has all that waits for `node` sent at the end of this turn.
+    pub fn flush_soon(&mut self, node: NodeId) {
+        self.transport.wake(node);
+    }
+
+    pub fn flush(&mut self, store: &Store, map: &Map, net: &mut dyn Network) {
+        for (to, fragment) in self.transfers.take_fragments() {
+            self.post(to, PeerMessage::Fragment(fragment));
+        }
+        if std::mem::take(&mut self.spoke_raft) {
+            self.transport.watermark = store.watermark();
+        }
+        self.has_records_to_release = self.transport.release_records(net);
+        while let Some((node, has_mail)) = self.transport.next_ready() {
+            if let Some(has_mail) = has_mail {
+                let disk = self.disk.times(self.now, self.detector.is_slow(self.me));
+                if let Some(heartbeat) = self.detector.heartbeat(node, has_mail, disk) {
+                    self.transport.send(node, heartbeat, net);
+                }
+            } else if self.detector.is_wanted(node) {
+                let address = map.member(node).map(|member| &member.address);
+                self.transport.dial(node, address, self.detector.has_common_group(node), net);
+            }
+        }
+    }
+
+    pub fn has_room_to_relay(&self, to: NodeId) -> bool {
+        self.budget.may_relay(self.transport.waiting_bytes_for(to), self.transport.waiting_bytes())
+    }
+
+    pub fn admit_bulk(&mut self, to: NodeId, bytes: usize) -> bool {
+        self.transport.admit_bulk(to, bytes)
+    }
+
+    /// The memory held by what waits to be sent.
+    pub fn waiting_bytes(&self) -> usize {
+        self.transport.waiting_bytes()
+    }
+
+    pub fn set_budget(&mut self, budget: Budget) {
+        self.budget = budget;
+    }
+}

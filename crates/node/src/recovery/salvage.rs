@@ -1,0 +1,363 @@
+//! Reading a stopped node's folder for `tidelog salvage`. Its logs are only read, as for a forced seal.
+//!
+//! A restore takes a salvaged folder for all that its node ever acknowledged. So the folder is marked before its list
+//! is published, and a node starts on a marked folder only once that list has been [withdrawn](Salvage::withdraw).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::Rng;
+use tidelog_consensus::{Committed, StateMachine, replay_uncommitted};
+use tidelog_control::{Attempt, COORDINATOR_SHARDS, Folder, Map, Remains, Salvaged, Standing};
+use tidelog_protocol::wire::Commits;
+use tidelog_protocol::{ClusterId, LogId, Partition, PartitionId, Random, codec};
+use tidelog_replica::{Spec, SurvivingLog};
+use tidelog_storage::{Accepted, Disk, Export, FileName, OpenError, Store, WriteError};
+use tidelog_tiering::{Bucket, Catalogue, salvage, verify};
+
+use crate::Config;
+use crate::map_copy::MapCopy;
+use crate::recovery::remains::remains_of;
+use crate::recovery::salvage_marker::Marker;
+use crate::recovery::suspicion;
+use crate::shard_state::ShardState;
+
+/// A folder that is being salvaged.
+pub struct Salvage {
+    disk: Arc<dyn Disk>,
+    store: Store,
+    accepted: Accepted,
+    map: Map,
+    cluster: ClusterId,
+    attempt: Attempt,
+    chunk_bytes: usize,
+    marker: Marker,
+    may_claim: bool,
+    /// The operator says that the folder may have gone back in time.
+    is_old: bool,
+}
+
+/// What a salvage has done.
+#[derive(Debug)]
+pub struct SalvageReport {
+    /// What went to the store.
+    pub folder: Folder,
+    /// How many records it has put in each partition's `set-aside` file.
+    pub set_aside: BTreeMap<PartitionId, u64>,
+    /// How many it had no room for. They are still in their logs.
+    pub without_room: BTreeMap<PartitionId, u64>,
+    /// The partitions whose objects are missing or damaged, and that its files could not mend.
+    pub unmended: Vec<PartitionId>,
+}
+
+/// Why a folder cannot be salvaged.
+#[derive(Debug, thiserror::Error)]
+pub enum SalvageError {
+    /// It cannot be opened.
+    #[error(transparent)]
+    Open(#[from] OpenError),
+    /// It is not one that this is for.
+    #[error("{0}")]
+    Unfit(&'static str),
+    /// The store has failed.
+    #[error("cannot use the object store: {0}")]
+    Store(#[from] tidelog_tiering::Error),
+}
+
+impl Salvage {
+    /// Opens the folder. This blocks.
+    pub fn open(disk: Arc<dyn Disk>, config: &Config, random: &mut Random) -> Result<Self, SalvageError> {
+        // Opening any other would make it a new node's.
+        if !disk.list().map_err(OpenError::from)?.iter().any(|file| matches!(file, FileName::Manifest(_))) {
+            return Err(SalvageError::Unfit(
+                "it is not a node's folder: give the --dir that the node ran with",
+            ));
+        }
+        let (mut store, accepted) = Store::open_to_salvage(disk.clone(), config.storage, random)?;
+        let map = MapCopy::load(&mut store, u64::MAX).map().clone();
+        let Some(cluster) = map.bootstrap().map(|it| it.cluster) else {
+            return Err(SalvageError::Unfit("its node knew of no cluster"));
+        };
+        let marker = Marker::read(&*disk)?;
+        let (attempt, chunk_bytes) = (salvage::attempt(&map, random.random()), config.tiering.chunk_bytes);
+        Ok(Self {
+            disk,
+            store,
+            accepted,
+            map,
+            cluster,
+            attempt,
+            chunk_bytes,
+            marker,
+            may_claim: false,
+            is_old: config.suspect_disk,
+        })
+    }
+
+    /// Settles which store it is for. Only a store that the operator has `named` may be an empty one.
+    pub fn aimed_at(mut self, named: Option<&str>) -> Result<Self, SalvageError> {
+        let known = self.map.store_url().or(Some(&*self.marker.url).filter(|url| !url.is_empty()));
+        self.marker.url = match (known, named) {
+            (Some(known), Some(named)) if known != named => {
+                return Err(SalvageError::Unfit(
+                    "it belongs with another object store: leave --object-store out",
+                ));
+            }
+            (Some(url), _) | (_, Some(url)) => url.into(),
+            (None, None) => {
+                return Err(SalvageError::Unfit(
+                    "its node knew of no object store: name one with --object-store",
+                ));
+            }
+        };
+        Ok(Self { may_claim: named.is_some(), ..self })
+    }
+
+    /// Whether a folder has been salvaged, and that has not been withdrawn.
+    pub fn is_marked(disk: &dyn Disk) -> Result<bool, OpenError> {
+        Ok(disk.list()?.contains(&FileName::Salvaged))
+    }
+
+    /// The store that it is [aimed at](Self::aimed_at).
+    pub fn url(&self) -> &str {
+        &self.marker.url
+    }
+
+    /// Uploads whatever the store lacks, and then the list of it. This blocks between its requests.
+    pub async fn upload(mut self, bucket: &dyn Bucket) -> Result<SalvageReport, SalvageError> {
+        self.check_store(bucket).await?;
+        let is_intact = !self.is_old && !self.store.was_damaged() && !suspicion::is_suspect(&self.store);
+        let mut folder = Folder { is_intact, ..self.empty_folder() };
+        // Without a majority, a restore keeps only what is known to be committed. That is listed as a second, older folder.
+        let (mut without_tails, second_attempt) = (self.empty_folder(), Attempt(self.attempt.0 + 1));
+        let mut tails = Vec::new();
+        for id in self.map.placed_on(folder.node).collect::<Vec<_>>() {
+            let Some((mut log, export)) = self.read(id, u64::MAX) else { continue };
+            if log.tail_records() > 0
+                && let Some((cut, export)) = self.read(id, log.committed.position.index)
+            {
+                tails.push((id, log.committed, log.tail_records()));
+                let mut object = None;
+                if let Some(export) = export {
+                    object =
+                        salvage::upload(bucket, (id, second_attempt), cut.remains.ending, export).await?;
+                }
+                without_tails.logs.insert(id, Salvaged { is_intact: false, object, ..cut });
+            }
+            if let Some(export) = export {
+                log.object = salvage::upload(bucket, (id, self.attempt), log.remains.ending, export).await?;
+            }
+            log.is_intact &= log.object.is_some() || log.remains.start.is_none();
+            folder.logs.insert(id, log);
+        }
+        let unmended = self.put_back_bad_objects(bucket).await?;
+        salvage::add_commits(bucket, self.cluster, &surviving_commits(&mut self.store, &self.map)).await?;
+        self.marker.boots.push(self.store.boot());
+        self.marker.write(&*self.disk)?;
+        // The marker may be deleted by hand, and a start must not then leave these for a replay.
+        if !tails.is_empty() {
+            self.disk.write(FileName::TailsOfSalvage, 0, &[]).map_err(OpenError::from)?;
+            self.disk.sync_folder().map_err(OpenError::from)?;
+        }
+        let (mut set_aside, mut without_room) = (BTreeMap::new(), BTreeMap::new());
+        for (id, committed, records) in tails {
+            match self.store.plan_setting_aside(id, &committed.into()).map_or(Ok(0), |write| write()) {
+                Ok(0) => {}
+                Err(WriteError::Full) => _ = without_room.insert(id, records),
+                written => _ = set_aside.insert(id, written.map_err(OpenError::from)?),
+            }
+        }
+        if !without_tails.logs.is_empty() {
+            let list = salvage::List { map: self.map.clone(), folder: without_tails };
+            salvage::publish(bucket, (self.cluster, second_attempt), &list).await?;
+        }
+        Ok(SalvageReport { folder: self.publish(bucket, folder).await?, set_aside, without_room, unmended })
+    }
+
+    /// Tells the store that the node may save more than was salvaged. It publishes a later list with nothing in it,
+    /// since deleting the earlier one would not undo a write of it that has yet to land.
+    pub async fn withdraw(self, bucket: &dyn Bucket) -> Result<(), SalvageError> {
+        // A folder that is no longer mounted would take the list too.
+        if !salvage::has_catalogues(bucket).await? {
+            return Err(SalvageError::Unfit(
+                "the store has no catalogue, so it is not the one that has the salvage",
+            ));
+        }
+        let mut folder = self.empty_folder();
+        folder.boots.splice(..0, self.marker.boots.iter().copied());
+        self.publish(bucket, folder).await?;
+        // A cluster that has been restored may lack them, and they are there for that one.
+        if !matches!(Catalogue::newest(bucket).await, Ok(Some((_, it))) if it.cluster != self.cluster) {
+            doubt_tails(&*self.disk, &self.store, &self.map)?;
+        }
+        self.disk.remove(FileName::TailsOfSalvage).map_err(OpenError::from)?;
+        Ok(Marker::remove(&*self.disk)?)
+    }
+
+    /// The map takes these for archived, so each goes under the name that it has there. The files may be wiped after this,
+    /// so each object is read back first, as before any release. Gives those that are still bad.
+    async fn put_back_bad_objects(&mut self, bucket: &dyn Bucket) -> Result<Vec<PartitionId>, SalvageError> {
+        let mut unmended = Vec::new();
+        for id in self.map.placed_on(self.store.node()).collect::<Vec<_>>() {
+            let (Standing::Sealed(&Partition { ending: Some(ending), .. }), Some(object)) =
+                (self.map.standing(id), self.map.object(id))
+            else {
+                continue;
+            };
+            match verify(bucket, id, object, ending).await {
+                Ok(()) => continue,
+                Err(error) if error.bad_object().is_none() => return Err(error.into()),
+                Err(_) => unmended.push(id),
+            }
+            // The object had no key table and no ties if it was made before the cluster had its safeguards, and longer chunks if an
+            // earlier build made it.
+            for (has_safeguards, is_earlier) in [(true, false), (false, false), (true, true), (false, true)] {
+                let export = || {
+                    let export = self.store.export(id, self.chunk_bytes)?().ok()?;
+                    let export = if is_earlier { export.cut_by_bytes_alone() } else { export };
+                    Some(if has_safeguards { export } else { export.without_safeguards() })
+                };
+                // Only the very same object may have its name.
+                let fits = |mut it: Export| {
+                    it.by_ref().all(|part| part.is_ok()) && it.sizes() == (object.bytes, object.footer_bytes)
+                };
+                if export().is_some_and(fits)
+                    && let Some(export) = export()
+                    && salvage::upload(bucket, (id, object.attempt), ending, export).await? == Some(object)
+                {
+                    unmended.pop();
+                    break;
+                }
+            }
+        }
+        Ok(unmended)
+    }
+
+    async fn check_store(&self, bucket: &dyn Bucket) -> Result<(), SalvageError> {
+        if self.may_claim {
+            salvage::claim(bucket, self.cluster).await?;
+        }
+        Err(SalvageError::Unfit(match Catalogue::newest(bucket).await? {
+            None => "the store has no catalogue: if it has been emptied, name it with --object-store",
+            Some((_, newest)) if newest.cluster != self.cluster => {
+                "the store is no longer its cluster's: salvage comes before a restore"
+            }
+            Some((_, newest)) if salvage::is_of_a_copy(&self.map, &newest.map()?) => {
+                "it is from a copy of the cluster that has the store, and the two have gone different ways"
+            }
+            Some(_) => return Ok(()),
+        }))
+    }
+
+    fn empty_folder(&self) -> Folder {
+        let (node, boots) = (self.store.node(), self.store.boots().collect());
+        Folder { node, boots, is_intact: false, logs: Default::default() }
+    }
+
+    async fn publish(&self, bucket: &dyn Bucket, folder: Folder) -> Result<Folder, SalvageError> {
+        let list = salvage::List { map: self.map.clone(), folder };
+        salvage::publish(bucket, (self.cluster, self.attempt), &list).await?;
+        Ok(list.folder)
+    }
+
+    /// What the folder has of a partition that the store lacks, with its log cut at `last_index`.
+    fn read(&mut self, id: PartitionId, last_index: u64) -> Option<(Salvaged, Option<Export>)> {
+        let (map, store) = (&self.map, &mut self.store);
+        let (partition, opens_at) = match map.standing(id) {
+            Standing::Reserved(intent, _) => (intent.offspring(0).find(|child| child.id == id)?, None),
+            Standing::Open(it) | Standing::Sealed(it) if map.object(id).is_none() => {
+                (it.clone(), map.was_born_open(it).then_some(it.start))
+            }
+            _ => return None,
+        };
+        if let Some((ending, export)) = partition.ending.zip(store.export(id, self.chunk_bytes)) {
+            let remains = Remains { partition: id, start: Some(partition.start), is_sealed: true, ending };
+            let (stopped_for, parents_endings, object) = Default::default();
+            let file = Salvaged {
+                remains,
+                committed: ending,
+                stopped_for,
+                parents_endings,
+                is_intact: true,
+                object,
+                accepted: None,
+            };
+            return Some((file, export().ok()));
+        }
+        let log = store.has_log(LogId::Partition(id)).then(|| store.log(LogId::Partition(id)))?;
+        let Partition { stream, range, .. } = partition;
+        let (hash, (replicas, forgotten_producers, last_loss)) =
+            (map.stream(stream)?.hash, Default::default());
+        let spec =
+            Spec { id, stream, range, hash, replicas, opens_at, forgotten_producers, last_loss, heir: None };
+        store.try_everything(id);
+        let survivor = SurvivingLog::read(&spec, u64::MAX, store);
+        let mut remains = remains_of(id, &survivor);
+        if last_index < log.last_index() {
+            remains = remains.cut_to(remains_of(id, &SurvivingLog::read(&spec, last_index, store)));
+        }
+        let Remains { start, ending, .. } = remains;
+        let committed = SurvivingLog::read(&spec, SurvivingLog::committed_index(&log), store).ending();
+        let export = start
+            .and_then(|start| store.export_log(&Partition { start, ..partition }, ending, self.chunk_bytes));
+        let is_intact = !self.is_old && !log.is_demoted() && ending.position.index == log.last_index();
+        let (stopped_for, parents_endings) = (survivor.stopped_for(), survivor.parents_endings().to_vec());
+        // A record that is cut off must not be called saved when it is sent again.
+        let kept =
+            if survivor.ending() == ending { survivor } else { SurvivingLog::read(&spec, last_index, store) };
+        let export = export.map(|export| export.with_keys(kept.into_tables()));
+        let accepted = self.accepted.get(&id).copied();
+        Some((
+            Salvaged { remains, committed, stopped_for, parents_endings, is_intact, object: None, accepted },
+            export,
+        ))
+    }
+}
+
+/// For a node that starts on a folder whose salvage has not been withdrawn, since an operator has deleted the marker.
+pub(crate) fn at_start(disk: &dyn Disk, store: &Store, map: &Map) -> Result<(), OpenError> {
+    if disk.list()?.contains(&FileName::TailsOfSalvage) {
+        doubt_tails(disk, store, map)?;
+        disk.remove(FileName::TailsOfSalvage)?;
+        disk.sync_folder()?;
+    }
+    Ok(())
+}
+
+/// What the salvage set aside is still in its log, which now goes on. So a replay would double it.
+fn doubt_tails(disk: &dyn Disk, store: &Store, map: &Map) -> Result<(), OpenError> {
+    for file in disk.list()? {
+        let FileName::SetAside(id) = file else { continue };
+        // A forced seal sets nothing aside until it has chosen an ending.
+        let is_unsealed = matches!(map.standing(id), Standing::Open(_) | Standing::Reserved(..));
+        if store.has_log(LogId::Partition(id)) && (is_unsealed || !map.is_condemned(id)) {
+            store.doubt_set_aside(id)?;
+        }
+    }
+    Ok(disk.sync_folder()?)
+}
+
+/// The commits in a stopped node's logs, each with its shard's number and how far that had got. One that was never
+/// acknowledged counts too, since its member had finished with those records.
+fn surviving_commits(store: &mut Store, map: &Map) -> Vec<(u32, (u64, Commits))> {
+    let mut found = Vec::new();
+    for number in 0..COORDINATOR_SHARDS {
+        let (id, mut state) = (LogId::CoordinatorShard(number), ShardState::default());
+        if !store.has_log(id) {
+            continue;
+        }
+        let last = replay_uncommitted(&store.log(id), u64::MAX, |entry| match entry {
+            Committed::Snapshot(bytes) => state = codec::decode(bytes).unwrap_or_default(),
+            Committed::Entry { position, command, .. } => {
+                codec::decode(command).iter().for_each(|command| drop(state.apply(position.index, command)))
+            }
+        });
+        // A restored cluster's shard may have yet to take in its groups.
+        if state.0.first_fence() > 0 || map.bootstrap().is_none_or(|it| it.restore_from.is_none()) {
+            let (index, commits) = state.0.commits();
+            let progress = tidelog_tiering::salvage::progress_of_a_log(last.term, index);
+            found.push((number, (if map.has_safeguards() { progress } else { index }, commits)));
+        }
+    }
+    found
+}
