@@ -8,7 +8,7 @@ and it was stored at a new offset. The log has it once, but readers that ran on 
 **No fix is exact.** In one history a batch is stored and read, and its answer is lost. In another it never reaches a node. The loss leaves the same cluster in both, and the producer sends it the same bytes.
 To store it doubles it in the first, and to acknowledge it without that loses it in the second. Only an error is true of both, so some batches that nobody has read must fail too.
 
-**Fix.** The map notes when writes went on after a loss. A slot [fails a batch](../../crates/replica/src/slots/doubts.rs) with `UNKNOWN_SERVER_ERROR` if its producer's id and all its records' times are older than that,
+**Fix.** The map notes when writes went on after a loss. A slot [fails a batch](../../crates/replica/src/slots/after_loss.rs) with `UNKNOWN_SERVER_ERROR` if its producer's id and all its records' times are older than that,
 and the producer has had none stored there since. Only five can have been in flight, so the sixth is taken. The count alone would fail five batches of every producer, however much later it came. The times alone would fail all of a backlog.
 
 **Tests.** `a_batch_that_may_have_been_read_and_then_lost_is_not_stored_again` and `a_batch_or_a_producer_from_after_a_loss_is_not_doubted`.

@@ -7,7 +7,7 @@ A review found the same with Sarama 1.45 after one kill, and with equal values a
 
 **Cause.** Two rules that were each made for one client held for all. A batch from before the last five got `DUPLICATE_SEQUENCE_NUMBER`, for Java. And a repeat's times were not compared, for KafkaJS.
 
-**Fix.** [the rules](../../crates/replica/src/slots/row/rules.rs) compare times unless a client is known to set new ones, and older numbers are out of order. Each exception names [its library](../../crates/protocol/src/wire/slots.rs).
+**Fix.** [the rules](../../crates/replica/src/slots/row/rules.rs) compare times unless a client is known to set new ones, and older numbers are out of order. Each exception names [its library](../../crates/protocol/src/wire/slots/mod.rs).
 franz-go then raises its epoch, and loses nothing. Sarama fails the records that it has sent without numbers.
 
 **Tests.** `new_records_under_old_numbers_are_not_called_stored` and `test_new_records_under_old_numbers_are_never_called_saved`.

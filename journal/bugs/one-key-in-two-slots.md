@@ -74,7 +74,7 @@ Reading first would only shorten that: no claim can be kept before the switch, a
 
 A claim is in the key's home, and its record elsewhere. A restore that lacked the first and had the second let a native producer take the key.
 
-**Fix.** A slot lists every stray that lands in it, claimed or not. A partition that may follow a loss [doubts its claims](../../crates/replica/src/legacy.rs), and gathers those lists before its first native write.
+**Fix.** A slot lists every stray that lands in it, claimed or not. A partition that may follow a loss [doubts its claims](../../crates/replica/src/inheritance.rs), and gathers those lists before its first native write.
 The same mistake was in the gateway, which remembered a claim for ever. It now remembers it only while the partition that gave it is open.
 
 **Tests.** `a_key_keeps_its_slot_if_a_restore_loses_its_claim_and_not_its_record` and `test_a_node_does_not_rely_on_a_claim_that_a_forced_seal_has_lost`.

@@ -81,7 +81,7 @@ struct Packing<'a, I> {
 
 impl<'a, I: Iterator<Item = &'a Bytes>> Packing<'_, I> {
     #[cold]
-    fn share(&mut self, bytes: &[u8]) {
+    fn push_shared(&mut self, bytes: &[u8]) {
         let known = self.records.find(|records| std::ptr::eq(&records[..], bytes));
         let shared = known.map_or_else(|| Bytes::copy_from_slice(bytes), Bytes::clone);
         self.frame_buffer.shared_bytes += shared.len();
@@ -103,7 +103,7 @@ impl<'a, I: Iterator<Item = &'a Bytes>> postcard::ser_flavors::Flavor for Packin
         if bytes.len() < SHARED_FROM_BYTES {
             codec::append(bytes, &mut self.frame_buffer.own);
         } else {
-            self.share(bytes);
+            self.push_shared(bytes);
         }
         Ok(())
     }

@@ -96,8 +96,11 @@ impl<T: Clone + PartialEq> RangeMap<T> {
         let start = self.run_of(first.first()).saturating_sub(1);
         let (mut rebuilt, mut next) = (Vec::new(), Some(self.runs[start].0));
         let unchanged = |from: KeyHash, last: Option<u64>| {
-            let gap = last.and_then(|last| HashRange::new(from, KeyHash(last)));
-            gap.into_iter().flat_map(|gap| self.within(gap)).map(|(run, value)| (run.first(), value.clone()))
+            let between = last.and_then(|last| HashRange::new(from, KeyHash(last)));
+            between
+                .into_iter()
+                .flat_map(|between| self.within(between))
+                .map(|(run, value)| (run.first(), value.clone()))
         };
         for (range, with) in ranges {
             let from = next.filter(|next| *next <= range.first()).expect("ranges ascend, and do not overlap");

@@ -139,8 +139,8 @@ proptest! {
     #[test]
     fn a_page_gives_back_its_records(records in vec(any::<(Parts, u32, u64)>(), 0..8), from in 0..1u64 << 63) {
         let (mut writer, mut next, mut expected) = (PageWriter::new(from, 0), from, Vec::new());
-        for (parts, gap, time) in &records {
-            let (offset, saved_at) = (next + u64::from(*gap), Timestamp(*time));
+        for (parts, skipped, time) in &records {
+            let (offset, saved_at) = (next + u64::from(*skipped), Timestamp(*time));
             writer.push(offset, saved_at, &encoded(parts));
             expected.push(Ok(SavedRecord { offset, saved_at, record: record(parts) }));
             next = offset + 1;

@@ -173,8 +173,8 @@ impl Appender {
         let known = self.ahead.get(&producer).map(|(next_seq, _)| *next_seq).or(row.map(|row| row.next_seq));
         let expected_seq = batch.expected_seq(known.unwrap_or(0));
         if batch.first_seq > expected_seq {
-            marks::reached("batch left a gap");
-            return Err(AckStatus::Gap { expected_seq });
+            marks::reached("batch came out of order");
+            return Err(AckStatus::OutOfOrder { expected_seq });
         }
         if batch.first_seq > MAX_SEQ {
             return Err(AckStatus::Invalid("a batch's numbers are too high".into()));
@@ -344,7 +344,7 @@ impl Appender {
         // Readers may have had it from a log that is lost, and would count it again at a new offset.
         let may_be_lost = may_be_stored && draft.lossy_hashes.as_ref().is_some_and(|lossy| *lossy.get(hash));
         if may_be_lost && status != Err(Skip::AlreadySaved) {
-            marks::reached("record in doubt may have been lost");
+            marks::reached("unsettled record may have been lost");
             return Err(Skip::MayBeForgotten);
         }
         if known.is_none() && draft.refuses_new_keys {
@@ -422,7 +422,7 @@ impl Appender {
     /// The term is over. What was in flight may or may not commit, and its producers must ask.
     pub fn abandon(self, effects: &mut Vec<Effect>) {
         for (caller, acks) in self.in_flight.into_iter().flat_map(|entry| entry.acks) {
-            marks::reached("write left in doubt by a deposed leader");
+            marks::reached("write left unsettled by a deposed leader");
             effects.push(Effect::Answer(caller, acks.with_status(&AckStatus::Unavailable).into()));
         }
     }

@@ -11,8 +11,8 @@ mod feeds;
 mod gap;
 #[cfg(test)]
 mod golden;
+mod inheritance;
 mod keys;
-mod legacy;
 mod load;
 mod piece;
 mod producers;
@@ -28,7 +28,7 @@ mod state;
 mod surviving_log;
 
 pub use feeds::{Feeds, Source, Supply};
-pub use legacy::Tables;
+pub use inheritance::Tables;
 pub use load::Load;
 pub use rebuilt::Rebuilt;
 pub use replica::{Backlog, FULL_ENTRY_BYTES, Replica};

@@ -12,7 +12,7 @@ use crate::slots::SlotRows;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
     pub(crate) source: Source,
-    /// Where in the stream it begins and ends. A child takes it only if that leaves no gap.
+    /// Where in the stream it begins and ends. A child takes it only if it follows on.
     pub(crate) from: Reach,
     pub(crate) to: Reach,
     /// The rows in that stretch whose keys are the child's. Any receipts [come first](Self::rows_with).

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use tidelog_protocol::wire::Jump;
 use tidelog_protocol::{HashFunction, HashRange, Page, RangeMap, Slots, Timestamp};
 
+use crate::inheritance::{Tables, key_rows};
 use crate::keys::{KeyTable, Span};
-use crate::legacy::{Tables, key_rows};
 use crate::slots::SlotRows;
 
 /// What the records of some partitions say.
@@ -141,7 +141,7 @@ mod tests {
     }
 
     #[test]
-    fn only_numbers_that_run_on_without_a_gap_are_called_saved() {
+    fn only_consecutive_numbers_are_called_saved() {
         assert_eq!(verdicts(&[&[5, 6], &[], &[3, 4]], (1, 2), false), "?======+--");
         assert_eq!(verdicts(&[&[5, 6], &[3, 4]], (1, 2), true), "???====+--");
         assert_eq!(verdicts(&[&[5, 6], &[3]], (1, 2), false), "?????==+--");

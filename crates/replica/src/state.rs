@@ -30,7 +30,7 @@ pub(crate) enum Command {
     Append { advances: Advances, has_key_seqs: bool },
     /// A reserved child takes in some of a parent's key table.
     Inherit(Piece),
-    /// A child starts taking writes, after these endings, if the last piece from each parent leaves no gap.
+    /// A child starts taking writes, after these endings, if the last piece from each parent follows on.
     Open(Vec<Ending>, Vec<Piece>),
     /// The participant in a merge stops taking writes, until it hears the decision.
     Freeze(Intent),
@@ -54,7 +54,7 @@ pub(crate) enum Command {
     AppendWithChecks { advances: Advances, has_key_seqs: bool, slots: SlotAdvances, checks: SlotChecks },
     /// As `SweepKeys`, where the producers of slots are remembered for longer than keys.
     SweepApart { now: Timestamp, keys_silent_since: Timestamp, producers_silent_since: Timestamp },
-    /// An heir takes in some of its [ancestors' tables](crate::legacy). It takes no record until it has the last.
+    /// An heir takes in some of its [ancestors' tables](crate::inheritance). It takes no record until it has the last.
     Adopt { rows: bytes::Bytes, slot_rows: crate::slots::SlotRows, is_last: bool },
     /// As `AppendWithChecks`, with the [rows](crate::receipts) of the records that came with a receipt.
     AppendWithReceipts {
@@ -249,7 +249,7 @@ impl State {
         assert!(self.phase == Phase::Open, "a record was committed to a partition that is not open");
         self.producers.apply(advances);
         if let Ok(header) = Block::parse(block) {
-            assert_eq!(header.first_offset, self.next_offset, "offsets run without a gap");
+            assert_eq!(header.first_offset, self.next_offset, "offsets are consecutive");
             self.next_offset = header.end_offset();
             self.last_saved_at = header.saved_at;
             self.digest = self.digest.then(block);

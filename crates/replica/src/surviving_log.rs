@@ -75,6 +75,6 @@ impl SurvivingLog {
 
     /// Its tables of keys and of slots, for an heir.
     pub fn into_tables(self) -> bytes::Bytes {
-        self.state.into_legacy()
+        self.state.into_inheritance()
     }
 }

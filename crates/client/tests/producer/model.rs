@@ -146,7 +146,7 @@ impl Model {
                 if well_informed { self.routes() } else { Routes { epoch: batch.epoch, partitions } };
             AckStatus::Sealed { next_seq, routes }
         } else if batch.first_seq > batch.expected_seq(next_seq) {
-            AckStatus::Gap { expected_seq: batch.expected_seq(next_seq) }
+            AckStatus::OutOfOrder { expected_seq: batch.expected_seq(next_seq) }
         } else {
             self.commit(batch, batch.expected_seq(next_seq))
         }

@@ -166,7 +166,7 @@ fn what_is_taken_in_during_an_outage_is_not_put_in_doubt_by_a_restore() {
 #[test]
 #[should_panic(expected = "it still waits")]
 fn known_issue_it_waits_for_the_records_in_doubt_though_a_leader_has_answered() {
-    for answer in [AckStatus::Pending, AckStatus::Gap { expected_seq: 0 }] {
+    for answer in [AckStatus::Pending, AckStatus::OutOfOrder { expected_seq: 0 }] {
         let mut world = World::new(1, 1, PoolOptions::default());
         let producer = world.pool.open(STREAM);
         world.run_ms(10);

@@ -70,7 +70,7 @@ pub enum AckStatus {
     },
     /// The leader lacks earlier numbers. Send again from this one. Those below it are in its log,
     /// which does not mean that they are committed.
-    Gap {
+    OutOfOrder {
         /// The next number that the leader would append.
         expected_seq: u64,
     },

@@ -65,7 +65,7 @@ pub enum Request {
     /// The stream with this name, and all its routes. The node answers from its own map, and troubles
     /// the metadata group only before it says that there is no such stream.
     Resolve(String),
-    /// The same, from the metadata group, for a client that has reason to doubt a node's own answer.
+    /// The same, from the metadata group, for a client that has reason to distrust a node's own answer.
     ResolveAfresh(String),
     /// The partitions that a reader at `from` has yet to finish: those that overlap its range and are
     /// open, or end above its offset for some hash that they share.

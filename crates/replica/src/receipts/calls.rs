@@ -1,8 +1,8 @@
 //! What is known of calls whose rows have had to make way, so that no attempt at one is stored on a guess.
 //!
 //! A retry is stored only if no row of its call has been pushed out. A filter says so. It never misses a call, and the
-//! fuller or smaller it is, the more others it doubts. A first attempt can also come *after* its retry. It must never be
-//! doubted by chance, so the calls that a retry has stored are kept exactly, and no retry is stored while they have no room.
+//! fuller or smaller it is, the more others it after_loss. A first attempt can also come *after* its retry. It must never be
+//! suspected by chance, so the calls that a retry has stored are kept exactly, and no retry is stored while they have no room.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use tidelog_protocol::{HashFunction, Instant, RECEIPTS_PER_CALL};
 
 use super::LIFE;
 
-/// With 100,000 calls in it, it doubts one other in 50.
+/// With 100,000 calls in it, it suspects one other in 50.
 const FILTER_WORDS: usize = 16 << 10;
 const BITS_PER_CALL: u32 = 3;
 const MAX_RETRIED: usize = 4096;
@@ -195,19 +195,19 @@ mod tests {
         all
     }
 
-    fn doubted(all: &Calls, calls: std::ops::Range<u64>) -> usize {
+    fn suspected(all: &Calls, calls: std::ops::Range<u64>) -> usize {
         calls.filter(|it| all.may_have_lost_a_row(Call(*it))).count()
     }
 
     #[test]
-    fn few_other_calls_are_doubted() {
-        assert!(doubted(&pushed_out(0..100_000), 100_000..110_000) < 250);
+    fn few_other_calls_are_suspected() {
+        assert!(suspected(&pushed_out(0..100_000), 100_000..110_000) < 250);
     }
 
     /// That is why a filter is not kept for good.
     #[test]
-    fn most_other_calls_are_doubted_after_a_million() {
-        assert!(doubted(&pushed_out(0..1_000_000), 1_000_000..1_010_000) > 8000);
+    fn most_other_calls_are_suspected_after_a_million() {
+        assert!(suspected(&pushed_out(0..1_000_000), 1_000_000..1_010_000) > 8000);
     }
 
     #[test]
@@ -217,14 +217,14 @@ mod tests {
             all.on_row_pushed_out(Call(500));
             all.take_in(pushed_out(501..1000).within(4000));
             all.forget(Instant(0), bytes);
-            assert!(doubted(&all, 0..1000) == 1000 && all.memory_bytes() <= bytes.max(8));
+            assert!(suspected(&all, 0..1000) == 1000 && all.memory_bytes() <= bytes.max(8));
         }
     }
 
     #[test]
     fn a_call_is_kept_for_a_life_or_two_though_it_is_handed_on_all_the_time() {
         let (mut all, mut now, mut minutes) = (pushed_out(0..1), Instant(0), 0);
-        while doubted(&all, 0..1) == 1 {
+        while suspected(&all, 0..1) == 1 {
             let parent = std::mem::take(&mut all);
             all.take_in(parent);
             all.forget(now, usize::MAX);

@@ -268,7 +268,7 @@ mod tests {
     }
 
     #[test]
-    fn a_receipt_that_has_made_way_leaves_its_call_in_doubt() {
+    fn a_receipt_that_has_made_way_leaves_its_call_uncertain() {
         let mut table = ReceiptTable::default();
         add(&mut table, 0..MAX_ROWS as u64 + 1);
         let mut copy = ReceiptTable::default();

@@ -5,7 +5,7 @@ use tidelog_protocol::{LastLoss, RangeMap, codec};
 
 use super::Replica;
 use crate::gap::Gap;
-use crate::legacy::{Legacy, Tables};
+use crate::inheritance::{Inheritance, Tables};
 use crate::state::Command;
 
 const PIECES_IN_FLIGHT: u64 = 4;
@@ -13,13 +13,15 @@ const PIECES_IN_FLIGHT: u64 = 4;
 impl Replica {
     /// Whether it leads an heir, and waits to be given tables.
     pub fn wants_tables(&self) -> bool {
-        self.state.is_adopting(&self.spec) && self.lead.as_ref().is_some_and(|lead| lead.legacy.is_none())
+        self.state.is_adopting(&self.spec)
+            && self.lead.as_ref().is_some_and(|lead| lead.inheritance.is_none())
     }
 
     /// Gives it the tables from its ancestors' files. They `may_be_short` of a key's last numbers, even if it follows no loss.
     pub fn adopt(&mut self, tables: Vec<Tables>, may_be_short: bool) {
         if let (true, Some(lead)) = (self.wants_tables(), &mut self.lead) {
-            lead.legacy = Some(Legacy::new(&self.spec, tables, self.tuning.piece_bytes).short(may_be_short));
+            lead.inheritance =
+                Some(Inheritance::new(&self.spec, tables, self.tuning.piece_bytes).short(may_be_short));
         }
     }
 
@@ -37,10 +39,10 @@ impl Replica {
     }
 
     pub(super) fn propose_tables(&mut self) {
-        while let Some(legacy) = self.lead.as_mut().and_then(|lead| lead.legacy.as_mut())
+        while let Some(inheritance) = self.lead.as_mut().and_then(|lead| lead.inheritance.as_mut())
             && self.group.can_propose()
             && self.group.entries_in_flight() < PIECES_IN_FLIGHT
-            && let Some(command) = legacy.next(&self.spec, self.tuning.piece_bytes)
+            && let Some(command) = inheritance.next(&self.spec, self.tuning.piece_bytes)
         {
             self.group.propose(&codec::encode(&command), Bytes::new());
         }

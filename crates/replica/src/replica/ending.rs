@@ -1,4 +1,4 @@
-//! A replica's last duties: settling records in doubt, naming its children, and becoming a file.
+//! A replica's last duties: settling unanswered records, naming its children, and becoming a file.
 
 use tidelog_protocol::{Ending, Partition, ProducerId};
 use tidelog_storage::Store;

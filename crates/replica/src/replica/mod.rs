@@ -3,7 +3,9 @@
 mod adopting;
 mod ending;
 mod overtaking;
-mod serving;
+mod proposing;
+mod questions;
+mod queue;
 mod strays;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -16,10 +18,10 @@ use tidelog_protocol::{
     Digest, Ending, HashRange, Instant, Intent, IntentId, LogId, Offset, PartitionId, codec,
 };
 
-pub use self::serving::{Backlog, FULL_ENTRY_BYTES};
+pub use self::proposing::{Backlog, FULL_ENTRY_BYTES};
 use crate::appender::Appender;
 use crate::gap::Gap;
-use crate::legacy::Legacy;
+use crate::inheritance::Inheritance;
 use crate::reshard::{Resharding, Turn};
 use crate::slots::Gathering;
 use crate::state::{Command, Phase, State, UNREADABLE};
@@ -34,7 +36,7 @@ struct Lead {
     term: u64,
     appender: Appender,
     resharding: Resharding,
-    legacy: Option<Legacy>,
+    inheritance: Option<Inheritance>,
     is_noting_a_gap: bool,
     gathering: Option<Gathering>,
     /// The partitions that wait to hear which of their keys this one has.
@@ -198,7 +200,7 @@ impl Replica {
                 term,
                 appender,
                 resharding,
-                legacy: None,
+                inheritance: None,
                 is_noting_a_gap: false,
                 gathering: None,
                 askers,

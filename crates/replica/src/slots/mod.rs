@@ -4,19 +4,19 @@
 //! - [`checks`] is what it knows beside the numbers.
 //! - [`sums`] is what it knew in an earlier format.
 //! - [`copies`] tells a late copy of a request from a retry.
-//! - [`doubts`] refuses what may have been read before a loss.
+//! - [`after_loss`] refuses what may have been read before a loss.
 //! - [`placer`] keeps a key out of a second slot, through a leader's [`claims`] and its [`gathering`].
 //! - [`slot`] is all that is kept for one.
-//! - [`rows`] keeps rows compactly.
+//! - [`rows`] keeps rows in little memory.
 //! - [`table`] is the replicated state, which children inherit.
 //! - [`stamper`] is the leader's view: the table, and what is in flight.
 
 #![allow(rustdoc::private_intra_doc_links, reason = "the module is private, and this is its map")]
 
+mod after_loss;
 mod checks;
 mod claims;
 mod copies;
-mod doubts;
 mod gathering;
 mod placer;
 mod row;

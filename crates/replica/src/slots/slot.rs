@@ -6,7 +6,7 @@ use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidelog_protocol::wire::Jump;
 
-use super::doubts::Refused;
+use super::after_loss::Refused;
 use super::placer::Placer;
 use super::row::take;
 

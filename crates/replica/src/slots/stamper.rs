@@ -5,10 +5,10 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{FastMap, Record, Records, Slots, Timestamp, codec, marks};
 
+use super::after_loss::{AfterLoss, Attempt};
 use super::checks::{Check, Contents, Logged, Proof, Taken};
 use super::claims::Claims;
 use super::copies::Request;
-use super::doubts::{Attempt, Doubts};
 use super::placer::Change;
 use super::row::{Claim, Decision, Placed, Row, RowKey};
 use super::table::{SlotAdvances, SlotChecks, SlotTable};
@@ -30,7 +30,7 @@ pub(crate) struct Stamper {
     draft: SlotAdvances,
     checks: SlotChecks,
     pub claims: Claims,
-    doubts: Doubts,
+    after_loss: AfterLoss,
 }
 
 /// How things stand for one entry.
@@ -154,7 +154,9 @@ impl Stamper {
                 return Err(AckStatus::MayBeStored);
             }
             // The batches between may have been acknowledged and lost, and will never come again.
-            Err(AckStatus::Gap { .. }) if !claim.follows && known.as_ref().is_some_and(is_before_a_loss) => {
+            Err(AckStatus::OutOfOrder { .. })
+                if !claim.follows && known.as_ref().is_some_and(is_before_a_loss) =>
+            {
                 marks::reached("a producer jumped over its lost batches");
                 Decision::Append
             }
@@ -179,7 +181,7 @@ impl Stamper {
         let has_own_times = caution.times == Times::Own;
         let sums =
             (contents.records.short() as u32, if has_own_times { contents.times.short() as u32 } else { 0 });
-        let (has_heard, keeps_its_epoch) = (!caution.doubts_new_epochs, !has_own_times);
+        let (has_heard, keeps_its_epoch) = (!caution.may_repeat_old_epoch, !has_own_times);
         let attempt = Attempt { sums, epoch: Some(sequence.epoch), has_heard, keeps_its_epoch };
         let is_new =
             matches!(decision, Decision::Append | Decision::AppendPast(_) | Decision::AppendAfter(_));
@@ -190,9 +192,9 @@ impl Stamper {
             && (!has_own_times
                 || known.as_ref().is_some_and(|row| row.has_run_ahead(MAX_AHEAD_MS))
                 || Records(batch.records).flatten().all(may_be_older))
-            && self.doubts.refuses(row_key, attempt, (slots, &table.slot(slot).refused))
+            && self.after_loss.refuses(row_key, attempt, (slots, &table.slot(slot).refused))
         {
-            self.checks.placers.extend(self.doubts.new.drain(..).filter(|_| drafting.has_safeguards));
+            self.checks.placers.extend(self.after_loss.new.drain(..).filter(|_| drafting.has_safeguards));
             marks::reached("a batch may have been read before a loss");
             return Err(AckStatus::MayBeStored);
         }
@@ -251,7 +253,7 @@ impl Stamper {
         }
         if is_new {
             self.claims.admit_strays((slot, batch), (slots, table), drafting)?;
-            self.doubts.on_stored(row_key);
+            self.after_loss.on_stored(row_key);
         }
         let row = self.note(&row, row_key, request).unwrap_or(row);
         self.ahead.insert(row.key(), (row, draft));

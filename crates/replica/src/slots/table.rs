@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Jump, Sequence, SlotEnds};
 use tidelog_protocol::{HashRange, KeyHash, Offset, Timestamp, marks};
 
+use super::after_loss::Refused;
 use super::checks::{Logged, Taken};
-use super::doubts::Refused;
 use super::placer::{Change, Stage};
 use super::row::{Placed, Row, RowKey};
 use super::rows::Rows;
@@ -224,7 +224,7 @@ impl SlotTable {
 
     /// Has its slots take no stray unclaimed, and no native write until they have gathered their strays again.
     /// Nor do they honour a claim from before the epoch of the `loss`, since what they had heard of others is lost too.
-    pub fn doubt_claims(&mut self, loss: u64) {
+    pub fn revoke_claims_before(&mut self, loss: u64) {
         for Slot { placer, .. } in &mut self.slots {
             (placer.stage, placer.last_loss) = (Stage::Fenced, loss);
         }

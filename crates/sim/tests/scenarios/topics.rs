@@ -136,7 +136,7 @@ fn a_topic_is_cut_only_between_slots() {
 #[test]
 fn a_second_batch_does_not_overtake_a_first_that_was_refused() {
     for habits in [Habits::Java, Habits::Franz] {
-        Scenario::of(3, 1).with_slots(16).reaches("batch left a gap in a slot").play(|s| {
+        Scenario::of(3, 1).with_slots(16).reaches("batch came out of order in a slot").play(|s| {
             s.add_idempotent_producer(Sending { pause: ms(1), loss: 0.5, habits, ..LOSSY });
             s.save_in_every_slot();
         });

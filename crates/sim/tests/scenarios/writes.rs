@@ -36,7 +36,7 @@ fn every_node_loses_power_just_after_an_acknowledgement() {
 
 #[test]
 fn a_batch_overtakes_one_that_is_lost() {
-    Scenario::of(4, 1).reaches("batch left a gap").play(|s| {
+    Scenario::of(4, 1).reaches("batch came out of order").play(|s| {
         relayed(s);
         let lost = s.hold(requests(P1));
         s.send(Van(1));

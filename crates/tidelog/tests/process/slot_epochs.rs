@@ -23,7 +23,7 @@ impl Producer {
         let id = writer.producer_id().await.unwrap();
         let create = "stream create s --slots 1 --replicas 1";
         [create, "stream delete s", create].into_iter().for_each(|it| _ = cluster.tidelog(it).succeeds());
-        let caution = Caution { library, doubts_new_epochs: true, connection: 1, ..Caution::default() };
+        let caution = Caution { library, may_repeat_old_epoch: true, connection: 1, ..Caution::default() };
         Self { cluster, topic: client.admin().stream("s").await.unwrap(), writer, id, caution }
     }
 

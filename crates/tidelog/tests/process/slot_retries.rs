@@ -23,7 +23,7 @@ async fn a_cautious_batch_is_neither_dropped_nor_doubled_by_a_guess() {
         writer.append(&topic, batch, Some(Sequence { producer, epoch, first: 0 }), PATIENCE)
     };
     let first_try = Caution {
-        doubts_new_epochs: true,
+        may_repeat_old_epoch: true,
         may_be_given_up: true,
         times: Times::Unknown,
         library: Library::KafkaJs,
@@ -44,7 +44,7 @@ async fn a_cautious_batch_is_neither_dropped_nor_doubled_by_a_guess() {
     for epoch in (50..116).flat_map(|epoch| [epoch; 2]) {
         assert_eq!(send(("parked", 4), epoch, first_try).await, Err(AppendError::MayBeStored));
     }
-    assert_eq!(send(("parked", 4), 116, Caution { doubts_new_epochs: false, ..first_try }).await, Ok(3));
+    assert_eq!(send(("parked", 4), 116, Caution { may_repeat_old_epoch: false, ..first_try }).await, Ok(3));
     assert_eq!(send(("parked", 4), 117, first_try).await, Err(AppendError::MayBeStored));
 }
 

@@ -55,13 +55,13 @@ impl<T> Pool<T> {
             status,
             AckStatus::Pending
                 | AckStatus::Referral(_)
-                | AckStatus::Gap { .. }
+                | AckStatus::OutOfOrder { .. }
                 | AckStatus::Busy
                 | AckStatus::Unavailable
         ) {
             self.queues.close_breaker(partition);
         }
-        if matches!(status, AckStatus::Gap { .. } | AckStatus::Pending) {
+        if matches!(status, AckStatus::OutOfOrder { .. } | AckStatus::Pending) {
             self.endpoints.on_leader_answered(now, conn);
         }
         let in_flight = self.queues.flowing_bytes();
@@ -90,7 +90,7 @@ impl<T> Pool<T> {
                     self.hurry(now);
                 }
             }
-            AckStatus::Gap { expected_seq } => {
+            AckStatus::OutOfOrder { expected_seq } => {
                 queue.rewind(expected_seq);
                 self.endpoints.on_leader_found(now, conn, partition);
                 self.hurry(now);

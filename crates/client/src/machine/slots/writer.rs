@@ -327,10 +327,10 @@ impl<T> SlotWriter<T> {
                 self.endpoints.on_leader_found(now, conn, partition);
                 queue.on_probe_answered();
             }
-            (AckStatus::Gap { .. }, Some(serial)) if queue.is_numbered_by_caller(serial) => {
+            (AckStatus::OutOfOrder { .. }, Some(serial)) if queue.is_numbered_by_caller(serial) => {
                 settle(queue, serial, Err(AppendError::Gap))
             }
-            (AckStatus::Gap { .. }, _) => queue.doubt(now),
+            (AckStatus::OutOfOrder { .. }, _) => queue.doubt(now),
             // Nothing passes a batch that we have numbered and not given up. The slot has only forgotten where it is.
             (AckStatus::Behind, Some(serial)) if queue.is_numbered_here(serial) => {
                 settle(queue, serial, Err(AppendError::AlreadyStored))

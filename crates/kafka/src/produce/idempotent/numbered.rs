@@ -77,7 +77,7 @@ pub(crate) fn append(
     (caution.library, caution.request) = (library, request);
     caution.turn =
         request.map_or(0, |_| lock(&connection.client.keyless).turn((slot_id.0, sequence.producer)));
-    (caution.connection, caution.doubts_new_epochs) = {
+    (caution.connection, caution.may_repeat_old_epoch) = {
         let epoch_bumps = lock(&connection.idempotent.epoch_bumps);
         (epoch_bumps.connection(), epoch_bumps.may_be_retry(slot_id, sequence))
     };

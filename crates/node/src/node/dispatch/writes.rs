@@ -206,7 +206,9 @@ impl Node {
     }
 
     pub(super) fn learn_from_acks(&mut self, from: NodeId, acks: &WriteAcks) {
-        let Some(status @ (AckStatus::Unavailable | AckStatus::Gap { .. })) = acks.kind() else { return };
+        let Some(status @ (AckStatus::Unavailable | AckStatus::OutOfOrder { .. })) = acks.kind() else {
+            return;
+        };
         let (cx, log) = (&mut self.cx, LogId::Partition(acks.partition));
         let replicas = match self.map.map().standing(acks.partition) {
             Standing::Open(partition) => &partition.replicas[..],

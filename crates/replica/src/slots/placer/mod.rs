@@ -26,8 +26,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{HashRange, KeyHash, Slots};
 
+use super::after_loss::Refusal;
 use super::copies::Request;
-use super::doubts::Refusal;
 use super::row::RowKey;
 
 /// How far a slot has got. It only rises, until something is lost.

@@ -4,7 +4,7 @@ use tidelog_protocol::{
 };
 
 use super::{Change, Side};
-use crate::legacy::{Legacy, Tables};
+use crate::inheritance::{Inheritance, Tables};
 use crate::slots::{Drafting, SlotTable, Stamper};
 use crate::state::State;
 use crate::{Heir, Spec};
@@ -263,9 +263,9 @@ fn an_heir_lists_its_strays_only_once_it_has_all_its_tables() {
         }
     });
     let spec = Spec { heir: Some(Heir { may_follow_a_loss: true, epoch: 2 }), ..spec() };
-    let (mut heir, mut legacy) = (State::new(&spec), Legacy::new(&spec, tables.into(), 1 << 10));
+    let (mut heir, mut inheritance) = (State::new(&spec), Inheritance::new(&spec, tables.into(), 1 << 10));
     let mut lists = Vec::new();
-    while let Some(piece) = legacy.next(&spec, 1 << 10) {
+    while let Some(piece) = inheritance.next(&spec, 1 << 10) {
         heir.apply(Default::default(), piece, &[]);
         lists.extend(heir.may_list_strays(&spec, 0).then(|| heir.slots.strays(HashRange::ALL)));
     }
@@ -308,8 +308,8 @@ fn claims_are_revoked_only_up_to_an_epoch_that_has_come() {
 #[test]
 fn an_heir_refuses_the_claims_from_before_it_opened() {
     let spec = Spec { heir: Some(Heir { may_follow_a_loss: true, epoch: 5 }), ..spec() };
-    let (mut state, mut legacy) = (State::new(&spec), Legacy::new(&spec, Vec::new(), 1 << 10));
-    while let Some(piece) = legacy.next(&spec, 1 << 10) {
+    let (mut state, mut inheritance) = (State::new(&spec), Inheritance::new(&spec, Vec::new(), 1 << 10));
+    while let Some(piece) = inheritance.next(&spec, 1 << 10) {
         state.apply(Default::default(), piece, &[]);
     }
     let (mut heir, van) = (Partition { table: state.slots, has_safeguards: true }, &vans(1)[0]);

@@ -58,7 +58,7 @@ pub(super) struct Row {
     /// Stands for the producer's credential, if the cluster is secured.
     owner: u32,
     epoch: u16,
-    /// Its last few batches, the latest first. They follow each other without a gap, and there is at least one.
+    /// Its last few batches, the latest first. They are consecutive, and there is at least one.
     recent: Box<[Stored]>,
     aside: Option<Box<Aside>>,
     /// How many of the numbers just below the next are known to be stored. Zero before the cluster had its safeguards.
@@ -172,7 +172,7 @@ impl Row {
         } else if check.taken == Taken::Saramas {
             let mark = |proof| if let Proof::Contents(it) = proof { Some(it.last_record) } else { None };
             let earlier = self.set_aside().iter().chain(self.recent.iter().rev());
-            // One that is like this is past doubt.
+            // One that is like this is beyond suspicion.
             batches.extend(
                 earlier.filter(|it| self.may_come_as_zero(it) && mark(it.proof) != mark(check.proof)),
             );

@@ -80,12 +80,12 @@ impl Claim<'_> {
         if sequence.first == expected || !sequence.is_issued() && !follows {
             Ok(Decision::Append)
         } else {
-            marks::reached("batch left a gap in a slot");
-            Err(AckStatus::Gap { expected_seq: expected.into() })
+            marks::reached("batch came out of order in a slot");
+            Err(AckStatus::OutOfOrder { expected_seq: expected.into() })
         }
     }
 
-    /// Within the row's epoch. There is no verdict if it leaves a gap.
+    /// Within the row's epoch. There is no verdict if it skips numbers.
     fn go_on(&self, row: &Row) -> Option<Verdict> {
         let (first, next) = (self.sequence.first, self.sequence.after(self.count).first);
         let numbered = row.batches().find(|it| (it.first, it.next) == (first, next) && !it.is_displaced());
@@ -129,9 +129,9 @@ impl Claim<'_> {
     /// A producer that raises its epoch sends again, from zero, all that it has had no answer for and has not given up. Those
     /// that are stored come first, and are the last that the slot has had.
     fn begin_epoch(&self, row: &Row) -> Verdict {
-        let Caution { doubts_new_epochs, library, may_ignore_answers, .. } = self.caution;
+        let Caution { may_repeat_old_epoch, library, may_ignore_answers, .. } = self.caution;
         let may_be_unheard = |it: &&Stored| may_ignore_answers || !self.shares_connection(it);
-        let unheard = row.batches().filter(may_be_unheard).filter(|_| doubts_new_epochs);
+        let unheard = row.batches().filter(may_be_unheard).filter(|_| may_repeat_old_epoch);
         // Sarama's retry has new times, and may be cut anew. But it keeps its first record's number.
         let is_like = |it: &Stored| match it.proof {
             Proof::Numbers => false,

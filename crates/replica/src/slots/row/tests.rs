@@ -21,8 +21,8 @@ fn claim(epoch: u16, first: u32, count: u32) -> Claim<'static> {
     }
 }
 
-fn gap(expected_seq: u64) -> Result<Decision, AckStatus> {
-    Err(AckStatus::Gap { expected_seq })
+fn early(expected_seq: u64) -> Result<Decision, AckStatus> {
+    Err(AckStatus::OutOfOrder { expected_seq })
 }
 
 /// Batches of ten in epoch 1, each stored at a thousand times its place in the list.
@@ -43,7 +43,7 @@ fn only_the_last_five_batches_are_called_stored() {
     let judge = |first, count| claim(1, first, count).judge(row.as_ref(), 0);
     assert_eq!([judge(10, 10), judge(50, 10)], [Ok(Decision::Repeat(1000)), Ok(Decision::Repeat(5000))]);
     assert_eq!([judge(0, 10), judge(50, 11)], [Err(AckStatus::Behind), Err(AckStatus::Behind)]);
-    assert_eq!([judge(60, 1), judge(61, 1)], [APPEND, gap(60)]);
+    assert_eq!([judge(60, 1), judge(61, 1)], [APPEND, early(60)]);
 }
 
 #[test]
@@ -55,7 +55,7 @@ fn a_batch_from_before_the_row_began_is_not_called_stored() {
 fn a_new_epoch_begins_at_zero_and_fences_the_old() {
     let row = after(&[0]);
     let judge = |epoch, first| claim(epoch, first, 10).judge(row.as_ref(), u64::MAX);
-    assert_eq!([judge(2, 0), judge(2, 10), judge(0, 10)], [APPEND, gap(0), Err(AckStatus::StaleEpoch)]);
+    assert_eq!([judge(2, 0), judge(2, 10), judge(0, 10)], [APPEND, early(0), Err(AckStatus::StaleEpoch)]);
 }
 
 /// The row is from below version 3, so it has only that batch's numbers.
@@ -63,7 +63,7 @@ fn a_new_epoch_begins_at_zero_and_fences_the_old() {
 #[should_panic(expected = "it is stored again")]
 fn known_issue_a_batch_from_below_version_3_is_not_known_under_a_later_epoch() {
     let retry =
-        Claim { caution: Caution { doubts_new_epochs: true, ..Caution::default() }, ..claim(2, 0, 10) };
+        Claim { caution: Caution { may_repeat_old_epoch: true, ..Caution::default() }, ..claim(2, 0, 10) };
     assert_ne!(retry.judge(after(&[0]).as_ref(), 0), APPEND, "it is stored again");
 }
 
@@ -71,19 +71,22 @@ fn known_issue_a_batch_from_below_version_3_is_not_known_under_a_later_epoch() {
 fn numbers_wrap() {
     let row = after(&[(1 << 31) - 4]);
     let judge = |first| claim(1, first, 10).judge(row.as_ref(), 0);
-    assert_eq!([judge((1 << 31) - 4), judge(6), judge(16)], [Ok(Decision::Repeat(0)), APPEND, gap(6)]);
+    assert_eq!([judge((1 << 31) - 4), judge(6), judge(16)], [Ok(Decision::Repeat(0)), APPEND, early(6)]);
 }
 
 #[test]
 fn only_a_producer_that_may_have_been_forgotten_starts_above_zero() {
-    assert_eq!([claim(0, 5, 1).judge(None, 6), claim(0, 5, 1).judge(None, 7)], [gap(0), APPEND]);
-    assert_eq!(Claim { follows: true, ..claim(0, 5, 1) }.judge(None, 7), gap(0));
+    assert_eq!([claim(0, 5, 1).judge(None, 6), claim(0, 5, 1).judge(None, 7)], [early(0), APPEND]);
+    assert_eq!(Claim { follows: true, ..claim(0, 5, 1) }.judge(None, 7), early(0));
 }
 
 #[test]
 fn java_starts_at_zero_though_it_may_have_been_forgotten() {
     let caution = Caution { library: Library::Java, ..Caution::default() };
-    assert_eq!([0, 5].map(|first| Claim { caution, ..claim(0, first, 1) }.judge(None, 7)), [APPEND, gap(0)]);
+    assert_eq!(
+        [0, 5].map(|first| Claim { caution, ..claim(0, first, 1) }.judge(None, 7)),
+        [APPEND, early(0)]
+    );
 }
 
 /// A slot that keeps checks, and takes batches of one producer whose records are each a letter.
@@ -109,7 +112,7 @@ fn encoded<V: AsRef<[u8]>>(records: impl IntoIterator<Item = (V, u64)>) -> Vec<u
 
 impl Slot {
     fn of(library: Library) -> Self {
-        let caution = Caution { library, doubts_new_epochs: true, connection: 1, ..Caution::default() };
+        let caution = Caution { library, may_repeat_old_epoch: true, connection: 1, ..Caution::default() };
         Self { caution, ..Self::default() }
     }
 
@@ -285,7 +288,7 @@ fn a_failed_batch_is_not_forgotten_because_the_acknowledged_one_had_the_same_num
 #[test]
 fn a_batch_whose_refusals_were_all_lost_is_not_stored_again() {
     let mut slot =
-        Slot { caution: Caution { doubts_new_epochs: true, ..Caution::default() }, ..Slot::default() };
+        Slot { caution: Caution { may_repeat_old_epoch: true, ..Caution::default() }, ..Slot::default() };
     assert_eq!(slot.send(0, "a"), APPEND);
     for epoch in 1..1000 {
         slot.epoch = epoch;
@@ -357,13 +360,13 @@ fn saramas_number_zero_proves_nothing_and_its_retry_is_known_in_a_new_epoch_howe
     assert_eq!(slot.send(0, "ab"), MAY_BE_STORED);
     slot.epoch = 1;
     assert_eq!([slot.send(0, "a"), slot.send(0, "abc"), slot.send(0, "b")], [MAY_BE_STORED; 3]);
-    slot.caution.doubts_new_epochs = false;
+    slot.caution.may_repeat_old_epoch = false;
     assert_eq!(slot.send(0, "c"), APPEND);
-    (slot.epoch, slot.caution.doubts_new_epochs) = (2, true);
+    (slot.epoch, slot.caution.may_repeat_old_epoch) = (2, true);
     assert_eq!(slot.send(0, "a"), MAY_BE_STORED, "an epoch has come between");
-    slot.caution.doubts_new_epochs = false;
+    slot.caution.may_repeat_old_epoch = false;
     assert_eq!(slot.send(0, "a"), APPEND);
-    (slot.epoch, slot.caution.doubts_new_epochs) = (3, true);
+    (slot.epoch, slot.caution.may_repeat_old_epoch) = (3, true);
     assert_eq!(slot.send(0, "a"), APPEND, "equal records go on");
 }
 
@@ -398,7 +401,7 @@ fn no_record_is_stored_again_under_a_new_epoch_however_the_batches_are_cut() {
 }
 
 #[test]
-fn nothing_that_was_answered_on_the_same_connection_is_doubted_unless_answers_may_be_ignored() {
+fn nothing_that_was_answered_on_the_same_connection_is_suspected_unless_answers_may_be_ignored() {
     let mut slot = Slot::of(Library::Librdkafka);
     assert_eq!(slot.send(0, "aa"), APPEND);
     slot.epoch = 1;
@@ -465,7 +468,7 @@ fn a_request_that_may_have_been_given_up_takes_no_numbers_back() {
 #[test]
 fn a_batch_that_may_be_stored_under_an_earlier_epoch_is_neither_stored_nor_called_saved() {
     let mut slot =
-        Slot { caution: Caution { doubts_new_epochs: true, ..Caution::default() }, ..Slot::default() };
+        Slot { caution: Caution { may_repeat_old_epoch: true, ..Caution::default() }, ..Slot::default() };
     assert_eq!([slot.send(0, "a"), slot.send(1, "bc"), slot.send(3, "a")], [APPEND; 3]);
     slot.epoch = 1;
     assert_eq!(slot.send(0, "bc"), Err(AckStatus::MayBeStored));
@@ -473,7 +476,7 @@ fn a_batch_that_may_be_stored_under_an_earlier_epoch_is_neither_stored_nor_calle
     assert_eq!(slot.send(0, "bc"), APPEND);
     slot.epoch += 1000;
     assert_eq!(slot.send(0, "bc"), Err(AckStatus::MayBeStored));
-    slot.caution.doubts_new_epochs = false;
+    slot.caution.may_repeat_old_epoch = false;
     assert_eq!(slot.send(0, "bc"), APPEND);
 }
 

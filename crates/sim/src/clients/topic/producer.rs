@@ -196,7 +196,7 @@ impl SlotProducer {
                         .expect("it is small");
                 }
                 batch.caution.library = self.sending.habits.library();
-                batch.caution.doubts_new_epochs =
+                batch.caution.may_repeat_old_epoch =
                     open.sequence.is_some() && checker.topic.has_cautious_gateways;
                 if self.sending.habits == Habits::Patient {
                     batch.overtime = OVERTIME;

@@ -93,7 +93,7 @@ pub(super) struct Attempt {
     pub sums: Sums,
     /// Unless its producer is known to have missed the last answer.
     pub epoch: Option<u16>,
-    /// Its gateway has no doubt that its producer heard the refusals in its earlier epochs.
+    /// Its gateway knows that its producer heard the refusals in its earlier epochs.
     pub has_heard: bool,
     /// Its producer may be KafkaJS, of which no gateway can tell that.
     pub keeps_its_epoch: bool,
@@ -101,13 +101,13 @@ pub(super) struct Attempt {
 
 /// The batches that one leader has refused, with repeats.
 #[derive(Default)]
-pub(super) struct Doubts {
+pub(super) struct AfterLoss {
     own: BTreeMap<RowKey, Vec<Sums>>,
     /// For the next entry.
     pub new: Vec<Change>,
 }
 
-impl Doubts {
+impl AfterLoss {
     /// Judges a batch that was made before the loss, from a producer that has had none stored here since.
     pub fn refuses(
         &mut self,
@@ -125,10 +125,10 @@ impl Doubts {
         different.extend(own.iter());
         let is_new = !different.contains(&sums);
         let is_worn_out = own.len() >= MAX_REFUSALS && (has_heard || keeps_its_epoch);
-        let is_in_doubt = (!is_new || different.len() < REMEMBERED_BATCHES) && !is_worn_out;
+        let may_be_lost = (!is_new || different.len() < REMEMBERED_BATCHES) && !is_worn_out;
         let is_later = epoch > last_epoch;
-        let is_in_doubt = is_in_doubt && !(has_heard && is_later && usize::from(epochs) >= MAX_REFUSALS);
-        if is_in_doubt {
+        let may_be_lost = may_be_lost && !(has_heard && is_later && usize::from(epochs) >= MAX_REFUSALS);
+        if may_be_lost {
             own.extend((is_new || own.len() < MAX_REFUSALS).then_some(sums));
             let room = (MAX_PRODUCERS as u32 / slots.count()).max(LEAST_ROOM);
             self.new.extend((is_new || is_later).then_some(Change::Refuse(Refusal {
@@ -138,7 +138,7 @@ impl Doubts {
                 room,
             })));
         }
-        is_in_doubt
+        may_be_lost
     }
 
     /// Its row says from now on that it is past the loss.
@@ -165,13 +165,18 @@ mod tests {
         key: RowKey,
         batches: impl IntoIterator<Item = u32>,
     ) -> Vec<bool> {
-        let (mut doubts, slots) = (Doubts::default(), Slots::new(Slots::MAX, Partitioner::Murmur2).unwrap());
+        let (mut after_loss, slots) =
+            (AfterLoss::default(), Slots::new(Slots::MAX, Partitioner::Murmur2).unwrap());
         let noted = (slots, &table.slot(key.0.into()).refused);
         let judge = |all| {
-            doubts.refuses(key, Attempt { sums: (all, 0), epoch, has_heard, keeps_its_epoch: false }, noted)
+            after_loss.refuses(
+                key,
+                Attempt { sums: (all, 0), epoch, has_heard, keeps_its_epoch: false },
+                noted,
+            )
         };
         let refusals = batches.into_iter().map(judge).collect();
-        table.apply(SlotAdvances::default(), SlotChecks { placers: doubts.new, ..Default::default() });
+        table.apply(SlotAdvances::default(), SlotChecks { placers: after_loss.new, ..Default::default() });
         *table = codec::decode(&codec::encode(table)).unwrap();
         refusals
     }

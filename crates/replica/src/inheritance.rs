@@ -51,7 +51,7 @@ impl Tables {
 }
 
 /// What a leader has yet to put in its log.
-pub(crate) struct Legacy {
+pub(crate) struct Inheritance {
     keys: VecDeque<Tables>,
     slots: Vec<SlotRows>,
     may_follow_a_loss: bool,
@@ -69,7 +69,7 @@ pub(crate) fn key_rows(mut tables: &[u8]) -> impl Iterator<Item = Row<'_>> {
 
 impl State {
     /// Its tables, as an heir reads them.
-    pub fn into_legacy(mut self) -> Bytes {
+    pub fn into_inheritance(mut self) -> Bytes {
         let is_topic = !self.slots.ends(0).next.is_empty();
         self.take_keys_with(is_topic.then(|| self.slots.rows_for(0..u32::MAX, 0..self.slots.row_count())))
     }
@@ -90,14 +90,14 @@ impl State {
     }
 }
 
-impl Legacy {
+impl Inheritance {
     pub fn new(spec: &Spec, tables: Vec<Tables>, piece_bytes: usize) -> Self {
         let (mut keys, mut slots) = (VecDeque::new(), Vec::new());
         let loss = spec.heir.filter(|it| it.may_follow_a_loss).map(|it| it.epoch);
         let may_follow_a_loss = loss.is_some();
         let mut pass_on = |mut table: SlotTable| {
             if let Some(epoch) = loss {
-                table.doubt_claims(epoch);
+                table.revoke_claims_before(epoch);
             }
             let (count, step) = (table.row_count(), piece_bytes / SlotTable::ROW_BYTES + 1);
             let piece = |first| table.rows_for(spec.slots_within(spec.range), first..count.min(first + step));

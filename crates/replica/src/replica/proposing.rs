@@ -1,22 +1,16 @@
-//! Requests: waiting through an election or a reshard, and then going into the log, on to the leader, or back.
+//! Taking requests from the queue: into the log, on to the leader, or back.
 
 use tidelog_consensus::Surroundings;
+use tidelog_protocol::Instant;
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::wire::{End, NodeFrame, Response};
-use tidelog_protocol::{Instant, marks};
 use tidelog_storage::SLOW_SYNC;
 
-use super::overtaking::bring_light_forward;
 use super::{Lead, Replica};
-use crate::{Effect, Outlook, PartitionRequest, Phase, Question, Task};
+use crate::{Effect, Outlook, PartitionRequest, Phase, Task};
 
 /// A large entry takes two syncs, and each may queue behind another. A queue that stands still for no longer
 /// than that shows a slow disk, and no overload.
 const SYNCS_A_COMMIT: u32 = 4;
-/// How much may wait for one partition before producers are told to slow down.
-const MAX_WAITING_BYTES: usize = 8 << 20;
-/// Requests of up to this size have a little more, so that a light caller gets in while heavy ones keep the queue full.
-const SMALL_REQUEST_BYTES: usize = 4 << 10;
 /// An entry takes no more batches once it is this large.
 pub const FULL_ENTRY_BYTES: usize = 256 << 10;
 /// Batches gather while this many entries are in flight, so entries grow with the load.
@@ -26,11 +20,6 @@ const FULL_ENTRIES_IN_FLIGHT: u64 = 8;
 /// While the node has this much uncommitted or unwritten, a partition has one entry in flight. More would
 /// only lengthen the queues to the disk and to the followers.
 const CROWDED_BYTES: usize = 32 << 20;
-/// A leader whose followers are in reach but do not answer keeps its place, and confirms nothing.
-const MAX_CONFIRMING: usize = 16 << 10;
-/// Probes and repeats make no entry, so the limits on entries do not bound their acks.
-const MAX_UNACKNOWLEDGED_DRAFTS: usize = 256;
-
 /// How much a partition has under way at its leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Backlog {
@@ -42,25 +31,7 @@ pub enum Backlog {
     Long,
 }
 
-impl Lead {
-    fn has_room_for_answers(&self) -> bool {
-        self.confirming.len() < MAX_CONFIRMING && self.appender.unacknowledged() < MAX_UNACKNOWLEDGED_DRAFTS
-    }
-}
-
 impl Replica {
-    /// Queues a request for the next [`advance`](Self::advance), or gives it back if too much is waiting.
-    pub fn submit(&mut self, now: Instant, request: PartitionRequest) -> Option<PartitionRequest> {
-        let slack_bytes = if request.bytes() <= SMALL_REQUEST_BYTES { MAX_WAITING_BYTES / 8 } else { 0 };
-        if self.waiting_bytes >= MAX_WAITING_BYTES + slack_bytes {
-            marks::reached("partition's queue is full");
-            return Some(request);
-        }
-        self.waiting_bytes += request.bytes();
-        self.waiting.push_back((now, request));
-        None
-    }
-
     /// How much it has under way, as a batch of this size finds it. Large batches never wait, but make many full entries.
     pub fn backlog(&self, batch_bytes: usize) -> Backlog {
         match (self.group.can_propose().then(|| self.group.entries_in_flight()), self.waiting_bytes) {
@@ -68,44 +39,6 @@ impl Replica {
             (Some(_), waiting_bytes) if waiting_bytes + batch_bytes < FULL_ENTRY_BYTES => Backlog::Short,
             _ => Backlog::Long,
         }
-    }
-
-    pub(super) fn answer_confirmed(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        while let Some(lead) = &mut self.lead
-            && let Some((_, request)) =
-                lead.confirming.pop_front_if(|(round, _)| self.group.is_confirmed(*round))
-        {
-            match &request.task {
-                Task::Ask(_, _, Question::LastKeySeq(_) | Question::SlotJumps)
-                    if self.state.is_adopting(&self.spec) =>
-                {
-                    effects.push(Effect::Answer(request.caller, request.unavailable()))
-                }
-                Task::Ask(id, _, question) if self.may_tell_end() => {
-                    let response = match question {
-                        Question::End => Response::End(End::Open(self.state.next_offset)),
-                        Question::SlotEnds => {
-                            Response::SlotEnds(self.state.slots.ends(self.state.next_offset))
-                        }
-                        Question::SlotJumps => Response::SlotJumps(
-                            self.state.slots.ends(self.state.next_offset),
-                            self.state.slots.jumps(),
-                        ),
-                        Question::LastKeySeq(key) => {
-                            Response::LastKeySeq(self.state.keys.get(key).map(|span| span.last))
-                        }
-                    };
-                    effects.push(Effect::Answer(request.caller, NodeFrame::Reply(*id, Ok(response)).into()));
-                }
-                _ if self.is_final() => effects.push(Effect::Redirect(request)),
-                _ => effects.extend(self.submit(now, request).map(|it| Effect::Answer(it.caller, it.busy()))),
-            }
-        }
-    }
-
-    /// A frozen parent cannot know whether the merged child is already taking writes.
-    fn may_tell_end(&self) -> bool {
-        self.state.phase == Phase::Open
     }
 
     /// Whether it leads, and has proposed a step of a reshard that is not yet applied.
@@ -169,16 +102,6 @@ impl Replica {
         self.propose_at = self.gathering_ends(around).filter(|at| *at > now).unwrap_or(Instant::NEVER);
     }
 
-    fn begin_confirming(&mut self) {
-        while self.may_tell_end()
-            && let Some(lead) = self.lead.as_mut().filter(|lead| lead.has_room_for_answers())
-            && let Some((_, request)) = self.waiting.pop_front_if(|(_, it)| matches!(it.task, Task::Ask(..)))
-        {
-            self.waiting_bytes -= request.bytes();
-            lead.confirming.push_back((self.group.confirm_leadership(), request));
-        }
-    }
-
     /// When the waiting batches stop gathering, even if no entry has committed by then. To miss a slow sync
     /// costs more than a small entry does.
     fn gathering_ends(&self, around: &Surroundings<'_>) -> Option<Instant> {
@@ -192,7 +115,7 @@ impl Replica {
         self.lead.as_ref().is_some_and(|lead| lead.resharding.most_entries.is_some())
     }
 
-    fn is_slowed(&self, outlook: Outlook<'_>) -> bool {
+    pub(super) fn is_slowed(&self, outlook: Outlook<'_>) -> bool {
         outlook.is_disk_busy || self.is_braked()
     }
 
@@ -236,33 +159,6 @@ impl Replica {
         }
     }
 
-    fn bring_light_forward(&mut self, most_bytes: usize) -> usize {
-        let requests = self.waiting.len();
-        let (count, has_seen_all) = bring_light_forward(&mut self.waiting, most_bytes);
-        self.may_hide_light_callers = !has_seen_all;
-        self.waiting_bytes += (self.waiting.len() - requests) * size_of::<PartitionRequest>();
-        count
-    }
-
-    /// While the disk is busy or the brake is on, light callers are not refused for the heavy ones' queue.
-    fn refuse_overdue(&mut self, now: Instant, outlook: Outlook<'_>, effects: &mut Vec<Effect>) {
-        let hold_time = self.hold_time;
-        let is_overdue = |(since, _): &mut (Instant, PartitionRequest)| *since + hold_time <= now;
-        let mut spared = Vec::new();
-        if self.is_slowed(outlook) && self.takes_writes() && self.waiting.front_mut().is_some_and(is_overdue)
-        {
-            let count = self.bring_light_forward(outlook.light_bytes);
-            spared.extend(self.waiting.drain(..count).map(|(_, request)| request));
-        }
-        while let Some((_, request)) = self.waiting.pop_front_if(is_overdue) {
-            marks::reached("request waited too long");
-            self.waiting_bytes -= request.bytes();
-            let answer = if self.takes_writes() { request.busy() } else { request.unavailable() };
-            effects.push(Effect::Answer(request.caller, answer));
-        }
-        spared.into_iter().rev().for_each(|request| self.waiting.push_front((now, request)));
-    }
-
     /// Turns requests at the front of the queue into one entry, until they make `enough_bytes`. Gives their size.
     fn propose_entry(
         &mut self,
@@ -293,11 +189,5 @@ impl Replica {
         }
         lead.appender.propose((draft, since), &self.state, &mut self.group, around);
         bytes
-    }
-
-    /// Gives up every request that is waiting.
-    pub fn take_waiting(&mut self) -> impl Iterator<Item = PartitionRequest> {
-        self.waiting_bytes = 0;
-        self.waiting.drain(..).map(|(_, request)| request)
     }
 }

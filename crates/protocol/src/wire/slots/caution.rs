@@ -1,0 +1,82 @@
+//! What a gateway tells a slot about a batch's producer.
+
+/// What a gateway knows of a batch that its numbers and records do not say.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Caution {
+    /// If it begins an epoch with records that its producer may have had no answer for, it gets
+    /// [`MayBeStored`](crate::wire::AckStatus::MayBeStored).
+    pub may_repeat_old_epoch: bool,
+    /// Its producer may have gone on without it, so it is [contested](crate::wire::AckStatus::Contested) if it has another's numbers.
+    pub may_be_given_up: bool,
+    /// What a difference in them means.
+    pub times: Times,
+    /// Its producer has just had a batch contested, and is waiting. That holds only for the first copy to arrive.
+    pub follows_a_contest: bool,
+    /// Whose habits its producer has.
+    pub library: Library,
+    /// Its producer has heard that a batch with the same records may be stored. That send has failed for good, and answers for the copy.
+    pub repeats_a_failure: bool,
+    /// The last batch that its connection stored in the slot was part of a send that failed for good.
+    pub follows_a_failure: bool,
+    /// Its producer may have given a request up without hanging up.
+    pub may_ignore_answers: bool,
+    /// Its request is KafkaJS's, for several topics. If its leader moves just then, it sends that to both nodes, one after the other.
+    pub may_be_sent_twice: bool,
+    /// Stands for its producer's connection, for as long as every batch there has had a definite answer. Zero is unknown.
+    pub connection: u32,
+    /// Stands for all that its request has for the topic, if KafkaJS may spread that over other slots at its next try. It takes
+    /// the place of the connection. If it `may_be_sent_twice`, [some of its bits](Self::CONNECTION_IN_REQUEST) stand for that.
+    pub request: Option<u32>,
+    /// With a request, the low bits of its connection's [turn](super::Look::Begin), or zero for its producer's first connection.
+    /// It takes the place of the epoch, which KafkaJS never raises.
+    pub turn: u16,
+}
+
+impl Caution {
+    /// See [`request`](Self::request).
+    pub const CONNECTION_IN_REQUEST: u32 = 0xff;
+
+    /// The [`turn`](Self::turn) of a client that only looks like KafkaJS, and writes through several connections at once.
+    pub const ANY_TURN: u16 = u16::MAX;
+
+    /// Whether its batch may come again from more than five back.
+    pub fn may_be_overtaken(self) -> bool {
+        matches!(self.library, Library::Other | Library::Java) || self.may_be_sent_twice
+    }
+}
+
+/// The clients for which a slot's rules make an exception, each with the facts that allow it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Library {
+    /// It may overtake itself, and cut its records into other batches.
+    #[default]
+    Other,
+    /// It writes to a slot's new node without waiting for the old one. It never uses a number twice in an epoch, sends a
+    /// batch again only whole, and begins an epoch only if its oldest batch is called out of order.
+    Java,
+    /// It never has more than five batches of a slot unanswered. It cuts them anew when their first records time out.
+    Librdkafka,
+    /// franz-go never has more than five unanswered either, and sends them again only whole.
+    Franz,
+    /// It has one unanswered, and gives that new times when its connection fails.
+    Sarama,
+    /// It gives a failed batch's numbers to its next, and never begins an epoch.
+    KafkaJs,
+}
+
+impl Library {
+    pub(super) const ALL: [Self; 6] =
+        [Self::Other, Self::Java, Self::Librdkafka, Self::Franz, Self::Sarama, Self::KafkaJs];
+}
+
+/// Where the times of a batch's records come from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Times {
+    /// They are part of the records.
+    #[default]
+    Own = 0,
+    /// Its producer may have set them at this try, or its caller once and for all.
+    Unknown = 1,
+    /// A retry gets new ones, and keeps its numbers.
+    Restamped = 3,
+}

@@ -1,0 +1,30 @@
+//! Where slots end, and which of their offsets have been passed over.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Offset;
+
+/// Where the slots of an open partition ended, at a moment after the question was asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotEnds {
+    /// Where the partition itself ended.
+    pub offset: Offset,
+    /// Its first slot.
+    pub first_slot: u32,
+    /// The next slot offset of each, from that one on.
+    pub next: Vec<u64>,
+}
+
+/// Slot offsets that a forced seal or a restore has passed over. No record that was kept has one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Jump {
+    /// Where the slot ended before, or zero if that is not known.
+    pub from: u64,
+    /// Where it went on.
+    pub to: u64,
+}
+
+impl Jump {
+    /// Each passes over more offsets than this.
+    pub const LEAST: u64 = 1 << 31;
+}

@@ -1,0 +1,14 @@
+//! Writing to a topic's [slots](crate::Slots) by Kafka's rules, and finding where they end.
+
+mod caution;
+mod claims;
+mod ends;
+mod header;
+mod looks;
+mod sequence;
+
+pub use caution::*;
+pub use claims::*;
+pub use ends::*;
+pub use looks::*;
+pub use sequence::*;

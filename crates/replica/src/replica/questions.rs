@@ -1,0 +1,68 @@
+//! Questions about a partition's end, which are answered once a majority has confirmed its leader.
+
+use tidelog_protocol::Instant;
+use tidelog_protocol::wire::{End, NodeFrame, Response};
+
+use super::{Lead, Replica};
+use crate::{Effect, Phase, Question, Task};
+
+/// A leader whose followers are in reach but do not answer keeps its place, and confirms nothing.
+const MAX_CONFIRMING: usize = 16 << 10;
+/// Probes and repeats make no entry, so the limits on entries do not bound their acks.
+const MAX_UNACKNOWLEDGED_DRAFTS: usize = 256;
+
+impl Lead {
+    pub(super) fn has_room_for_answers(&self) -> bool {
+        self.confirming.len() < MAX_CONFIRMING && self.appender.unacknowledged() < MAX_UNACKNOWLEDGED_DRAFTS
+    }
+}
+
+impl Replica {
+    pub(super) fn answer_confirmed(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        while let Some(lead) = &mut self.lead
+            && let Some((_, request)) =
+                lead.confirming.pop_front_if(|(round, _)| self.group.is_confirmed(*round))
+        {
+            match &request.task {
+                Task::Ask(_, _, Question::LastKeySeq(_) | Question::SlotJumps)
+                    if self.state.is_adopting(&self.spec) =>
+                {
+                    effects.push(Effect::Answer(request.caller, request.unavailable()))
+                }
+                Task::Ask(id, _, question) if self.may_tell_end() => {
+                    let response = match question {
+                        Question::End => Response::End(End::Open(self.state.next_offset)),
+                        Question::SlotEnds => {
+                            Response::SlotEnds(self.state.slots.ends(self.state.next_offset))
+                        }
+                        Question::SlotJumps => Response::SlotJumps(
+                            self.state.slots.ends(self.state.next_offset),
+                            self.state.slots.jumps(),
+                        ),
+                        Question::LastKeySeq(key) => {
+                            Response::LastKeySeq(self.state.keys.get(key).map(|span| span.last))
+                        }
+                    };
+                    effects.push(Effect::Answer(request.caller, NodeFrame::Reply(*id, Ok(response)).into()));
+                }
+                _ if self.is_final() => effects.push(Effect::Redirect(request)),
+                _ => effects.extend(self.submit(now, request).map(|it| Effect::Answer(it.caller, it.busy()))),
+            }
+        }
+    }
+
+    /// A frozen parent cannot know whether the merged child is already taking writes.
+    fn may_tell_end(&self) -> bool {
+        self.state.phase == Phase::Open
+    }
+
+    pub(super) fn begin_confirming(&mut self) {
+        while self.may_tell_end()
+            && let Some(lead) = self.lead.as_mut().filter(|lead| lead.has_room_for_answers())
+            && let Some((_, request)) = self.waiting.pop_front_if(|(_, it)| matches!(it.task, Task::Ask(..)))
+        {
+            self.waiting_bytes -= request.bytes();
+            lead.confirming.push_back((self.group.confirm_leadership(), request));
+        }
+    }
+}
