@@ -10,8 +10,11 @@ use tidelog_protocol::{
     BlockWriter, Ending, HashRange, KeyHash, LogId, PartitionId, Random, Record, StreamId, Timestamp, codec,
 };
 
-use crate::segment::{self, Chunk, Footer, Pieces, Query, Region, Repair, SegmentFile};
-use crate::wal::{Batch, Manifest, Op, sectors};
+use crate::query::Query;
+use crate::region::{Chunk, Region};
+use crate::sectors;
+use crate::segment::{self, Footer, Pieces, Repair, SegmentFile};
+use crate::wal::{Batch, Manifest, Op};
 use crate::{Disk, Entry, MemoryDisk, Options, Store, piece};
 
 fn bytes(most: usize) -> impl Strategy<Value = Vec<u8>> {

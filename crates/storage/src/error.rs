@@ -51,7 +51,7 @@ pub enum OpenError {
         "{0} does not say whose it is, and a write before it is lost. If it came from another folder, move it away. If this node \
          last ran release 0.2, start that here once more"
     )]
-    DoubtfulFile(crate::FileName),
+    UnprovenFile(crate::FileName),
     /// There is no room even to record the start.
     #[error("the disk is full. Make some room, then start the node again")]
     Full,

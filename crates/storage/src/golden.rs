@@ -9,8 +9,10 @@ use tidelog_protocol::{
     Record, StreamId, Timestamp, Version, Versions,
 };
 
+use crate::location::Location;
+use crate::sectors;
 use crate::segment::{self, Appending, Closing, Footer, Index, ProducerCounts, Row, SegmentFile, Stub};
-use crate::wal::{Batch, Location, Manifest, WalFile, sectors};
+use crate::wal::{Batch, Manifest, WalFile};
 use crate::{Disk, Entry, Export, FileName, MemoryDisk, Options};
 
 const ID: PartitionId = PartitionId(3);

@@ -28,7 +28,7 @@ pub struct Options {
     pub cache_bytes: usize,
     /// Snapshots up to this size go in the write-ahead log instead of a file of their own.
     pub inline_snapshot_bytes: usize,
-    /// How many entries a compacted log keeps before its snapshot, for followers that lag a little. It keeps fewer
+    /// How many entries a trimmed log keeps before its snapshot, for followers that lag a little. It keeps fewer
     /// if they outweigh both the snapshot and a chunk.
     pub kept_entries: u64,
     /// The disk counts as full when less than this, or than a quarter of it, is free.

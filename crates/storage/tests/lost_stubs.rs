@@ -154,7 +154,7 @@ fn the_power_fails_at_each_step_of_repairing_a_lost_stub() {
 }
 
 #[test]
-fn compaction_does_not_let_go_of_a_lost_stubs_entries() {
+fn rewriting_does_not_let_go_of_a_lost_stubs_entries() {
     let (whole, later) = (Node::new(SHARING, true, 0), entries(1500, 20, 200, &mut seeded(5)));
     for node in whole.losing_each_stub() {
         let mut store = node.start();

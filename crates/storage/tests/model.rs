@@ -70,7 +70,7 @@ fn a_crash_keeps_all_that_was_durable_and_demotes_nothing() {
         "out-of-line entry refilled",
         "chunk left in shared files",
         "stub replaced by its chunk",
-        "shared files compacted",
+        "shared files rewritten",
         "shared file deleted",
     ] {
         assert!(reached.contains_key(&*format!("storage: {rare}")), "no run had a {rare}");

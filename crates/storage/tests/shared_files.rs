@@ -102,13 +102,13 @@ fn chunks_are_written_out_for_narrow_readers_and_not_for_wide_ones() {
 }
 
 #[test]
-fn shared_files_go_when_their_partitions_do_and_are_compacted_when_most_have() {
+fn shared_files_go_when_their_partitions_do_and_are_rewritten_when_most_have() {
     let mut node = Node::new(OPTIONS);
     let (full, written) = (node.shared_bytes(), node.written_for_each_byte());
     node.store.remove(LogId::Partition(PartitionId(PARTITIONS)));
     settle(&mut node.store);
     assert_eq!(node.shared_bytes(), full);
-    assert!(node.written_for_each_byte() < written + 0.01, "it compacted files that are mostly live");
+    assert!(node.written_for_each_byte() < written + 0.01, "it rewrote files that are mostly live");
 
     partitions().skip(1).for_each(|id| node.store.remove(LogId::Partition(id)));
     settle(&mut node.store);
@@ -293,9 +293,9 @@ fn a_check_may_trust_shared_files_only_while_they_have_their_stamps() {
     assert!(check(&mut node, Depth::Stamps).is_damaged);
 }
 
-/// This disk has no holes, so what compaction would take of a real one is counted instead.
+/// This disk has no holes, so what rewriting would take of a real one is counted instead.
 #[test]
-fn compaction_leaves_a_full_disk_its_reserve() {
+fn rewriting_leaves_a_full_disk_its_reserve() {
     let (mut node, room) = (Node::new(Options { reserve_bytes: 4 << 20, ..OPTIONS }), 512 << 10);
     node.store.remove(LogId::Partition(PartitionId(PARTITIONS)));
     settle(&mut node.store);

@@ -331,7 +331,7 @@ fn doubt_tails(disk: &dyn Disk, store: &Store, map: &Map) -> Result<(), OpenErro
         // A forced seal sets nothing aside until it has chosen an ending.
         let is_unsealed = matches!(map.standing(id), Standing::Open(_) | Standing::Reserved(..));
         if store.has_log(LogId::Partition(id)) && (is_unsealed || !map.is_condemned(id)) {
-            store.doubt_set_aside(id)?;
+            store.mark_set_aside_unchecked(id)?;
         }
     }
     Ok(disk.sync_folder()?)

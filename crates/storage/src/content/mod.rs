@@ -8,7 +8,7 @@ use tidelog_protocol::LogPosition;
 
 pub use self::snapshot::StoredSnapshot;
 use self::tail::Tail;
-use crate::segment::Chunk;
+use crate::region::Chunk;
 use crate::{Entry, HardState, Options};
 
 /// About what a chunk takes up, in memory or checkpointed.
@@ -22,7 +22,7 @@ pub struct Outline {
     pub lost: Lost,
     pub committed: u64,
     /// The entry before the first one kept.
-    pub compacted: LogPosition,
+    pub trimmed: LogPosition,
     /// The first entry of each term.
     pub terms: Vec<LogPosition>,
     /// What has been written to the segment. Only partitions have any.
@@ -61,7 +61,7 @@ pub struct Content {
 impl Outline {
     /// The last entry that needs no place in memory or in the write-ahead log.
     pub fn settled(&self) -> u64 {
-        self.chunks.last().map_or(self.compacted.index, |chunk| chunk.last_index)
+        self.chunks.last().map_or(self.trimmed.index, |chunk| chunk.last_index)
     }
 
     pub fn bytes(&self) -> usize {
@@ -91,9 +91,9 @@ impl Content {
     }
 
     pub fn term(&self, index: u64) -> Option<u64> {
-        let Outline { compacted, terms, .. } = &self.outline;
-        if index <= compacted.index || index > self.tail.last_index() {
-            return (index == compacted.index).then_some(compacted.term);
+        let Outline { trimmed, terms, .. } = &self.outline;
+        if index <= trimmed.index || index > self.tail.last_index() {
+            return (index == trimmed.index).then_some(trimmed.term);
         }
         terms[..terms.partition_point(|first| first.index <= index)].last().map(|first| first.term)
     }
@@ -148,12 +148,12 @@ impl Content {
     }
 
     /// Takes a snapshot of an entry that the log [`has`](Self::has), and returns the one it replaces. The log is
-    /// compacted if there are `options` for that.
+    /// trimmed if there are `options` for that.
     pub fn adopt(&mut self, snapshot: StoredSnapshot, options: Option<&Options>) -> Option<StoredSnapshot> {
         self.commit_to(snapshot.position.index);
         let index = options.map_or(0, |options| self.last_to_drop(&snapshot, options));
         if let Some(term) = self.term(index).filter(|_| index > self.outline.settled()) {
-            self.outline.compacted = LogPosition { term, index };
+            self.outline.trimmed = LogPosition { term, index };
             self.outline.terms.retain(|first| first.term >= term);
             self.tail.drop_through(index);
         }
@@ -177,11 +177,11 @@ impl Content {
 
     /// Drops every entry, and starts again from `snapshot` or from nothing.
     pub fn reset(&mut self, snapshot: Option<StoredSnapshot>) {
-        let compacted = snapshot.as_ref().map(|snapshot| snapshot.position).unwrap_or_default();
+        let trimmed = snapshot.as_ref().map(|snapshot| snapshot.position).unwrap_or_default();
         let Outline { hard_state, demoted, lost, .. } = self.outline;
-        let committed = compacted.index;
+        let committed = trimmed.index;
         let outline =
-            Outline { hard_state, demoted, lost, committed, compacted, snapshot, ..Outline::default() };
+            Outline { hard_state, demoted, lost, committed, trimmed, snapshot, ..Outline::default() };
         *self = Image { outline, entries: Vec::new() }.into();
     }
 }
@@ -202,7 +202,7 @@ mod tests {
     }
 
     #[test]
-    fn a_compacted_log_keeps_no_more_than_a_chunk_or_its_snapshot_weighs() {
+    fn a_trimmed_log_keeps_no_more_than_a_chunk_or_its_snapshot_weighs() {
         assert_eq!(
             [kept(10, 10), kept(50_000, 10), kept(50_000, 1 << 20), kept(1 << 20, 10)],
             [1024, 5, 20, 0]

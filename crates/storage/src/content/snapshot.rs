@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_protocol::LogPosition;
 
 use crate::error::WriteError;
-use crate::segment::Region;
+use crate::region::Region;
 use crate::{Disk, Fatal, FileName, Snapshot};
 
 /// A snapshot, as the write-ahead log has it.

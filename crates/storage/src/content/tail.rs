@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use tidelog_protocol::{Block, LogPosition, Offset, PageWriter};
 
 use crate::Entry;
-use crate::segment::{Query, Scanned};
-use crate::wal::Location;
+use crate::location::Location;
+use crate::query::{Query, Scanned};
 
 /// About what an entry costs beyond its bytes: its slot here and the allocator's overheads.
 const ENTRY_OVERHEAD_BYTES: usize = size_of::<Held>() + 48;

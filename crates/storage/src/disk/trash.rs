@@ -19,7 +19,7 @@ const STEP_BYTES: u64 = 4 << 20;
 /// After each step it rests for this many times as long, so it keeps up best where freeing is cheap.
 const REST: u32 = 15;
 /// It does not rest while the trash is more than one part in this many of the free room.
-const SHARE_OF_FREE_ROOM: u64 = 8;
+const FREE_ROOM_DIVISOR: u64 = 8;
 
 /// A folder's trash. Its thread ends once this is dropped and no trash is left.
 pub struct Trash(Sender<(PathBuf, u64)>);
@@ -82,7 +82,7 @@ fn cut_down(path: &Path, mut other_bytes: impl FnMut() -> u64) -> io::Result<()>
         let (began, bytes) = (Instant::now(), step * STEP_BYTES);
         file.set_len(bytes)?;
         let (took, room) = (began.elapsed(), rustix::fs::fstatvfs(&file)?);
-        if (bytes + other_bytes()) * SHARE_OF_FREE_ROOM < room.f_bavail * room.f_frsize {
+        if (bytes + other_bytes()) * FREE_ROOM_DIVISOR < room.f_bavail * room.f_frsize {
             thread::sleep(took * REST);
         }
     }

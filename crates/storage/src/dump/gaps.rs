@@ -7,7 +7,8 @@ use bytes::Bytes;
 use tidelog_protocol::{Block, PartitionId};
 
 use super::Wanted;
-use crate::segment::{Chunk, Finder, Footer, Gap, Read};
+use crate::region::Chunk;
+use crate::segment::{Finder, Footer, Gap, Read};
 use crate::{FileName, Orphaned};
 
 pub struct Gaps<'a> {

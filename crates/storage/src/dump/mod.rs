@@ -9,7 +9,8 @@ use tidelog_protocol::{Block, Offset, PartitionId};
 use self::gaps::Gaps;
 use crate::disk::SECTOR_BYTES;
 use crate::lines::append_lines_to_replay;
-use crate::segment::{Footer, Found, Region, STUB_BYTES, Stub, scan};
+use crate::region::Region;
+use crate::segment::{Footer, Found, STUB_BYTES, Stub, scan};
 use crate::{Entry, FileName, Orphaned};
 
 /// Far more than any footer.

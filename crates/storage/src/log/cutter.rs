@@ -10,8 +10,8 @@ use crate::{Entry, Options};
 /// A chunk that has taken this long to fill, by its records' own times, ends early. Otherwise a node with
 /// thousands of slow partitions would hold half a chunk of each in memory.
 const MAX_AGE: Duration = Duration::from_secs(2);
-/// But not below this share of the full size, or a trickle of records would make a chunk of each.
-const LEAST_SHARE: usize = 8;
+/// But not below the full size divided by this, or a trickle of records would make a chunk of each.
+const LEAST_SIZE_DIVISOR: usize = 8;
 
 #[derive(Default)]
 pub struct Cutter {
@@ -52,7 +52,7 @@ impl Cutter {
             .map(|block| block.saved_at - beginning.get_or_insert_with(|| Beginning::of(&block)).at);
         let percent = beginning.map_or(100, |beginning| beginning.percent);
         let is_old = age.is_ok_and(|age| age >= MAX_AGE * percent / 100)
-            && *bytes >= options.chunk_bytes / LEAST_SHARE;
+            && *bytes >= options.chunk_bytes / LEAST_SIZE_DIVISOR;
         let is_full =
             *bytes >= options.chunk_bytes * percent as usize / 100 || *entries >= options.chunk_entries;
         if is_old || is_full || options.is_large(entry) {

@@ -11,7 +11,7 @@ use crate::{Entry, Unavailable};
 pub enum Absent {
     /// It is being read. [`Event::Fetched`](crate::Event::Fetched) will say when to ask again.
     Fetching,
-    /// It has been compacted, or could not be read when last tried. Asking has it tried again.
+    /// It has been trimmed, or could not be read when last tried. Asking has it tried again.
     Damaged,
 }
 

@@ -20,7 +20,8 @@ pub use state::{Shared, State};
 use tidelog_protocol::{LogId, LogPosition};
 
 use crate::content::{Content, Lost, StoredSnapshot};
-use crate::wal::{Location, Op};
+use crate::location::Location;
+use crate::wal::Op;
 use crate::{Entry, HardState, Snapshot};
 
 /// A handle on a log. Once the log has been sealed or removed, changes through it go nowhere.
@@ -40,9 +41,9 @@ impl Log {
         self.state().id
     }
 
-    /// The lowest index that has not been compacted. For a partition it is always 1.
+    /// The lowest index that has not been trimmed. For a partition it is always 1.
     pub fn first_index(&self) -> u64 {
-        self.state().content.outline.compacted.index + 1
+        self.state().content.outline.trimmed.index + 1
     }
 
     /// The highest index, or one less than the first if there are no entries.

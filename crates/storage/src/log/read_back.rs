@@ -6,7 +6,8 @@ use std::rc::Rc;
 use tidelog_protocol::{PartitionId, marks};
 
 use crate::error::if_intact;
-use crate::segment::{Chunk, SegmentFile};
+use crate::region::Chunk;
+use crate::segment::SegmentFile;
 use crate::{Entry, Fatal};
 
 /// A replay or a follower takes a run within moments, and nobody asks for it again.

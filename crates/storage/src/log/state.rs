@@ -11,7 +11,8 @@ use super::Cutter;
 use super::damage::Damage;
 use super::read_back::ReadBack;
 use crate::content::{Content, StoredSnapshot};
-use crate::segment::{Chunk, Closing, LastResort};
+use crate::region::Chunk;
+use crate::segment::{Closing, LastResort};
 use crate::wal::{Hold, Op, Queue};
 use crate::{Disk, Fatal, FileName, Lane, Options, Snapshot, Unavailable};
 
@@ -284,10 +285,10 @@ impl State {
         if stored.position.index <= current || !self.content.has(stored.position) {
             return shared.delete_once_durable(stored.file());
         }
-        let compacts = self.partition().is_none();
-        self.held_snapshot = compacts.then_some(snapshot);
+        let trims = self.partition().is_none();
+        self.held_snapshot = trims.then_some(snapshot);
         self.record(Op::Snapshot(self.id, stored.clone()), shared);
-        let old = self.content.adopt(stored, compacts.then_some(&shared.options));
+        let old = self.content.adopt(stored, trims.then_some(&shared.options));
         shared.delete_once_durable(old.and_then(|old| old.file()));
     }
 

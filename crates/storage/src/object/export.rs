@@ -4,7 +4,8 @@ use bytes::Bytes;
 use tidelog_protocol::{Block, Ending, Partition, ProducerId, Version};
 
 use super::ties::Ties;
-use crate::segment::{Chunk, Footer, KEY_BYTES_A_PIECE, LastResort, Pieces, Region, SegmentFile};
+use crate::region::{Chunk, Region};
+use crate::segment::{Footer, KEY_BYTES_A_PIECE, LastResort, Pieces, SegmentFile};
 use crate::{Entry, Unavailable, piece};
 
 /// A chunk ends beyond so many too, since to encode or decode one takes 80 bytes for each, however small they are.

@@ -9,7 +9,8 @@ use tidelog_protocol::{
 
 use super::ties::Ties;
 use crate::piece::{self, CHECKSUM_BYTES};
-use crate::segment::{Chunk, Footer, Index, Pieces, Region, by_offset};
+use crate::region::{Chunk, Region};
+use crate::segment::{Footer, Index, Pieces, by_offset};
 use crate::store::count_in;
 
 /// Neighbours by offset lie anywhere in a chunk, so each is asked of memory this many records before it is copied.

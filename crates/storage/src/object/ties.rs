@@ -10,7 +10,8 @@
 use tidelog_protocol::{PartitionId, codec};
 
 use crate::piece::{self, CHECKSUM_BYTES};
-use crate::segment::{Chunk, Footer, Index, Pieces, Region};
+use crate::region::{Chunk, Region};
+use crate::segment::{Footer, Index, Pieces};
 
 /// The seed of a piece's tie is that of its own checksum, mixed with the digest.
 #[derive(Clone, Copy, Debug)]

@@ -5,7 +5,8 @@ use std::ops::{Range, RangeInclusive};
 
 use tidelog_protocol::{KeyHash, Offset};
 
-use super::{Chunk, Index, Pieces};
+use super::{Index, Pieces};
+use crate::region::Chunk;
 
 #[derive(Default)]
 pub struct Buckets<'a> {

@@ -17,23 +17,13 @@ use tidelog_protocol::{Block, BlockWriter, HashRange, KeyHash, Offset, Record, R
 use super::order::{Stored, by_hash, by_offset};
 use super::splice::splice;
 use super::stub::{self, Effort};
-use super::{Pieces, Region, SegmentFile};
+use super::{Pieces, SegmentFile};
 use crate::error::{ReadError, if_intact};
+use crate::region::{Chunk, Region};
 use crate::{Entry, piece};
 
 /// About what a bucket adds to the index.
 const INDEX_BYTES_A_BUCKET: usize = 10;
-
-/// Where a chunk is and what it covers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Chunk {
-    pub region: Region,
-    pub index_bytes: u32,
-    /// The index of its last entry.
-    pub last_index: u64,
-    /// One past the last record in it or before it, or zero if there is none.
-    pub end_offset: Offset,
-}
 
 /// The first piece of a chunk.
 #[derive(Debug, Serialize, Deserialize)]

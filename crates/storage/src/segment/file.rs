@@ -2,38 +2,12 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use tidelog_protocol::PartitionId;
-use twox_hash::XxHash3_64;
 
 use super::stub::{self, Effort};
 use crate::error::ReadError;
+use crate::region::Region;
 use crate::{Disk, Fatal, FileName, piece};
-
-/// A run of pieces that is written, checked and repaired as one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Region {
-    pub at: u64,
-    pub bytes: u32,
-    #[serde(with = "postcard::fixint::le")]
-    pub checksum: u64,
-}
-
-impl Region {
-    pub fn of(at: u64, bytes: &[u8]) -> Self {
-        // Cut short, the size would have an intact snapshot taken for a damaged one.
-        let size = bytes.len().try_into().expect("a chunk or a snapshot is under 4 GiB");
-        Self { at, bytes: size, checksum: XxHash3_64::oneshot(bytes) }
-    }
-
-    pub fn holds(&self, bytes: &[u8]) -> bool {
-        Self::of(self.at, bytes) == *self
-    }
-
-    pub fn end(&self) -> u64 {
-        self.at.saturating_add(self.bytes.into())
-    }
-}
 
 /// Something made of a partition's pieces: its file, or an object that has only the partition's name.
 pub trait Pieces {

@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 use tidelog_protocol::{Block, Offset, PartitionId, marks};
 
 use super::stub::Rebuilt;
-use super::{Chunk, Effort, SegmentFile, Stub};
+use super::{Effort, SegmentFile, Stub};
 use crate::error::if_intact;
+use crate::region::Chunk;
 use crate::wal::Directory;
 use crate::{Entry, Fatal, FileName};
 

@@ -12,8 +12,9 @@ use tidelog_protocol::codec::{self, Malformed};
 use tidelog_protocol::{Ending, HashRange, Offset, PartitionId, ProducerId, StreamId};
 use twox_hash::XxHash3_64;
 
-use super::{Chunk, Pieces, Region, SegmentFile};
+use super::{Pieces, SegmentFile};
 use crate::error::{ReadError, if_intact};
+use crate::region::{Chunk, Region};
 use crate::{FORMAT_VERSION, Fatal, piece};
 
 const MAGIC: &[u8; 8] = b"tidelog\n";

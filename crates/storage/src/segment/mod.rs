@@ -8,13 +8,13 @@
 //! repair another's. A replica may leave a [stub](Stub) in place of a chunk, which no other node can tell.
 //! Everything here blocks, and runs in jobs.
 
+mod blanks;
 mod buckets;
 mod chunk;
 mod file;
 mod finder;
 mod footer;
 mod fork;
-mod gapped;
 mod majority;
 mod order;
 mod patchwork;
@@ -25,19 +25,20 @@ mod rewrite;
 mod scan;
 mod splice;
 mod stub;
+mod whole;
 mod write;
 
+pub use chunk::Index;
 #[cfg(test)]
 pub(crate) use chunk::Row;
-pub use chunk::{Chunk, Index};
-pub use file::{Pieces, Region, SegmentFile};
+pub use file::{Pieces, SegmentFile};
 pub use finder::{Finder, Gap, LastResort, Read, contains};
 pub use footer::{Footer, ProducerCounts};
 pub use fork::ForkCheck;
 pub use order::by_offset;
 #[cfg(test)]
 pub use patchwork::Lent;
-pub use records::{MAX_CHUNKS_A_READ, Query, Scanned, read_page};
+pub use records::{MAX_CHUNKS_A_READ, read_page};
 pub use repair::{Part, Progress, Repair};
 pub use rewrite::{MAX_CHUNKS_A_REWRITE, Rewritten, rewrite};
 pub use scan::{Found, digest_without_footer, intact_blocks, scan};

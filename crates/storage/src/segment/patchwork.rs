@@ -9,15 +9,16 @@ use bytes::Bytes;
 use tidelog_protocol::{codec, marks};
 
 use super::remnants::{Remnants, Search, overlay};
-use super::{Chunk, Effort, SegmentFile, Stub};
+use super::{Effort, SegmentFile, Stub};
 use crate::error::if_intact;
-use crate::wal::Scraps;
+use crate::location::Scraps;
+use crate::region::Chunk;
 use crate::{Entry, Fatal};
 
 /// How much is assembled before a search is given up.
 const MAX_TRIED_BYTES: usize = 128 << 20;
 
-/// A chunk's entries in order, with gaps for those that are damaged, and what is left of those by their places.
+/// A chunk's entries in order, with blanks for those that are damaged, and what is left of those by their places.
 pub type Remaining = (Vec<Option<Entry>>, BTreeMap<usize, Scraps>);
 
 /// What a replica has of a chunk's entries, or else the bytes of a chunk that is written out and damaged.
@@ -139,22 +140,22 @@ mod tests {
         (10..18).map(entry).collect()
     }
 
-    /// Whether the chunk's `damage` takes any byte that `gap` takes from the encoding of the entry at `place`.
+    /// Whether the chunk's `damage` takes any byte that `blank` takes from the encoding of the entry at `place`.
     fn is_lost_in_both(
         chunk: &[u8],
         damage: &Range<usize>,
         entries: &[Entry],
         place: usize,
-        gap: &Range<usize>,
+        blank: &Range<usize>,
     ) -> bool {
         let (entry, meets) =
             (&entries[place], |at: Range<usize>| at.start < damage.end && damage.start < at.end);
         let block = Block::parse(&entry.block).unwrap();
         let mut at = codec::encoded_bytes(entry) - block.records.len();
         let command_at = find(chunk, &entry.command);
-        let mut is_lost = gap.start < at && meets(command_at - 2..command_at + 11);
+        let mut is_lost = blank.start < at && meets(command_at - 2..command_at + 11);
         for (_, _, record) in block.iter() {
-            let (lost, theirs) = (gap.start.max(at)..gap.end.min(at + record.len()), find(chunk, record));
+            let (lost, theirs) = (blank.start.max(at)..blank.end.min(at + record.len()), find(chunk, record));
             is_lost |= !lost.is_empty() && meets(theirs + lost.start - at..theirs + lost.end - at);
             at += record.len();
         }
@@ -185,11 +186,11 @@ mod tests {
                 end.saturating_sub(bytes)..end.min(within)
             };
             let place = seed as usize % entries.len();
-            let (gap, damage) = (
+            let (blank, damage) = (
                 run(codec::encoded_bytes(&entries[place]), 984),
                 run(whole.len(), [1, 32, 512, 4096][seed as usize / 8 % 4]),
             );
-            if is_lost_in_both(&whole, &damage, &entries, place, &gap) {
+            if is_lost_in_both(&whole, &damage, &entries, place, &blank) {
                 continue;
             }
             let mut damaged = whole.clone();
@@ -197,10 +198,10 @@ mod tests {
                 true => damaged[damage.clone()].fill(0),
                 false => random.fill(&mut damaged[damage.clone()]),
             }
-            let mended = mend(&file, chunk, damaged, entries, (place, gap.clone()));
+            let mended = mend(&file, chunk, damaged, entries, (place, blank.clone()));
             assert!(
                 mended == Some(whole),
-                "seed {seed}: {gap:?} of entry {place}, and {damage:?} of the chunk"
+                "seed {seed}: {blank:?} of entry {place}, and {damage:?} of the chunk"
             );
         }
     }
@@ -247,7 +248,7 @@ mod tests {
             let (bytes, index_bytes, end) =
                 (codec::encoded_bytes(&entries[0]), chunk.index_bytes as usize, whole.len());
             let (sector, all) = (bytes / 3..bytes / 3 + 984, 0..bytes);
-            for (gap, damage, can_be_mended) in [
+            for (blank, damage, can_be_mended) in [
                 (sector.clone(), [0..1, 0..1], true),
                 (all.clone(), [index_bytes - 1..index_bytes, end - 1..end], false),
                 (sector, [0..1, end - 1..end], false),
@@ -255,8 +256,8 @@ mod tests {
             ] {
                 let (mut damaged, began) = (whole.clone(), std::time::Instant::now());
                 damage.iter().for_each(|it| damaged[it.clone()].fill(0xfe));
-                let mended = mend(&file, chunk, damaged, entries.clone(), (0, gap.clone()));
-                assert!(began.elapsed().as_secs() < 100, "{gap:?} and {damage:?} take too long");
+                let mended = mend(&file, chunk, damaged, entries.clone(), (0, blank.clone()));
+                assert!(began.elapsed().as_secs() < 100, "{blank:?} and {damage:?} take too long");
                 assert!(mended.map_or(!(can_be_mended && is_random), |it| it == whole));
             }
         }
@@ -310,25 +311,25 @@ mod tests {
             let place = seed as usize % entries.len();
             let bytes = codec::encoded_bytes(&entries[place]);
             let start = if random.random() { 0 } else { random.random_range(0..bytes) };
-            let gap = start..random.random_range(start..bytes) + 1;
+            let blank = start..random.random_range(start..bytes) + 1;
             assert!(
-                mend(&file, chunk, damaged, entries, (place, gap)).is_none_or(|it| it == whole),
+                mend(&file, chunk, damaged, entries, (place, blank)).is_none_or(|it| it == whole),
                 "seed {seed}"
             );
         }
     }
 
-    /// Gives the `damaged` chunk to a stub that has lost one `gap` of the entry at `place`.
+    /// Gives the `damaged` chunk to a stub that has lost one `blank` of the entry at `place`.
     fn mend(
         file: &SegmentFile,
         chunk: Chunk,
         damaged: Vec<u8>,
         entries: Vec<Entry>,
-        (place, gap): (usize, Range<usize>),
+        (place, blank): (usize, Range<usize>),
     ) -> Option<Vec<u8>> {
         let mut entries = Vec::from_iter(entries.into_iter().map(Some));
         let mut scraps = Vec::from_iter(codec::encode(&entries[place].take()?).into_iter().map(Some));
-        scraps[gap].fill(None);
+        scraps[blank].fill(None);
         let (stub, scraps) = (Stub::new(&chunk, None, Vec::new()), BTreeMap::from([(place, scraps)]));
         let lent: Lent = (Remaining::default(), damaged.into());
         Patchwork { chunk, stub, entries, scraps }.add(file, &codec::encode(&lent))

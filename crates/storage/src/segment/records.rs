@@ -1,39 +1,17 @@
 //! Reading the records of a hash range from chunks.
 
-use tidelog_protocol::{Block, HashRange, Offset, Page, PageWriter};
+use tidelog_protocol::{Block, Offset, PageWriter};
 
 use super::order::Stored;
-use super::{Chunk, Effort, SegmentFile, Stub};
+use super::{Effort, SegmentFile, Stub};
 use crate::error::{ReadError, if_intact};
+use crate::query::{Query, Scanned};
+use crate::region::Chunk;
 
 /// Bounds the time for which a reader that finds little holds a thread.
 pub const MAX_CHUNKS_A_READ: usize = 64;
-/// A reader of less than this share of a chunk is narrow, and is worth sorting it for.
-const NARROW_SHARE: usize = 8;
-
-/// What a reader wants.
-#[derive(Clone, Copy, Debug)]
-pub struct Query {
-    pub range: HashRange,
-    pub from: Offset,
-    /// The record that reaches this is the page's last.
-    pub max_bytes: usize,
-}
-
-/// A page, and how many bytes were read to make it.
-pub struct Scanned {
-    pub page: Page,
-    pub bytes: u64,
-    /// Where a stub is whose whole chunk was rebuilt for a few of its records.
-    pub wasted_at: Option<u64>,
-}
-
-impl Query {
-    /// The chunks that have records from the wanted offset on.
-    pub fn remaining<'a>(&self, chunks: &'a [Chunk]) -> &'a [Chunk] {
-        &chunks[chunks.partition_point(|chunk| chunk.end_offset <= self.from)..]
-    }
-}
+/// A reader of less than a chunk divided by this is narrow, and is worth sorting it for.
+const NARROW_DIVISOR: usize = 8;
 
 /// Reads from the first few of `chunks`. There are no records between the last of them and `end`.
 pub fn read_page(
@@ -113,7 +91,7 @@ impl Reading {
             }));
         }
         let wanted = records.iter().filter(|record| self.query.range.contains(record.hash)).count();
-        self.wasted_at = (wanted * NARROW_SHARE < records.len()).then_some(chunk.region.at);
+        self.wasted_at = (wanted * NARROW_DIVISOR < records.len()).then_some(chunk.region.at);
         self.add_records(chunk, records);
         Ok(())
     }

@@ -11,13 +11,14 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidelog_protocol::{Block, BlockWriter, Offset, Record, Timestamp, codec};
 
+use super::blanks::{Budget, WithBlanks};
 use super::buckets::Buckets;
 use super::chunk::{Row, Shape};
-use super::gapped::{Budget, Gapped};
-use super::{Chunk, Index, Pieces};
+use super::{Index, Pieces};
 use crate::Entry;
+use crate::location::Scraps;
 use crate::piece::{self, CHECKSUM_BYTES};
-use crate::wal::Scraps;
+use crate::region::Chunk;
 
 /// The most ways of reading one entry that are tried.
 const MAX_GUESSES: usize = 16;
@@ -49,7 +50,7 @@ pub struct Remnants<'a> {
 }
 
 impl<'a> Remnants<'a> {
-    /// `known` are the chunk's entries, with gaps, and `first` is what is left of the first of them.
+    /// `known` are the chunk's entries, with blanks, and `first` is what is left of the first of them.
     pub fn of(
         file: &impl Pieces,
         chunk: &Chunk,
@@ -111,7 +112,7 @@ impl<'a> Remnants<'a> {
         let Some(at) = scraps.len().checked_sub(block.records.len()) else { return Vec::new() };
         let header = &entry.block[..entry.block.len() - block.records.len()];
         let whole = |records: Vec<u8>| Entry { block: [header, &records].concat().into(), ..entry.clone() };
-        let mut ours = Gapped::new(&scraps[at..], &self.budget);
+        let mut ours = WithBlanks::new(&scraps[at..], &self.budget);
         let mut sorted = self.complete(&block, &mut ours, Vec::new(), block.first_offset);
         if search == Search::Wide {
             sorted.extend(self.guess_widely(&block, &mut ours, &scraps[at..]));
@@ -136,8 +137,8 @@ impl<'a> Remnants<'a> {
         Some(codec::encode(&entry(block.into())))
     }
 
-    /// Ways to fill the gaps in a block's records, given those before the offset `from`.
-    fn complete(&self, block: &Block, ours: &mut Gapped, so_far: Vec<u8>, from: Offset) -> Vec<Vec<u8>> {
+    /// Ways to fill the blanks in a block's records, given those before the offset `from`.
+    fn complete(&self, block: &Block, ours: &mut WithBlanks, so_far: Vec<u8>, from: Offset) -> Vec<Vec<u8>> {
         let mut guesses = vec![so_far];
         for offset in from..block.end_offset() {
             guesses = self.extend(guesses, (block.saved_at, offset), ours);
@@ -150,7 +151,7 @@ impl<'a> Remnants<'a> {
     }
 
     /// Adds one record to each guess.
-    fn extend(&self, guesses: Vec<Vec<u8>>, place: Place, ours: &mut Gapped) -> Vec<Vec<u8>> {
+    fn extend(&self, guesses: Vec<Vec<u8>>, place: Place, ours: &mut WithBlanks) -> Vec<Vec<u8>> {
         let extend = |so_far: Vec<u8>| {
             let next = self.guess_record(place, ours, so_far.len());
             self.budget.spend(so_far.len() * next.len().saturating_sub(1));
@@ -163,7 +164,7 @@ impl<'a> Remnants<'a> {
     }
 
     /// The ways in which one record is from anywhere in the damaged buckets, and the others are where they seem to be.
-    fn guess_widely(&self, block: &Block, ours: &mut Gapped, scraps: &[Option<u8>]) -> Vec<Vec<u8>> {
+    fn guess_widely(&self, block: &Block, ours: &mut WithBlanks, scraps: &[Option<u8>]) -> Vec<Vec<u8>> {
         let (mut before, mut found) = (vec![Vec::new()], BTreeSet::new());
         for offset in block.first_offset..block.end_offset() {
             for so_far in &before {
@@ -182,12 +183,12 @@ impl<'a> Remnants<'a> {
         Vec::from_iter(found)
     }
 
-    /// All that the record `at` that place in `ours` may be, if it has gaps. Those that agree most with the `scraps` come first,
+    /// All that the record `at` that place in `ours` may be, if it has blanks. Those that agree most with the `scraps` come first,
     /// and among them those that follow its offset and time.
     fn anywhere(
         &self,
         (time, offset): Place,
-        ours: &mut Gapped,
+        ours: &mut WithBlanks,
         scraps: &[Option<u8>],
         at: usize,
     ) -> Vec<Vec<u8>> {
@@ -218,7 +219,7 @@ impl<'a> Remnants<'a> {
     }
 
     /// What the record may be that begins `at` that place in `ours`.
-    fn guess_record(&self, place: Place, ours: &mut Gapped, at: usize) -> Vec<Vec<u8>> {
+    fn guess_record(&self, place: Place, ours: &mut WithBlanks, at: usize) -> Vec<Vec<u8>> {
         if let Some(record) = ours.record(at, &[]) {
             return vec![record.to_vec()];
         }
@@ -244,7 +245,7 @@ impl<'a> Remnants<'a> {
     }
 }
 
-/// The entry that `scraps` are of, with `theirs` or else zeros in the gaps.
+/// The entry that `scraps` are of, with `theirs` or else zeros in the blanks.
 pub fn overlay(scraps: &Scraps, theirs: &[u8]) -> Option<Entry> {
     let byte = |(at, ours): (usize, &Option<u8>)| ours.or(theirs.get(at).copied()).unwrap_or(0);
     codec::decode(&Vec::from_iter(scraps.iter().enumerate().map(byte))).ok()

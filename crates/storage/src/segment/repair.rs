@@ -14,8 +14,9 @@ use super::majority::DamagedCopies;
 use super::patchwork::{Patchwork, remaining_entries};
 use super::splice::splice;
 use super::stub::{self, Effort, Stub};
-use super::{Chunk, Footer, ForkCheck, Region, SegmentFile};
+use super::{Footer, ForkCheck, SegmentFile};
 use crate::error::{WriteError, if_intact};
+use crate::region::{Chunk, Region};
 use crate::{Fatal, FileName, Options};
 
 /// No answer is larger than this. It has room for a chunk that ends with the largest entry.

@@ -1,9 +1,10 @@
 //! Going through a file and writing out the chunks that are stubs.
 
 use super::stub::{self, Effort, Stub};
-use super::{Chunk, Finder, SegmentFile};
+use super::{Finder, SegmentFile};
 use crate::Fatal;
 use crate::error::{WriteError, if_intact};
+use crate::region::Chunk;
 
 /// Bounds the time that a step takes where there are few stubs.
 pub const MAX_CHUNKS_A_REWRITE: usize = 64;

@@ -8,8 +8,9 @@ use tidelog_protocol::{Digest, PartitionId, codec};
 
 use super::chunk::Row;
 use super::order::{Stored, by_offset};
-use super::{Chunk, Effort, Index, Pieces, Region, SegmentFile, Stub};
+use super::{Effort, Index, Pieces, SegmentFile, Stub};
 use crate::piece::{self, CHECKSUM_BYTES};
+use crate::region::{Chunk, Region};
 use crate::{Fatal, FileName};
 
 const READ_BYTES: usize = 1 << 20;

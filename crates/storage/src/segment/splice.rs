@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-/// Damage is one run of bytes as a rule, and the few longest gaps between differences will hold its edges.
+/// Damage is one run of bytes as a rule, and the few longest stretches between differences will hold its edges.
 const MAX_CUTS: usize = 32;
 
 /// Tries to make `ours` pass `is_good`: as it is, as `theirs`, or as the start of one and the end of the
@@ -19,9 +19,9 @@ pub fn splice(ours: &mut [u8], theirs: &[u8], is_good: impl Fn(&[u8]) -> bool) -
         return true;
     }
     let differences: Vec<_> = (0..ours.len()).filter(|at| ours[*at] != theirs[*at]).collect();
-    let mut gaps: Vec<_> = differences.windows(2).collect();
-    gaps.sort_by_key(|gap| Reverse(gap[1] - gap[0]));
-    let cuts = gaps.iter().take(MAX_CUTS).map(|gap| gap[1]);
+    let mut stretches: Vec<_> = differences.windows(2).collect();
+    stretches.sort_by_key(|stretch| Reverse(stretch[1] - stretch[0]));
+    let cuts = stretches.iter().take(MAX_CUTS).map(|stretch| stretch[1]);
     let mut crossings = cuts
         .flat_map(|cut| [[&ours[..cut], &theirs[cut..]].concat(), [&theirs[..cut], &ours[cut..]].concat()]);
     let Some(good) = crossings.find(|crossing| is_good(crossing)) else { return false };

@@ -4,7 +4,7 @@
 //! its entries, so it is rebuilt for whoever asks, and checked against the checksum that it would have had.
 //!
 //! ```text
-//! length: 2 | the end offset before the chunk | for each entry: the gap since the last, its size | contents | checksum
+//! length: 2 | the end offset before the chunk | for each entry: the distance since the last, its size | contents | checksum
 //! contents: the chunk's size | for each entry: a checksum of its block: 2
 //! ```
 //!
@@ -20,10 +20,12 @@ use tidelog_protocol::{Offset, PartitionId, codec, marks};
 use twox_hash::XxHash3_64;
 
 use super::patchwork::Remaining;
-use super::{Chunk, Pieces, Region, SegmentFile};
+use super::{Pieces, SegmentFile};
 use crate::disk::SECTOR_BYTES;
 use crate::error::{ReadError, WriteError, if_intact};
-use crate::wal::{Location, OwnEntries};
+use crate::location::Location;
+use crate::region::{Chunk, Region};
+use crate::wal::OwnEntries;
 use crate::{Disk, Entry, Fatal, FileName, piece};
 
 /// A stub and its copies fill a page.
@@ -77,11 +79,12 @@ impl Stub {
     /// What to write at the start of the chunk's place, unless it does not fit.
     pub fn encode(&self, file: &SegmentFile) -> Option<Vec<u8>> {
         let mut end = 0;
-        let gap = |entry: &Location| {
+        let distance = |entry: &Location| {
             let previous = std::mem::replace(&mut end, entry.address + u64::from(entry.bytes));
             (entry.address.wrapping_sub(previous), entry.bytes)
         };
-        let mut body = codec::encode(&(self.end_offset_before, Vec::from_iter(self.entries.iter().map(gap))));
+        let mut body =
+            codec::encode(&(self.end_offset_before, Vec::from_iter(self.entries.iter().map(distance))));
         self.contents.iter().for_each(|contents| codec::encode_into(contents, &mut body));
         let mut stub = [&u16::try_from(body.len()).ok()?.to_le_bytes()[..], &body].concat();
         piece::close(&mut stub, 0, !file.seed(self.region.at));
@@ -118,15 +121,20 @@ impl Stub {
     /// The stub of `region`, if `bytes` begin with that.
     fn parse(file: &impl Pieces, region: Region, bytes: &[u8]) -> Option<Self> {
         let mut body = &piece::open(Self::framed(bytes)?, !file.seed(region.at)).ok()?[2..];
-        let (end_offset_before, gaps): (_, Vec<(u64, u32)>) = codec::take(&mut body).ok()?;
+        let (end_offset_before, distances): (_, Vec<(u64, u32)>) = codec::take(&mut body).ok()?;
         let contents = if body.is_empty() { None } else { Some(codec::decode(body).ok()?) };
         let mut end = 0u64;
-        let locate = |(gap, bytes): (u64, u32)| {
-            let address = end.wrapping_add(gap);
+        let locate = |(distance, bytes): (u64, u32)| {
+            let address = end.wrapping_add(distance);
             end = address.wrapping_add(u64::from(bytes));
             Location { address, bytes: bytes.min(region.bytes.saturating_add(STUB_BYTES)) }
         };
-        Some(Self { region, end_offset_before, entries: gaps.into_iter().map(locate).collect(), contents })
+        Some(Self {
+            region,
+            end_offset_before,
+            entries: distances.into_iter().map(locate).collect(),
+            contents,
+        })
     }
 
     /// The same, once it is known which chunk it stands for.

@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use tidelog_protocol::{Ending, Partition, Version, codec, marks};
 
-use super::{Chunk, Footer, Pieces, ProducerCounts, Region, SegmentFile, Stub};
+use super::{Footer, Pieces, ProducerCounts, SegmentFile, Stub};
 use crate::error::WriteError;
-use crate::wal::Location;
+use crate::location::Location;
+use crate::region::{Chunk, Region};
 use crate::{Entry, Fatal, FileName, Options, piece};
 
 const PRODUCERS_A_PIECE: usize = 256;

@@ -8,9 +8,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidelog_protocol::{Block, Ending, LogId, LogPosition, Offset, PartitionId, marks};
 
-use super::setting_aside::last_shared_index;
+use super::setting_aside::last_common_index;
 use super::{Event, Store};
-use crate::segment::{Chunk, Footer, LastResort, Part, SegmentFile, contains, intact_blocks};
+use crate::region::Chunk;
+use crate::segment::{Footer, LastResort, Part, SegmentFile, contains, intact_blocks};
 use crate::{Entry, Fatal, Lane};
 
 /// How one step of a comparison ended.
@@ -35,7 +36,7 @@ pub struct Comparison {
     is_damaged: bool,
     has_forked: bool,
     /// The end of the last record that has been found in the partition.
-    shared_offset: Offset,
+    common_offset: Offset,
     footer: Option<Footer>,
     reader: LastResort,
 }
@@ -57,7 +58,7 @@ impl Store {
     ) -> Option<Box<Comparison>> {
         let state = self.logs.get(&LogId::Partition(partition))?.state();
         let (content, end) = (&state.content, ending.position);
-        let kept = if is_forced { last_shared_index(content, end) } else { u64::MAX };
+        let kept = if is_forced { last_common_index(content, end) } else { u64::MAX };
         let committed = content.outline.committed.min(kept);
         // Two logs that have an entry of one leader's are the same up to it.
         if committed == 0 || content.term(committed.min(end.index)) == Some(end.term) {
@@ -65,7 +66,7 @@ impl Store {
         }
         let (file, image) = (SegmentFile::open(&self.shared.disk, partition), content.image());
         let ours = (image.outline.chunks, image.entries);
-        let (is_damaged, has_forked, shared_offset, footer) = Default::default();
+        let (is_damaged, has_forked, common_offset, footer) = Default::default();
         Some(Box::new(Comparison {
             file,
             ending,
@@ -73,7 +74,7 @@ impl Store {
             ours,
             is_damaged,
             has_forked,
-            shared_offset,
+            common_offset,
             footer,
             reader: self.last_resort(partition),
         }))
@@ -118,12 +119,12 @@ impl Comparison {
                 }
                 let mut blocks = theirs.iter().flat_map(|(_, entries)| entries).map(|it| &it.block);
                 if self.is_damaged && blocks.clone().any(|it| contains(it, &entry.block)) {
-                    self.shared_offset = self.shared_offset.max(offsets.end);
+                    self.common_offset = self.common_offset.max(offsets.end);
                     self.ours.1.clear();
                     continue;
                 }
                 if blocks.any(|it| *it == entry.block) {
-                    self.shared_offset = self.shared_offset.max(offsets.end);
+                    self.common_offset = self.common_offset.max(offsets.end);
                     marks::reached("storage: a log was found in its partition's records");
                     return Ok(self.verdict(LogPosition { term: entry.term, index: entry.index }));
                 }
@@ -139,7 +140,7 @@ impl Comparison {
             return Compared::Shared;
         }
         marks::reached("storage: a log has forked from its partition's records");
-        Compared::Forked(shared, self.shared_offset)
+        Compared::Forked(shared, self.common_offset)
     }
 
     /// Goes back to the last committed entry that has records.

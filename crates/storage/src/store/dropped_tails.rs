@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tidelog_protocol::{LogId, LogPosition, PartitionId, marks};
 
 use super::merging::READ_BYTES;
-use super::setting_aside::last_shared_index;
+use super::setting_aside::last_common_index;
 use super::{Event, Store};
 use crate::lines::{append_lines_to_resend, partition_of};
 use crate::{Disk, FileName, Lane, WriteError};
@@ -42,7 +42,7 @@ impl Store {
     /// Keeps the tail of a log that is about to go, but for what is known to come before its partition's `end`.
     pub fn keep_tail(&self, partition: PartitionId, end: Option<LogPosition>) {
         if let Some(state) = self.logs.get(&LogId::Partition(partition)).map(|log| log.state()) {
-            state.keep_tail(end.map_or(0, |end| last_shared_index(&state.content, end)), &self.shared);
+            state.keep_tail(end.map_or(0, |end| last_common_index(&state.content, end)), &self.shared);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Ridding the folder of a deleted stream's records. They are among other streams' in the write-ahead log and in shared files.
 //!
 //! Nothing says where, so all of those that were written before the deletion are replaced. The log leaves its recycled files as it
-//! does those that have [gone missing](super::missing), and shared files are [emptied](super::compaction) at a gentle pace.
+//! does those that have [gone missing](super::missing), and shared files are [emptied](super::rewrites) at a gentle pace.
 //! A start begins again whatever was not finished.
 
 use tidelog_protocol::{codec, marks};
@@ -53,12 +53,12 @@ impl Store {
         let Erasing { wanted, stage, rest_ticks, .. } = self.erasing;
         (self.erasing.steps, self.erasing.rest_ticks) = (STEPS_A_TICK, rest_ticks.saturating_sub(1));
         if let Stage::Emptying(below, _) = stage {
-            if self.sharing.first_unretired.max(self.sharing.first_present) < below {
+            if self.shared_files.first_unretired.max(self.shared_files.first_present) < below {
                 // A file is retired only after a later write.
                 if self.written() == self.durable() && !self.is_full() {
                     self.shared.wal.borrow_mut().push(Op::Basics(self.basics.clone()));
                 }
-            } else if !has_lost_files && rest_ticks == 0 && !self.sharing.has_retired_below(below) {
+            } else if !has_lost_files && rest_ticks == 0 && !self.shared_files.has_retired_below(below) {
                 marks::reached("storage: deleted records were erased");
                 self.erasing.stage = Stage::Idle;
                 self.set_note(ERASING_NOTE, codec::encode(&wanted.is_some()).into());
@@ -66,7 +66,7 @@ impl Store {
         }
         let may_begin =
             matches!(stage, Stage::Idle | Stage::Emptying(..)) && rest_ticks == 0 && !has_lost_files;
-        if may_begin && wanted.is_some_and(|write| write <= self.durable()) && self.may_share() {
+        if may_begin && wanted.is_some_and(|write| write <= self.durable()) && self.may_use_shared_files() {
             self.list_dropped_tails();
             self.add_files();
         }
@@ -96,7 +96,7 @@ impl Store {
 
     pub(super) fn leave_head_to_erase(&mut self) {
         if let Some(writer) = self.writer.as_mut().filter(|_| self.erasing.stage == Stage::LeavingTheHead) {
-            let below = writer.files.leave_head().max(self.sharing.first_unretired);
+            let below = writer.files.leave_head().max(self.shared_files.first_unretired);
             self.erasing.stage = Stage::Emptying(below, self.shared.wal.borrow().travelled_bytes());
         }
     }

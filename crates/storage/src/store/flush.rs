@@ -60,13 +60,13 @@ impl Store {
         }
         let write = self.durable() + 1;
         self.syncs_of_write = writer.syncs_for(&batch);
-        let (may_share, version) = (self.may_share(), self.version);
+        let (may_use_shared_files, version) = (self.may_use_shared_files(), self.version);
         let (disk, last) = (self.shared.disk.clone(), Watermark { boot: self.boot(), write });
         let last_with_entries = if batch.has_entries_of_a_group() { last } else { self.last_with_entries };
         let ((mut ends, mut are_remembered), lost) = (std::mem::take(&mut self.ends), self.unmended.clone());
         let work = move || {
             let result = writer.files.require(version).and_then(|()| {
-                let written = writer.write(write, &batch, may_share)?;
+                let written = writer.write(write, &batch, may_use_shared_files)?;
                 // Nothing that rests on the write is sent before this.
                 if ends::follow(&mut ends, &batch) || !are_remembered {
                     disk.remember_ends(&ends::encode(&ends, lost.as_ref(), last.boot))?;
@@ -82,7 +82,7 @@ impl Store {
         self.spawn(Lane::Wal, work, move |store, (writer, ends, result, unwritten)| {
             store.ends = ends;
             store.wal_capacity_bytes = writer.files.recycled_bytes();
-            store.sharing.is_on = writer.files.head.file.is_shared;
+            store.shared_files.is_on = writer.files.head.file.is_shared;
             store.writer = Some(writer);
             if let Some(Written { disk_bytes, entries }) = store.unless_full(result)? {
                 store.shared.wal.borrow_mut().on_durable(bytes, disk_bytes);
@@ -107,18 +107,20 @@ impl Store {
 
     /// Shared files are always made ahead, since each is certain to be used.
     pub(super) fn tend_wal_files(&mut self, grows_ahead: bool) {
-        let may_share = self.may_share();
-        let Some(change) = self.writer.as_mut().and_then(|writer| writer.tend(may_share, grows_ahead)) else {
+        let may_use_shared_files = self.may_use_shared_files();
+        let Some(change) =
+            self.writer.as_mut().and_then(|writer| writer.tend(may_use_shared_files, grows_ahead))
+        else {
             return;
         };
-        let (disk, first_known) = (self.shared.disk.clone(), self.sharing.first_known_intact);
+        let (disk, first_known) = (self.shared.disk.clone(), self.shared_files.first_known_intact);
         let stamp = move |retired: &Vec<WalFile>| {
             retired.iter().filter(|file| file.number >= first_known).for_each(|file| disk.stamp(file.name()))
         };
         let work = move || change().inspect(stamp);
         self.spawn(Lane::Chunks, work, |store, result| {
             match result {
-                Ok(retired) => store.sharing.on_retired(&retired),
+                Ok(retired) => store.shared_files.on_retired(&retired),
                 Err(WriteError::Fatal(fatal)) => return Err(fatal),
                 // Nothing waits for it, so a lack of room refuses nothing.
                 Err(WriteError::Full) => {}
@@ -133,7 +135,7 @@ impl Store {
         if self.writer.is_none() || self.room.wal_refused || self.written() == self.durable() {
             return;
         }
-        let span_bytes = (self.span_bytes() * 5 / 4).min(self.bytes_since_a_doubtful_write());
+        let span_bytes = (self.span_bytes() * 5 / 4).min(self.bytes_since_an_unreliable_write());
         let overdue: Vec<_> = self.shared.wal.borrow().overdue(span_bytes).take(1024).collect();
         let (before, mut syncs) = (self.unsynced_bytes(), 0);
         // A busy node's writes are large, and checkpointing must keep up with them.

@@ -7,7 +7,8 @@ use super::setting_aside::last_index_in;
 use super::{Event, Store};
 use crate::Lane;
 use crate::error::{ReadError, if_intact};
-use crate::segment::{Chunk, SegmentFile};
+use crate::region::Chunk;
+use crate::segment::SegmentFile;
 
 /// What some node knows that a partition has committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

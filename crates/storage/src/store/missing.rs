@@ -85,7 +85,7 @@ impl Store {
         let mut expected = Vec::new();
         if lists {
             expected.extend(self.files().filter_map(|partition| self.needed_file(partition)));
-            expected.extend(self.sharing.retired());
+            expected.extend(self.shared_files.retired());
         }
         let (disk, wal_files) = (self.shared.disk.clone(), self.watch.wal_files.clone());
         move || {
@@ -116,7 +116,7 @@ impl Store {
         self.watch.lost_at_bytes = (!of_wal.is_empty()).then_some(travelled_bytes);
         self.tick_erasing(!of_wal.is_empty());
         let has_overdue =
-            self.shared.wal.borrow().overdue(self.bytes_since_a_doubtful_write()).next().is_some();
+            self.shared.wal.borrow().overdue(self.bytes_since_an_unreliable_write()).next().is_some();
         if (!of_wal.is_empty() || has_overdue) && self.written() == self.durable() {
             marks::reached(match of_wal.is_empty() {
                 true => "storage: an idle write-ahead log was renewed",
@@ -132,7 +132,7 @@ impl Store {
         // The store may have removed or renamed them itself since.
         for file in others {
             match file {
-                FileName::Shared(number) if self.sharing.is_retired(number) => {
+                FileName::Shared(number) if self.shared_files.is_retired(number) => {
                     self.on_shared_file_missing(number)
                 }
                 FileName::Segment(id) | FileName::Sealed(id) if self.needed_file(id) == Some(file) => {
@@ -144,7 +144,7 @@ impl Store {
     }
 
     /// Whatever holds on to more of the write-ahead log than this may depend on a file that is lost, or on an old write.
-    pub(super) fn bytes_since_a_doubtful_write(&self) -> u64 {
+    pub(super) fn bytes_since_an_unreliable_write(&self) -> u64 {
         let since = |at: u64| self.shared.wal.borrow().travelled_bytes().saturating_sub(at + 1);
         let old = self.watch.renewed_at_bytes[1].max(self.erasing.at_bytes()).filter(|_| !self.is_full());
         self.watch.lost_at_bytes.max(old).map_or(u64::MAX, since)
@@ -162,7 +162,7 @@ impl Store {
     }
 
     fn on_shared_file_missing(&mut self, number: u64) {
-        self.sharing.on_missing(number);
+        self.shared_files.on_missing(number);
         let holders = self.basics.references.iter().filter(|(_, it)| (it.first..=it.last).contains(&number));
         for partition in Vec::from_iter(holders.map(|(partition, _)| *partition)) {
             self.on_damage(partition, 0);

@@ -1,6 +1,5 @@
 //! The store: all of a node's logs and sealed files, and the jobs that keep the disk up with them.
 
-mod compaction;
 mod comparison;
 mod dropped_tails;
 mod endings;
@@ -22,13 +21,14 @@ mod refill;
 mod removal;
 mod repairs;
 mod replay;
+mod rewrites;
 mod room;
 mod salvage;
 mod scrub;
 mod sealing;
 mod segments;
 mod setting_aside;
-mod sharing;
+mod shared_files;
 mod unchecked;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -37,7 +37,6 @@ use std::rc::Rc;
 use bytes::Bytes;
 use tidelog_protocol::{BootId, LogId, NodeId, Page, PartitionId, Version};
 
-use self::compaction::Compaction;
 pub use self::comparison::{Compared, Comparison};
 use self::dropped_tails::DroppedTails;
 use self::endings::Endings;
@@ -51,11 +50,12 @@ use self::reads::Shelf;
 pub(crate) use self::reads::count_in;
 use self::recent::Recent;
 pub use self::repairs::Upkeep;
+use self::rewrites::Rewrites;
 use self::room::Room;
 pub use self::salvage::Accepted;
 pub use self::scrub::{Depth, Glance, Scrubbed};
 pub use self::setting_aside::Kept;
-use self::sharing::Sharing;
+use self::shared_files::SharedFiles;
 use crate::basics::{Basics, Boot, Watermark};
 use crate::content::Image;
 use crate::log::Shared;
@@ -169,8 +169,8 @@ pub struct Store {
     shelf: Shelf,
     recent: Recent,
     room: Room,
-    sharing: Sharing,
-    compaction: Compaction,
+    shared_files: SharedFiles,
+    rewrites: Rewrites,
     erasing: erasing::Erasing,
     next_snapshot_file: u64,
     jobs: Vec<Job>,
@@ -332,7 +332,7 @@ impl Store {
         self.free_old_writes();
         self.start_segment_jobs();
         self.forget_oldest_entries();
-        self.start_compaction();
+        self.start_due_rewrite();
         self.delete_unshared_files();
         self.tend_wal_files(false);
         self.start_wal_write();

@@ -14,7 +14,7 @@ use super::missing::Watch;
 use super::reads::Shelf;
 use super::room::with_spare_room;
 use super::salvage::{Accepted, Salvage};
-use super::sharing::Sharing;
+use super::shared_files::SharedFiles;
 use crate::basics::{Basics, Boot};
 use crate::error::WriteError;
 use crate::log::Shared;
@@ -76,7 +76,8 @@ impl Store {
         let (writer, wal) =
             with_spare_room(&*disk, || record_boot(&disk, &options, &salvage, &basics, boot.first_write))?;
 
-        let sharing = Sharing::open(&*disk, &basics, |file| writer.files.has(file), &salvage.manifest)?;
+        let shared_files =
+            SharedFiles::open(&*disk, &basics, |file| writer.files.has(file), &salvage.manifest)?;
         let shared = Rc::new(Shared::new(disk, options, wal));
         let logs = salvage.replay.logs.into_iter().map(|(id, content)| {
             let log = Log::new(id, content, &shared);
@@ -99,8 +100,8 @@ impl Store {
             recent: Default::default(),
             syncs_of_write: 1,
             wal_capacity_bytes: writer.files.recycled_bytes(),
-            sharing,
-            compaction: Default::default(),
+            shared_files,
+            rewrites: Default::default(),
             erasing: Default::default(),
             writer: Some(writer),
             shared,

@@ -9,7 +9,8 @@ use tidelog_protocol::PartitionId;
 
 use crate::content::Content;
 use crate::error::{WriteError, if_intact};
-use crate::segment::{Chunk, Footer, Found, SegmentFile, scan};
+use crate::region::Chunk;
+use crate::segment::{Footer, Found, SegmentFile, scan};
 use crate::{Disk, Entry, Fatal, FileName, Orphaned};
 
 /// Renames those of `files` that hold records, durably and over no earlier orphan.

@@ -14,7 +14,8 @@ use tidelog_protocol::{LogPosition, PartitionId, marks};
 use super::Store;
 use crate::Lane;
 use crate::log::{Cutter, Shared, State};
-use crate::segment::{self, Appended, Appending, Chunk};
+use crate::region::Chunk;
+use crate::segment::{self, Appended, Appending};
 use crate::wal::{Hold, Op};
 
 impl Store {

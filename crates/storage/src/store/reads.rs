@@ -8,7 +8,9 @@ use tidelog_protocol::{HashRange, LogId, Offset, PartitionId, ProducerId, codec}
 use super::{Event, Store};
 use crate::cache::Cache;
 use crate::error::{ReadError, if_intact};
-use crate::segment::{self, Chunk, Footer, MAX_CHUNKS_A_READ, ProducerCounts, Query, Scanned, SegmentFile};
+use crate::query::{Query, Scanned};
+use crate::region::Chunk;
+use crate::segment::{self, Footer, MAX_CHUNKS_A_READ, ProducerCounts, SegmentFile};
 use crate::{Fatal, Lane, Options, Unavailable};
 
 /// What is kept in memory of sealed files.
@@ -125,7 +127,7 @@ impl Store {
         let result =
             result.map_err(|at| self.on_damage(partition, at)).map(|Scanned { page, bytes, wasted_at }| {
                 if let Some(at) = wasted_at {
-                    self.compaction.wanted.entry(partition).or_insert(at);
+                    self.rewrites.wanted.entry(partition).or_insert(at);
                 }
                 self.counters.scanned_bytes += bytes;
                 self.counters.delivered_bytes += page.bytes.len() as u64;

@@ -5,7 +5,8 @@ use tidelog_protocol::marks;
 use crate::Fatal;
 use crate::content::Content;
 use crate::error::if_intact;
-use crate::segment::{Chunk, SegmentFile};
+use crate::region::Chunk;
+use crate::segment::SegmentFile;
 
 /// Reads the entries back from the chunks that were placed and not settled. If one is in none that is
 /// intact, the log is cut short before it. Says whether the log is whole.

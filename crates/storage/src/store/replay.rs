@@ -7,7 +7,7 @@ use tidelog_protocol::{LogId, LogPosition, NodeId, marks};
 
 use crate::basics::Basics;
 use crate::content::{Content, Image};
-use crate::segment::Chunk;
+use crate::region::Chunk;
 use crate::wal::{Op, Scan, Subject};
 use crate::{Entry, Fatal, Options};
 
@@ -98,10 +98,10 @@ impl Replay {
             }
             Op::Demoted(log, demoted) => self.change(log, |content| content.outline.demoted = demoted),
             Op::Snapshot(log, snapshot) => self.change(log, |content| {
-                let compacts = !matches!(log, LogId::Partition(_));
+                let trims = !matches!(log, LogId::Partition(_));
                 if content.has(snapshot.position) {
-                    content.adopt(snapshot, compacts.then_some(options));
-                } else if compacts {
+                    content.adopt(snapshot, trims.then_some(options));
+                } else if trims {
                     content.reset(Some(snapshot));
                 }
             }),

@@ -92,7 +92,7 @@ impl Store {
         self.measure(search, |store, found| {
             store.on_searched(found?);
             (store.room.refused, store.room.wal_refused) = (false, false);
-            store.compaction.is_stuck = false;
+            store.rewrites.is_stuck = false;
             store.retry_setting_aside();
             let waiting = store.logs.values().map(|log| log.state());
             waiting.filter(|state| state.has_work()).for_each(|state| {

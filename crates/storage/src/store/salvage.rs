@@ -58,9 +58,9 @@ impl Salvage {
         if let Some((manifest, _)) = &loaded
             && options.versions.newest >= Version::SAFEGUARDS
             && !replay.has_named_writes
-            && let Some(file) = scan.doubtful(manifest.node)?
+            && let Some(file) = scan.unproven(manifest.node)?
         {
-            return Err(OpenError::DoubtfulFile(file.name()));
+            return Err(OpenError::UnprovenFile(file.name()));
         }
         if !strangers.is_empty() {
             // A shared file stays where it is, for any stubs that refer to it.
@@ -248,7 +248,7 @@ fn load_snapshots(disk: &dyn Disk, replay: &mut Replay) -> Result<(BTreeMap<LogI
                 marks::reached("storage: snapshot lost");
                 lost = true;
                 content.outline.snapshot = None;
-                if content.outline.compacted.index > 0 {
+                if content.outline.trimmed.index > 0 {
                     content.outline.demoted = true;
                     content.note_loss();
                     content.reset(None);

@@ -8,7 +8,8 @@ use tidelog_protocol::{LogId, PartitionId, marks};
 use super::{Event, Store, Upkeep};
 use crate::basics::References;
 use crate::error::if_intact;
-use crate::segment::{Effort, Footer, Region, SegmentFile, Stub};
+use crate::region::Region;
+use crate::segment::{Effort, Footer, SegmentFile, Stub};
 use crate::{Fatal, FileName, Lane};
 
 /// What can be told of a sealed file without reading it.
@@ -75,11 +76,11 @@ impl Store {
 
     /// Stamps the shared files, unless damage is known. Call it once all files that lacked a stamp have been read.
     pub fn stamp_shared(&mut self) {
-        let (disk, files): (_, Vec<_>) = (self.shared.disk.clone(), self.sharing.retired().collect());
+        let (disk, files): (_, Vec<_>) = (self.shared.disk.clone(), self.shared_files.retired().collect());
         if !self.shared.damage.borrow().is_empty() {
             return;
         }
-        self.sharing.first_known_intact = 0;
+        self.shared_files.first_known_intact = 0;
         if !files.is_empty() {
             let work =
                 move || files.into_iter().filter(|it| !disk.is_stamped(*it)).for_each(|it| disk.stamp(it));
@@ -113,7 +114,8 @@ impl Store {
             return self.events.push_back(Event::Upkeep(Upkeep::Scrubbed(partition, step)));
         };
         let bytes = self.window_bytes().max(self.shared.options.least_scrub_bytes);
-        let trusted_below = if depth == Depth::Stamps { self.sharing.first_unretired_at_start } else { 0 };
+        let trusted_below =
+            if depth == Depth::Stamps { self.shared_files.first_unretired_at_start } else { 0 };
         let then = move |store: &mut Self, checked: Result<_, Fatal>| {
             store.on_scrubbed(partition, from, checked?);
             Ok(())

@@ -6,7 +6,8 @@ use tidelog_protocol::PartitionId;
 use super::Store;
 use crate::content::{Content, StoredSnapshot};
 use crate::log::{Shared, State};
-use crate::segment::{self, Appended, Appending, Chunk, SegmentFile};
+use crate::region::Chunk;
+use crate::segment::{self, Appended, Appending, SegmentFile};
 use crate::{Fatal, Lane, Log, Snapshot};
 
 /// Bounds how long one log holds up the others' jobs.
@@ -35,7 +36,7 @@ impl Store {
             let waiting_snapshot = state.unsaved_snapshot.is_some() && !state.wants_sync;
             let is_ready = has_room && state.sealing.is_none() && state.has_chunk_ready();
             // Others may commit an entry before it is durable here, and only then can it be left in a shared file.
-            let through = match is_ready && self.sharing.is_on {
+            let through = match is_ready && self.shared_files.is_on {
                 true => state.last_durable(shared),
                 false => state.content.outline.committed,
             };

@@ -12,7 +12,8 @@ use crate::content::Content;
 use crate::dump::{Wanted, dump_records};
 use crate::error::if_intact;
 use crate::lines::{append_lines_to_replay, offset_of};
-use crate::segment::{Chunk, Footer, LastResort, SegmentFile, digest_without_footer, intact_blocks};
+use crate::region::Chunk;
+use crate::segment::{Footer, LastResort, SegmentFile, digest_without_footer, intact_blocks};
 use crate::{Disk, Entry, Fatal, FileName, Lane, WriteError};
 
 /// What a partition has kept.
@@ -32,11 +33,11 @@ impl From<Ending> for Kept {
 
 impl Kept {
     /// The index of the last entry that is in the log too.
-    fn last_shared_index(&self, content: &Content) -> u64 {
+    fn last_common_index(&self, content: &Content) -> u64 {
         let end = self.ending.position;
         let terms = &self.terms[..self.terms.partition_point(|first| first.index <= end.index)];
         if terms.last().is_none_or(|last| last.term != end.term) {
-            return last_shared_index(content, end);
+            return last_common_index(content, end);
         }
         last_index_in(content, terms, end)
     }
@@ -47,7 +48,7 @@ pub(super) fn last_index_in(content: &Content, terms: &[LogPosition], end: LogPo
     let terms = &terms[..terms.partition_point(|first| first.index <= end.index)];
     let ends = terms.iter().skip(1).map(|next| next.index - 1).chain([end.index]);
     let lasts = terms.iter().zip(ends).map(|(first, index)| LogPosition { index, ..*first });
-    lasts.filter_map(|last| shared_up_to(content, last)).max().unwrap_or(0)
+    lasts.filter_map(|last| common_up_to(content, last)).max().unwrap_or(0)
 }
 
 /// What this node has of a partition, beyond what is kept.
@@ -91,7 +92,7 @@ impl Store {
             true => Remainder::SealedFile(kept.ending),
             false => {
                 let content = &self.logs[&LogId::Partition(partition)].state().content;
-                let (index, Ending { offset, position, .. }) = (kept.last_shared_index(content), kept.ending);
+                let (index, Ending { offset, position, .. }) = (kept.last_common_index(content), kept.ending);
                 Remainder::of_log(content, index, if index == position.index { offset } else { 0 }..offset)?
             }
         };
@@ -153,15 +154,15 @@ impl Store {
 }
 
 /// How much of a log is known to be in the one that ends at `end`.
-pub(super) fn last_shared_index(content: &Content, end: LogPosition) -> u64 {
+pub(super) fn last_common_index(content: &Content, end: LogPosition) -> u64 {
     let committed = content.outline.committed;
     // An old folder can make a majority for a deposed leader's tail, which then lacks what was committed in its place.
     let is_behind = committed <= last_up_to(content, end) && committed < end.index;
-    shared_up_to(content, end).unwrap_or(if is_behind { committed } else { 0 })
+    common_up_to(content, end).unwrap_or(if is_behind { committed } else { 0 })
 }
 
 /// The same, if it has an entry of that term. Two logs that have an entry of one leader's are the same up to it.
-fn shared_up_to(content: &Content, end: LogPosition) -> Option<u64> {
+fn common_up_to(content: &Content, end: LogPosition) -> Option<u64> {
     Some(last_up_to(content, end)).filter(|last| content.term(*last) == Some(end.term))
 }
 

@@ -17,7 +17,7 @@ use crate::{FileName, Lane, WriteError};
 
 impl Store {
     /// Moves the lines of the partition's `set-aside` file to its `unchecked` one, which may have them already. This blocks.
-    pub fn doubt_set_aside(&self, partition: PartitionId) -> Result<(), WriteError> {
+    pub fn mark_set_aside_unchecked(&self, partition: PartitionId) -> Result<(), WriteError> {
         let (disk, file) = (&self.shared.disk, FileName::SetAside(partition));
         if disk.size(FileName::Unchecked(partition))? == 0 {
             return disk.rename(file, FileName::Unchecked(partition));

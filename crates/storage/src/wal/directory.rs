@@ -5,9 +5,10 @@ use std::ops::Range;
 
 use tidelog_protocol::{Block, LogId, NodeId, Offset, PartitionId, codec};
 
-use super::sectors::{self, Sector};
-use super::{Batch, Location, Op, writer};
+use super::{Batch, Op, writer};
 use crate::disk::SECTOR_BYTES;
+use crate::location::Location;
+use crate::sectors::{self, Sector};
 use crate::{Entry, FileName};
 
 const READ_BYTES: usize = 4 << 20;

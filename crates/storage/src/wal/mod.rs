@@ -11,18 +11,15 @@
 mod directory;
 mod files;
 mod growth;
-mod location;
 mod manifest;
 mod op;
 mod owners;
 mod queue;
 mod scan;
-pub mod sectors;
 mod writer;
 
 pub use directory::Directory;
 pub use growth::Growth;
-pub use location::{Location, Scraps};
 pub use manifest::{Manifest, WalFile};
 pub use op::{Batch, Op};
 pub use owners::OwnEntries;

@@ -6,7 +6,7 @@ use tidelog_protocol::{LogId, NodeId, PartitionId, Version, codec};
 
 use crate::basics::{Basics, References};
 use crate::content::{Image, StoredSnapshot};
-use crate::segment::Chunk;
+use crate::region::Chunk;
 use crate::{Entry, HardState};
 
 /// What stands for [`Op::Owner`] while the folder may go back to a build that cannot read that.

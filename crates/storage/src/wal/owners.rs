@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 
 use tidelog_protocol::{LogId, PartitionId, codec};
 
-use super::sectors::{self, Sector};
-use super::{Batch, Location, Op};
+use super::{Batch, Op};
 use crate::disk::SECTOR_BYTES;
+use crate::location::Location;
+use crate::sectors::{self, Sector};
 use crate::{Entry, FileName};
 
 /// Reads one partition's entries from shared files that may not be its own.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidelog_protocol::{FastMap, LogId, LogPosition};
 
 use super::{Batch, Op};
-use crate::segment::Chunk;
+use crate::region::Chunk;
 use crate::{Entry, Options};
 
 /// What is checkpointed as a whole.

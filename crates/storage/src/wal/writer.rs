@@ -7,8 +7,10 @@ use tidelog_protocol::{FastMap, LogId, LogPosition, codec};
 
 use super::files::{Files, Head};
 use super::growth::{create, least_file_bytes};
-use super::{Batch, Location, Manifest, Op, WalFile, sectors};
+use super::{Batch, Manifest, Op, WalFile};
 use crate::error::WriteError;
+use crate::location::Location;
+use crate::sectors;
 use crate::{Disk, FileName, Options};
 
 /// Buffers that one large write has grown beyond this are not kept.
@@ -81,13 +83,18 @@ impl Writer {
         if self.files.has_room(disk_bytes(batch, &*self.disk)) { 1 } else { 1 + SYNCS_TO_ADD_A_FILE }
     }
 
-    /// Makes `batch` durable. It adds no shared file unless it `may_share`.
-    pub fn write(&mut self, write: u64, batch: &Batch, may_share: bool) -> Result<Written, WriteError> {
+    /// Makes `batch` durable. It adds no shared file unless it `may_use_shared_files`.
+    pub fn write(
+        &mut self,
+        write: u64,
+        batch: &Batch,
+        may_use_shared_files: bool,
+    ) -> Result<Written, WriteError> {
         let entries = encode(batch, &mut self.payload);
         let page_bytes = self.disk.page_bytes();
         let bytes = sectors::disk_bytes(self.payload.len(), page_bytes);
         self.count(bytes, entries.iter().map(|(.., within)| within.len()));
-        self.files.make_room(bytes as u64, may_share && self.wants_shared())?;
+        self.files.make_room(bytes as u64, may_use_shared_files && self.wants_shared())?;
 
         if self.sectors.len() < bytes + page_bytes {
             self.sectors = vec![0; bytes * 5 / 4 + page_bytes];
@@ -111,10 +118,10 @@ impl Writer {
     /// Work on the list of files that no write need wait for. It gives the shared files that it retired.
     pub fn tend(
         &mut self,
-        may_share: bool,
+        may_use_shared_files: bool,
         grows_ahead: bool,
     ) -> Option<impl FnOnce() -> Result<Vec<WalFile>, WriteError> + use<>> {
-        self.files.tend(may_share && self.wants_shared(), grows_ahead)
+        self.files.tend(may_use_shared_files && self.wants_shared(), grows_ahead)
     }
 
     /// The rest of a shared file is wasted for as long as it is kept. A short burst is not worth one either.

@@ -125,7 +125,7 @@ fn a_lost_start_costs_no_write_ahead_file_of_the_run_before_or_after() {
             fill(&mut store, ID, &entries[length..length + more]);
             drop(store);
             disk.tamper(file, |file| file[start].fill(byte));
-            if let Err(OpenError::DoubtfulFile(_)) =
+            if let Err(OpenError::UnprovenFile(_)) =
                 Store::open(Arc::new((*disk).clone()), SMALL_LOG, &mut seeded(3))
             {
                 assert_eq!(newest, OLD_BUILD.0, "it is asked though the old build did not run last");
@@ -225,7 +225,7 @@ fn plant_each_write_ahead_file(
             let ours = folder_of(1, ours, ID, &entries[..length]);
             let Some(last) = files(&ours).rfind(|file| matches!(file, FileName::Wal(_))) else { panic!() };
             ours.tamper(last, |file| *file = theirs.read(stray, 0, usize::MAX).unwrap());
-            if let Err(OpenError::DoubtfulFile(file)) =
+            if let Err(OpenError::UnprovenFile(file)) =
                 Store::open(Arc::new((*ours).clone()), SMALL_LOG, &mut seeded(3))
             {
                 assert_eq!(file, last);

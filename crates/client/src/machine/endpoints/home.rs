@@ -145,7 +145,7 @@ impl Home {
     }
 
     /// Passes its cluster on to later users, unless the client has meanwhile gone on from the one that it had `before`.
-    fn share(&self, before: Option<ClusterId>) {
+    fn publish(&self, before: Option<ClusterId>) {
         let Some(mut known) = self.shared.as_ref().map(SharedHome::lock) else { return };
         if [None, before, self.cluster].contains(&known.cluster) {
             (known.cluster, known.is_restored) = (self.cluster, self.is_restored);
@@ -277,7 +277,7 @@ impl Home {
         let before = self.cluster;
         (self.cluster, self.sighting, self.is_restored) = (Some(cluster), None, true);
         (self.forebears, self.rejection) = (forebears, None);
-        self.share(before);
+        self.publish(before);
         Ok(())
     }
 
@@ -304,7 +304,7 @@ impl Home {
         (self.rejection, self.is_stranded) = (None, false);
         self.is_restored = theirs.is_some_and(|bootstrap| bootstrap.restore_from.is_some());
         // A restored cluster that has shown nothing is not passed on.
-        self.share(before.filter(|_| self.forebears.is_some()));
+        self.publish(before.filter(|_| self.forebears.is_some()));
         Ok(())
     }
 }

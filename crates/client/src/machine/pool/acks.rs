@@ -13,7 +13,7 @@ use crate::Reason;
 impl<T> Pool<T> {
     pub(super) fn on_acks(&mut self, now: Instant, conn: ConnId, acks: Acks, net: &mut dyn Network) {
         let is_overloaded = acks.is_overloaded;
-        self.buffer.gaps.now = now;
+        self.buffer.holes.now = now;
         if acks.iter().any(|ack| matches!(ack.status, AckStatus::Committed { .. })) {
             self.endpoints.on_saved(now, conn, is_overloaded);
         }
@@ -50,7 +50,7 @@ impl<T> Pool<T> {
         net: &mut dyn Network,
     ) {
         let Queue { owner, partition, superseded, .. } = self.queues[slot];
-        // A gap shows only that there is a leader. One with no room gives that answer too.
+        // An `AckStatus::Gap` shows only that there is a leader. One with no room gives that answer too.
         if !matches!(
             status,
             AckStatus::Pending
@@ -113,7 +113,7 @@ impl<T> Pool<T> {
             }
             AckStatus::Forgotten { routes } => {
                 marks::reached("producer's partition had expired");
-                queue.give_up_all_in_doubt(Reason::Expired, &mut self.buffer);
+                queue.give_up_unconfirmed(Reason::Expired, &mut self.buffer);
                 self.redirect(now, slot, &routes);
             }
             AckStatus::Busy => {

@@ -10,7 +10,7 @@
 mod acks;
 mod breakers;
 mod flow;
-mod gaps;
+mod holes;
 mod incoming;
 mod pending;
 mod producer;
@@ -131,7 +131,7 @@ impl<T> Pool<T> {
     /// Starts a producer on the stream with this name. It can be given records at once.
     pub fn open(&mut self, stream: &str) -> ProducerHandle {
         let producer = self.producers.open(stream, &mut self.endpoints);
-        self.buffer.gaps.forget(producer);
+        self.buffer.holes.forget(producer);
         producer
     }
 
@@ -173,7 +173,7 @@ impl<T> Pool<T> {
         }
         if let Err(reason) = if self.is_stopped { Err(Reason::Stopped) } else { write.check() } {
             if let Some(key_seq) = write.key_seq {
-                self.buffer.gaps.open_unsent(now, producer, write.key, key_seq);
+                self.buffer.holes.open_unsent(now, producer, write.key, key_seq);
             }
             self.buffer.turn_away(token, reason);
             self.wants_turn = true;
@@ -182,7 +182,7 @@ impl<T> Pool<T> {
         prefetch_room(self.incoming.as_ptr_range().end.wrapping_add(1), 2);
         let record = self.buffer.admit(now, producer, token, write);
         let key_expiry = || self.key_expiries.get(&self.producers[producer].target()?.stream).copied();
-        if self.buffer.gaps.on_submitted(now, &record, key_expiry) {
+        if self.buffer.holes.on_submitted(now, &record, key_expiry) {
             self.refresh_key_expiry(now, producer);
         }
         self.wants_turn |= self.incoming.is_empty() || record.deadline < self.next_deadline;
@@ -228,7 +228,7 @@ impl<T> Pool<T> {
             &mut self.buffer,
             self.endpoints.random(),
         );
-        self.buffer.gaps.forget(producer);
+        self.buffer.holes.forget(producer);
         if self.resolution(producer).is_some() {
             self.producers.look_up(producer, &mut self.endpoints);
         }
@@ -346,7 +346,7 @@ impl<T> Endpoint for Pool<T> {
     }
 
     fn turn(&mut self, Now { instant: now, .. }: Now, net: &mut dyn Network) -> Instant {
-        self.buffer.gaps.now = now;
+        self.buffer.holes.now = now;
         while let Some((call, answer)) = self.endpoints.next_answer() {
             match self.producers.end_lookup(call) {
                 Some(waiting) => self.on_resolved(waiting, answer),
@@ -356,7 +356,7 @@ impl<T> Endpoint for Pool<T> {
         if self.sweep_due() <= now {
             self.sweep(now, net);
         }
-        self.doubt_key_expiries(now);
+        self.recheck_key_expiries(now);
         while let Some(producer) = self.producers.next_to_reroute() {
             self.producers[producer].reroute(&mut self.queues);
             self.producers.remove_if_finished(producer);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidelog_protocol::{HashFunction, Instant, KeyHash, Record, prefetch_room};
 
 use super::ProducerHandle;
-use super::gaps::Gaps;
+use super::holes::Holes;
 use crate::{Outcome, Reason, Receipt, Write};
 
 /// What a record costs beyond its key and value: its bookkeeping, and often a queue of its own.
@@ -35,8 +35,8 @@ pub(super) struct Pending<T> {
     pub weight: usize,
     pub has_key_seq: bool,
     pub may_be_first: bool,
-    /// It has been sent as one that [must not be its key's first](super::gaps).
-    pub followed_gap: bool,
+    /// It has been sent as one that [must not be its key's first](super::holes).
+    pub followed_hole: bool,
     /// It has a `key_seq`, and an earlier attempt got a status that we never heard.
     may_be_stored: bool,
     /// That attempt was in a partition which has expired, or has been lost.
@@ -103,7 +103,7 @@ pub(super) struct Buffer<T> {
     next_serial: u64,
     outcomes: VecDeque<(T, Outcome)>,
     spares: Vec<Vec<u8>>,
-    pub gaps: Gaps,
+    pub holes: Holes,
 }
 
 impl<T> Buffer<T> {
@@ -114,7 +114,7 @@ impl<T> Buffer<T> {
             next_serial: 0,
             outcomes: VecDeque::new(),
             spares: Vec::new(),
-            gaps: Gaps::new(),
+            holes: Holes::new(),
         }
     }
 
@@ -171,7 +171,7 @@ impl<T> Buffer<T> {
             weight,
             has_key_seq: key_seq.is_some(),
             may_be_first,
-            followed_gap: false,
+            followed_hole: false,
             may_be_stored: false,
             was_forgotten: false,
             was_in_a_deleted_stream: false,
@@ -200,9 +200,9 @@ impl<T> Buffer<T> {
 
     /// Answers "refused" if the record certainly is not stored, and "unknown" otherwise.
     pub fn give_up(&mut self, record: &mut Pending<T>, was_sent: bool, reason: Reason) {
-        self.gaps.open(record);
-        let in_doubt = was_sent || record.may_be_stored || record.was_in_a_deleted_stream;
-        self.answer(record, if in_doubt { Outcome::Unknown(reason) } else { Outcome::Refused(reason) });
+        self.holes.open(record);
+        let is_unknown = was_sent || record.may_be_stored || record.was_in_a_deleted_stream;
+        self.answer(record, if is_unknown { Outcome::Unknown(reason) } else { Outcome::Refused(reason) });
     }
 
     pub fn next_outcome(&mut self) -> Option<(T, Outcome)> {

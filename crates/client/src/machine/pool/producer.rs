@@ -35,7 +35,7 @@ struct Waiting<T> {
     /// Records that are in no queue.
     held: Vec<Pending<T>>,
     /// The hashes that have records in a queue which is no longer their route.
-    in_doubt: FastSet<KeyHash>,
+    unconfirmed: FastSet<KeyHash>,
 }
 
 #[derive(Debug)]
@@ -95,7 +95,7 @@ impl<T> Producer<T> {
 
     fn waiting(&mut self) -> &mut Waiting<T> {
         self.waiting
-            .get_or_insert_with(|| Box::new(Waiting { held: Vec::new(), in_doubt: FastSet::default() }))
+            .get_or_insert_with(|| Box::new(Waiting { held: Vec::new(), unconfirmed: FastSet::default() }))
     }
 
     fn take_held(&mut self) -> Vec<Pending<T>> {
@@ -116,7 +116,7 @@ impl<T> Producer<T> {
             self.waiting().held.push(record);
             return None;
         };
-        if self.waiting.as_ref().is_some_and(|waiting| waiting.in_doubt.contains(&record.hash)) {
+        if self.waiting.as_ref().is_some_and(|waiting| waiting.unconfirmed.contains(&record.hash)) {
             marks::reached("producer held a key that is in doubt elsewhere");
             self.waiting().held.push(record);
             return None;
@@ -164,17 +164,17 @@ impl<T> Producer<T> {
         self.needs_reroute = false;
         let superseded = self.sessions.slots().filter(|slot| queues[*slot].superseded);
         let (superseded, unsent): (Vec<Slot>, Vec<Slot>) =
-            superseded.partition(|slot| queues[*slot].has_doubts());
+            superseded.partition(|slot| queues[*slot].has_unconfirmed());
         // These would only be bounced, and a backlog has many.
         unsent.into_iter().for_each(|slot| self.withdraw(slot, queues));
         let Some(target) = self.target() else { return };
         let stranded = superseded.iter().map(|slot| &queues[*slot]).flat_map(|queue| {
             queue.records().map(|record| record.hash).filter(|hash| target.route(*hash) != queue.partition)
         });
-        let in_doubt: FastSet<_> = stranded.collect();
+        let unconfirmed: FastSet<_> = stranded.collect();
         let mut held = self.take_held();
-        if !in_doubt.is_empty() {
-            self.waiting().in_doubt = in_doubt;
+        if !unconfirmed.is_empty() {
+            self.waiting().unconfirmed = unconfirmed;
         }
         held.sort_by_key(|record| record.serial);
         for record in held {

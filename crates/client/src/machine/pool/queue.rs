@@ -18,7 +18,7 @@ use tidelog_protocol::wire::Skip;
 use tidelog_protocol::{Instant, KeyHash, Offset, PartitionId, ProducerId, Random, Record, marks};
 
 use super::ProducerHandle;
-use super::gaps::Gaps;
+use super::holes::Holes;
 use super::pending::{Buffer, Pending};
 use crate::machine::timing::Backoff;
 use crate::{Outcome, Reason};
@@ -50,7 +50,7 @@ pub(super) struct Queue<T> {
     /// a probe may be that nothing is known.
     held_below: u64,
     withdrawn: Option<Box<Withdrawn>>,
-    /// One lost batch draws a gap for every batch behind it, and only the first is news.
+    /// One lost batch draws an `AckStatus::Gap` for every batch behind it, and only the first is news.
     rewound_to: Option<u64>,
     in_flight_bytes: usize,
     /// It has met a full queue since it last got an ack.
@@ -92,7 +92,7 @@ pub(super) struct Numbering {
     pub first_seq: u64,
     pub unsettled: u32,
     pub fresh: bool,
-    pub follows_gaps: bool,
+    pub follows_holes: bool,
 }
 
 /// What an ack says of the records that it stored: see `AckStatus::Committed`.
@@ -174,7 +174,7 @@ impl<T> Queue<T> {
     }
 
     /// Whether any of its records has been sent, and so may be stored.
-    pub fn has_doubts(&self) -> bool {
+    pub fn has_unconfirmed(&self) -> bool {
         self.numbered > 0
     }
 
@@ -208,7 +208,7 @@ impl<T> Queue<T> {
 
     /// Whether it has sent records, and has had no ack for this long.
     pub fn is_stuck(&self, now: Instant, wait: Duration) -> bool {
-        self.has_doubts() && now - self.waiting_since >= wait
+        self.has_unconfirmed() && now - self.waiting_since >= wait
     }
 
     /// Gives an overdue ack more time.
@@ -253,7 +253,7 @@ impl<T> Queue<T> {
         &mut self,
         now: Instant,
         records: (&mut Vec<u8>, usize),
-        gaps: &Gaps,
+        holes: &Holes,
         random: &mut Random,
     ) -> Numbering {
         let (first_seq, unsettled) = (self.next_seq + self.cursor as u64, self.cursor as u32);
@@ -266,27 +266,27 @@ impl<T> Queue<T> {
         if self.cursor == 0 {
             self.waiting_since = now;
         }
-        let follows_gaps = !is_probe && self.load(records, gaps);
+        let follows_holes = !is_probe && self.load(records, holes);
         if self.due == Instant::NEVER {
             self.due = now + ACK_TIMEOUT + self.backoff.clone().next(random);
         }
         self.state = State::Flowing;
-        Numbering { first_seq, unsettled, fresh, follows_gaps }
+        Numbering { first_seq, unsettled, fresh, follows_holes }
     }
 
-    /// Says whether its `key_seq`s follow gaps. Either all do or none does.
-    fn load(&mut self, (batch, max_bytes): (&mut Vec<u8>, usize), gaps: &Gaps) -> bool {
-        let (is_resend, mut follows_gaps) = (self.cursor < self.numbered, None);
+    /// Says whether its `key_seq`s follow holes. Either all do or none does.
+    fn load(&mut self, (batch, max_bytes): (&mut Vec<u8>, usize), holes: &Holes) -> bool {
+        let (is_resend, mut follows_holes) = (self.cursor < self.numbered, None);
         while self.cursor < self.sendable()
             && let Some(record) = self.records.get_mut(self.cursor)
             && batch.len() < max_bytes
         {
             if record.has_key_seq {
-                let follows_gap = !record.may_be_first || gaps.has_one_before(record);
-                if *follows_gaps.get_or_insert(follows_gap) != follows_gap {
+                let follows_hole = !record.may_be_first || holes.has_one_before(record);
+                if *follows_holes.get_or_insert(follows_hole) != follows_hole {
                     break;
                 }
-                record.followed_gap |= follows_gap;
+                record.followed_hole |= follows_hole;
             }
             let seq = self.next_seq + self.cursor as u64;
             match self.withdrawn.as_ref().and_then(|it| it.reason_for(seq, record.hash)) {
@@ -302,7 +302,7 @@ impl<T> Queue<T> {
             self.resent_below = self.resent_below.max(self.next_seq + self.cursor.min(self.numbered) as u64);
         }
         self.numbered = self.numbered.max(self.cursor);
-        follows_gaps == Some(true)
+        follows_holes == Some(true)
     }
 
     /// Settles every number below `next_seq`.
@@ -336,11 +336,11 @@ impl<T> Queue<T> {
         let saved = |offset| Outcome::Saved { partition: self.partition, offset };
         match place {
             _ if record.is_answered() => return,
-            Some(Ok(_) | Err(Skip::AlreadySaved | Skip::OutOfSequence { .. })) => buffer.gaps.close(&record),
+            Some(Ok(_) | Err(Skip::AlreadySaved | Skip::OutOfSequence { .. })) => buffer.holes.close(&record),
             // After a loss its key may go on from any number, whether or not the key table has it.
-            Some(Err(Skip::MayBeForgotten)) if record.was_forgotten => buffer.gaps.pass(&record),
-            None | Some(Err(Skip::Filler)) if record.was_forgotten => buffer.gaps.open_while_asking(&record),
-            _ => buffer.gaps.open(&record),
+            Some(Err(Skip::MayBeForgotten)) if record.was_forgotten => buffer.holes.pass(&record),
+            None | Some(Err(Skip::Filler)) if record.was_forgotten => buffer.holes.open_while_asking(&record),
+            _ => buffer.holes.open(&record),
         }
         // The record has been counted already.
         if let Some(reason) =
@@ -359,7 +359,7 @@ impl<T> Queue<T> {
             Some(Err(Skip::OutOfSequence { expected })) => {
                 Outcome::Refused(Reason::OutOfSequence { expected })
             }
-            Some(Err(Skip::NoRoomForKey)) if record.followed_gap => Outcome::Refused(Reason::EarlierGivenUp),
+            Some(Err(Skip::NoRoomForKey)) if record.followed_hole => Outcome::Refused(Reason::EarlierGivenUp),
             Some(Err(Skip::NoRoomForKey)) => Outcome::Refused(Reason::NoRoomForKey),
             Some(Err(Skip::MayBeForgotten)) if record.was_forgotten => Outcome::Unknown(Reason::Expired),
             Some(Err(Skip::MayBeForgotten)) => Outcome::Unknown(Reason::KeyMayHaveExpired),
@@ -461,7 +461,7 @@ impl<T> Queue<T> {
     }
 
     /// Nobody can say any more what became of the records in doubt, except the key table.
-    pub fn give_up_all_in_doubt(&mut self, reason: Reason, buffer: &mut Buffer<T>) {
+    pub fn give_up_unconfirmed(&mut self, reason: Reason, buffer: &mut Buffer<T>) {
         for record in self.records.range_mut(..self.numbered) {
             record.lose_status();
             record.was_forgotten = true;

@@ -122,7 +122,7 @@ impl<T> Queues<T> {
         let waiting =
             self.breakers.waiting(partition).filter_map(|slot| self.entries[slot as usize].queue.as_ref());
         waiting
-            .filter(move |queue| queue.partition == partition && !queue.has_doubts())
+            .filter(move |queue| queue.partition == partition && !queue.has_unconfirmed())
             .map(|queue| queue.owner)
     }
 
@@ -198,7 +198,7 @@ impl<T> Queues<T> {
     pub fn count_in_flight(&self) -> Option<u8> {
         let few = u8::try_from(self.len()).ok()?;
         let queues = self.entries.iter().filter_map(|entry| entry.queue.as_ref()).take(few.into());
-        Some(queues.filter(|queue| queue.has_doubts()).count() as u8)
+        Some(queues.filter(|queue| queue.has_unconfirmed()).count() as u8)
     }
 
     pub fn any_ready(&self) -> bool {

@@ -4,7 +4,7 @@
 //! just now. It hears of no children until somebody can. The others have nothing to wait for, so the pool asks its entry
 //! node for them.
 //!
-//! A producer that holds a key back for a [gap](super::gaps) asks the same question, for its stream's key expiry.
+//! A producer that holds a key back for a [hole](super::holes) asks the same question, for its stream's key expiry.
 
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::{CallId, Request, Response};
@@ -24,7 +24,7 @@ pub(super) struct Refresh {
 #[derive(Debug, PartialEq, Eq)]
 enum Cause {
     Breaker(PartitionId),
-    Gap(StreamId),
+    Hole(StreamId),
 }
 
 impl<T> Pool<T> {
@@ -37,14 +37,14 @@ impl<T> Pool<T> {
 
     pub(super) fn refresh_key_expiry(&mut self, now: Instant, owner: ProducerHandle) {
         let Some(stream) = self.producers[owner].target().map(|it| it.stream) else { return };
-        if self.refresh(now, owner, Cause::Gap(stream)) {
+        if self.refresh(now, owner, Cause::Hole(stream)) {
             self.key_expiries.remove(&stream);
         }
     }
 
-    /// A gap must not end by an expiry that had been raised or switched off before it opened.
-    pub(super) fn doubt_key_expiries(&mut self, now: Instant) {
-        while let Some(owner) = self.buffer.gaps.with_new_gaps.pop_first() {
+    /// A hole must not end by an expiry that had been raised or switched off before it opened.
+    pub(super) fn recheck_key_expiries(&mut self, now: Instant) {
+        while let Some(owner) = self.buffer.holes.with_new_holes.pop_first() {
             let target = self.producers.get(owner).and_then(|it| it.target());
             if target.is_some_and(|it| self.key_expiries.contains_key(&it.stream)) {
                 self.refresh_key_expiry(now, owner);
@@ -75,7 +75,7 @@ impl<T> Pool<T> {
         let (Some(refresh), Ok(Response::Resolve(stream, routes))) = (refresh, answer) else { return };
         let partition = match refresh.cause {
             Cause::Breaker(partition) => partition,
-            Cause::Gap(_) => return self.note_key_expiry(&stream),
+            Cause::Hole(_) => return self.note_key_expiry(&stream),
         };
         for owner in self.queues.held_up_by(partition).collect::<Vec<_>>() {
             if self.producers[owner]

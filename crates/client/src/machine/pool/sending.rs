@@ -94,10 +94,10 @@ impl<T> Pool<T> {
         let (producer, stream, partition, epoch) = (queue.id, target.stream, queue.partition, target.epoch);
         let wants_refused_keys = target.hash.slots().is_some();
         records.clear();
-        let Numbering { first_seq, unsettled, fresh, follows_gaps } = queue.next_batch(
+        let Numbering { first_seq, unsettled, fresh, follows_holes } = queue.next_batch(
             now,
             (records, self.flow.frame_bytes()),
-            &self.buffer.gaps,
+            &self.buffer.holes,
             self.endpoints.random(),
         );
         self.queues.schedule(slot);
@@ -111,7 +111,7 @@ impl<T> Pool<T> {
             unsettled,
             fresh,
             for_slot: false,
-            follows_gaps,
+            follows_gaps: follows_holes,
             wants_refused_keys,
             claimed_in: None,
             records,

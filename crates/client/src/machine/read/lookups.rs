@@ -8,7 +8,7 @@ use tidelog_protocol::wire::{CallId, LineagePage, Refusal, Request, Response};
 use tidelog_protocol::{HashRange, Instant, PartitionId, RangeMap, marks};
 
 use super::position::Position;
-use super::strays::{Doubt, Stray};
+use super::strays::{Inquiry, Stray};
 use crate::Error;
 use crate::machine::{Answer, Endpoints};
 
@@ -23,7 +23,7 @@ pub(super) struct Lookups {
     bad_page: Option<Refusal>,
     /// The hashes that have nothing to read before that page.
     stuck: RangeMap<bool>,
-    has_doubted_it: bool,
+    has_rechecked_it: bool,
     /// Its owner is still at a checkpoint that does not say where it was taken.
     pub minds_strays: bool,
 }
@@ -36,7 +36,7 @@ struct Lookup {
     after: Option<PartitionId>,
     is_of_earlier_history: bool,
     /// Its answer has come, and is held while the call asks about this.
-    held: Option<(LineagePage, Doubt)>,
+    held: Option<(LineagePage, Inquiry)>,
 }
 
 impl Lookups {
@@ -85,25 +85,25 @@ impl Lookups {
             let answered = calls.find_map(|(index, it)| Some((index, endpoints.take_answer(it.call)?)));
             let Some((index, mut answer)) = answered else { return Ok(None) };
             let Lookup { range, after, is_of_earlier_history, held, .. } = self.open.remove(index);
-            if let Some((page, doubt)) = held {
+            if let Some((page, inquiry)) = held {
                 // Nobody can read a parent that is in a bad page, and the reader will hear of a deletion anyway.
                 if !matches!(&answer, Err(it) if it.is_of_a_bad_page() || matches!(it, Refusal::UnknownStream(_)))
-                    && let Some(doubt) = doubt.judge(answer, position)?
+                    && let Some(inquiry) = inquiry.judge(answer, position)?
                 {
-                    let (call, held) = (endpoints.call(doubt.question(position)), Some((page, doubt)));
+                    let (call, held) = (endpoints.call(inquiry.question(position)), Some((page, inquiry)));
                     self.open.push(Lookup { call, range, after, is_of_earlier_history, held });
                     continue;
                 }
                 answer = Ok(Response::Lineage(page));
             } else if let Ok(Response::Lineage(page)) = &answer
                 && after.is_none()
-                && let Some(doubt) = Doubt::of_gaps(page, range, position).or_else(|| {
+                && let Some(inquiry) = Inquiry::of_gaps(page, range, position).or_else(|| {
                     let is_minded = self.minds_strays && endpoints.is_restored();
-                    is_minded.then(|| Stray::find(page, range, position.next()))?.map(Doubt::Stray)
+                    is_minded.then(|| Stray::find(page, range, position.next()))?.map(Inquiry::Stray)
                 })
             {
-                let call = endpoints.call(doubt.question(position));
-                let held = Some((page.clone(), doubt));
+                let call = endpoints.call(inquiry.question(position));
+                let held = Some((page.clone(), inquiry));
                 self.open.push(Lookup { call, range, after, is_of_earlier_history, held });
                 continue;
             }
@@ -129,8 +129,8 @@ impl Lookups {
     }
 
     /// Forgets that refusal, so that it is asked for afresh. It gives false if that has been done before.
-    pub fn doubt_bad_page(&mut self) -> bool {
-        let is_first = !std::mem::replace(&mut self.has_doubted_it, true);
+    pub fn recheck_bad_page(&mut self) -> bool {
+        let is_first = !std::mem::replace(&mut self.has_rechecked_it, true);
         if is_first {
             (self.bad_page, self.stuck) = Default::default();
         }
@@ -145,7 +145,7 @@ impl Lookups {
     /// An answer holds only for the offsets that it was asked with, or higher ones.
     pub fn cancel_all(&mut self, endpoints: &mut Endpoints) {
         self.open.drain(..).for_each(|it| endpoints.cancel(it.call));
-        (self.bad_page, self.stuck, self.has_doubted_it) = Default::default();
+        (self.bad_page, self.stuck, self.has_rechecked_it) = Default::default();
     }
 
     fn ask(

@@ -76,7 +76,7 @@ impl Reader {
     /// Ready once nothing can show any more that its start is a place in another history.
     pub(crate) fn vetted(&self) -> Poll<Result<(), Error>> {
         self.failure.clone().map_or(Ok(()), Err)?;
-        let is_sure = self.open.as_ref().is_some_and(|(_, walk)| !walk.is_in_doubt(&self.endpoints));
+        let is_sure = self.open.as_ref().is_some_and(|(_, walk)| !walk.is_unverified(&self.endpoints));
         if is_sure { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
 

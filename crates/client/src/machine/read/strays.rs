@@ -22,7 +22,7 @@ pub(crate) const RESTORE_JUMP: u64 = 1 << 39;
 
 /// A reason to ask a second question before a listing is believed.
 #[derive(Debug)]
-pub(super) enum Doubt {
+pub(super) enum Inquiry {
     Stray(Stray),
     /// Hashes that are about to jump, and have jumped before. If this cluster has never had that gap, it may have records there.
     Refilled(HashRange, Vec<Jumped>),
@@ -42,7 +42,7 @@ pub(super) struct Jumped {
     next: Offset,
 }
 
-impl Doubt {
+impl Inquiry {
     /// `page` places `range`.
     pub fn of_gaps(page: &LineagePage, range: HashRange, position: &Position) -> Option<Self> {
         let place =
@@ -121,8 +121,8 @@ impl Jumped {
         let partition =
             partition.or((self.start == 0).then_some(range)).and_then(|it| it.intersection(range));
         let Some(partition) = partition else { return Vec::new() };
-        let share = position.gap_starts.share_of(self.hashes.first()).intersection(partition);
-        let runs = share.into_iter().flat_map(|it| position.next().within(it));
+        let noted = position.gap_starts.share_of(self.hashes.first()).intersection(partition);
+        let runs = noted.into_iter().flat_map(|it| position.next().within(it));
         let jumped = runs.filter(|(_, next)| **next >= self.beyond());
         jumped.map(|(hashes, &next)| Self { hashes, next, ..*self }).collect()
     }

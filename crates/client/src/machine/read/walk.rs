@@ -111,7 +111,7 @@ impl Walk {
     }
 
     /// Whether its first listing may yet show that its place is of another history.
-    pub fn is_in_doubt(&self, endpoints: &Endpoints) -> bool {
+    pub fn is_unverified(&self, endpoints: &Endpoints) -> bool {
         let may_stray = self.lookups.minds_strays && endpoints.is_restored();
         !self.is_listed && (may_stray || self.position.gap_starts.iter().next().is_some())
     }
@@ -406,7 +406,7 @@ impl Walk {
             return Ok(());
         }
         self.sweep_at = AT_ONCE;
-        if self.lookups.doubt_bad_page() { Ok(()) } else { Err(refusal.into()) }
+        if self.lookups.recheck_bad_page() { Ok(()) } else { Err(refusal.into()) }
     }
 
     /// Chooses the legs to have feeds for.

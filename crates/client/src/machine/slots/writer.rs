@@ -310,7 +310,7 @@ impl<T> SlotWriter<T> {
         }
         let mut settle = |queue: &mut Queue<T>, serial, answer| {
             if !queue.settle(serial, answer, &mut self.outcomes) {
-                queue.doubt(now);
+                queue.pause_and_probe(now);
             }
         };
         match (status, subject.serial) {
@@ -330,7 +330,7 @@ impl<T> SlotWriter<T> {
             (AckStatus::OutOfOrder { .. }, Some(serial)) if queue.is_numbered_by_caller(serial) => {
                 settle(queue, serial, Err(AppendError::Gap))
             }
-            (AckStatus::OutOfOrder { .. }, _) => queue.doubt(now),
+            (AckStatus::OutOfOrder { .. }, _) => queue.pause_and_probe(now),
             // Nothing passes a batch that we have numbered and not given up. The slot has only forgotten where it is.
             (AckStatus::Behind, Some(serial)) if queue.is_numbered_here(serial) => {
                 settle(queue, serial, Err(AppendError::AlreadyStored))

@@ -4,16 +4,14 @@ mod folder;
 
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tidelog_protocol::{NodeId, PartitionId, Random};
+use tidelog_protocol::{NodeId, Random};
 
 use self::folder::{File, Folder, Link};
 use super::{Disk, FileName, Recalled, SECTOR_BYTES, Space, Tally};
-use crate::error::if_intact;
-use crate::segment::{Effort, Footer, SegmentFile, fill_in};
 use crate::{Fatal, WriteError};
 
 /// A data folder for tests and simulations. A clone is a block-level image: nothing tells it from the
@@ -96,16 +94,6 @@ impl MemoryDisk {
     /// thereby fall in the middle of a job.
     pub fn fail_after(&self, changes: u64) {
         self.folder().changes_until_outage = Some(changes);
-    }
-
-    /// A sealed file as it would be without stubs, which is the same on every replica. It is empty if there is none.
-    pub fn sealed_file(self: &Arc<Self>, partition: PartitionId) -> Result<Vec<u8>, Fatal> {
-        let file = SegmentFile::sealed(&(self.clone() as Arc<dyn Disk>), partition);
-        let mut bytes = file.read(0, usize::MAX)?;
-        if let Some(footer) = if_intact(Footer::read(&file))? {
-            fill_in(&file, &footer.chunks, 0, &mut bytes, Effort::Read)?;
-        }
-        Ok(bytes)
     }
 
     /// Any one of the files.

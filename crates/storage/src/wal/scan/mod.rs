@@ -10,9 +10,9 @@ use tidelog_protocol::{FastMap, codec, marks};
 
 use super::files::{Files, Head};
 use super::manifest::WalFile;
-use super::sectors::{self, Sector};
 use super::{Batch, Manifest, Writer};
 use crate::disk::SECTOR_BYTES;
+use crate::sectors::{self, Sector};
 use crate::{Disk, Fatal, FileName, Options};
 
 const READ_BYTES: usize = 1 << 20;

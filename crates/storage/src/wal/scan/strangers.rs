@@ -41,7 +41,7 @@ impl Scan {
     }
 
     /// One that is not `node`'s, unless a write that is lost was the start of a build that names nobody.
-    pub fn doubtful(&self, node: NodeId) -> Result<Option<WalFile>, Fatal> {
+    pub fn unproven(&self, node: NodeId) -> Result<Option<WalFile>, Fatal> {
         self.nameless_in_a_named_run(node, true)
     }
 

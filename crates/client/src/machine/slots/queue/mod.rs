@@ -311,7 +311,7 @@ impl<T> Queue<T> {
     }
 
     /// Stops sending, and probes at once.
-    pub fn doubt(&mut self, now: Instant) {
+    pub fn pause_and_probe(&mut self, now: Instant) {
         self.trouble
             .get_or_insert((self.pending.front().and_then(Option::as_ref).map_or(now, |it| it.sent_at), now));
     }
@@ -417,7 +417,7 @@ impl<T> Queue<T> {
     }
 
     pub fn on_probe_sent(&mut self, now: Instant, slack: Duration, random: &mut Random) {
-        self.doubt(now);
+        self.pause_and_probe(now);
         let again_at = now + ACK_TIMEOUT + slack + self.backoff.next(random);
         self.trouble = self.trouble.map(|(since, _)| (since, again_at));
     }
@@ -447,7 +447,7 @@ impl<T> Queue<T> {
         let overdue: Vec<_> =
             serials.filter(|it| self.get(*it).is_some_and(|it| due_at(it) <= now)).collect();
         if !overdue.is_empty() && self.sent > 0 {
-            self.doubt(now);
+            self.pause_and_probe(now);
         }
         overdue.into_iter().for_each(|serial| _ = self.settle(serial, Err(AppendError::TimedOut), outcomes));
         self.pending.iter().flatten().map(due_at).fold(next, Instant::min)

@@ -4,7 +4,7 @@
 //! out of sequence for good. A producer cannot tell which keys are new. So it marks whatever follows a failure, until the
 //! key is shown to be known, and the leader lets no marked record be a key's first.
 //!
-//! The record that failed may be saved through another producer, and its key may then expire. So a gap is forgotten once its
+//! The record that failed may be saved through another producer, and its key may then expire. So a hole is forgotten once its
 //! key has rested here for as long as that takes.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,23 +17,23 @@ use super::ProducerHandle;
 use super::pending::Pending;
 
 /// More than a whole fleet's keys. Each takes about 72 bytes, and only once it has failed.
-const MOST_GAPS: usize = 5_000_000;
+const MOST_HOLES: usize = 5_000_000;
 
 #[derive(Debug)]
-pub(super) struct Gaps {
+pub(super) struct Holes {
     /// For each producer and key.
-    lowest: BTreeMap<(ProducerHandle, KeyHash), Gap>,
+    lowest: BTreeMap<(ProducerHandle, KeyHash), Hole>,
     most: usize,
     /// The lowest number among each producer's failures that there was no room for. It stands for every key of theirs.
     unlisted: BTreeMap<ProducerHandle, u64>,
-    /// The producers that have had a gap open since the pool last looked.
-    pub with_new_gaps: BTreeSet<ProducerHandle>,
+    /// The producers that have had a hole open since the pool last looked.
+    pub with_new_holes: BTreeSet<ProducerHandle>,
     /// The time of the pool's last turn, or its last acks.
     pub now: Instant,
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Gap {
+struct Hole {
     /// The lowest number that has failed.
     key_seq: u64,
     /// None has failed yet. The partition is only being asked again what became of some.
@@ -44,13 +44,13 @@ struct Gap {
     longest_rest: Duration,
 }
 
-impl Gaps {
+impl Holes {
     pub fn new() -> Self {
         Self {
             lowest: BTreeMap::new(),
-            most: MOST_GAPS,
+            most: MOST_HOLES,
             unlisted: BTreeMap::new(),
-            with_new_gaps: BTreeSet::new(),
+            with_new_holes: BTreeSet::new(),
             now: Instant(0),
         }
     }
@@ -78,16 +78,16 @@ impl Gaps {
             *lowest = key_seq.min(*lowest);
             return;
         }
-        let fresh = Gap { key_seq, is_being_asked, used_at: self.now, longest_rest: Duration::ZERO };
-        let gap = self.lowest.entry(key).or_insert_with(|| {
-            self.with_new_gaps.insert(key.0);
+        let fresh = Hole { key_seq, is_being_asked, used_at: self.now, longest_rest: Duration::ZERO };
+        let hole = self.lowest.entry(key).or_insert_with(|| {
+            self.with_new_holes.insert(key.0);
             fresh
         });
-        gap.key_seq = gap.key_seq.min(key_seq);
-        gap.is_being_asked &= is_being_asked;
+        hole.key_seq = hole.key_seq.min(key_seq);
+        hole.is_being_asked &= is_being_asked;
     }
 
-    /// Forgets the gap of a new record's key, if that may have expired. It says whether one is left after a rest, which
+    /// Forgets the hole of a new record's key, if that may have expired. It says whether one is left after a rest, which
     /// a newer setting could end.
     pub fn on_submitted<T>(
         &mut self,
@@ -96,11 +96,11 @@ impl Gaps {
         key_expiry: impl FnOnce() -> Option<Duration>,
     ) -> bool {
         let key = (!self.lowest.is_empty()).then(|| numbered(record)).flatten().map(|(key, _)| key);
-        let Some((key, gap)) = key.and_then(|key| Some((key, self.lowest.get_mut(&key)?))) else {
+        let Some((key, hole)) = key.and_then(|key| Some((key, self.lowest.get_mut(&key)?))) else {
             return false;
         };
-        gap.longest_rest = gap.longest_rest.max(now - std::mem::replace(&mut gap.used_at, now));
-        let rest = gap.longest_rest;
+        hole.longest_rest = hole.longest_rest.max(now - std::mem::replace(&mut hole.used_at, now));
+        let rest = hole.longest_rest;
         if key_expiry().is_some_and(|expiry| rest >= expiry) {
             self.lowest.remove(&key);
             return false;
@@ -112,13 +112,13 @@ impl Gaps {
     /// that next one may be on its way with a mark, and be refused.
     pub fn pass<T>(&mut self, record: &Pending<T>) {
         if let Some((key, key_seq)) = numbered(record)
-            && let Some(gap) = self.lowest.get_mut(&key).filter(|gap| gap.is_being_asked)
+            && let Some(hole) = self.lowest.get_mut(&key).filter(|hole| hole.is_being_asked)
         {
-            gap.key_seq = gap.key_seq.max(key_seq.saturating_add(1));
+            hole.key_seq = hole.key_seq.max(key_seq.saturating_add(1));
         }
     }
 
-    /// The key table has the record's key, and will turn away whatever leaves a gap.
+    /// The key table has the record's key, and will turn away whatever leaves a hole.
     pub fn close<T>(&mut self, record: &Pending<T>) {
         if !self.lowest.is_empty()
             && let Some((key, _)) = numbered(record)
@@ -134,7 +134,7 @@ impl Gaps {
     }
 
     fn is_behind_one(&self, key: (ProducerHandle, KeyHash), key_seq: u64) -> bool {
-        self.lowest.get(&key).is_some_and(|gap| gap.key_seq < key_seq)
+        self.lowest.get(&key).is_some_and(|hole| hole.key_seq < key_seq)
             || self.unlisted.get(&key.0).is_some_and(|lowest| *lowest < key_seq)
     }
 
@@ -163,9 +163,9 @@ mod tests {
     fn a_failure_that_there_is_no_room_for_still_holds_its_key_back() {
         let endpoints = Endpoints::new([Address::from("a")], Random::seed_from_u64(1));
         let producer = Pool::<()>::new(endpoints, Default::default()).open("s");
-        let mut gaps = Gaps { most: 2, ..Gaps::new() };
+        let mut holes = Holes { most: 2, ..Holes::new() };
         let keys = [1, 2, 3].map(|hash| (producer, KeyHash(hash)));
-        keys.iter().for_each(|key| gaps.note(Some((*key, 1)), false));
-        assert!(keys.iter().all(|key| gaps.is_behind_one(*key, 2) && !gaps.is_behind_one(*key, 1)));
+        keys.iter().for_each(|key| holes.note(Some((*key, 1)), false));
+        assert!(keys.iter().all(|key| holes.is_behind_one(*key, 2) && !holes.is_behind_one(*key, 1)));
     }
 }

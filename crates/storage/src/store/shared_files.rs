@@ -2,7 +2,7 @@
 //!
 //! Each partition's [`References`] are part of the basics. They cover a stub before it is written, and reach the
 //! write-ahead log before anything that vouches for it. A shared file is deleted when it has been retired from the
-//! log and no references cover it, nor does an orphan need it. [Compaction](super::compaction) sees to those that few do.
+//! log and no references cover it, nor does an orphan need it. [Rewriting](super::rewrites) sees to those that few do.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,16 +11,17 @@ use tidelog_protocol::{LogId, LogPosition, PartitionId, marks};
 use super::segments::end_of;
 use super::{Event, Store};
 use crate::basics::{Basics, References};
+use crate::location::Location;
 use crate::log::State;
 use crate::segment::{Appending, LastResort, SegmentFile};
-use crate::wal::{Location, Manifest, Op, WalFile};
+use crate::wal::{Manifest, Op, WalFile};
 use crate::{Disk, Entry, Fatal, FileName, Lane};
 
 /// A stub takes a page, which a chunk of fewer shareable entries than this would not repay.
 const LEAST_ENTRIES_A_STUB: usize = 8;
 
 #[derive(Default)]
-pub(super) struct Sharing {
+pub(super) struct SharedFiles {
     /// The size of each shared file that the write-ahead log has finished with.
     retired: BTreeMap<u64, u64>,
     pub retired_bytes: u64,
@@ -43,29 +44,29 @@ pub(super) struct Sharing {
     orphan_scans: usize,
 }
 
-impl Sharing {
+impl SharedFiles {
     pub fn open(
         disk: &dyn Disk,
         basics: &Basics,
         is_listed: impl Fn(FileName) -> bool,
         manifest: &Manifest,
     ) -> Result<Self, Fatal> {
-        let mut sharing =
+        let mut state =
             Self { first_unretired: manifest.next_shared, may_have_garbage: true, ..Self::default() };
         for file in disk.list()? {
             match file {
                 FileName::Shared(number) if is_listed(file) => {
-                    sharing.first_unretired = sharing.first_unretired.min(number)
+                    state.first_unretired = state.first_unretired.min(number)
                 }
-                FileName::Shared(number) => _ = sharing.retired.insert(number, disk.size(file)?),
+                FileName::Shared(number) => _ = state.retired.insert(number, disk.size(file)?),
                 _ => {}
             }
         }
-        sharing.first_unretired_at_start = sharing.first_unretired;
-        sharing.first_known_intact = manifest.next_shared;
-        sharing.retired_bytes = sharing.retired.values().sum();
-        sharing.live_bytes = basics.references.values().map(|references| references.bytes).sum();
-        Ok(sharing)
+        state.first_unretired_at_start = state.first_unretired;
+        state.first_known_intact = manifest.next_shared;
+        state.retired_bytes = state.retired.values().sum();
+        state.live_bytes = basics.references.values().map(|references| references.bytes).sum();
+        Ok(state)
     }
 
     pub fn on_retired(&mut self, files: &[WalFile]) {
@@ -104,7 +105,7 @@ impl Sharing {
 
 impl Store {
     /// Shared files are never written over, so a disk that is nearly full does without new ones.
-    pub(super) fn may_share(&self) -> bool {
+    pub(super) fn may_use_shared_files(&self) -> bool {
         !self.is_full() && self.free_bytes() > self.shared.options.wal_bytes
     }
 
@@ -123,7 +124,7 @@ impl Store {
         appending: &mut Appending,
     ) {
         let least_bytes = LEAST_ENTRIES_A_STUB * self.shared.options.shared_entry_bytes;
-        let first = self.sharing.first_unretired.max(self.sharing.first_present);
+        let first = self.shared_files.first_unretired.max(self.shared_files.first_present);
         let usable = |entry: &Entry| state.content.tail.location(entry.index).filter(|it| it.file() >= first);
         let locate = |entries: &Vec<Entry>| {
             let is_worthwhile = entries.iter().map(Entry::bytes).sum::<usize>() >= least_bytes;
@@ -197,8 +198,9 @@ impl Store {
         self.basics.set_references(partition, new);
         self.shared.wal.borrow_mut().push(Op::References(partition, new));
         let [old_bytes, new_bytes] = [old, new].map(|references| references.map_or(0, |it| it.bytes));
-        self.sharing.live_bytes = self.sharing.live_bytes - old_bytes + new_bytes;
-        self.sharing.may_have_garbage |= old.is_some_and(|old| new.is_none_or(|new| new.first > old.first));
+        self.shared_files.live_bytes = self.shared_files.live_bytes - old_bytes + new_bytes;
+        self.shared_files.may_have_garbage |=
+            old.is_some_and(|old| new.is_none_or(|new| new.first > old.first));
     }
 
     /// The partition's file is being deleted. Its references go once no crash can bring it back.
@@ -223,32 +225,32 @@ impl Store {
     /// Deletes no shared file until it knows which the orphans need.
     pub(super) fn keep_files_of_orphans(&mut self) {
         let disk = self.shared.disk.clone();
-        self.sharing.orphan_scans += 1;
+        self.shared_files.orphan_scans += 1;
         self.spawn(
             Lane::Read,
             move || super::orphans::shared_files(&*disk),
             |store, numbers| {
-                store.sharing.for_orphans.extend(numbers?);
-                store.sharing.orphan_scans -= 1;
+                store.shared_files.for_orphans.extend(numbers?);
+                store.shared_files.orphan_scans -= 1;
                 Ok(())
             },
         );
     }
 
     pub(super) fn delete_unshared_files(&mut self) {
-        if self.sharing.orphan_scans > 0 || !std::mem::take(&mut self.sharing.may_have_garbage) {
+        if self.shared_files.orphan_scans > 0 || !std::mem::take(&mut self.shared_files.may_have_garbage) {
             return;
         }
         let mut covered: Vec<_> = self.basics.references.values().map(|it| (it.first, it.last)).collect();
         covered.sort_unstable();
         let (mut garbage, mut next) = (Vec::new(), 0);
         for (first, last) in covered.into_iter().chain([(u64::MAX, 0)]) {
-            garbage.extend(self.sharing.retired.extract_if(next..first.max(next), |_, _| true));
+            garbage.extend(self.shared_files.retired.extract_if(next..first.max(next), |_, _| true));
             next = next.max(last + 1);
         }
         for (number, bytes) in garbage {
-            self.sharing.retired_bytes -= bytes;
-            if !self.sharing.for_orphans.contains(&number) {
+            self.shared_files.retired_bytes -= bytes;
+            if !self.shared_files.for_orphans.contains(&number) {
                 marks::reached("storage: shared file deleted");
                 self.shared.delete_once_durable([FileName::Shared(number)]);
             }

@@ -14,7 +14,8 @@ use super::Store;
 use crate::Lane;
 use crate::basics::References;
 use crate::error::{WriteError, if_intact};
-use crate::segment::{self, Chunk, MAX_CHUNKS_A_REWRITE, Rewritten};
+use crate::region::Chunk;
+use crate::segment::{self, MAX_CHUNKS_A_REWRITE, Rewritten};
 
 /// How far a rewrite runs ahead of the reader that asked for it.
 const CHUNKS_FOR_READERS: usize = 16;
@@ -22,7 +23,7 @@ const CHUNKS_FOR_READERS: usize = 16;
 const CHUNKS_FOR_ROOM: [usize; 2] = [4, 1];
 
 #[derive(Default)]
-pub(super) struct Compaction {
+pub(super) struct Rewrites {
     is_running: bool,
     /// It has met a file without a footer, or a stub that it cannot rebuild, and waits for the next tick.
     pub is_stuck: bool,
@@ -37,8 +38,8 @@ enum Reason {
 }
 
 impl Store {
-    pub(super) fn start_compaction(&mut self) {
-        if self.compaction.is_running || self.room.is_exhausted() {
+    pub(super) fn start_due_rewrite(&mut self) {
+        if self.rewrites.is_running || self.room.is_exhausted() {
             return;
         }
         if (self.is_wasteful() || self.erasing.has_steps())
@@ -47,28 +48,28 @@ impl Store {
             && let Some(References { first, .. }) = self.references(partition)
             && (self.is_wasteful() || self.erasing.takes_step_for(first))
         {
-            marks::reached("storage: shared files compacted");
+            marks::reached("storage: shared files rewritten");
             self.start_rewrite(partition, from, chunks, Reason::Room);
-        } else if let Some((partition, from)) = self.compaction.wanted.pop_first().filter(|_| !self.is_full())
-        {
+        } else if let Some((partition, from)) = self.rewrites.wanted.pop_first().filter(|_| !self.is_full()) {
             self.start_rewrite(partition, from, CHUNKS_FOR_READERS, Reason::Readers);
         }
     }
 
     /// Whether shared files are used well below the share for which they are begun, or waste more than is free.
     fn is_wasteful(&self) -> bool {
-        let (held, live) = (self.sharing.retired_bytes, self.sharing.live_bytes);
+        let (held, live) = (self.shared_files.retired_bytes, self.shared_files.live_bytes);
         live * 100 < held * self.shared.options.least_shared_percent * 3 / 4
             || held.saturating_sub(live) > self.free_bytes()
     }
 
     /// Who holds on to the oldest retired file, and from where. A job of its log may be making stubs.
     fn oldest_references(&self) -> Option<(PartitionId, u64)> {
-        let held = self.basics.references.iter().filter(|_| !self.compaction.is_stuck);
+        let held = self.basics.references.iter().filter(|_| !self.rewrites.is_stuck);
         let (partition, references) = held.min_by_key(|(_, references)| references.first)?;
         let is_busy =
             self.logs.get(&LogId::Partition(*partition)).is_some_and(|log| log.state().job.is_some());
-        (references.first < self.sharing.first_unretired && !is_busy).then_some((*partition, references.from))
+        (references.first < self.shared_files.first_unretired && !is_busy)
+            .then_some((*partition, references.from))
     }
 
     /// Nothing is freed until all that hold on to the partition's oldest file have taken a step. So a step is taken only
@@ -76,7 +77,7 @@ impl Store {
     fn affordable_step(&self, partition: PartitionId) -> Option<usize> {
         let (file, options) = (self.references(partition)?.first, &self.shared.options);
         let holders = self.basics.references.values().filter(|it| it.first == file).count();
-        let least_bytes = self.sharing.live_bytes_in(file) + options.wal_bytes / 64;
+        let least_bytes = self.shared_files.live_bytes_in(file) + options.wal_bytes / 64;
         let cost = |chunks: usize| least_bytes + (holders * chunks * options.chunk_bytes) as u64;
         CHUNKS_FOR_ROOM.into_iter().find(|chunks| cost(*chunks) <= self.last_bytes() / 2)
     }
@@ -86,7 +87,7 @@ impl Store {
         let log = self.logs.get(&LogId::Partition(partition)).filter(|_| !self.has_sealed(partition));
         let is_sealing = log.is_some_and(|log| log.state().sealing.is_some());
         let Some(file) = self.file_of(partition).filter(|_| !is_sealing) else { return };
-        let (serial, first_unretired) = (self.serial_of(partition), self.sharing.first_unretired);
+        let (serial, first_unretired) = (self.serial_of(partition), self.shared_files.first_unretired);
         // One more than a step takes, to tell whether it got to the end.
         let next = move |chunks: &[Chunk]| {
             let (before, rest) = chunks.split_at(chunks.partition_point(|chunk| chunk.region.at < from));
@@ -104,15 +105,15 @@ impl Store {
             let is_last = chunks.last().is_none_or(|last| last.region.end() == done.end);
             Ok(Some(Rewritten { next_file: done.next_file.or(is_last.then_some(first_unretired)), ..done }))
         };
-        self.compaction.is_running = true;
+        self.rewrites.is_running = true;
         self.spawn(Lane::Write, work, move |store, result| {
-            store.compaction.is_running = false;
+            store.rewrites.is_running = false;
             // The log may have been removed and made again, with new stubs in the same places.
             let is_current = store.serial_of(partition).is_none_or(|now| Some(now) == serial);
             match store.unless_full(result)?.filter(|_| is_current) {
                 Some(Some(done)) => store.on_rewritten(partition, &done, reason),
                 Some(None) => {
-                    store.compaction.is_stuck = true;
+                    store.rewrites.is_stuck = true;
                     store.on_damage(partition, 0);
                 }
                 None => {}
@@ -126,7 +127,7 @@ impl Store {
         done.damaged_at.map(|at| self.on_damage(partition, at));
         // The shared files may have the only good copies of that chunk's other entries, so they wait for its repair, even on a full disk.
         let awaits_repair = done.damaged_at.is_some();
-        self.compaction.is_stuck |= awaits_repair && reason == Reason::Room;
+        self.rewrites.is_stuck |= awaits_repair && reason == Reason::Room;
         self.change_references(partition, |references| {
             references.bytes = references.bytes.saturating_sub(done.bytes);
             if reason == Reason::Room && !awaits_repair {

@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use tidelog_protocol::codec;
 
-use super::sectors::{self, BODY_BYTES, PREFIX_BYTES, Sector};
 use crate::disk::SECTOR_BYTES;
 use crate::error::ReadError;
+use crate::sectors::{self, BODY_BYTES, PREFIX_BYTES, Sector};
 use crate::{Disk, Entry, Fatal, FileName};
 
-/// A damaged entry's encoding, with gaps for the bytes that are lost.
+/// A damaged entry's encoding, with blanks for the bytes that are lost.
 pub type Scraps = Vec<Option<u8>>;
 
 /// Where an entry's encoding lies in a shared file.
@@ -22,7 +22,7 @@ pub struct Location {
 
 impl Location {
     /// Some bytes of the payload of the write that begins at `write_at`.
-    pub(super) fn new(file: u64, write_at: u64, within: Range<usize>) -> Option<Self> {
+    pub fn new(file: u64, write_at: u64, within: Range<usize>) -> Option<Self> {
         let start = write_at as usize / SECTOR_BYTES * BODY_BYTES + within.start;
         let (file, start) = (u32::try_from(file).ok()?, u32::try_from(start).ok()?);
         Some(Self { address: u64::from(file) << 32 | u64::from(start), bytes: within.len().try_into().ok()? })

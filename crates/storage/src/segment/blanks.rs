@@ -1,4 +1,4 @@
-//! Trying another replica's bytes in the gaps of an entry's records, for no more than a bounded amount of work.
+//! Trying another replica's bytes in the blanks of an entry's records, for no more than a bounded amount of work.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -11,7 +11,7 @@ const BUDGET_BYTES: usize = 1 << 29;
 const BYTES_A_TRY: usize = 128;
 /// And each of its headers.
 const BYTES_A_HEADER: usize = 8;
-/// A record's size is not known until it has been read, so the gaps are filled a little at first.
+/// A record's size is not known until it has been read, so the blanks are filled a little at first.
 const FIRST_WINDOW_BYTES: usize = 256;
 
 /// How many more bytes a search may copy.
@@ -35,22 +35,22 @@ impl Budget {
 }
 
 /// Records end to end, of which some bytes are lost.
-pub struct Gapped<'a> {
-    /// The gaps hold whatever was last tried in them.
+pub struct WithBlanks<'a> {
+    /// The blanks hold whatever was last tried in them.
     bytes: Vec<u8>,
-    gaps: Vec<Range<usize>>,
+    blanks: Vec<Range<usize>>,
     budget: &'a Budget,
 }
 
-impl<'a> Gapped<'a> {
+impl<'a> WithBlanks<'a> {
     pub fn new(scraps: &[Option<u8>], budget: &'a Budget) -> Self {
         let mut at = 0;
-        let gap = |run: &[Option<u8>]| {
+        let blank = |run: &[Option<u8>]| {
             at += run.len();
             run[0].is_none().then_some(at - run.len()..at)
         };
-        let gaps = Vec::from_iter(scraps.chunk_by(|a, b| a.is_some() == b.is_some()).filter_map(gap));
-        Self { bytes: scraps.iter().map(|it| it.unwrap_or(0)).collect(), gaps, budget }
+        let blanks = Vec::from_iter(scraps.chunk_by(|a, b| a.is_some() == b.is_some()).filter_map(blank));
+        Self { bytes: scraps.iter().map(|it| it.unwrap_or(0)).collect(), blanks, budget }
     }
 
     pub fn len(&self) -> usize {
@@ -74,16 +74,16 @@ impl<'a> Gapped<'a> {
         None
     }
 
-    /// Fills the gaps in `window` from `theirs`, which begin `at` that place. Says where the bytes then run out.
+    /// Fills the blanks in `window` from `theirs`, which begin `at` that place. Says where the bytes then run out.
     fn fill(&mut self, window: Range<usize>, at: usize, theirs: &[u8]) -> usize {
-        let gaps = &self.gaps[self.gaps.partition_point(|gap| gap.end <= window.start)..];
-        for gap in gaps.iter().take_while(|gap| gap.start < window.end) {
-            let gap = gap.start.max(window.start)..gap.end.min(window.end);
-            let filling = theirs.get(gap.start - at..theirs.len().min(gap.end - at)).unwrap_or_default();
-            self.bytes[gap.start..][..filling.len()].copy_from_slice(filling);
+        let blanks = &self.blanks[self.blanks.partition_point(|blank| blank.end <= window.start)..];
+        for blank in blanks.iter().take_while(|blank| blank.start < window.end) {
+            let blank = blank.start.max(window.start)..blank.end.min(window.end);
+            let filling = theirs.get(blank.start - at..theirs.len().min(blank.end - at)).unwrap_or_default();
+            self.bytes[blank.start..][..filling.len()].copy_from_slice(filling);
             self.budget.spend(filling.len());
-            if filling.len() < gap.len() {
-                return gap.start + filling.len();
+            if filling.len() < blank.len() {
+                return blank.start + filling.len();
             }
         }
         window.end.min(self.bytes.len())
