@@ -42,6 +42,8 @@ pub struct Share {
     pub shard: Shard,
     pub cluster: String,
     pub stream: String,
+    /// Whether to send [`News::Dialled`].
+    pub counts_crossings: bool,
     /// What the worker's own clock said when the run began.
     pub epoch_ns: i64,
 }
@@ -100,6 +102,8 @@ pub enum News {
     /// The series and numbers of the records that have no acknowledgement, and how many were never tried.
     Unanswered(Vec<(Series, u32)>, u64),
     Failed(String),
+    /// The cookie and the zone of each socket that its clients have connected.
+    Dialled(Vec<(u64, usize)>),
 }
 
 #[derive(Debug)]

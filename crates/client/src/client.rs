@@ -1,5 +1,6 @@
 //! Where every use of the library begins.
 
+use std::panic::RefUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use tidelog_protocol::{Address, Random};
 use tidelog_security::Credentials;
 
 use crate::Error;
+use crate::driver::dial::OnConnect;
 use crate::machine::{Endpoints, PoolOptions, SharedHome};
 
 /// How a [`Client`] behaves.
@@ -34,6 +36,7 @@ pub struct Client {
     options: ClientOptions,
     is_pinned: bool,
     home: SharedHome,
+    pub(crate) on_connect: Option<OnConnect>,
 }
 
 impl Client {
@@ -50,6 +53,7 @@ impl Client {
             options,
             is_pinned: false,
             home: SharedHome::default(),
+            on_connect: None,
         })
     }
 
@@ -63,6 +67,15 @@ impl Client {
     #[must_use]
     pub fn pinned(self) -> Self {
         Self { is_pinned: true, ..self }
+    }
+
+    /// The same client, which shows `observe` each of its sockets once that has connected, to count or to mark its traffic.
+    #[must_use]
+    pub fn on_connect(
+        self,
+        observe: impl Fn(&tokio::net::TcpStream) + Send + Sync + RefUnwindSafe + 'static,
+    ) -> Self {
+        Self { on_connect: Some(OnConnect(Arc::new(observe))), ..self }
     }
 
     /// The addresses that it was given.

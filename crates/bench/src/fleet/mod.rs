@@ -4,9 +4,12 @@ mod arrivals;
 mod keys;
 mod mix;
 mod reading;
+mod telemetry;
 
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use tidelog_protocol::Random;
+
+use crate::workload::Workload;
 
 pub use arrivals::Arrivals;
 pub use keys::{Key, Keys, Shard};
@@ -18,6 +21,13 @@ pub use reading::{KEY_BYTES, Reading, Stamp};
 /// A key's series is its rank in hash order, so a reader's series lie side by side. The second producers of
 /// shared keys have theirs after all those.
 pub type Series = u32;
+
+/// The zone of the client or reader with this number. Each run of as many as there are zones has one in each, from a
+/// random start, so that a zone follows from neither keys nor ranges. Without zones it is 0.
+pub fn zone_of(workload: &Workload, number: usize) -> usize {
+    let zones = workload.cluster.zones.unwrap_or(1);
+    (number + random_for(workload.seed, "zone", number / zones).random_range(0..zones)) % zones
+}
 
 /// Randomness that is the same in every process that asks for the same purpose.
 pub fn random_for(seed: u64, purpose: &str, number: usize) -> Random {

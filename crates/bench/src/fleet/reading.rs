@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! key:    12 hex digits
-//! value:  check: 4 bytes | series: 4 | seq: 4 | after: 4 | intended: 8 | random bytes
+//! value:  check: 4 bytes | series: 4 | seq: 4 | after: 4 | intended: 8 | random bytes, or a van's JSON
 //! ```
 
 use bytes::{Buf, BufMut};
@@ -10,7 +10,7 @@ use rand::{Rng, RngCore, SeedableRng};
 use tidelog_protocol::Random;
 use twox_hash::XxHash3_64;
 
-use super::{Series, random_for};
+use super::{Series, random_for, telemetry};
 use crate::clock::Micros;
 use crate::workload::{Between, Workload};
 
@@ -18,6 +18,8 @@ pub const KEY_BYTES: usize = 12;
 const CHECK_BYTES: usize = 4;
 const HEADER_BYTES: usize = 24;
 const NOT_SHARED: u32 = u32::MAX;
+/// The vans' time of day when a run begins. It is fixed, so that a seed gives the same values on any day.
+const FIRST_MS: u64 = 1_800_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Reading {
@@ -33,35 +35,44 @@ pub struct Reading {
 /// Writes readings that are recognisably this seed's, and reads them back.
 #[derive(Clone, Copy, Debug)]
 pub struct Stamp {
+    seed: u64,
     salt: u64,
-    bytes: Between<usize>,
+    /// The sizes of random values. Without them, values are JSON.
+    bytes: Option<Between<usize>>,
 }
 
 impl Stamp {
     pub fn new(workload: &Workload) -> Self {
-        Self { salt: random_for(workload.seed, "salt", 0).random(), bytes: workload.fleet.record_bytes }
+        Self {
+            seed: workload.seed,
+            salt: random_for(workload.seed, "salt", 0).random(),
+            bytes: workload.fleet.record_bytes,
+        }
     }
 
     /// The name of the key with this serial number.
     #[inline]
     pub fn key(&self, serial: u32) -> [u8; KEY_BYTES] {
-        let number = self.salt.wrapping_add(serial.into());
-        std::array::from_fn(|digit| b"0123456789abcdef"[(number >> (44 - 4 * digit)) as usize & 15])
+        telemetry::hex(self.salt.wrapping_add(serial.into()))
     }
 
     /// Appends the reading's value to `out`. It is the same each time that it is sent.
     pub fn write(&self, key: &[u8], reading: Reading, out: &mut Vec<u8>) {
-        let identity = u64::from(reading.series) << 32 | u64::from(reading.seq);
-        let mut random = Random::seed_from_u64(self.salt ^ identity);
         let start = out.len();
-        out.resize(start + random.random_range(self.bytes.0..=self.bytes.1).max(HEADER_BYTES), 0);
+        out.put_bytes(0, CHECK_BYTES);
+        out.put_u32_le(reading.series);
+        out.put_u32_le(reading.seq);
+        out.put_u32_le(reading.after.unwrap_or(NOT_SHARED));
+        out.put_u64_le(reading.intended);
+        let (van, n) = (u64::from(reading.series), u64::from(reading.seq));
+        if let Some(Between(least, most)) = self.bytes {
+            let mut random = Random::seed_from_u64(self.salt ^ (van << 32 | n));
+            out.resize(start + random.random_range(least..=most).max(HEADER_BYTES), 0);
+            random.fill_bytes(&mut out[start + HEADER_BYTES..]);
+        } else {
+            telemetry::write_json(self.seed, van, n, FIRST_MS + reading.intended / 1000, out);
+        }
         let value = &mut out[start..];
-        let mut rest = &mut value[CHECK_BYTES..];
-        rest.put_u32_le(reading.series);
-        rest.put_u32_le(reading.seq);
-        rest.put_u32_le(reading.after.unwrap_or(NOT_SHARED));
-        rest.put_u64_le(reading.intended);
-        random.fill_bytes(rest);
         let check = self.check(key, &value[CHECK_BYTES..]);
         value[..CHECK_BYTES].copy_from_slice(&check);
     }

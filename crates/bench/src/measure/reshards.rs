@@ -18,19 +18,22 @@ const NEWS_DELAY: Micros = 750 * MILLISECOND;
 /// The first and last of a partition's writes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Activity {
-    intended: (Micros, Micros),
-    acknowledged: (Micros, Micros),
+    pub intended: (Micros, Micros),
+    pub acknowledged: (Micros, Micros),
+    /// Of all its keys and values.
+    pub saved_bytes: u64,
 }
 
 impl Activity {
     #[inline]
     pub fn of(intended: Micros, acknowledged: Micros) -> Self {
-        Self { intended: (intended, intended), acknowledged: (acknowledged, acknowledged) }
+        Self { intended: (intended, intended), acknowledged: (acknowledged, acknowledged), saved_bytes: 0 }
     }
 
     #[inline]
     pub fn add_to(self, partition: PartitionId, all: &mut FastMap<PartitionId, Self>) {
-        let known = all.entry(partition).or_insert(self);
+        let known = all.entry(partition).or_insert(Self { saved_bytes: 0, ..self });
+        known.saved_bytes += self.saved_bytes;
         let hull = |a: (Micros, Micros), b: (Micros, Micros)| (a.0.min(b.0), a.1.max(b.1));
         known.intended = hull(known.intended, self.intended);
         known.acknowledged = hull(known.acknowledged, self.acknowledged);

@@ -5,9 +5,10 @@ use std::ops::{Add, Sub};
 use std::sync::Mutex;
 use std::time::Duration;
 
-use tidelog_protocol::{FastMap, FastSet};
+use tidelog_protocol::FastMap;
 
-use super::sockets::{Socket, sockets};
+use super::sockets::{inodes_of, sockets};
+use super::traffic::{Traffic, Zone};
 
 /// A paused node must not hold up the others' figures for long.
 const SCRAPE_PATIENCE: Duration = Duration::from_millis(250);
@@ -18,6 +19,7 @@ pub struct Usage {
     pub cpu_s: f64,
     pub disk_bytes: f64,
     pub network_bytes: f64,
+    pub cross_zone_bytes: f64,
     pub metadata_requests: f64,
     pub redirects: f64,
     /// What was read from files for readers, and what they got of it.
@@ -59,12 +61,13 @@ pub struct Process {
     pub pid: u32,
     pub http: String,
     pub listen_port: u16,
+    pub zone: Option<Zone>,
 }
 
 impl Process {
     pub fn new(node: usize, pid: u32, listen: &str, http: &str) -> Self {
         let listen_port = listen.rsplit(':').next().and_then(|port| port.parse().ok()).unwrap_or(0);
-        Self { node, pid, http: http.into(), listen_port }
+        Self { node, pid, http: http.into(), listen_port, zone: None }
     }
 
     pub fn rss_mb(&self) -> Option<f64> {
@@ -104,9 +107,9 @@ pub struct Accounts(Mutex<Books>);
 #[derive(Debug, Default)]
 struct Books {
     running: Vec<(Process, Statement)>,
-    /// What has been used by processes and connections that are gone.
+    /// What has been used by processes that are gone.
     closed: Usage,
-    connection_bytes: FastMap<u64, u64>,
+    traffic: Traffic,
 }
 
 impl Accounts {
@@ -133,15 +136,15 @@ impl Accounts {
             read_proc(process.pid, statement);
         }
         // These two are slow, and a kill must not wait for them.
-        let sockets = sockets();
+        self.count_traffic();
         let scrape = |process: Process| Some((process.pid, scrape(&process.http)?));
         let pages: FastMap<u32, String> = self.processes().into_iter().filter_map(scrape).collect();
 
         let books = &mut *self.books();
-        sockets.into_iter().for_each(|sockets| books.count_traffic(sockets));
         let mut total = Statement { usage: books.closed, nodes: books.running.len(), ..Statement::default() };
         total.stolen_s = stolen_s();
-        total.usage.network_bytes += books.connection_bytes.values().sum::<u64>() as f64;
+        total.usage.network_bytes = books.traffic.all.bytes();
+        total.usage.cross_zone_bytes = books.traffic.across_zones.bytes();
         for (process, Statement { usage, rss_mb, .. }) in &mut books.running {
             if let Some(page) = pages.get(&process.pid) {
                 usage.metadata_requests = counter(page, "tidelog_metadata_requests_total");
@@ -157,21 +160,26 @@ impl Accounts {
         total
     }
 
+    /// Notes the zones of clients' sockets, by their cookies.
+    pub fn note_clients(&self, sockets: Vec<(u64, Zone)>) {
+        let traffic = &mut self.books().traffic;
+        sockets.into_iter().for_each(|(cookie, zone)| traffic.note_client(cookie, zone));
+    }
+
+    fn count_traffic(&self) {
+        let (Ok(sockets), processes) = (sockets(), self.processes()) else { return };
+        let ports = processes.iter().map(|it| (it.listen_port, it.zone)).collect();
+        let mut nodes_sockets = FastMap::default();
+        if self.books().traffic.has_strangers(&sockets, &ports) {
+            for (pid, zone) in processes.iter().filter_map(|it| Some((it.pid, it.zone?))) {
+                nodes_sockets.extend(inodes_of(pid).map(|inode| (inode, zone)));
+            }
+        }
+        self.books().traffic.count(&sockets, &ports, &nodes_sockets);
+    }
+
     fn books(&self) -> std::sync::MutexGuard<'_, Books> {
         self.0.lock().expect("bookkeeping does not panic")
-    }
-}
-
-impl Books {
-    /// Every connection ends at a node's listening port, so counting that end counts each byte once.
-    /// What a connection carried between the last count and its closing is missed.
-    fn count_traffic(&mut self, sockets: Vec<Socket>) {
-        let ports: FastSet<u16> = self.running.iter().map(|(process, _)| process.listen_port).collect();
-        let accepted = sockets.into_iter().filter(|socket| ports.contains(&socket.local_port));
-        let mut gone = std::mem::take(&mut self.connection_bytes);
-        self.connection_bytes = accepted.map(|socket| (socket.cookie, socket.bytes)).collect();
-        gone.retain(|cookie, _| !self.connection_bytes.contains_key(cookie));
-        self.closed.network_bytes += gone.values().sum::<u64>() as f64;
     }
 }
 
@@ -209,6 +217,7 @@ impl Usage {
             cpu_s: combine(self.cpu_s, other.cpu_s),
             disk_bytes: combine(self.disk_bytes, other.disk_bytes),
             network_bytes: combine(self.network_bytes, other.network_bytes),
+            cross_zone_bytes: combine(self.cross_zone_bytes, other.cross_zone_bytes),
             metadata_requests: combine(self.metadata_requests, other.metadata_requests),
             redirects: combine(self.redirects, other.redirects),
             scanned_bytes: combine(self.scanned_bytes, other.scanned_bytes),

@@ -5,14 +5,14 @@ mod ceiling;
 pub mod folder;
 mod scratch;
 mod sockets;
+pub mod store;
+mod traffic;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
-use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use tidelog_local::{Cluster, NodeSpec, Signal};
-use tidelog_protocol::Timestamp;
 
 pub use accounts::{Footprint, Statement, Usage};
 pub use ceiling::disk_ceiling;
@@ -41,6 +41,8 @@ pub struct Hosting {
 pub struct Nodes {
     pub seeds: String,
     pub accounts: Accounts,
+    /// The URL of their object store, if they are ours and have one.
+    pub store: Option<String>,
     has_network_faults: bool,
     hosting: Hosting,
     zones: Option<usize>,
@@ -58,6 +60,7 @@ impl Nodes {
             accounts: Accounts::default(),
             hosting: hosting.clone(),
             zones: workload.cluster.zones,
+            store: None,
             ours: None,
         };
         nodes
@@ -77,15 +80,17 @@ impl Nodes {
             return Ok(nodes);
         }
         let scratch = Scratch::new(&hosting.dir, hosting.keep)?;
-        let store = workload
+        nodes.store = workload
             .cluster
             .object_store
             .as_deref()
-            .map(|store| store_url(store, scratch.path()))
+            .map(|store| store::url(store, scratch.path()))
             .transpose()?;
         nodes.ours = Some((Mutex::new(Cluster::new(program, scratch.path())?), scratch));
         nodes.add(workload.cluster.nodes)?;
-        nodes.cluster().up_with(&Vec::from_iter(store.map(|url| format!("--object-store={url}"))))?;
+        nodes
+            .cluster()
+            .up_with(&Vec::from_iter(nodes.store.iter().map(|url| format!("--object-store={url}"))))?;
         nodes.seeds = nodes.addresses().into_iter().take(MAX_SEEDS).collect::<Vec<_>>().join(",");
         Ok(nodes)
     }
@@ -125,7 +130,8 @@ impl Nodes {
             cluster.start(node)?;
             let pid = cluster.pid(node).with_context(|| cluster.nodes()[node].log_tail(5))?;
             let NodeSpec { listen, http, .. } = &cluster.nodes()[node];
-            self.accounts.open(Process::new(node, pid, listen, http));
+            let zone = self.zones.map(|zones| node % zones);
+            self.accounts.open(Process { zone, ..Process::new(node, pid, listen, http) });
         }
         Ok(())
     }
@@ -198,13 +204,6 @@ impl Nodes {
             |&n: &usize| format!("node {n} has exited. Its log ends:\n{}", cluster.nodes()[n].log_tail(8));
         crashed.iter().map(obituary).collect()
     }
-}
-
-fn store_url(store: &str, dir: &Path) -> Result<String> {
-    Ok(match store {
-        "file" => format!("file://{}/store", dir.canonicalize()?.display()),
-        url => format!("{}/run-{}", url.trim_end_matches('/'), Timestamp::from(SystemTime::now()).0),
-    })
 }
 
 /// It is beside the node's folder, which a fault may wipe.

@@ -16,7 +16,9 @@ const CONNECTED: u32 = 1 << 1 | 1 << 4 | 1 << 5 | 1 << 8;
 /// The size of `struct nlmsghdr`, and where things are in the `struct inet_diag_msg` that follows it.
 const HEADER_BYTES: usize = 16;
 const LOCAL_PORT: usize = 4;
+const REMOTE_PORT: usize = 6;
 const COOKIE: usize = 44;
+const INODE: usize = 68;
 const ATTRIBUTES: usize = 72;
 /// Where things are in `struct tcp_info`.
 const BYTES_ACKED: usize = 120;
@@ -27,7 +29,10 @@ const BYTES_RECEIVED: usize = 128;
 pub struct Socket {
     /// Never reused.
     pub cookie: u64,
+    /// By which its owner's descriptors name it.
+    pub inode: u32,
     pub local_port: u16,
+    pub remote_port: u16,
     /// Payload, both ways.
     pub bytes: u64,
 }
@@ -51,6 +56,15 @@ pub fn sockets() -> io::Result<Vec<Socket>> {
     }
 }
 
+/// The inodes of a process's sockets.
+pub fn inodes_of(pid: u32) -> impl Iterator<Item = u32> {
+    let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    descriptors.filter_map(|it| {
+        let target = std::fs::read_link(it.path()).ok()?;
+        target.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok()
+    })
+}
+
 /// A `struct nlmsghdr` and a `struct inet_diag_req_v2`.
 fn request() -> [u8; 72] {
     let mut request = [0; 72];
@@ -72,6 +86,8 @@ fn parse(message: &[u8]) -> Option<Socket> {
     Some(Socket {
         cookie: u64::from_ne_bytes(field(message, COOKIE)?),
         local_port: u16::from_be_bytes(field(message, LOCAL_PORT)?),
+        remote_port: u16::from_be_bytes(field(message, REMOTE_PORT)?),
+        inode: u32::from_ne_bytes(field(message, INODE)?),
         bytes: counter(BYTES_ACKED)? + counter(BYTES_RECEIVED)?,
     })
 }
@@ -102,5 +118,10 @@ mod tests {
         accepted.read_exact(&mut [0; 1000]).unwrap();
         let accepted_ends = sockets().unwrap().into_iter().filter(|it| it.local_port == address.port());
         assert_eq!(accepted_ends.map(|socket| socket.bytes).collect::<Vec<_>>(), [1000]);
+
+        let cookie = net::sockopt::socket_cookie(&dialled).unwrap();
+        let dialled_end = sockets().unwrap().into_iter().find(|it| it.cookie == cookie).unwrap();
+        assert_eq!(dialled_end.remote_port, address.port());
+        assert!(inodes_of(std::process::id()).any(|inode| inode == dialled_end.inode));
     }
 }

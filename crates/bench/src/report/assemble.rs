@@ -34,6 +34,7 @@ impl Report {
         rate_scale: f64,
         mut errors: Errors,
         lineage: &Description,
+        object_bytes: &FastMap<PartitionId, u64>,
         happenings: &[EventRecord],
     ) -> Self {
         let mut statements = stage.statements.lock().expect("a panic ends the run").clone();
@@ -69,6 +70,10 @@ impl Report {
             disk_bytes_per_saved_byte: usage.and_then(|usage| per_saved_byte(usage.disk_bytes)),
             disk_ceiling: None,
             network_bytes_per_saved_byte: usage.and_then(|usage| per_saved_byte(usage.network_bytes)),
+            cross_zone_bytes_per_saved_byte: usage
+                .filter(|_| stage.counts_crossings)
+                .and_then(|usage| per_saved_byte(usage.cross_zone_bytes)),
+            archived_bytes_per_saved_byte: run.archived_bytes_per_saved_byte(object_bytes),
             scanned_bytes_per_delivered_byte: usage
                 .and_then(|usage| ratio(usage.scanned_bytes, usage.yielded_bytes)),
             lineage_depth: depth(lineage),
@@ -94,6 +99,12 @@ impl Gathered<'_> {
     fn usage(&self, span: Range<Micros>) -> Option<Usage> {
         let at = |moment| self.statements.range(moment..).next().or(self.statements.last_key_value());
         Some(at(span.end)?.1.usage - at(span.start)?.1.usage)
+    }
+
+    fn archived_bytes_per_saved_byte(&self, object_bytes: &FastMap<PartitionId, u64>) -> Option<f64> {
+        let activity = object_bytes.keys().filter_map(|id| self.tally.reshards.activity.get(id));
+        let saved: u64 = activity.map(|it| it.saved_bytes).sum();
+        ratio(object_bytes.values().sum::<u64>() as f64, saved as f64)
     }
 
     fn phase(&self, n: usize) -> Phase {

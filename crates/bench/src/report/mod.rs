@@ -45,6 +45,8 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) disk_ceiling: Option<DiskCeiling>,
     pub(crate) network_bytes_per_saved_byte: Option<f64>,
+    pub(crate) cross_zone_bytes_per_saved_byte: Option<f64>,
+    pub(crate) archived_bytes_per_saved_byte: Option<f64>,
     pub(crate) scanned_bytes_per_delivered_byte: Option<f64>,
     pub(crate) lineage_depth: u32,
     pub(crate) redelivered: u64,

@@ -71,6 +71,15 @@ impl Report {
             ),
             format!("lineage\t{} deep", self.lineage_depth),
         ];
+        let bytes = [
+            ("across zones", self.cross_zone_bytes_per_saved_byte),
+            ("archived", self.archived_bytes_per_saved_byte),
+        ];
+        rows.extend(
+            bytes
+                .into_iter()
+                .filter_map(|(name, it)| Some(format!("{name}\t{:.2} bytes for each saved", it?))),
+        );
         rows.extend(
             self.footprint
                 .rows()

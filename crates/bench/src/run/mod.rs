@@ -19,6 +19,7 @@ use crate::clock::{Micros, SECOND};
 use crate::events;
 use crate::link::{Order, Role};
 use crate::measure::TICK;
+use crate::nodes::store;
 use crate::report::{self, Report};
 use crate::stage::{self, Options, Stage};
 use crate::workload::Workload;
@@ -107,7 +108,11 @@ async fn play(stage: &Arc<Stage>, rate_scale: f64) -> Result<Report> {
     // Anything that turns up after all was delivered is a duplicate or a phantom, so look once more.
     stage.clock.sleep_until(stage.clock.now() + TICK).await;
     let errors = Errors { undelivered: errors.undelivered, ..await_deliveries(stage, end + GRACE).await? };
-    Ok(block_in_place(|| Report::new(stage, rate_scale, errors, &lineage, &happenings)))
+    let objects = match &stage.nodes.store {
+        Some(url) => store::object_bytes(url).await.context("cannot list the object store")?,
+        None => Default::default(),
+    };
+    Ok(block_in_place(|| Report::new(stage, rate_scale, errors, &lineage, &objects, &happenings)))
 }
 
 async fn await_deliveries(stage: &Stage, deadline: Micros) -> Result<Errors> {

@@ -63,6 +63,8 @@ pub struct Stage {
     /// Evenly spaced over the phases.
     pub footprints: Mutex<Vec<Footprint>>,
     pub show_progress: bool,
+    /// There are zones, and both ends of every connection are on this machine.
+    pub counts_crossings: bool,
     /// The time of day at which `clock` began.
     epoch: Duration,
     timetable: OnceLock<Timetable>,
@@ -87,6 +89,9 @@ impl Stage {
             statements: Mutex::default(),
             footprints: Mutex::default(),
             show_progress: options.show_progress,
+            counts_crossings: workload.cluster.zones.is_some()
+                && nodes.are_ours()
+                && options.listener.is_none(),
             epoch,
             timetable: OnceLock::new(),
             tally: Mutex::new(Tally::new(&workload)),
@@ -130,6 +135,7 @@ impl Stage {
             shard: Shard { index: 0, of: 1 },
             cluster: self.nodes.seeds.clone(),
             stream: self.stream.clone(),
+            counts_crossings: self.counts_crossings,
             epoch_ns: self.clock.epoch_ns,
         })
     }

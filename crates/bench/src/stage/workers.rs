@@ -129,6 +129,7 @@ pub async fn listen(stage: Arc<Stage>, worker: usize, mut inbox: Inbox) -> Resul
             News::Done => stage.workers.links[worker].done.add_permits(1),
             News::Tick(tick) => stage.tally().add(*tick),
             News::Failed(failure) => stage.fail(failure),
+            News::Dialled(sockets) => stage.nodes.accounts.note_clients(sockets),
             evidence => tokio::task::block_in_place(|| stage.evidence().add(evidence)),
         }
     }

@@ -7,6 +7,7 @@ mod readers;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -15,7 +16,7 @@ use tokio::net::TcpStream;
 use tokio::task::LocalSet;
 
 use crate::clock::{self, Clock, Micros, Timetable};
-use crate::fleet::Shard;
+use crate::fleet::{Shard, zone_of};
 use crate::link::{self, Inbox, News, Order, Outbox, Role, Share};
 use crate::measure::{TICK, Tick};
 use crate::workload::Workload;
@@ -78,7 +79,9 @@ enum Team {
 struct Worker {
     workload: Workload,
     shard: Shard,
-    client: Client,
+    /// One for each zone.
+    clients: Vec<Client>,
+    dialled: mpsc::Receiver<(u64, usize)>,
     stream: String,
     clock: Clock,
     timetable: RefCell<Timetable>,
@@ -96,8 +99,19 @@ impl Worker {
             linger: Duration::from_millis(workload.fleet.linger_ms),
         };
         let clock = Clock { epoch_ns: share.epoch_ns };
+        let client = crate::client(&share.cluster, ClientOptions { pool, ..Default::default() })?;
+        let (dials, dialled) = mpsc::channel();
+        let in_zone = |zone| {
+            let dials = share.counts_crossings.then(|| dials.clone());
+            client.clone().on_connect(move |socket| {
+                if let (Some(dials), Ok(cookie)) = (&dials, rustix::net::sockopt::socket_cookie(socket)) {
+                    _ = dials.send((cookie, zone));
+                }
+            })
+        };
         Ok(Self {
-            client: crate::client(&share.cluster, ClientOptions { pool, ..Default::default() })?,
+            clients: (0..workload.cluster.zones.unwrap_or(1)).map(in_zone).collect(),
+            dialled,
             shard: share.shard,
             stream: share.stream.clone(),
             clock,
@@ -107,6 +121,11 @@ impl Worker {
             failures: RefCell::default(),
             workload,
         })
+    }
+
+    /// The way into the cluster from the zone of the pool or reader with this number.
+    fn client(&self, number: usize) -> &Client {
+        &self.clients[zone_of(&self.workload, number)]
     }
 
     /// All that the coordinator has not been told yet.
@@ -119,6 +138,9 @@ impl Worker {
             Team::Producers(producers) => producers.report(&mut tick),
             Team::Readers(readers) => readers.report(&mut tick, &mut news),
         }
+        news.extend(
+            Some(Vec::from_iter(self.dialled.try_iter())).filter(|it| !it.is_empty()).map(News::Dialled),
+        );
         news.push(News::Tick(Box::new(tick)));
         news
     }

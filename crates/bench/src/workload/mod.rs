@@ -90,7 +90,10 @@ pub struct Fleet {
     pub keys: u32,
     pub producers: u32,
     pub clients: u32,
-    pub record_bytes: Between<usize>,
+    #[serde(default)]
+    pub values: Values,
+    /// Random values have sizes, and only they.
+    pub record_bytes: Option<Between<usize>>,
     #[serde(default)]
     pub zipf: f64,
     #[serde(default = "one")]
@@ -105,6 +108,17 @@ pub struct Fleet {
     pub buffer_bytes: Option<usize>,
     #[serde(default)]
     pub api: Api,
+}
+
+/// What follows the checker's own fields in a value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Values {
+    /// Bytes that do not compress.
+    #[default]
+    Random,
+    /// A van's position and engine data, as JSON.
+    Readings,
 }
 
 /// Which of the client library's interfaces the records are given to.

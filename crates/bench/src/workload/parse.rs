@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tidelog_protocol::MAX_VALUE_BYTES;
 use toml::Value;
 
-use super::{Action, Api, Between, Event, Fleet, Phase, Readers, Target, Workload};
+use super::{Action, Api, Between, Event, Fleet, Phase, Readers, Target, Values, Workload};
 
 impl Workload {
     /// Parses `text`, after applying overrides such as `fleet.clients=10000` or `phase.*.seconds=5`.
@@ -105,7 +105,12 @@ impl Workload {
 }
 
 fn validate_fleet(fleet: &Fleet) -> Result<()> {
-    let Between(least, most) = fleet.record_bytes;
+    let Between(least, most) = match (fleet.values, fleet.record_bytes) {
+        (Values::Random, Some(bytes)) => bytes,
+        (Values::Random, None) => bail!("give record_bytes, or `values = \"readings\"`"),
+        (Values::Readings, Some(_)) => bail!("readings have their own size: leave out record_bytes"),
+        (Values::Readings, None) => Between(0, 0),
+    };
     let counts = [fleet.keys, fleet.producers, fleet.clients, fleet.burst];
     ensure!(!counts.contains(&0), "keys, producers, clients and burst must be at least 1");
     ensure!(fleet.keys <= 1 << 30, "keys must be at most 2^30");
@@ -206,7 +211,12 @@ mod tests {
     #[test]
     fn nonsense_is_refused() {
         let unknown = ["fleet.vans=1", "phase.noon.seconds=1", "event=[{at=1, do='dance'}]"];
-        let senseless = ["fleet.keys=0", "phase.0.rate=-1", "event=[{at=1, do='split', target='zone'}]"];
+        let senseless = [
+            "fleet.keys=0",
+            "fleet.values=readings",
+            "phase.0.rate=-1",
+            "event=[{at=1, do='split', target='zone'}]",
+        ];
         for setting in unknown.into_iter().chain(senseless) {
             assert!(day_with(setting).is_err(), "{setting}");
         }

@@ -1,7 +1,9 @@
 //! Reaching a node, with TLS and credentials if the client has them.
 
-use std::io;
+use std::panic::RefUnwindSafe;
+use std::sync::Arc;
 use std::time::Duration;
+use std::{fmt, io};
 
 use tidelog_protocol::timing::HEARTBEAT;
 use tidelog_protocol::{Address, frame};
@@ -26,15 +28,26 @@ pub(super) trait Pipe: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Pipe for T {}
 
+/// Is shown each socket as soon as it has connected.
+#[derive(Clone)]
+pub(crate) struct OnConnect(pub Arc<dyn Fn(&TcpStream) + Send + Sync + RefUnwindSafe>);
+
+impl fmt::Debug for OnConnect {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("OnConnect")
+    }
+}
+
 pub(super) async fn dial(
     address: Address,
     credentials: Option<Credentials>,
+    on_connect: Option<OnConnect>,
     queue: &Semaphore,
 ) -> io::Result<Box<dyn Pipe>> {
-    let Some(credentials) = credentials else { return Ok(Box::new(connect(&address).await?)) };
+    let Some(credentials) = credentials else { return Ok(Box::new(connect(&address, on_connect).await?)) };
     let turn = timeout(TURN, queue.acquire()).await?;
     // Boxed, or every plain dial would carry room for a handshake.
-    let mut handshake = Box::pin(shake_hands(&address, &credentials));
+    let mut handshake = Box::pin(shake_hands(&address, &credentials, on_connect));
     if let Ok(outcome) = timeout(TURN, &mut handshake).await {
         return outcome;
     }
@@ -42,15 +55,21 @@ pub(super) async fn dial(
     handshake.await
 }
 
-async fn shake_hands(address: &Address, credentials: &Credentials) -> io::Result<Box<dyn Pipe>> {
-    let mut tls = TlsConnector::from(credentials.tls()).connect(node_name(), connect(address).await?).await?;
+async fn shake_hands(
+    address: &Address,
+    credentials: &Credentials,
+    on_connect: Option<OnConnect>,
+) -> io::Result<Box<dyn Pipe>> {
+    let mut tls = TlsConnector::from(credentials.tls())
+        .connect(node_name(), connect(address, on_connect).await?)
+        .await?;
     let mut proof = Vec::new();
     frame::write(credentials.proof(), &mut proof);
     tls.write_all(&proof).await?;
     Ok(Box::new(tls))
 }
 
-async fn connect(address: &Address) -> io::Result<TcpStream> {
+async fn connect(address: &Address, on_connect: Option<OnConnect>) -> io::Result<TcpStream> {
     let found: Vec<_> = tokio::net::lookup_host(address.as_str()).await?.collect();
     if crate::spare_descriptors() == 0 {
         return Err(io::Error::other("the process is short of descriptors"));
@@ -59,6 +78,7 @@ async fn connect(address: &Address) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     avoid_bbr(&(&socket).into());
+    on_connect.inspect(|OnConnect(observe)| observe(&socket));
     Ok(socket)
 }
 

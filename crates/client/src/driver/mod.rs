@@ -5,7 +5,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "this is the shell, whose job is the real clock")]
 
-mod dial;
+pub(crate) mod dial;
 mod sockets;
 
 use std::fmt;
@@ -58,7 +58,7 @@ impl<E: Endpoint + Send + 'static> Driver<E> {
         let shared = Arc::new(Shared { state, turned: Notify::new() });
         tokio::spawn(run(
             Task { shared: shared.clone(), end },
-            Sockets::new(client.options().credentials.clone()),
+            Sockets::new(client.options().credentials.clone(), client.on_connect.clone()),
         ));
         Self(Arc::new(Owner(shared)))
     }

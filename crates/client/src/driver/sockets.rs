@@ -15,7 +15,7 @@ use tidelog_security::Credentials;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Semaphore;
 
-use super::dial::{ORDINARY, Pipe, URGENT, dial};
+use super::dial::{ORDINARY, OnConnect, Pipe, URGENT, dial};
 use super::{Shared, now};
 
 const READ_BYTES: usize = 256 << 10;
@@ -31,6 +31,7 @@ thread_local! {
 #[derive(Default)]
 pub(super) struct Sockets {
     credentials: Option<Credentials>,
+    on_connect: Option<OnConnect>,
     next_id: u64,
     open: BTreeMap<ConnId, Socket>,
     /// Closed by the machine, and owed one last write.
@@ -54,8 +55,8 @@ enum Stream {
 }
 
 impl Sockets {
-    pub fn new(credentials: Option<Credentials>) -> Self {
-        Self { credentials, ..Self::default() }
+    pub fn new(credentials: Option<Credentials>, on_connect: Option<OnConnect>) -> Self {
+        Self { credentials, on_connect, ..Self::default() }
     }
 
     /// Hands the machine all that has arrived, and tells it of connections that have failed.
@@ -105,7 +106,12 @@ impl Sockets {
     fn dial_from(&mut self, queue: &'static Semaphore, address: &Address) -> ConnId {
         self.next_id += 1;
         let conn = ConnId(self.next_id);
-        let stream = Stream::Dialling(Box::pin(dial(address.clone(), self.credentials.clone(), queue)));
+        let stream = Stream::Dialling(Box::pin(dial(
+            address.clone(),
+            self.credentials.clone(),
+            self.on_connect.clone(),
+            queue,
+        )));
         self.open.insert(conn, Socket { stream, inbox: Inbox::default(), outbox: Vec::new(), written: 0 });
         conn
     }

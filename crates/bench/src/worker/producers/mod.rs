@@ -64,7 +64,7 @@ struct State {
 
 impl Producers {
     pub async fn connect(worker: Rc<Worker>) -> Result<Rc<Self>> {
-        let Worker { workload, shard, client, stream, .. } = &*worker;
+        let Worker { workload, shard, stream, .. } = &*worker;
         let keys = Keys::new(workload, *shard);
         let mut counts = vec![0; keys.client_of.iter().max().map_or(0, |last| *last as usize + 1)];
         let mut number = |client: u32| {
@@ -74,9 +74,11 @@ impl Producers {
         let producers: Vec<_> = keys.client_of.iter().copied().map(&mut number).collect();
         let mut clients = Vec::with_capacity(counts.len());
         for wave in counts.chunks(DIALS_AT_ONCE) {
-            let connect =
-                |count: &u32| Gateways::connect(client, stream, workload.fleet.api, *count as usize);
-            clients.extend(try_join_all(wave.iter().map(connect)).await?);
+            let connect = |(count, own): (&u32, usize)| {
+                let client = worker.client(own * shard.of as usize + shard.index as usize);
+                Gateways::connect(client, stream, workload.fleet.api, *count as usize)
+            };
+            clients.extend(try_join_all(wave.iter().zip(clients.len()..).map(connect)).await?);
         }
         let mix = Mix::new(workload, &keys);
         let state = State::new(Vans::new(&workload.fleet, *shard, keys.own, producers.len()), &worker);

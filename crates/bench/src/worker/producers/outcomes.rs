@@ -66,7 +66,8 @@ impl Producers {
         // Without an offset the record was saved at some earlier time, perhaps in another partition.
         if let Some(offset) = offset {
             tick.extents.add(partition, Extent::of(hash, offset));
-            Activity::of(ticket.intended, now).add_to(partition, &mut tick.activity);
+            Activity { saved_bytes: bytes.into(), ..Activity::of(ticket.intended, now) }
+                .add_to(partition, &mut tick.activity);
         }
     }
 }

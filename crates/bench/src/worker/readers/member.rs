@@ -70,7 +70,7 @@ impl Member<'_> {
         let (range, start, buffer_bytes) = (self.slot.range, self.start.clone(), self.buffer_bytes);
         let options =
             ReaderOptions { range, start, buffer_bytes, eager: self.slot.spec.eager, ..Default::default() };
-        let mut reader = self.worker.client.reader(&self.worker.stream, options).await?;
+        let mut reader = self.worker.client(self.slot.number).reader(&self.worker.stream, options).await?;
         self.take_place();
         let mut death = pin!(self.death());
         loop {
@@ -91,7 +91,8 @@ impl Member<'_> {
         let (start, buffer_bytes) = (self.start.clone(), self.buffer_bytes);
         let options = GroupOptions { start, buffer_bytes, eager: self.slot.spec.eager, ..Default::default() };
         let group = format!("{}-{}", self.slot.spec.name, self.slot.audit.readers);
-        let mut member = self.worker.client.join(&self.worker.stream, &group, options).await?;
+        let mut member =
+            self.worker.client(self.slot.number).join(&self.worker.stream, &group, options).await?;
         let life = self.serve(&mut member).await;
         self.readers.on_death(self.slot, &member.confirmed());
         life

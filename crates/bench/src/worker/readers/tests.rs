@@ -20,6 +20,7 @@ fn readers() -> Rc<Readers> {
         shard: Shard { index: 0, of: 1 },
         cluster: "127.0.0.1:1".into(),
         stream: "vans".into(),
+        counts_crossings: false,
         epoch_ns: 0,
     };
     Readers::new(Rc::new(Worker::new(&share).unwrap()), share.role)

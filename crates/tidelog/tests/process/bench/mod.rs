@@ -40,6 +40,23 @@ fn a_run_accounts_for_every_record_and_every_reshard() {
     assert_eq!(report["reshard_pause_ms"]["count"], 2);
     assert_eq!(report["lineage_depth"].as_u64().map(|depth| depth >= 3), Some(true));
     assert!(report["network_bytes_per_saved_byte"].as_f64() > Some(3.0));
+    assert!(report["cross_zone_bytes_per_saved_byte"].is_null(), "it has no zones");
+    assert!(report["archived_bytes_per_saved_byte"].is_null(), "it has no store");
+}
+
+#[test]
+fn readings_are_checked_and_their_bytes_counted_across_zones_and_in_the_store() {
+    let fleet = "fleet={keys=2000, producers=40, clients=6, values='readings'}";
+    let (code, report) = run(&[fleet, "cluster.zones=3", "cluster.object_store=file"]);
+    assert_eq!(code, Some(0), "{report}");
+    let [sent, crossed, archived] = ["network", "cross_zone", "archived"]
+        .map(|name| report[format!("{name}_bytes_per_saved_byte")].as_f64().unwrap());
+    // Two followers' copies cross, and some of the clients' bytes but not all.
+    assert!(2.5 < crossed && crossed < sent, "{report}");
+    assert!((0.1..2.0).contains(&archived), "{report}");
+
+    let (_, report) = run(&[fleet, "cluster.zones=1", "phase.*.seconds=1"]);
+    assert_eq!(report["cross_zone_bytes_per_saved_byte"], 0.0);
 }
 
 #[test]
