@@ -133,6 +133,8 @@ The other entries follow by subject. The bugs in bold are among the worst.
 
 ## Disks
 
+- [The block: sorted, framed and compressed once](the-block.md)
+- [Counting the bill: readings, and bytes across zones](counting-the-bill.md)
 - [How a node lays out its disk](storage-layout.md)
 - [Telling a torn write from a damaged one](torn-or-damaged.md)
 - [Cloned folders: look for the original, and let every member fence it](cloned-folders.md)

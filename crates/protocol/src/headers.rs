@@ -38,7 +38,8 @@ impl<'a> Headers<'a> {
     /// No headers.
     pub const NONE: Headers<'static> = Headers(&[]);
 
-    pub(crate) fn parse(encoded: &'a [u8]) -> Result<Self, Malformed> {
+    /// Checks bytes that [`encoded`](Self::encoded) gave.
+    pub fn parse(encoded: &'a [u8]) -> Result<Self, Malformed> {
         let mut rest = encoded;
         while !rest.is_empty() {
             Header::take(&mut rest)?;

@@ -1,0 +1,35 @@
+//! A *block*: some of one partition's records, grouped by hash or slot, in frames that can be unpacked alone.
+//!
+//! ```text
+//! header: offsets, times, a topic's batches, an index of the frames, checksum | frame | frame | ...
+//! ```
+//!
+//! A leader adds records to a [`Draft`], and a [`Packer`] makes the block's bytes once. Whoever only stores or forwards
+//! them parses the [`Header`]. A reader picks frames from its index, and an [`Unpacker`] gives their records.
+//! All of it is pure, so it can run on any thread, and in the simulator. docs/block-format.md has the bytes.
+
+mod batch;
+mod draft;
+mod frame;
+mod header;
+mod pack;
+mod record;
+mod sampling;
+mod unpack;
+
+pub use batch::{Batch, BatchKind, Producer};
+pub use draft::{Draft, Refusal};
+pub use frame::{Codec, Frame};
+pub use header::{Header, TimeSpan};
+pub use pack::Packer;
+pub use sampling::Sampling;
+pub use unpack::{Unpacker, VerbatimDecoder};
+
+/// The most that one record, or one batch of a topic, takes when it is unpacked. Any Kafka batch of 4 MiB fits.
+pub const MAX_BATCH_BYTES: usize = 12 << 20;
+/// The most that a frame unpacks to.
+pub const MAX_FRAME_BYTES: usize = 16 << 20;
+/// The most that a block unpacks to.
+pub const MAX_BLOCK_BYTES: usize = 64 << 20;
+/// The most records in a block, and the most batches.
+pub const MAX_RECORDS: usize = 1 << 20;

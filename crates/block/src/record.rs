@@ -1,0 +1,123 @@
+//! One record of an unpacked frame.
+//!
+//! It depends on the header and on no other record, so any run of a frame's records can be sent on as a slice.
+
+use tidelog_protocol::codec::{Malformed, put_varint, take_field, take_varint};
+use tidelog_protocol::{HashFunction, Headers, KeyHash, Offset, Record, SavedRecord, Slots, Timestamp};
+
+use crate::Batch;
+
+const HAS_KEY_SEQ: u8 = 1;
+const EXPLICIT_HASH: u8 = 2;
+const HAS_HASH: u8 = 4;
+const HAS_SAVED_AT: u8 = 8;
+const NULL_KEY: u8 = 16;
+const NULL_VALUE: u8 = 32;
+const HAS_CREATED_AT: u8 = 64;
+const HAS_HEADERS: u8 = 128;
+
+/// What a record's fields count from: its block, or in a topic its batch.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Base {
+    offset: Offset,
+    span: u64,
+    saved_at: Timestamp,
+    /// The slot, and the first offset in it.
+    slot: Option<(Slots, u32, u64)>,
+}
+
+impl Base {
+    pub fn of_block(offset: Offset, end: Offset, saved_at: Timestamp) -> Self {
+        Self { offset, span: end - offset, saved_at, slot: None }
+    }
+
+    pub fn of_batch(batch: &Batch, slots: Slots, saved_at: Timestamp) -> Self {
+        let slot = Some((slots, batch.slot, batch.slot_offset));
+        Self { offset: batch.offset, span: batch.span.into(), saved_at, slot }
+    }
+
+    /// A hash does not compress, so it is stored only if it is not this one, which is cheap to compute.
+    #[inline]
+    fn usual_hash(&self, key: &[u8]) -> KeyHash {
+        self.slot.map_or_else(|| HashFunction::Xxh3.hash(key), |(slots, slot, _)| slots.place(slot, key))
+    }
+
+    /// Appends all of a record but its value's bytes, which come last.
+    #[inline]
+    pub fn put_front(&self, saved: &SavedRecord<'_>, out: &mut Vec<u8>) {
+        let SavedRecord { offset, saved_at, record } = saved;
+        let hash = Some(record.hash).filter(|hash| *hash != self.usual_hash(record.key));
+        let saved_at = Some(*saved_at).filter(|time| *time != self.saved_at);
+        let flag = |bit, is_set| if is_set { bit } else { 0 };
+        out.push(
+            flag(HAS_KEY_SEQ, record.key_seq.is_some())
+                | flag(EXPLICIT_HASH, record.explicit_hash)
+                | flag(HAS_HASH, hash.is_some())
+                | flag(HAS_SAVED_AT, saved_at.is_some())
+                | flag(NULL_KEY, record.null_key)
+                | flag(NULL_VALUE, record.null_value)
+                | flag(HAS_CREATED_AT, record.created_at.is_some())
+                | flag(HAS_HEADERS, !record.headers.is_empty()),
+        );
+        put_varint(offset - self.offset, out);
+        hash.inspect(|hash| out.extend(hash.0.to_le_bytes()));
+        record.key_seq.inspect(|key_seq| put_varint(*key_seq, out));
+        saved_at.inspect(|time| put_varint(step(*time, self.saved_at), out));
+        record.created_at.inspect(|time| put_varint(step(*time, self.saved_at), out));
+        put_field(record.key, out);
+        if !record.headers.is_empty() {
+            put_field(record.headers.encoded(), out);
+        }
+        put_varint(record.value.len() as u64, out);
+    }
+
+    /// Decodes the record at the front of `bytes`, and steps past it.
+    #[inline]
+    pub fn take<'a>(&self, bytes: &mut &'a [u8]) -> Result<SavedRecord<'a>, Malformed> {
+        let flags = *bytes.split_off_first().ok_or(Malformed)?;
+        let has = |bit| flags & bit != 0;
+        let distance = Some(take_varint(bytes)?).filter(|it| *it < self.span).ok_or(Malformed)?;
+        let hash = has(HAS_HASH).then(|| tidelog_protocol::codec::take(bytes)).transpose()?;
+        let mut number = |bit| has(bit).then(|| take_varint(bytes)).transpose();
+        let (key_seq, saved_at, created_at) =
+            (number(HAS_KEY_SEQ)?, number(HAS_SAVED_AT)?, number(HAS_CREATED_AT)?);
+        let key = take_field(bytes)?;
+        let headers = if has(HAS_HEADERS) { Headers::parse(take_field(bytes)?)? } else { Headers::NONE };
+        let record = Record {
+            key_seq,
+            explicit_hash: has(EXPLICIT_HASH),
+            null_key: has(NULL_KEY),
+            null_value: has(NULL_VALUE),
+            created_at: created_at.map(|it| from_step(it, self.saved_at)),
+            headers,
+            slot_offset: self.slot.map(|(.., first)| first + distance),
+            ..Record::new(hash.unwrap_or_else(|| self.usual_hash(key)), key, take_field(bytes)?)
+        };
+        let saved_at = from_step(saved_at.unwrap_or(0), self.saved_at);
+        Ok(SavedRecord { offset: self.offset + distance, saved_at, record })
+    }
+
+    /// Places the record that is so far into a verbatim batch.
+    pub fn adopt<'a>(&self, distance: u64, record: Record<'a>) -> SavedRecord<'a> {
+        let record = Record { hash: self.usual_hash(record.key), ..record };
+        SavedRecord { offset: self.offset.saturating_add(distance), saved_at: self.saved_at, record }
+    }
+}
+
+#[inline]
+fn put_field(bytes: &[u8], out: &mut Vec<u8>) {
+    put_varint(bytes.len() as u64, out);
+    out.extend_from_slice(bytes);
+}
+
+/// How far `time` is from `base`, in zigzag form, so that near times on either side are short.
+#[inline]
+pub(crate) fn step(time: Timestamp, base: Timestamp) -> u64 {
+    let distance = time.0.wrapping_sub(base.0).cast_signed();
+    (distance << 1 ^ distance >> 63).cast_unsigned()
+}
+
+#[inline]
+pub(crate) fn from_step(step: u64, base: Timestamp) -> Timestamp {
+    Timestamp(base.0.wrapping_add(step >> 1 ^ (step & 1).wrapping_neg()))
+}

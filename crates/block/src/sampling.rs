@@ -1,0 +1,60 @@
+//! Whether a frame is worth compressing.
+
+/// Less than this is one small record, which shrinks by less than zstd adds.
+const LEAST_BYTES: usize = 256;
+/// Of values that do not shrink, about one byte in so many is tried.
+const MOST_SKIPPED: usize = 64;
+
+/// How one partition's values have compressed of late. After each frame that did not shrink, twice as much goes untried.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sampling {
+    skipped_per_byte: usize,
+    bytes_to_skip: usize,
+}
+
+impl Sampling {
+    pub(crate) fn should_try(&mut self, plain_bytes: usize) -> bool {
+        let is_due = self.bytes_to_skip == 0;
+        self.bytes_to_skip = self.bytes_to_skip.saturating_sub(plain_bytes);
+        is_due && plain_bytes >= LEAST_BYTES
+    }
+
+    /// Says whether to keep the compressed form. It must save an eighth, since every reader pays to unpack it.
+    pub(crate) fn on_tried(&mut self, plain_bytes: usize, packed_bytes: usize) -> bool {
+        let has_shrunk = packed_bytes <= plain_bytes - plain_bytes / 8;
+        self.skipped_per_byte =
+            if has_shrunk { 0 } else { (2 * self.skipped_per_byte).clamp(1, MOST_SKIPPED) };
+        self.bytes_to_skip = self.skipped_per_byte.saturating_sub(1) * plain_bytes;
+        has_shrunk
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of so many frames of 1,000 bytes are tried, if each packs to `packed_bytes`.
+    fn tries(sampling: &mut Sampling, frames: usize, packed_bytes: usize) -> usize {
+        let mut tries = 0;
+        for _ in 0..frames {
+            if sampling.should_try(1000) {
+                sampling.on_tried(1000, packed_bytes);
+                tries += 1;
+            }
+        }
+        tries
+    }
+
+    #[test]
+    fn values_that_do_not_shrink_are_seldom_tried_until_they_do() {
+        let mut sampling = Sampling::default();
+        assert!((100..110).contains(&tries(&mut sampling, 6400, 990)));
+        assert!(tries(&mut sampling, 1000, 300) >= 1000 - MOST_SKIPPED);
+    }
+
+    #[test]
+    fn one_odd_frame_costs_the_next_nothing() {
+        let mut sampling = Sampling::default();
+        assert_eq!((tries(&mut sampling, 1, 990), tries(&mut sampling, 5, 300)), (1, 5));
+    }
+}

@@ -1,0 +1,133 @@
+//! Getting records out of a block. Nothing unpacks to more than its header says, and that is bounded.
+
+use std::io::Cursor;
+
+use tidelog_protocol::codec::Malformed;
+use tidelog_protocol::{HashRange, Offset, Record, SavedRecord};
+use zstd::zstd_safe::DCtx;
+
+use crate::record::Base;
+use crate::{Codec, Frame, Header};
+
+/// Gives each record of a Kafka batch, in order, in bounded time and memory. It need not set their hashes.
+pub type VerbatimDecoder = fn(&[u8], &mut dyn FnMut(Record<'_>)) -> Result<(), Malformed>;
+
+/// Unpacks frames. It holds a decompressor and the bytes that it last gave, so keep one for each thread.
+pub struct Unpacker {
+    zstd: DCtx<'static>,
+    decode_verbatim: VerbatimDecoder,
+    plain: Vec<u8>,
+}
+
+impl Unpacker {
+    /// One that reads verbatim frames with `decode_verbatim`.
+    pub fn new(decode_verbatim: VerbatimDecoder) -> Self {
+        Self { zstd: DCtx::create(), decode_verbatim, plain: Vec::new() }
+    }
+
+    /// Checks the `stored` bytes of one frame, and gives what [`Header::records`] walks. A plain frame is not copied.
+    pub fn unpack<'a>(
+        &'a mut self,
+        header: &Header,
+        frame: &Frame,
+        stored: &'a [u8],
+    ) -> Result<&'a [u8], Malformed> {
+        self.plain.clear();
+        self.append(header, frame, stored)?;
+        Ok(if frame.codec == Codec::Plain { stored } else { &self.plain })
+    }
+
+    /// The block's records of `hashes` from the offset `from` on, in the order of their offsets. It touches only the
+    /// frames of those hashes.
+    pub fn read<'a>(
+        &'a mut self,
+        header: &Header,
+        block: &'a [u8],
+        hashes: HashRange,
+        from: Offset,
+    ) -> Result<Vec<SavedRecord<'a>>, Malformed> {
+        let frames = header.frames_of(hashes);
+        self.plain.clear();
+        for frame in frames.clone() {
+            self.append(header, frame, block.get(header.place(frame)).ok_or(Malformed)?)?;
+        }
+        let mut unpacked = &self.plain[..];
+        let mut records = Vec::with_capacity(frames.clone().map(|frame| frame.count).sum());
+        for frame in frames {
+            let plain = match frame.codec {
+                Codec::Plain => &block[header.place(frame)],
+                _ => unpacked.split_off(..frame.plain_bytes).ok_or(Malformed)?,
+            };
+            for found in header.records(frame, plain) {
+                let (saved, _) = found?;
+                if saved.offset >= from && hashes.contains(saved.record.hash) {
+                    records.push(saved);
+                }
+            }
+        }
+        records.sort_by_cached_key(|saved| saved.offset);
+        if records.is_sorted_by(|a, b| a.offset < b.offset) { Ok(records) } else { Err(Malformed) }
+    }
+
+    /// Checks a frame, and appends it unpacked unless it is plain already.
+    fn append(&mut self, header: &Header, frame: &Frame, stored: &[u8]) -> Result<(), Malformed> {
+        frame.check(stored)?;
+        let (start, end) = (self.plain.len(), self.plain.len() + frame.plain_bytes);
+        match frame.codec {
+            Codec::Plain => return Ok(()),
+            Codec::Zstd => {
+                // zstd writes only within the capacity, and never grows it.
+                self.plain.reserve(frame.plain_bytes);
+                let mut room = Cursor::new(&mut self.plain);
+                room.set_position(start as u64);
+                self.zstd.decompress(&mut room, stored).map_err(|_| Malformed)?;
+            }
+            Codec::Verbatim => {
+                let ((base, _), mut count) = (header.bases(frame).next().ok_or(Malformed)?, 0);
+                (self.decode_verbatim)(stored, &mut |record| {
+                    if self.plain.len() <= end {
+                        base.put_front(&base.adopt(count, record), &mut self.plain);
+                        self.plain.extend_from_slice(record.value);
+                        count += 1;
+                    }
+                })?;
+            }
+        }
+        if self.plain.len() == end { Ok(()) } else { Err(Malformed) }
+    }
+}
+
+impl Header {
+    /// The records of an unpacked frame, each with its bytes, by hash or slot and then by offset. It ends after an error.
+    pub fn records<'a>(
+        &self,
+        frame: &Frame,
+        mut plain: &'a [u8],
+    ) -> impl Iterator<Item = Result<(SavedRecord<'a>, &'a [u8]), Malformed>> {
+        let mut bases = self.bases(frame).flat_map(|(base, count)| std::iter::repeat_n(base, count));
+        let mut left = frame.count;
+        std::iter::from_fn(move || {
+            left = left.checked_sub(1)?;
+            let before = plain;
+            match bases.next()?.take(&mut plain) {
+                Ok(saved) if frame.hashes.contains(saved.record.hash) && (left > 0 || plain.is_empty()) => {
+                    Some(Ok((saved, &before[..before.len() - plain.len()])))
+                }
+                _ => {
+                    left = 0;
+                    Some(Err(Malformed))
+                }
+            }
+        })
+    }
+
+    /// What the records count from, and how many count from each, from the frame's first record on.
+    fn bases(&self, frame: &Frame) -> impl Iterator<Item = (Base, usize)> {
+        let of_block = (Base::of_block(self.offsets.start, self.offsets.end, self.saved.0), frame.count);
+        let batches = self.batches.iter().skip(frame.first_batch);
+        let of_batches = batches.filter_map(|(batch, count)| {
+            Some((Base::of_batch(batch, self.slots?, self.saved.0), *count as usize))
+        });
+        self.slots.is_none().then_some(of_block).into_iter().chain(of_batches)
+    }
+}

@@ -1,0 +1,5 @@
+//! The block's codec, through its public calls.
+
+mod examples;
+mod model;
+mod properties;
