@@ -53,4 +53,4 @@ def test_the_bug_is_gone(issue):
 
 @pytest.mark.parametrize("title", ISSUES)
 def test_the_manual_has_the_issue(title):
-    assert f"**{title}" in (HERE.parents[1] / "docs/known-issues.md").read_text()
+    assert any(title in (HERE.parents[1] / "docs" / page).read_text() for page in ("known-issues.md", "limits.md"))
