@@ -15,7 +15,18 @@ With the tester's load, kafka-python 2.2, 2.3 and 3.0 and Java 2.3 had none out 
 **A tester of that fix** had a client beside it that ignored the pause. The stop then took its whole 3 s, kafka-python's pause ended just before the hang-up, and all that it had saved up was reordered, at 8 stops of 16.
 Its pause is now 4.5 s, and the first test demands over four. That load then had none in 22 stops.
 
+## With a `client.id` of their own
+
+kafka-python before 2.3 and Java before 2.4 then send the same requests as KafkaJS and aiokafka. So the guess by `client.id` is gone: every unnamed producer without an id is paused, if it writes in version 6 or later.
+librdkafka, franz-go and a Sarama that names itself put their batches back in order, and are not paused. The test is `test_an_old_kafka_python_pauses_though_it_has_a_client_id_of_its_own`.
+
+| six stops, without an id | out of order | longest write | a stop takes |
+|---|---|---|---|
+| kafka-python 2.2.15, before | 15 of 14,086 | 0.7 s | 0.1 s |
+| now | 0 of 14,815 | 1.0 s | 0.5 s |
+| KafkaJS, before | 0 of 3,562 | 0.9 s | 0.1 s |
+| now | 0 of 3,497 | 1.6 s | 0.5 s |
+
 ## What is left
 
-kafka-python before 2.3 and Java before 2.4, with a `client.id` of their own. `test_known_issue_an_old_kafka_python_pauses_though_it_has_a_client_id_of_its_own` is expected to fail.
-Their requests are those of KafkaJS and aiokafka. Left to try: have all of those pause, at the price of slower stops. kafka-python before 2.1 never pauses, but by default makes no retries either.
+kafka-python before 2.1 never pauses, but by default makes no retries either.

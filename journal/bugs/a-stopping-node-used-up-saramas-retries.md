@@ -28,7 +28,14 @@ It gains nothing by them, since it moves only the slot that was refused.
 
 **Fix.** Its batches are not refused for that. **Test.** `test_sarama_is_not_prompted_when_a_node_stops`. The tester's load had 20 records fail in 97 stops before, and none in 98 after.
 
-## What is left
+## The port closes last
 
-A dial during a slow handover, when the node is named and its port closed.
-To keep that open failed franz-go's records, as above. `test_nor_is_a_node_that_is_slow_to_end_for_another_reason_named_while_its_port_is_closed` is expected to fail.
+A dial during a slow handover still found the node named and its port closed. Keeping the port open had failed franz-go's records, as above.
+Its source shows why: only an *orderly* close before the first answer is final (`ErrFirstReadEOF`). A reset is retried.
+
+**Fix.** The port stays open through every stop, and until 50 ms after the node's links have closed. Refusals are held for as long. A connection that is accepted during a stop ends with a reset.
+That replaces the rule which kept the port open only for Java. Asking each peer whether it still names the node was not tried: they see a closed link at once, and Sarama's retries span 300 ms.
+
+**Tests.** `test_nor_is_a_node_that_is_slow_to_end_for_another_reason_named_while_its_port_is_closed`, which was expected to fail, and `test_a_client_that_is_let_in_during_a_stop_is_reset_at_its_end`.
+
+**Cost.** A stop takes 30 ms longer. A kafka-python without an id that first dials after the node has stopped taking writes is not paused, so its first batches can be swapped when it is hung up on.

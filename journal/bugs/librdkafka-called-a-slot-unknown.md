@@ -1,6 +1,6 @@
 # librdkafka called a healthy slot unknown for five minutes
 
-**Found by** a tester. After one stop or kill, about one in twenty clients that only ask where slots end failed every call, until their next refresh. **It is open.**
+**Found by** a tester. After one stop or kill, about one in twenty clients that only ask where slots end failed every call, until their next refresh.
 
 **Cause.** librdkafka drops a broker that an answer to Metadata leaves out, even one that names no topic. If a topic in its cache still has that leader, it takes that for a lasting error, and does not ask (`rd_kafka_topic_partition_list_get_leaders`).
 A consumer or a producer of the topic does ask. Kafka lists a dead broker for longer, and so shows it less.
@@ -12,4 +12,23 @@ But the expected failure stayed, since that client asks about another topic, and
 That risks every producer's failover to spare a monitor an error, so it was not kept.
 A short `topic.metadata.refresh.interval.ms` should bound the wait, and was not tried.
 
-**Test.** `test_librdkafka_finds_a_slots_end_when_its_leader_has_gone` is expected to fail. It also shows that asking for the topic's metadata ends it.
+**Fix.** Any node serves any slot, so the client need not learn the new leader at all. The id of an entry node that has ended is [listed at another node's address](../../crates/kafka/src/brokers/forwarding.rs).
+Of 30 monitors, 8 were stuck after a stop before, and none after two stops and a kill now. Each condition has its reason:
+
+| only | or else |
+|---|---|
+| for librdkafka | KafkaJS sends an empty request and reports success when one address has two ids |
+| once a dial shows that the process has ended | a new address makes librdkafka hang up, and send again what a frozen node may have stored |
+| on a connection that has neither read nor written, for a question that names no topic or does not ask to create any | a producer would write through the old id, and overtake itself when its slots moved |
+| at a node that does not list the groups | each group would be listed twice |
+
+A first trial answered only questions that name no topic. That leaves a monitor of two topics stuck with one when it asks about the other.
+
+**Tests.** `test_librdkafka_finds_a_slots_end_when_its_leader_has_gone` was expected to fail. It now waits for the dead node's address to leave the list, and not its id.
+`test_a_broker_is_listed_at_anothers_address_only_once_it_has_ended_and_not_for_a_producer` has the conditions.
+
+**Cost.** librdkafka's `describe_cluster` shows that id too. Such a question waits up to 100 ms while a node is frozen.
+
+## What is left
+
+A node that is frozen, or whose machine does not refuse the dial, is left out as before. So is any while only one node can be used, since that one lists the groups.

@@ -11,8 +11,12 @@ On a connection that has read or written, it answers with an error. The lister i
 The test is `test_a_client_that_has_not_heard_of_a_nodes_return_is_not_told_that_there_are_no_groups`.
 
 **Cost.** One listing can fail after that node has gone or come back. A client that has closed every connection on which it was told of the brokers, and has not asked again, can still get the empty list.
-That was tried with librdkafka, which asks again whenever it loses a connection: `test_librdkafka_is_not_told_that_there_are_no_groups_after_a_nodes_return`. The expected failure beside it is by hand.
+That was tried with librdkafka, which asks again whenever it loses a connection: `test_librdkafka_is_not_told_that_there_are_no_groups_after_a_nodes_return`.
 A node would have to know such a client by its address and `client.id`, which others share, and would then fail their listings. If every node listed the groups, clients would show each three times.
+
+**A later fix** keeps the role where it is. The lister is the usable broker that has run for longest, so one that restarts or joins does not take it.
+The order comes from the map, where each run is registered. Each node's own view of when a peer became usable would cover freezes too, but nodes could then disagree for good, and none would list.
+`test_a_client_that_lists_groups_by_old_brokers_on_new_connections_is_not_told_of_none` was expected to fail. A lister that returns from a freeze or a cut still takes the role back, so the hang-up stays, and its test now freezes the node.
 
 ## Any change of a compact topic's configs dropped its retention
 

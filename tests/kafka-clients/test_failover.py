@@ -77,7 +77,8 @@ def test_kafkajs_is_shown_one_leader(site):
     assert site.start("kafkajs", "node", "-e", script, site.nodes.nodes[0]["kafka"]).finish().lines() == ["1"]
 
 
-def test_a_stopping_node_closes_its_listener_first(site):
+def test_a_stopping_node_closes_its_listener_last(site):
+    """The others name it until they have seen it go."""
     site.nodes.produce(site.create("led", 12, partitions=12), [(f"van-{n}", "") for n in range(100)])
     stopping, *others = site.nodes.nodes
 
@@ -86,7 +87,7 @@ def test_a_stopping_node_closes_its_listener_first(site):
         os.kill(stopping["pid"], signal.SIGTERM)
         while is_open(stopping["kafka"]):
             pass
-        assert is_open(stopping["listen"])
+        assert not is_open(stopping["listen"])
 
 
 def test_a_stopping_node_hangs_up_on_kafkas_clients_last(site):

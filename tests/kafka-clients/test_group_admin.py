@@ -11,7 +11,7 @@ from by_hand import Connection, array, blob, pack, text
 from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaException, TopicPartition
 from confluent_kafka.admin import AdminClient
 from programs import wait_for
-from test_known_issues import WrongLog, known_issue
+from test_failover import paused
 
 
 @pytest.fixture
@@ -264,7 +264,11 @@ def without_the_lister(site, topic):
     )
     yield others
     site.nodes.up()
-    wait_for(lambda: listers() == [lister], listers)
+    wait_for(
+        lambda: all(Connection(site.nodes, it).count_brokers(topic) == 3 for it in range(3)),
+        lambda: "it is not listed",
+    )
+    wait_for(lambda: len(listers()) == 1, listers)
 
 
 def test_librdkafka_is_not_told_that_there_are_no_groups_after_a_nodes_return(site, consumer):
@@ -279,14 +283,12 @@ def test_librdkafka_is_not_told_that_there_are_no_groups_after_a_nodes_return(si
         assert listing.valid or listing.errors
 
 
-@known_issue("the node sees the same from a client that asks the lister too")
 def test_a_client_that_lists_groups_by_old_brokers_on_new_connections_is_not_told_of_none(site, consumer):
     topic = site.create("forgetful", 1)
     commit(consumer(site, "forgetful"), topic, 0)
     with without_the_lister(site, topic) as others:
         pass
-    if not any(Connection(site.nodes, node).count_groups() for node in others):
-        raise WrongLog("it is told of none")
+    assert any(Connection(site.nodes, node).count_groups() for node in others)
 
 
 def test_a_client_that_has_not_heard_of_a_nodes_return_is_not_told_that_there_are_no_groups(site, consumer):
@@ -300,9 +302,9 @@ def test_a_client_that_has_not_heard_of_a_nodes_return_is_not_told_that_there_ar
     wait_for(lambda: len(listers(range(3))) == 1, lambda: listers(range(3)))
     lister = listers(range(3))[0]
     others = [Connection(nodes, node) for node in range(3) if node != lister]
-    nodes.kill(lister)
-    wait_for(lambda: all(it.count_brokers(topic) == 2 for it in others), lambda: "it is still listed")
-    nodes.up()
+    # One that had restarted would not list them again.
+    with paused(nodes.nodes[lister]):
+        wait_for(lambda: all(it.count_brokers(topic) == 2 for it in others), lambda: "it is still listed")
     wait_for(lambda: listers(range(3)) == [lister], lambda: listers(range(3)))
     with contextlib.suppress(ConnectionError):
         assert sum(it.count_groups() for it in others) > 0

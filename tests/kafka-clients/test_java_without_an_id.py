@@ -109,14 +109,8 @@ def test_one_that_does_not_pause_has_every_write_answered_that_is_stored(site):
     assert values(site, topic) == [str(n) for n in range(saved)]
 
 
-class MayBeHungUpOn(Exception):
-    pass
-
-
-@pytest.mark.xfail(reason="its requests are any other client's", raises=MayBeHungUpOn, strict=True)
-def test_known_issue_an_old_kafka_python_pauses_though_it_has_a_client_id_of_its_own(site):
-    if not is_told_to_pause_at_a_stop(site, "billing"):
-        raise MayBeHungUpOn
+def test_an_old_kafka_python_pauses_though_it_has_a_client_id_of_its_own(site):
+    assert is_told_to_pause_at_a_stop(site, "billing")
 
 
 def hold_with_a_request(site, topic):
@@ -153,9 +147,16 @@ def test_a_node_that_stops_refuses_a_write_only_once_the_others_can_see_it_go(si
     assert not is_open(site.nodes.nodes[0]["listen"])
 
 
-@pytest.mark.xfail(
-    reason="franz-go fails records if it is let in and then hung up on", raises=ConnectionError
-)
+def test_a_client_that_is_let_in_during_a_stop_is_reset_at_its_end(site):
+    """franz-go fails its records if its connection is closed in good order before its first answer."""
+    _java = hold_with_a_request(site, site.create("late", 1))
+    os.kill(site.nodes.nodes[0]["pid"], signal.SIGTERM)
+    wait_for(lambda: turns_java_away(site), lambda: "it lets Java in")
+    late = Connection(site.nodes).name_library("kgo")
+    with pytest.raises(ConnectionResetError):
+        late.receive()
+
+
 def test_nor_is_a_node_that_is_slow_to_end_for_another_reason_named_while_its_port_is_closed(site):
     topic = site.create("slow", 1, "--replicas", 1)
     (partition,) = site.nodes.json("stream", "describe", topic)[0]["partitions"]

@@ -2,13 +2,14 @@
 
 import contextlib
 
-from by_hand import Connection
-from confluent_kafka import Consumer, KafkaException, TopicPartition
+from by_hand import Connection, array, text
+from confluent_kafka import Consumer, TopicPartition
 from programs import wait_for
-from test_known_issues import WrongLog, known_issue
+from test_failover import paused, site  # noqa: F401
+
+# ruff: noqa: F811
 
 
-@known_issue("it does not ask who leads when a broker is no longer listed, nor while a dead one is")
 def test_librdkafka_finds_a_slots_end_when_its_leader_has_gone(site):
     topic, other = site.create("monitored", 1), site.create("other", 1)
     slot = TopicPartition(topic, 0)
@@ -22,10 +23,24 @@ def test_librdkafka_finds_a_slots_end_when_its_leader_has_gone(site):
             wait_for(
                 lambda n=node: Connection(site.nodes, n).count_brokers(other) == 2, lambda: "it is listed"
             )
-        wait_for(lambda: leader.id not in monitor.list_topics(other, 60).brokers, lambda: "it is listed")
-        try:
-            monitor.get_watermark_offsets(slot, 10)
-        except KafkaException as error:
-            monitor.list_topics(topic, 60)
-            assert monitor.get_watermark_offsets(slot, 60) == (0, 0), "it does not even help to ask"
-            raise WrongLog(str(error)) from None
+        wait_for(
+            lambda: all(it.port != leader.port for it in monitor.list_topics(other, 60).brokers.values()),
+            lambda: "it is listed",
+        )
+        assert monitor.get_watermark_offsets(slot, 10) == (0, 0)
+
+
+def test_a_broker_is_listed_at_anothers_address_only_once_it_has_ended_and_not_for_a_producer(site):
+    topic = site.create("forwarded", 1)
+
+    def count_brokers(library, topics=()):
+        """It asks as a producer does, that the topics be created."""
+        question = array([text(it) for it in topics]) + b"\1"
+        return int.from_bytes(Connection(site.nodes).name_library(library).ask(3, 4, question)[4:8])
+
+    with paused(site.nodes.nodes[1]):
+        wait_for(lambda: count_brokers("librdkafka") == 2, lambda: "the frozen node is listed")
+    site.nodes.kill(1)
+    wait_for(lambda: count_brokers("kgo") == 2, lambda: "the dead node is listed")
+    wait_for(lambda: count_brokers("librdkafka") == 3, lambda: "its id is not listed")
+    assert count_brokers("librdkafka", [topic]) == 2

@@ -27,7 +27,6 @@ pub(crate) struct Connection {
     pub peer: IpAddr,
     pub find_brokers: FindBrokers,
     pub begin_write: BeginWrite,
-    pub keep_listening: Arc<dyn Fn() -> Arc<()> + Send + Sync>,
     pub has_just_paused: Arc<dyn Fn() -> bool + Send + Sync>,
     pub has_safeguards: Arc<dyn Fn() -> bool + Send + Sync>,
     pub client: ClientState,

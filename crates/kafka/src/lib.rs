@@ -81,8 +81,6 @@ pub struct Standing {
     pub until_stopping: BoxFuture<'static, ()>,
     /// Once this is set, the connection fails if an answer does not get through for so long.
     pub patience: Arc<OnceLock<Duration>>,
-    /// Keeps its port open through a stop, until what this gives is dropped.
-    pub keep_listening: Arc<dyn Fn() -> Arc<()> + Send + Sync>,
     /// Whether it has just been paused, even briefly.
     pub has_just_paused: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Whether it is cut off from most other nodes, and so hangs up on its clients.
@@ -175,7 +173,6 @@ impl Service {
                 peer,
                 find_brokers,
                 begin_write,
-                keep_listening: standing.keep_listening.clone(),
                 has_just_paused: standing.has_just_paused.clone(),
                 has_safeguards: standing.has_safeguards.clone(),
                 client: ClientState::new(greeting, standing.patience.clone()),

@@ -8,7 +8,11 @@ use crate::context::Context;
 
 pub(crate) fn list(map: &Map, cx: &Context) -> Option<Brokers> {
     let (cluster, health) = (map.bootstrap()?.cluster, cx.peers.health());
-    let broker = |NodeInfo { member, zone, kafka, draining, .. }: &NodeInfo| {
+    let broker = |NodeInfo { member, zone, kafka, draining, boot, boot_since, .. }: &NodeInfo| {
+        let running =
+            if member.id == cx.me { Some(cx.store.boot()) } else { cx.peers.transport().boot_of(member.id) };
+        // A run that the map has yet to register is the latest.
+        let started_at = if running.is_none_or(|it| it == *boot) { *boot_since } else { u64::MAX };
         let is_up = health.is_reachable(member.id);
         let is_usable =
             is_up && !draining && !health.is_slow(member.id) && !health.is_in_a_lost_zone(member.id);
@@ -17,6 +21,7 @@ pub(crate) fn list(map: &Map, cx: &Context) -> Option<Brokers> {
             node: member.address.clone(),
             zone: zone.clone(),
             is_usable,
+            started_at,
             is_up,
         })
     };

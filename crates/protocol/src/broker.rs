@@ -30,4 +30,6 @@ pub struct Broker {
     pub is_usable: bool,
     /// Whether it answers at all. One that is slow or draining does.
     pub is_up: bool,
+    /// Orders the brokers by when they last started, alike on every node.
+    pub started_at: u64,
 }

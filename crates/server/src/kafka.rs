@@ -1,8 +1,8 @@
 //! The Kafka port: accepting, TLS and closing. What is said on it is the caller's business.
 //!
 //! A connection is never accepted only to be closed, since franz-go takes that for a wrong setting and fails its
-//! records. So a full node leaves newcomers in the backlog, and one that is stopping or cut off closes the port.
-//! One that is stopping answers the writes that it has begun, and hangs up last of all: see [`linger`].
+//! records. So a full node leaves newcomers in the backlog, and one that is cut off closes the port.
+//! One that is stopping answers the writes that it has begun, and closes the port only once the others no longer name it: see [`linger`].
 
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
@@ -31,6 +31,8 @@ use crate::{NodeHandle, net, spare_descriptors};
 /// What its threads are called. They hold nothing of the node's, so a panic on one ends only that connection.
 pub(crate) const THREAD_NAME: &str = "kafka";
 const MAX_THREADS: usize = 4;
+/// How long the other nodes may take to see that a node's links have closed.
+const STILL_NAMED_FOR: Duration = RETRY;
 /// A connection for each so much of `--memory`.
 const BYTES_PER_CONNECTION: usize = 32 << 10;
 
@@ -60,6 +62,7 @@ pub struct KafkaNode {
     revocations: watch::Receiver<u64>,
     standing: watch::Receiver<Standing>,
     is_cut_off: Arc<AtomicBool>,
+    has_ended: Arc<AtomicBool>,
     has_safeguards: Arc<AtomicBool>,
     writes: Writes,
     /// That of the connection that it was given to.
@@ -126,19 +129,14 @@ impl KafkaNode {
         self.writes.is_only_stopping(std::time::Instant::now())
     }
 
-    /// Keeps a stopping node's port open until the result is dropped.
-    pub fn keep_listening(&self) -> Arc<()> {
-        self.writes.keep_listening()
-    }
-
     /// Whether it has just been paused, even briefly.
     pub fn has_just_paused(&self) -> bool {
         self.writes.has_just_paused(std::time::Instant::now())
     }
 
-    /// Whether its loop has ended, so that the other nodes are seeing it go.
+    /// Whether its loop has ended, and the other nodes have had time to see it go.
     pub fn has_ended(&self) -> bool {
-        self.standing.has_changed().is_err()
+        self.has_ended.load(Relaxed)
     }
 }
 
@@ -192,8 +190,9 @@ impl Port {
 
 /// Keeps Kafka's connections open for a moment after the node's own have closed. A client that is hung up on at once
 /// asks another node who leads. If that has yet to see this one go, librdkafka does not ask again for a second.
+/// Then the port closes, and the refusals that were held have a moment to leave.
 pub(crate) fn linger() {
-    std::thread::sleep(RETRY);
+    std::thread::sleep(STILL_NAMED_FOR + 3 * POLL);
 }
 
 /// Kafka clients must not take the descriptors or the memory that the node needs.
@@ -225,6 +224,7 @@ pub(crate) fn start(
         revocations: port.revocations.subscribe(),
         standing: port.standing.subscribe(),
         is_cut_off: Arc::default(),
+        has_ended: Arc::default(),
         has_safeguards: port.has_safeguards.clone(),
         writes: port.writes.clone(),
         place: None,
@@ -249,11 +249,11 @@ async fn serve(
         let mut tasks = JoinSet::new();
         tokio::select! {
             () = accept(socket, &mut tasks, &places, &greeter) => {}
-            () = until_unfit(&mut standing, &greeter.node.writes) => {}
+            () = until_unfit(&mut standing) => {}
         }
         // The process is about to end, and its last line must say why.
-        let has_loop_ended = standing.has_changed().is_err();
-        if has_loop_ended || *standing.borrow() == Standing::Stopping {
+        if standing.has_changed().is_err() {
+            greeter.node.has_ended.store(true, Relaxed);
             return tasks.detach_all();
         }
         // The port has gone first, so that no client comes straight back.
@@ -277,17 +277,14 @@ async fn serve(
 
 /// Links that are reset come back in a moment, and that is no reason to drop every client.
 ///
-/// The others name a stopping node until it has ended. So it lets clients in while a connection keeps it running for long. Not otherwise,
-/// since franz-go fails its records if it is hung up on before its first answer.
-async fn until_unfit(standing: &mut watch::Receiver<Standing>, writes: &Writes) {
-    while standing.wait_for(|it| *it != Standing::Sound).await.is_ok_and(|it| *it == Standing::Isolated) {
+/// The others name a stopping node until they have seen it end. Sarama would use up its retries on a port that closed sooner.
+async fn until_unfit(standing: &mut watch::Receiver<Standing>) {
+    while standing.has_changed().is_ok() && standing.wait_for(|it| *it == Standing::Isolated).await.is_ok() {
         if timeout(BACKOFF, standing.wait_for(|it| *it != Standing::Isolated)).await.is_err() {
             return;
         }
     }
-    while standing.has_changed().is_ok() && writes.is_listening() {
-        tokio::time::sleep(POLL).await;
-    }
+    tokio::time::sleep(STILL_NAMED_FOR).await;
 }
 
 async fn accept(socket: TcpListener, tasks: &mut JoinSet<()>, places: &Arc<Places>, greeter: &Greeter) {
@@ -327,6 +324,10 @@ impl Greeter {
     async fn serve(self, socket: TcpStream, peer: IpAddr) -> Result<()> {
         let Self { identity, service, node } = self;
         socket.set_nodelay(true)?;
+        // The process may end before this connection's first answer. franz-go retries after a reset, but not after an orderly close.
+        if *node.standing.borrow() == Standing::Stopping {
+            socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+        }
         let patience = Arc::default();
         let connection = if let Some(identity) = identity {
             let tls = TlsAcceptor::from(identity.kafka_acceptor());

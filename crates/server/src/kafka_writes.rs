@@ -23,7 +23,6 @@ struct State {
     /// Whether it has begun to [wind down](Writes::wind_down), and how many writes from before that are still under way.
     is_winding_down: bool,
     early: usize,
-    listening: Arc<()>,
     /// The node's loop turns at least once a second.
     turned_at: Option<Instant>,
     /// When it did so after a long pause. To refuse what was waiting takes far less than a second.
@@ -83,15 +82,6 @@ impl Writes {
         let is_held = state.early > 0;
         drop(state);
         !is_held && self.drain()
-    }
-
-    /// Keeps the port open through a stop, until the result is dropped.
-    pub fn keep_listening(&self) -> Arc<()> {
-        self.lock().listening.clone()
-    }
-
-    pub fn is_listening(&self) -> bool {
-        Arc::strong_count(&self.lock().listening) > 1
     }
 
     /// Whether it has been drained, and that is the only reason why none may begin.

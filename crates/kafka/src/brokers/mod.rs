@@ -7,6 +7,7 @@
 
 pub(crate) mod departures;
 pub(crate) mod dials;
+pub(crate) mod forwarding;
 pub(crate) mod news;
 pub(crate) mod probes;
 pub(crate) mod redials;
@@ -44,8 +45,11 @@ pub(crate) struct Cluster {
     pub last_stream: StreamId,
     /// Those that can be used.
     pub brokers: Vec<Broker>,
-    /// The one that lists the groups, for every client but KafkaJS.
+    /// The one that lists the groups, for every client but KafkaJS. It has run for longest, so a client that has not heard
+    /// of a node's return or arrival still asks it.
     pub lister: BrokerId,
+    /// The one that has run for longest after that.
+    next_lister: BrokerId,
     /// This node's place in `brokers`.
     own: Option<usize>,
     /// Whether the first in `brokers` is the first of all, for this client.
@@ -78,7 +82,11 @@ impl Cluster {
             all.iter_mut().for_each(|it| it.is_usable = true);
         }
         let mut brokers: Vec<_> = all.iter().filter(|it| it.is_usable).map(Broker::from).collect();
-        let lister = brokers.iter().map(|it| it.id).min().unwrap_or_default();
+        let starts = all.iter().filter(|it| it.is_usable).map(|it| it.started_at);
+        let mut seniors = Vec::from_iter(starts.zip(brokers.iter().map(|it| it.id)));
+        seniors.sort_unstable();
+        let lister = seniors.first().map(|it| it.1).unwrap_or_default();
+        let next_lister = seniors.get(1).map_or(lister, |it| it.1);
         let first = &all[..all.len().min(ENTRY_NODES)];
         let (mut kept, mut stand_ins) = (0.., first.iter().filter(|it| it.is_usable).count()..);
         let entry_nodes =
@@ -105,6 +113,7 @@ impl Cluster {
             forebears,
             last_stream,
             lister,
+            next_lister,
             own,
             has_first_choice,
             entry_nodes,
@@ -144,8 +153,9 @@ impl Cluster {
         let entry_node = self.entry_nodes[0];
         self.entry_nodes = vec![entry_node];
         // That node would be asked under both its ids.
-        let others = self.brokers.iter().map(|it| it.id).filter(|id| *id != self.brokers[entry_node].id);
-        self.lister = others.min().unwrap_or(self.lister);
+        if self.lister == self.brokers[entry_node].id {
+            self.lister = self.next_lister;
+        }
         if self.brokers.len() + self.unusable.len() > 1 {
             self.entry_nodes = vec![self.brokers.len()];
             self.brokers.push(Broker { id: LASTING_ID, ..self.brokers[entry_node].clone() });
@@ -236,6 +246,7 @@ mod tests {
             zone: String::new(),
             is_usable: !down.contains(&port),
             is_up: !down.contains(&port),
+            started_at: port as u64,
         };
         of((0..nodes).map(broker).collect(), client_id)
     }
@@ -302,6 +313,7 @@ mod tests {
             zone: String::new(),
             is_usable: false,
             is_up: port > 0,
+            started_at: 0,
         };
         let cluster = of((0..3).map(broker).collect(), "van");
         assert!((0..6).all(|slot| cluster.leader(slot, 6).port > 0));

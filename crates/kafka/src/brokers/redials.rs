@@ -11,14 +11,12 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
 use kafka_protocol::messages::BrokerId;
 use tidelog_protocol::timing::RETRY;
 use twox_hash::XxHash3_64;
 
 use crate::brokers::Cluster;
 use crate::brokers::dials::{PAUSE_LASTS, Producer, Redial, Reset, Resets};
-use crate::brokers::probes::Presence;
 use crate::clients::software::Software;
 use crate::context::Context;
 use crate::lock;
@@ -69,13 +67,7 @@ pub(crate) async fn left_out(cx: &Context, cluster: &Cluster) -> Vec<BrokerId> {
     if lock(&redial.producer).is_none() {
         return Vec::new();
     }
-    let since = Instant::now();
-    let has_ended = async |(id, node): &(BrokerId, _)| {
-        let presence = tokio::time::timeout(2 * RETRY, cx.session.probes.of(node, since)).await;
-        (presence == Ok(Presence::Ended)).then_some(*id)
-    };
-    let mut left_out: Vec<_> =
-        join_all(cluster.down.iter().map(has_ended)).await.into_iter().flatten().collect();
+    let mut left_out = super::forwarding::ended(cx, cluster).await;
     // A retry on another connection would not be known for one.
     let may_hang_up =
         !redial.wants_no_acks.load(Relaxed) && !lock(&cx.connection.plain.keeper).expects_repeats();

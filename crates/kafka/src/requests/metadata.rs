@@ -18,7 +18,7 @@ use uuid::Uuid;
 
 use crate::brokers::departures::still_listed;
 use crate::brokers::redials;
-use crate::brokers::{Broker, Cluster};
+use crate::brokers::{Broker, Cluster, forwarding};
 use crate::clients::kafkajs::contests::LATEST_METADATA_OF_KAFKAJS;
 use crate::context::Context;
 use crate::groups::workers;
@@ -60,6 +60,10 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
     lock(&cx.connection.groups).lister = Some(cluster.lister);
     let names_topics = request.topics.as_ref().is_some_and(|named| !named.is_empty());
     let idle = still_listed(cx, std::mem::take(&mut cluster.unusable), names_topics);
+    let forwarded = match forwarding::is_wanted(cx, &request) {
+        true => forwarding::forwarded(cx, &cluster).await,
+        false => Vec::new(),
+    };
     let found = match request.topics.filter(|named| cx.version > 0 || !named.is_empty()) {
         Some(named) => find(cx, &cluster, named).await,
         None => all(cx).await.into_iter().map(Ok).collect(),
@@ -82,6 +86,7 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
                 .into_iter()
                 .chain(idle)
                 .filter(|it| !left_out.contains(&it.id))
+                .chain(forwarded)
                 .map(broker)
                 .collect(),
         )

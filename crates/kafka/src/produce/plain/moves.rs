@@ -12,7 +12,7 @@ use kafka_protocol::messages::ProduceRequest;
 use tidelog_protocol::timing::{BACKOFF, POLL, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::ClaimStep;
 
-use crate::clients::software::{Software, is_kafka_pythons_id};
+use crate::clients::software::Software;
 use crate::context::Context;
 use crate::records::Batch;
 use crate::topic::Topic;
@@ -26,33 +26,21 @@ const LONGEST_HANDOVER: Duration = Duration::from_millis(2500);
 
 /// From this version on, it is the client that pauses for a quota.
 const FIRST_PRODUCE_TO_PAUSE: i16 = 6;
-/// From its 2.3 on. Earlier versions are those of KafkaJS and aiokafka too, and only a `client.id` that is made up tells them apart.
-const PRODUCE_OF_KAFKA_PYTHON: i16 = 8;
 
 /// A write has been begun, or refused.
 pub(crate) fn on_write(cx: &mut Context, request: &ProduceRequest) {
     let (stay, software) = (&cx.connection.plain.stay, *lock(&cx.connection.client.software));
     if !stay.is_held()
-        && (software == Software::Java
-            || software == Software::Other && may_be_javas_kin(cx.version, &cx.client_id))
+        && (software == Software::Java || software == Software::Other && cx.version >= FIRST_PRODUCE_TO_PAUSE)
         && needs_order(request)
         && let Some(write) = &mut cx.write
     {
-        let write = std::mem::replace(write, Box::new(()));
-        *lock(&stay.write) = Some(Box::new((write, (cx.connection.keep_listening)())));
+        *lock(&stay.write) = Some(std::mem::replace(write, Box::new(())));
         stay.is_of_java.store(software == Software::Java, Relaxed);
     }
     if cx.write.is_some() && stay.is_held() {
         cx.write = Some(Box::new(stay.writes.clone()));
     }
-}
-
-fn may_be_javas_kin(version: i16, client_id: &str) -> bool {
-    let is_made_up = || {
-        is_kafka_pythons_id(client_id)
-            || client_id.strip_prefix("producer-").is_some_and(|it| it.parse::<u32>().is_ok())
-    };
-    version >= PRODUCE_OF_KAFKA_PYTHON || version >= FIRST_PRODUCE_TO_PAUSE && is_made_up()
 }
 
 pub(crate) fn may_be_moving_back(restarted_at: Instant) -> bool {

@@ -22,9 +22,9 @@ const EXIT: Duration = Duration::from_millis(1500);
 /// So it keeps a stopping node running, which stores all that comes, and has it pause as for a quota. Once it has nothing in
 /// flight it is hung up on.
 ///
-/// kafka-python and Java up to 2.3 do the same, but do not name themselves. They cannot be turned away before they write, so they
-/// are left connected, and paused, until the node ends. In case one does not pause, what it sends in the last second is treated
-/// as any other client's.
+/// kafka-python and Java up to 2.3 do the same, but do not name themselves, so every unnamed producer without an id is treated
+/// as one of them. They cannot be turned away before they write, so they are left connected, and paused, until the node ends.
+/// In case one does not pause, what it sends in the last second is treated as any other client's.
 #[derive(Default)]
 pub(crate) struct Stay {
     pub(super) write: Mutex<Option<Box<dyn Send + Sync>>>,

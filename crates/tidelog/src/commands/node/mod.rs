@@ -174,12 +174,11 @@ fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
             None => Err(TooLate::Stale),
         });
         let (gate, watched, upgraded) = (node.clone(), node.clone(), node.clone());
-        let (paused, listening) = (node.clone(), node.clone());
+        let paused = node.clone();
         let until_stopping = Box::pin(node.clone().until_stopping());
         let standing = Standing {
             until_stopping,
             patience,
-            keep_listening: Arc::new(move || listening.keep_listening()),
             has_just_paused: Arc::new(move || paused.has_just_paused()),
             is_cut_off: Box::new(move || watched.is_cut_off()),
             has_safeguards: Arc::new(move || upgraded.has_safeguards()),
