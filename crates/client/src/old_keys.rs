@@ -5,7 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::wire::{AdminChange, ClaimStep, Jump, Refusal, Reshard, ReshardOutcome, Writers};
+use tidelog_protocol::wire::{
+    AdminChange, ClaimStep, Jump, Refusal, Reshard, ReshardOutcome, SlotCall, Writers,
+};
 use tidelog_protocol::{KeyHash, PartitionId, RangeMap, Record, Slots, Stream};
 
 use crate::{AppendError, Client, Error, Reader, ReaderOptions, SlotClaim, SlotWriter};
@@ -110,7 +112,7 @@ impl Client {
         let writers = Writers { has_native: !native.0.is_empty(), has_strays: !strays.0.is_empty() };
         let claimer = Claimer { client: self, writer: self.slot_writer(), topic, slots, homes };
         let answers = claimer.claim(&[(ClaimStep::Leave, &native), (ClaimStep::Recall, &strays)]).await?;
-        claimer.tell(ClaimStep::NoteEnds, &ends.0).await?;
+        claimer.tell(SlotCall::NoteEnd, &ends.0).await?;
         claimer.revoke_claims(answers.taken_back).await?;
         let refused = answers.refused.all().count();
         // No claim is refused for one that Kafka's producers have taken since the cluster began to keep claims.
@@ -208,15 +210,18 @@ impl Claimer<'_> {
                 }
             }
         };
-        self.tell(ClaimStep::Revoke, &(0..self.slots.count()).map(|slot| (slot, vec![epoch])).collect()).await
+        self.tell(SlotCall::Revoke, &(0..self.slots.count()).map(|slot| (slot, vec![epoch])).collect()).await
     }
 
-    async fn tell(&self, step: ClaimStep, numbers: &BTreeMap<u32, Vec<u64>>) -> Result<(), Error> {
+    /// Tells each slot its numbers, from the last to the first, and each only once the one before is committed.
+    async fn tell(&self, call: fn(u64) -> SlotCall, numbers: &BTreeMap<u32, Vec<u64>>) -> Result<(), Error> {
         let timeout = self.client.options().call_timeout;
-        let calls =
-            numbers.iter().map(|(slot, it)| self.writer.tell(&self.topic, (*slot, it, step), timeout));
-        for call in Vec::from_iter(calls) {
-            call.await.map_err(|error| self.failure(error))?;
+        for round in 0..numbers.values().map(Vec::len).max().unwrap_or(0) {
+            let next =
+                numbers.iter().filter_map(|(slot, it)| Some((*slot, call(*it.iter().nth_back(round)?))));
+            for answer in Vec::from_iter(next.map(|it| self.writer.call(&self.topic, it, timeout))) {
+                answer.await.map_err(|error| self.failure(error))?;
+            }
         }
         Ok(())
     }

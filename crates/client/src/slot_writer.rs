@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tidelog_protocol::wire::{ClaimStep, Look, Sequence, Unheard};
+use tidelog_protocol::wire::{ClaimStep, Look, Sequence, SlotCall, Unheard};
 use tidelog_protocol::{KeyHash, PartitionId, Stream, StreamId};
 use tokio::sync::oneshot;
 
@@ -170,8 +170,7 @@ impl SlotWriter {
     ) -> Result<Vec<(u32, Unheard)>, AppendError> {
         let mut found = Vec::new();
         for slots in slots.chunks(LOOKS_AT_ONCE) {
-            let ask =
-                |&slot| (slot, self.tell(topic, (slot, &[producer, look.into()], ClaimStep::Look), timeout));
+            let ask = |&slot| (slot, self.call(topic, (slot, SlotCall::Look(producer, look)), timeout));
             for (slot, answer) in Vec::from_iter(slots.iter().map(ask)) {
                 match answer.await {
                     Ok(0) => {}
@@ -225,15 +224,10 @@ impl SlotWriter {
         }
     }
 
-    /// Makes a claim whose step takes numbers, and not keys. It goes ahead whether or not this is polled.
-    pub(crate) fn tell(
-        &self,
-        topic: &Stream,
-        what: (u32, &[u64], ClaimStep),
-        timeout: Duration,
-    ) -> Appending {
+    /// Makes a call that names no keys. It goes ahead whether or not this is polled.
+    pub(crate) fn call(&self, topic: &Stream, what: (u32, SlotCall), timeout: Duration) -> Appending {
         let (sender, receiver) = oneshot::channel();
-        self.driver.with(|Dispatcher(it), now| it.tell((sender, None), topic, what, now.instant + timeout));
+        self.driver.with(|Dispatcher(it), now| it.call((sender, None), topic, what, now.instant + timeout));
         Appending(receiver)
     }
 

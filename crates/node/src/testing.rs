@@ -34,10 +34,9 @@ pub fn batch(partition: u64) -> Batch<'static> {
         first_seq: 0,
         unsettled: 0,
         fresh: true,
-        for_slot: false,
-        follows_gaps: false,
+        follows_holes: false,
         wants_refused_keys: false,
-        claimed_in: None,
+        slot: None,
         records: b"records",
     }
 }

@@ -3,7 +3,8 @@
 use tidelog_golden::Formats;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::{
-    AckStatus, Batch, ClientFrame, Greeting, GroupKey, NodeFrame, Role, Tag, WriteAcks, Writes,
+    AckStatus, Batch, ClientFrame, Greeting, GroupKey, NodeFrame, Role, SlotAppend, SlotHeader, Tag,
+    WriteAcks, Writes,
 };
 use tidelog_protocol::{
     BlockWriter, Checkpoint, Digest, HashFunction, HashRange, HeaderBuf, KeyHash, PageWriter, PartitionId,
@@ -33,10 +34,9 @@ fn golden_formats_of_clients() {
         first_seq: 300,
         unsettled: 7,
         fresh: true,
-        for_slot: false,
-        follows_gaps: false,
+        follows_holes: false,
         wants_refused_keys: false,
-        claimed_in: None,
+        slot: None,
         records: &record,
     };
     let writes = |batch| Writes::one(ConnId(9), &batch);
@@ -46,15 +46,18 @@ fn golden_formats_of_clients() {
         .layout::<ClientFrame>("a frame from a client")
         .layout::<NodeFrame>("a frame to a client")
         .layout::<AckStatus>("an ack's status")
+        .layout::<SlotHeader>("the header of a batch for a slot")
         .bytes("a page", &page.finish(700).bytes)
         .bytes("a batch, after its connection", &writes(batch).encoded)
-        .bytes("a batch that follows gaps", &writes(Batch { follows_gaps: true, ..batch }).encoded)
+        .bytes("a batch that follows gaps", &writes(Batch { follows_holes: true, ..batch }).encoded)
         .bytes(
             "a batch that wants its refused keys",
             &writes(Batch { wants_refused_keys: true, ..batch }).encoded,
         )
-        .bytes("a batch that dates its claims", &writes(Batch { claimed_in: Some(300), ..batch }).encoded)
-        .bytes("a batch for a slot", &writes(Batch { fresh: false, for_slot: true, ..batch }).encoded)
+        .bytes(
+            "a batch for a slot",
+            &writes(Batch { fresh: false, slot: Some(SlotAppend::default().into()), ..batch }).encoded,
+        )
         .bytes("an ack that saves", &acks(saved))
         .bytes("any other ack", &acks(AckStatus::Busy))
         .check_wire("clients", Versions::OF_THIS_BUILD.newest.0);

@@ -166,7 +166,7 @@ impl Appender {
         if batch.stream != spec.stream {
             return Err(AckStatus::Invalid("the partition is of another stream".into()));
         }
-        if batch.for_slot {
+        if batch.slot.is_some() {
             return self.add_slot_batch(draft, batch, (spec, state), around);
         }
         let producer = batch.producer;
@@ -223,10 +223,10 @@ impl Appender {
                 marks::reached("filler took a number");
                 skipped.push((seq, Skip::Filler));
             } else if let Some(key_seq) = record.key_seq
-                && let Err(skip) = self.admit((&record, key_seq), batch.follows_gaps, draft, state)
+                && let Err(skip) = self.admit((&record, key_seq), batch.follows_holes, draft, state)
             {
                 marks::reached("key table turned a record away");
-                if skip == Skip::NoRoomForKey && !batch.follows_gaps {
+                if skip == Skip::NoRoomForKey && !batch.follows_holes {
                     self.last_refusals.insert(producer, seq);
                 }
                 skipped.push((seq, skip));
@@ -331,7 +331,7 @@ impl Appender {
     fn admit(
         &mut self,
         (&Record { hash, key, may_be_stored, .. }, key_seq): (&Record<'_>, u64),
-        follows_gap: bool,
+        follows_hole: bool,
         draft: &mut Draft,
         state: &State,
     ) -> Result<(), Skip> {
@@ -351,7 +351,7 @@ impl Appender {
             marks::reached("new key refused for want of memory");
             return Err(Skip::NoRoomForKey);
         }
-        if known.is_none() && follows_gap {
+        if known.is_none() && follows_hole {
             marks::reached("record was kept from being its key's first");
             return Err(Skip::NoRoomForKey);
         }
@@ -439,7 +439,7 @@ fn check(batch: &Batch<'_>, spec: &Spec) -> Result<(), &'static str> {
             return Err("a record's hash is not the hash of its key");
         }
         // Anywhere else, that field has a receipt.
-        if record.slot_offset.is_some() && (batch.for_slot || record.key_seq.is_some()) {
+        if record.slot_offset.is_some() && (batch.slot.is_some() || record.key_seq.is_some()) {
             return Err("only the leader gives a record its slot offset");
         }
         if record.explicit_hash && record.key_seq.is_some() {

@@ -86,7 +86,7 @@ impl Partitions {
         let id = batch.partition;
         Some(match map.standing(id) {
             Standing::Gone if map.stream(batch.stream).is_none() => AckStatus::StreamDeleted,
-            _ if batch.for_slot => {
+            _ if batch.slot.is_some() => {
                 AckStatus::Bounced { first_seq: batch.first_seq, routes: self.routes_for(batch, map) }
             }
             _ if let Some(next_seq) = self.replicas.get(id).and_then(|it| it.final_count(batch.producer)) => {

@@ -117,8 +117,8 @@ pub enum AckStatus {
     Behind,
     /// The batch is for a slot that has no row for its producer, and a replica has no memory for another.
     NoRoomForProducer,
-    /// The batch is for a slot, and [has unclaimed keys](super::Batch::has_unclaimed_keys), but native producers have come.
-    /// Or its keys were [claimed](super::Batch::claimed_in) before a loss.
+    /// The batch is for a slot, and [has unclaimed keys](super::SlotAppend::has_unclaimed_keys), but native producers have come.
+    /// Or its keys were [claimed](super::SlotAppend::claimed_in) before a loss.
     Unclaimed,
     /// The batch is for a slot, which cannot judge it until its producer has sent it again: see [`Caution`](super::Caution).
     Contested,

@@ -7,7 +7,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{Malformed, put_varint, take_field, take_varint};
+use super::SlotHeader;
+use crate::codec::{self, Malformed, put_varint, take_field, take_varint};
 use crate::net::ConnId;
 use crate::{PartitionId, ProducerId, StreamId, prefetch_room};
 
@@ -22,7 +23,7 @@ pub struct Tag(pub u32, pub u32);
 /// and costs far less than sending them again.
 ///
 /// ```text
-/// producer: 16 bytes | the other numbers, in order: varints | the flags: 1 byte | any `claimed_in`: varint | records: length, bytes
+/// producer: 16 bytes | the other numbers, in order: varints | the flags: 1 byte | any `slot`: postcard | records: length, bytes
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Batch<'a> {
@@ -43,17 +44,13 @@ pub struct Batch<'a> {
     pub unsettled: u32,
     /// Every lower number is known to be decided, and these records have never been sent before.
     pub fresh: bool,
-    /// Its records are all of one slot, and are stored whole or not at all. Its producer and its first number make a
-    /// [`Sequence`](super::Sequence), and its ack gives a slot offset.
-    pub for_slot: bool,
     /// Each of its records that has a `key_seq` follows one that may not be stored, and so must not be its key's first.
     /// It gets [`NoRoomForKey`](super::Skip::NoRoomForKey) instead. A build that does not know this flag ignores it.
-    pub follows_gaps: bool,
+    pub follows_holes: bool,
     /// Its sender can read [`KeysRefused`](super::AckStatus::KeysRefused). This flag is ignored likewise.
     pub wants_refused_keys: bool,
-    /// It is for a slot, and has keys that belong in others. They were [claimed](Batch::claimed_slot) from the partitions
-    /// that were open in this [epoch](super::Routes::epoch). Only a cluster that keeps claims can read it.
-    pub claimed_in: Option<u64>,
+    /// Present if the batch is for one slot of a topic, and so goes by Kafka's rules.
+    pub slot: Option<SlotHeader>,
     /// The encoded records, end to end.
     pub records: &'a [u8],
 }
@@ -71,10 +68,9 @@ impl<'a> Batch<'a> {
             first_seq,
             unsettled,
             fresh,
-            for_slot,
-            follows_gaps,
+            follows_holes,
             wants_refused_keys,
-            claimed_in,
+            slot,
             records,
         } = *self;
         out.extend_from_slice(&producer.0.to_le_bytes());
@@ -82,9 +78,11 @@ impl<'a> Batch<'a> {
         {
             put_varint(number, out);
         }
-        let flags = u8::from(fresh) | u8::from(for_slot) << 1 | u8::from(follows_gaps) << 2;
-        out.push(flags | u8::from(claimed_in.is_some()) << 3 | u8::from(wants_refused_keys) << 4);
-        claimed_in.into_iter().for_each(|epoch| put_varint(epoch, out));
+        let flags = u8::from(fresh) | u8::from(slot.is_some()) << 1 | u8::from(follows_holes) << 2;
+        out.push(flags | u8::from(wants_refused_keys) << 4);
+        if let Some(header) = &slot {
+            codec::encode_into(header, out);
+        }
         put_varint(records.len() as u64, out);
         out.extend_from_slice(records);
     }
@@ -107,10 +105,9 @@ impl<'a> Batch<'a> {
                 flags = take_varint(&mut rest)?;
                 flags & 1 != 0
             },
-            for_slot: flags & 2 != 0,
-            follows_gaps: flags & 4 != 0,
+            follows_holes: flags & 4 != 0,
             wants_refused_keys: flags & 16 != 0,
-            claimed_in: if flags & 8 != 0 { Some(take_varint(&mut rest)?) } else { None },
+            slot: if flags & 2 != 0 { Some(codec::take(&mut rest)?) } else { None },
             records: take_field(&mut rest)?,
         };
         *bytes = rest;

@@ -2,11 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use tidelog_protocol::wire::{AckStatus, Batch, ClaimStep};
-use tidelog_protocol::{KeyHash, Record, Records, Slots, codec, marks};
+use tidelog_protocol::wire::{AckStatus, Batch, ClaimStep, SlotAppend, SlotCall};
+use tidelog_protocol::{KeyHash, Record, Records, Slots, marks};
 
 use super::placer::{Change, MAY_BE_FORGOTTEN, NOT_FOR_NATIVE_PRODUCERS, Placer, Side, Stage};
-use super::slot::MAX_JUMPS;
 use super::{Drafting, SlotTable};
 
 /// The most that one ack names.
@@ -38,7 +37,7 @@ impl Claims {
     /// Answers a gateway. There is no answer while the cluster cannot keep it.
     pub(super) fn claim(
         &mut self,
-        (slot, batch): (u32, &Batch<'_>),
+        (slot, call, batch): (u32, SlotCall, &Batch<'_>),
         (slots, table): (Slots, &SlotTable),
         drafting: Drafting<'_>,
     ) -> Result<Option<u64>, AckStatus> {
@@ -49,19 +48,24 @@ impl Claims {
         if !self.begin(table, drafting.has_safeguards) {
             return Ok(None);
         }
-        let step = ClaimStep::of(batch);
-        let records = || Records(batch.records).flatten().map(|(record, _)| record);
-        let mut numbers = records().filter_map(|it| codec::decode::<u64>(it.value).ok());
-        if step == ClaimStep::Look {
-            return Ok(Some(0));
-        }
-        if step == ClaimStep::Revoke {
-            let epoch = numbers.next().filter(|it| *it <= drafting.epoch).ok_or(AckStatus::Busy)?;
-            if self.placer(slot).last_loss < epoch {
-                self.change(Change::Loss(epoch));
+        let step = match call {
+            SlotCall::Claim(step) => step,
+            SlotCall::Look(..) => return Ok(Some(0)),
+            SlotCall::Revoke(epoch) if epoch > drafting.epoch => return Err(AckStatus::Busy),
+            SlotCall::Revoke(epoch) => {
+                if self.placer(slot).last_loss < epoch {
+                    self.change(Change::Loss(epoch));
+                }
+                return Ok(Some(ClaimStep::TAKEN));
             }
-            return Ok(Some(ClaimStep::TAKEN));
-        }
+            SlotCall::NoteEnd(end) => {
+                if table.slot(slot).vague_jump_after(end).is_some() {
+                    self.change(Change::Ended(slot, end));
+                }
+                return Ok(Some(ClaimStep::TAKEN));
+            }
+        };
+        let records = || Records(batch.records).flatten().map(|(record, _)| record);
         if step == ClaimStep::Reclaim {
             let may_lack_strays = drafting.is_unread || drafting.forgotten_writers.has_strays;
             let is_free = |it: &Record<'_>| may_lack_strays && !(drafting.has_key)(it.key);
@@ -69,11 +73,6 @@ impl Claims {
             let placer = self.placer(slot);
             let is_theirs = |it: Record<'_>| is_free(&it) && placer.has(Side::Kafka, it.hash);
             return records().all(is_theirs).then_some(Some(ClaimStep::TAKEN)).ok_or(AckStatus::Behind);
-        }
-        if step == ClaimStep::NoteEnds {
-            let ends = numbers.filter(|end| table.slot(slot).vague_jump_after(*end).is_some());
-            ends.take(MAX_JUMPS).for_each(|end| self.change(Change::Ended(slot, end)));
-            return Ok(Some(ClaimStep::TAKEN));
         }
         if step == ClaimStep::Leave {
             // A read names only a list's worth. So it may spill only if the slot knows all the others anyway.
@@ -133,16 +132,16 @@ impl Claims {
     /// Lists the strays of a batch that is about to be stored in `slot`.
     pub(super) fn admit_strays(
         &mut self,
-        (slot, batch): (u32, &Batch<'_>),
+        (slot, batch, append): (u32, &Batch<'_>, SlotAppend),
         (slots, table): (Slots, &SlotTable),
         drafting: Drafting<'_>,
     ) -> Result<(), AckStatus> {
-        let is_unclaimed = batch.has_unclaimed_keys();
+        let is_unclaimed = append.has_unclaimed_keys;
         if !self.begin(table, drafting.has_safeguards) {
             // A client's word is no proof of the cluster's version. If it is true, this node will soon hear so.
             return if is_unclaimed { Err(AckStatus::Busy) } else { Ok(()) };
         }
-        if batch.claimed_in.is_some_and(|epoch| epoch < self.placer(slot).last_loss) {
+        if append.claimed_in.is_some_and(|epoch| epoch < self.placer(slot).last_loss) {
             return Err(AckStatus::Unclaimed);
         }
         match self.placer(slot).stage {

@@ -37,7 +37,7 @@ mod tests {
     use tidelog_protocol::wire::{AckStatus, Batch, Caution, Library};
 
     use super::*;
-    use crate::slots::placer::tests::{Partition, batch, partition, record_in, spec, vans};
+    use crate::slots::placer::tests::{Partition, cautious, partition, record_in, spec, vans};
 
     /// Its serial, its number, and which van's record it has.
     type Sent = (u32, u64, usize);
@@ -46,21 +46,25 @@ mod tests {
     /// What a new leader answers to requests that each follow a contest. No two have the same round in their tags.
     fn lead(partition: &mut Partition, requests: &[Sent]) -> Vec<Result<u64, AckStatus>> {
         partition.entry(|stamper, table, drafting| {
-            let answer =
-                |(round, &(serial, first_seq, van)): (u32, &Sent)| {
-                    let record = record_in(0, &vans(3)[van]);
-                    let batch = Batch { tag: Tag(round, serial), first_seq, ..batch(&record) }.with_caution(
+            let answer = |(round, &(serial, first_seq, van)): (u32, &Sent)| {
+                let record = record_in(0, &vans(3)[van]);
+                let batch = Batch {
+                    tag: Tag(round, serial),
+                    first_seq,
+                    ..cautious(
+                        &record,
                         Caution { follows_a_contest: true, library: Library::KafkaJs, ..Caution::default() },
-                    );
-                    let placement = stamper.place(&batch, (&spec(), table), drafting)?;
-                    if placement.is_new {
-                        stamper.stamp(0, table);
-                    }
-                    match placement.status {
-                        AckStatus::Committed { first_offset, .. } => Ok(first_offset),
-                        other => Err(other),
-                    }
+                    )
                 };
+                let placement = stamper.place(&batch, (&spec(), table), drafting)?;
+                if placement.is_new {
+                    stamper.stamp(0, table);
+                }
+                match placement.status {
+                    AckStatus::Committed { first_offset, .. } => Ok(first_offset),
+                    other => Err(other),
+                }
+            };
             (0..).zip(requests).map(answer).collect()
         })
     }

@@ -1,9 +1,10 @@
 //! A leader's view of its slots: the committed table, and its own entries that are in flight.
 
 use tidelog_protocol::wire::{
-    AckStatus, Batch, Caution, ClaimStep, Jump, Library, Look, Sequence, Times, Writers,
+    AckStatus, Batch, Caution, Jump, Library, Look, Sequence, SlotAppend, SlotCall, SlotHeader, SlotTask,
+    Times, Writers,
 };
-use tidelog_protocol::{FastMap, Record, Records, Slots, Timestamp, codec, marks};
+use tidelog_protocol::{FastMap, Record, Records, Slots, Timestamp, marks};
 
 use super::after_loss::{AfterLoss, Attempt};
 use super::checks::{Check, Contents, Logged, Proof, Taken};
@@ -89,7 +90,37 @@ impl Stamper {
         (spec, table): (&Spec, &SlotTable),
         drafting: Drafting<'_>,
     ) -> Result<Placement, AckStatus> {
-        let sequence = Sequence::of(batch);
+        let SlotHeader { owner, task } = batch.slot.expect("the batch is for a slot");
+        let (slot, call) = match task {
+            SlotTask::Append(append) => {
+                return self.place_records((batch, owner, append), (spec, table), drafting);
+            }
+            SlotTask::Call(slot, call) => (slot, call),
+        };
+        let answered = |answer: Option<u64>| AckStatus::Committed {
+            first_seq: 0,
+            next_seq: answer.is_some().into(),
+            first_offset: answer.unwrap_or(0),
+            skipped: Vec::new(),
+        };
+        let status = match self.claims.claim((slot, call, batch), (slots_of(spec)?, table), drafting) {
+            Ok(Some(_)) if let SlotCall::Look(producer, look) = call => {
+                answered(Some(self.look(((slot as u16, producer, owner), look), table, drafting)?))
+            }
+            Ok(answer) => answered(answer),
+            // A refusal waits for the entry too, since its cause may be in flight.
+            Err(refusal) => refusal,
+        };
+        Ok(Placement { status, is_new: false, left_out: 0 })
+    }
+
+    fn place_records(
+        &mut self,
+        (batch, owner, append): (&Batch<'_>, u32, SlotAppend),
+        (spec, table): (&Spec, &SlotTable),
+        drafting: Drafting<'_>,
+    ) -> Result<Placement, AckStatus> {
+        let sequence = Sequence::of(batch.producer, append.producer_epoch, batch.first_seq);
         let committed = |first_offset, next: u32| AckStatus::Committed {
             first_seq: sequence.first.into(),
             next_seq: next.into(),
@@ -97,28 +128,17 @@ impl Stamper {
             skipped: Vec::new(),
         };
         let said = |status| Ok(Placement { status, is_new: false, left_out: 0 });
-        if batch.is_probe() && batch.claimed_slot().is_none() {
+        if batch.is_probe() {
             return said(committed(0, sequence.first));
         }
-        let invalid = |why: &str| AckStatus::Invalid(why.into());
-        let slots = spec.hash.slots().ok_or_else(|| invalid("the stream is not a topic"))?;
-        if let Some(slot) = batch.claimed_slot() {
-            // A refusal waits for the entry too, since its cause may be in flight.
-            return said(match self.claims.claim((slot, batch), (slots, table), drafting) {
-                Ok(Some(_)) if ClaimStep::of(batch) == ClaimStep::Look => {
-                    committed(self.look((slot, batch), table, drafting)?, sequence.first + 1)
-                }
-                Ok(answer) => committed(answer.unwrap_or(0), sequence.first + u32::from(answer.is_some())),
-                Err(refusal) => refusal,
-            });
-        }
-        let (slot, count) = measure(batch, slots).map_err(invalid)?;
+        let slots = slots_of(spec)?;
+        let (slot, count) = measure(batch, slots).map_err(|why| AckStatus::Invalid(why.into()))?;
         let row = |owner| self.row((slot as u16, sequence.producer, owner), table);
         // Whoever goes on from a row that has no owner gets a copy of it.
-        let known = row(batch.owner()).or_else(|| row(0)).cloned();
+        let known = row(owner).or_else(|| row(0)).cloned();
         let forgotten = || table.slot(slot).forgotten.max(spec.forgotten_producers.lowest(slots.range(slot)));
         let (row_key, draft, caution) =
-            ((slot as u16, sequence.producer, batch.owner()), drafting.number, batch.caution());
+            ((slot as u16, sequence.producer, owner), drafting.number, append.caution);
         // A gateway never uses its own numbers twice.
         let contents =
             if sequence.is_issued() { Contents::of(batch.records, caution) } else { Contents::default() };
@@ -229,7 +249,7 @@ impl Stamper {
         // An earlier leader may have heard of the version before this node has.
         let may_check = drafting.has_safeguards || known.as_ref().is_some_and(Row::has_checks);
         let check = Check {
-            owner: batch.owner(),
+            owner,
             proof: Proof::Contents(contents),
             connection: caution.connection,
             second: second_of(drafting.wall),
@@ -252,7 +272,7 @@ impl Stamper {
             });
         }
         if is_new {
-            self.claims.admit_strays((slot, batch), (slots, table), drafting)?;
+            self.claims.admit_strays((slot, batch, append), (slots, table), drafting)?;
             self.after_loss.on_stored(row_key);
         }
         let row = self.note(&row, row_key, request).unwrap_or(row);
@@ -263,20 +283,16 @@ impl Stamper {
         Ok(Placement { status, is_new, left_out })
     }
 
-    /// Answers a [`ClaimStep::Look`]. A batch that is still in flight counts.
+    /// Answers a [`SlotCall::Look`]. A batch that is still in flight counts.
     fn look(
         &mut self,
-        (slot, batch): (u32, &Batch<'_>),
+        (key, look): (RowKey, Look),
         table: &SlotTable,
         drafting: Drafting<'_>,
     ) -> Result<u64, AckStatus> {
-        let mut numbers =
-            Records(batch.records).flatten().filter_map(|(it, _)| codec::decode::<u64>(it.value).ok());
-        let (look, producer) = numbers.next().zip(numbers.next()).unwrap_or_default();
-        let key = (slot as u16, producer, batch.owner());
         let turns_key = turns::key_of(key);
         let last = self.row(turns_key, table).map_or(0, |it| it.rank().0);
-        match look.into() {
+        match look {
             Look::Turn => return Ok(last),
             Look::Begin(_) if last == 0 && drafting.refuses_new_rows => {
                 return Err(AckStatus::NoRoomForProducer);
@@ -287,7 +303,7 @@ impl Stamper {
             }
             _ => {}
         }
-        Ok(self.row(key, table).and_then(|it| it.unheard(look.into())).map_or(0, |it| it.0))
+        Ok(self.row(key, table).and_then(|it| it.unheard(look)).map_or(0, |it| it.0))
     }
 
     fn row<'a>(&'a self, key: RowKey, table: &'a SlotTable) -> Option<&'a Row> {
@@ -318,6 +334,10 @@ impl Stamper {
     }
 }
 
+fn slots_of(spec: &Spec) -> Result<Slots, AckStatus> {
+    spec.hash.slots().ok_or_else(|| AckStatus::Invalid("the stream is not a topic".into()))
+}
+
 /// The batch's slot, and how many records it has. Each must take the next offset, so none may be skipped.
 fn measure(batch: &Batch<'_>, slots: Slots) -> Result<(u32, u32), &'static str> {
     let (mut slot, mut count) = (None, 0);
@@ -337,15 +357,18 @@ mod tests {
 
     use super::*;
     use crate::Heir;
-    use crate::slots::placer::tests::{Partition, batch, partition, record_in, spec, vans};
+    use crate::slots::placer::tests::{Partition, cautious, partition, record_in, spec, vans};
 
     /// How many of a hundred producers have this van's record stored under this number.
     fn count_stored(partition: &mut Partition, (first_seq, van): (u64, &str), is_full: bool) -> usize {
         let record = record_in(0, van);
         partition.entry(|stamper, table, drafting| {
             let is_stored = |id: &u128| {
-                let batch = Batch { producer: ProducerId(*id), first_seq, ..batch(&record) }
-                    .with_caution(Caution { library: Library::KafkaJs, ..Caution::default() });
+                let batch = Batch {
+                    producer: ProducerId(*id),
+                    first_seq,
+                    ..cautious(&record, Caution { library: Library::KafkaJs, ..Caution::default() })
+                };
                 let placed = stamper.place(
                     &batch,
                     (&spec(), table),
@@ -365,7 +388,7 @@ mod tests {
                 (record_in(0, van), Caution { library: Library::KafkaJs, ..Caution::default() });
             partition.entry(|stamper, table, drafting| {
                 let drafting = Drafting { wall: Timestamp(1000 * second), ..drafting };
-                let placed = stamper.place(&batch(&record).with_caution(caution), (&spec(), table), drafting);
+                let placed = stamper.place(&cautious(&record, caution), (&spec(), table), drafting);
                 placed.is_ok_and(|it| it.is_new).then(|| stamper.stamp(0, table)).is_some()
             })
         };
@@ -387,8 +410,11 @@ mod tests {
         let clients =
             [(1, Library::Librdkafka), (2, Library::KafkaJs), (3, Library::Java), (4, Library::Other)];
         let are_stored = clients.map(|(id, library)| {
-            let batch = Batch { producer: ProducerId(id), first_seq: 5, ..batch(&record) }
-                .with_caution(Caution { library, ..Caution::default() });
+            let batch = Batch {
+                producer: ProducerId(id),
+                first_seq: 5,
+                ..cautious(&record, Caution { library, ..Caution::default() })
+            };
             heir.entry(|stamper, table, drafting| stamper.place(&batch, (&spec, table), drafting).is_ok())
         });
         assert_eq!(are_stored, [true, true, false, false]);

@@ -17,10 +17,9 @@ pub(super) fn key_of((slot, producer, owner): RowKey) -> RowKey {
 
 #[cfg(test)]
 mod tests {
-    use tidelog_protocol::wire::{AckStatus, Batch, Caution, ClaimStep, Library, Look};
-    use tidelog_protocol::{KeyHash, Record, codec};
+    use tidelog_protocol::wire::{AckStatus, Batch, Caution, Library, Look, SlotCall};
 
-    use crate::slots::placer::tests::{Partition, batch, partition, record_in, spec, vans};
+    use crate::slots::placer::tests::{Partition, call, cautious, partition, record_in, spec, vans};
 
     fn answer(partition: &mut Partition, batch: Batch<'_>) -> Result<u64, AckStatus> {
         partition.entry(|stamper, table, drafting| {
@@ -34,18 +33,14 @@ mod tests {
     }
 
     fn look(partition: &mut Partition, look: Look) -> u64 {
-        let mut records = Vec::new();
-        for value in [look.into(), 7u64].map(|it| codec::encode(&it)) {
-            Record::new(KeyHash(0), &[], &value).encode_into(&mut records);
-        }
-        answer(partition, Batch { first_seq: ClaimStep::Look as u64, ..batch(&records).claiming(0) }).unwrap()
+        answer(partition, call(SlotCall::Look(7, look), &[])).unwrap()
     }
 
     fn send(partition: &mut Partition, first_seq: u64, turn: u64) -> Result<u64, AckStatus> {
         let caution =
             Caution { library: Library::KafkaJs, request: Some(1), turn: turn as u16, ..Caution::default() };
         let record = record_in(0, &vans(3)[first_seq as usize]);
-        answer(partition, Batch { first_seq, ..batch(&record) }.with_caution(caution))
+        answer(partition, Batch { first_seq, ..cautious(&record, caution) })
     }
 
     #[test]

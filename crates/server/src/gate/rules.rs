@@ -7,7 +7,7 @@ use tidelog_control::{Map, Standing};
 use tidelog_protocol::wire::kafka_group::{Action, Rights};
 use tidelog_protocol::wire::{
     Ack, AckStatus, Acks, AdminChange, AdminRequest, Batch, Batches, ClaimStep, ClientFrame, GroupChange,
-    GroupRequest, NodeFrame, Push, Refusal, Request,
+    GroupRequest, NodeFrame, Push, Refusal, Request, SlotCall, SlotTask,
 };
 use tidelog_protocol::{Credential, CredentialId, Instant, KinesisChange, PartitionId, Right, StreamId};
 
@@ -62,12 +62,11 @@ impl<'a> Bearer<'a> {
         let (mut allowed, mut acks) = (Vec::new(), Vec::new());
         for (batch, _) in batches.iter().flatten() {
             match self.admit_batch(&batch) {
-                Ok(()) if batch.for_slot => allowed.push(batch.owned_by(self.id)),
-                Ok(()) => allowed.push(batch),
+                Ok(()) => allowed.push(Batch { slot: batch.slot.map(|it| it.owned_by(self.id)), ..batch }),
                 Err(status) => acks.push(Ack { tag: batch.tag, status }),
             }
         }
-        self.has_changed_batches = !acks.is_empty() || allowed.iter().any(|batch| batch.for_slot);
+        self.has_changed_batches = !acks.is_empty() || allowed.iter().any(|batch| batch.slot.is_some());
         if self.has_changed_batches {
             *batches = allowed.into_iter().collect();
         }
@@ -262,8 +261,8 @@ impl<'a> Bearer<'a> {
 
 /// Whether it is a claim that only the read of a topic's old keys makes. A slot takes those on trust.
 fn tells_of_a_read(batch: &Batch<'_>) -> bool {
-    let is_a_gateways = matches!(ClaimStep::of(batch), ClaimStep::Ask | ClaimStep::Take | ClaimStep::Confirm);
-    batch.for_slot && batch.claimed_slot().is_some() && !is_a_gateways
+    let Some(SlotTask::Call(_, call)) = batch.slot.map(|it| it.task) else { return false };
+    !matches!(call, SlotCall::Claim(ClaimStep::Ask | ClaimStep::Take | ClaimStep::Confirm))
 }
 
 fn right_for(action: &Action) -> Right {

@@ -7,7 +7,7 @@ use base64::engine::general_purpose::STANDARD;
 use serde::Serialize;
 use tidelog_protocol::wire::{
     AckStatus, AdminRequest, Batch, CallId, ClaimStep, ClientFrame, Greeting, GroupChange, GroupKey,
-    GroupRequest, NodeFrame, Refusal, Request, Role, Subscription, SubscriptionId, Tag,
+    GroupRequest, NodeFrame, Refusal, Request, Role, SlotCall, SlotHeader, Subscription, SubscriptionId, Tag,
 };
 use tidelog_protocol::{
     HashFunction, HashRange, Hidden, PartitionId, ProducerId, RangeMap, Record, StreamId, frame,
@@ -99,10 +99,9 @@ fn a_client_cannot_reach_another_stream_by_naming_its_partition() {
         first_seq: 0,
         unsettled: 0,
         fresh: true,
-        for_slot: false,
-        follows_gaps: false,
+        follows_holes: false,
         wants_refused_keys: false,
-        claimed_in: None,
+        slot: None,
         records: &records,
     };
     let subscription =
@@ -118,7 +117,7 @@ fn a_client_cannot_reach_another_stream_by_naming_its_partition() {
 
 #[test]
 fn only_the_clusters_administrator_may_tell_a_slot_what_a_read_has_found() {
-    use ClaimStep::{Ask, Confirm, Leave, NoteEnds, Recall, Reclaim, Revoke, Take};
+    use ClaimStep::{Ask, Confirm, Leave, Recall, Reclaim, Take};
     let cluster = secured(1);
     cluster.tidelog("stream create t --slots 2 --partitions 1 --replicas 1").succeeds();
     let (gateway, ops) = (issue(&cluster, "gateway", "--produce t"), issue(&cluster, "ops", "--admin *"));
@@ -133,25 +132,28 @@ fn only_the_clusters_administrator_may_tell_a_slot_what_a_read_has_found() {
         first_seq: 0,
         unsettled: 0,
         fresh: true,
-        for_slot: false,
-        follows_gaps: false,
+        follows_holes: false,
         wants_refused_keys: false,
-        claimed_in: None,
+        slot: None,
         records: &[],
     };
-    let is_denied = |credentials, step, for_slot| {
-        let batch = Batch { first_seq: step as u64, for_slot, ..native.claiming(0) };
+    let is_denied = |credentials, call: Option<SlotCall>| {
+        let batch = Batch { slot: call.map(|it| SlotHeader::of_call(0, it)), ..native };
         let mut connection = Connection::open(&cluster.nodes()[0].listen, credentials).unwrap();
         connection.send(&ClientFrame::Produce([batch].into_iter().collect())).unwrap();
         let Ok(NodeFrame::Acks(acks)) = connection.receive() else { panic!("no acks came") };
         acks.iter().any(|ack| matches!(ack.status, AckStatus::Denied(_)))
     };
-    for step in [NoteEnds, Leave, Recall, Reclaim, Revoke] {
-        assert!(is_denied(&gateway, step, true), "a writer may send {step:?}");
-        assert!(!is_denied(&ops, step, true));
-        assert!(!is_denied(&gateway, step, false), "a native producer's id may have any bits");
+    for step in [Leave, Recall, Reclaim]
+        .map(SlotCall::Claim)
+        .into_iter()
+        .chain([SlotCall::NoteEnd(1), SlotCall::Revoke(0)])
+    {
+        assert!(is_denied(&gateway, Some(step)), "a writer may send {step:?}");
+        assert!(!is_denied(&ops, Some(step)));
     }
-    assert!([Ask, Take, Confirm].into_iter().all(|step| !is_denied(&gateway, step, true)));
+    assert!(!is_denied(&gateway, None));
+    assert!([Ask, Take, Confirm].into_iter().all(|step| !is_denied(&gateway, Some(SlotCall::Claim(step)))));
     run_as(&cluster, "ops", "upgrade --to 3").succeeds();
 }
 

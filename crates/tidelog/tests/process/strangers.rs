@@ -72,10 +72,9 @@ fn expect_only_ours_stored(ours: &TestCluster, others: &[(&str, StreamId)]) {
             first_seq: 0,
             unsettled: 0,
             fresh: true,
-            for_slot: false,
-            follows_gaps: false,
+            follows_holes: false,
             wants_refused_keys: false,
-            claimed_in: None,
+            slot: None,
             records: &records,
         };
         frame::write(&ClientFrame::Produce([batch].into_iter().collect()), &mut bytes);

@@ -110,10 +110,9 @@ impl<T> Pool<T> {
             first_seq,
             unsettled,
             fresh,
-            for_slot: false,
-            follows_gaps: follows_holes,
+            follows_holes,
             wants_refused_keys,
-            claimed_in: None,
+            slot: None,
             records,
         }
     }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidelog_protocol::frame::MAX_REQUEST_BYTES;
-use tidelog_protocol::wire::Caution;
-use tidelog_protocol::{KeyHash, PartitionId, Record, Records, Slots, codec};
+use tidelog_protocol::wire::{Caution, SlotCall};
+use tidelog_protocol::{KeyHash, PartitionId, Record, Records, Slots};
 
 /// With whatever else is in its frame, a batch must stay under a node's limit.
 const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES - (512 << 10);
@@ -18,6 +18,8 @@ pub struct SlotBatch {
     strays: Vec<KeyHash>,
     pub(super) has_unclaimed_keys: bool,
     pub(super) claimed_in: Option<u64>,
+    /// What its slot is asked, if it is not to be stored.
+    pub(super) call: Option<SlotCall>,
     /// If it is a claim, no older partition's answer counts.
     pub(super) home: PartitionId,
     /// What its slot is not to guess, if it has a sequence.
@@ -93,6 +95,7 @@ impl SlotBatch {
             strays: Vec::new(),
             has_unclaimed_keys: false,
             claimed_in: None,
+            call: None,
             home: PartitionId(0),
             caution: Caution::default(),
             encoded: Vec::new(),
@@ -161,15 +164,6 @@ impl SlotBatch {
         self.home = home;
         for (hash, key) in keys {
             Record { explicit_hash: true, ..Record::new(*hash, key, &[]) }.encode_into(&mut self.encoded);
-        }
-        self
-    }
-
-    /// The same for some numbers, last first.
-    pub(super) fn naming_numbers(mut self, numbers: &[u64]) -> Self {
-        let hash = self.slots.range(self.slot).first();
-        for value in numbers.iter().rev().map(codec::encode) {
-            Record { explicit_hash: true, ..Record::new(hash, &[], &value) }.encode_into(&mut self.encoded);
         }
         self
     }

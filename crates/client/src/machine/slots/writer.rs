@@ -8,9 +8,10 @@ use rand::Rng;
 use tidelog_protocol::net::{ConnId, Endpoint, Network};
 use tidelog_protocol::timing::{ACK_TIMEOUT, POLL, RECENT};
 use tidelog_protocol::wire::{
-    Ack, AckStatus, Acks, Batch, Batches, ClaimStep, ClientFrame, NodeFrame, Refusal, Sequence, Tag,
+    Ack, AckStatus, Acks, Batch, Batches, ClaimStep, ClientFrame, NodeFrame, Refusal, Sequence, SlotAppend,
+    SlotCall, SlotHeader, Tag,
 };
-use tidelog_protocol::{FastMap, Instant, KeyHash, Now, PartitionId, Slots, Stream, StreamId};
+use tidelog_protocol::{FastMap, Instant, KeyHash, Now, PartitionId, ProducerId, Slots, Stream, StreamId};
 
 use super::holes::{Holes, Place};
 use super::queue::{Outcomes, Queue};
@@ -23,6 +24,8 @@ use crate::machine::Endpoints;
 const FRAME_BYTES: usize = 256 << 10;
 /// Behind more than this, batches wait in their queues, where they can still be rerouted or given up.
 const MAX_BACKLOG_BYTES: usize = 1 << 20;
+/// Calls are queued as one producer's, so that they are settled in order.
+const NOBODYS: Sequence = Sequence { producer: 0, epoch: 0, first: 0 };
 
 /// The state machine of a [`SlotWriter`](crate::SlotWriter). `T` is the caller's token, which comes back with each
 /// answer.
@@ -152,33 +155,28 @@ impl<T> SlotWriter<T> {
     ) {
         let slots =
             stream.hash.slots().filter(|slots| keys.iter().all(|(hash, _)| slots.of_hash(*hash) == slot));
-        let Some((slots, empty)) = slots.and_then(|it| Some((it, SlotBatch::new(it, slot)?))) else {
+        let Some((slots, mut empty)) = slots.and_then(|it| Some((it, SlotBatch::new(it, slot)?))) else {
             return self.outcomes.answers.push_back((
                 token,
                 Err(AppendError::Invalid("no such slot, or the keys are not its own".into())),
             ));
         };
-        let nobodys = Sequence { producer: 0, epoch: 0, first: step as u32 };
-        self.enqueue(token, (stream, slots), (empty.naming(keys, home), Some(nobodys)), deadline);
+        empty.call = Some(SlotCall::Claim(step));
+        self.enqueue(token, (stream, slots), (empty.naming(keys, home), Some(NOBODYS)), deadline);
     }
 
-    /// Makes a claim whose step takes numbers, and not keys.
-    pub fn tell(
-        &mut self,
-        token: T,
-        stream: &Stream,
-        (slot, numbers, step): (u32, &[u64], ClaimStep),
-        deadline: Instant,
-    ) {
-        let Some((slots, empty)) = stream.hash.slots().and_then(|it| Some((it, SlotBatch::new(it, slot)?)))
+    /// Makes a call that names no keys.
+    pub fn call(&mut self, token: T, stream: &Stream, (slot, call): (u32, SlotCall), deadline: Instant) {
+        let Some((slots, mut empty)) =
+            stream.hash.slots().and_then(|it| Some((it, SlotBatch::new(it, slot)?)))
         else {
             return self
                 .outcomes
                 .answers
                 .push_back((token, Err(AppendError::Invalid("no such slot".into()))));
         };
-        let nobodys = Sequence { producer: 0, epoch: 0, first: step as u32 };
-        self.enqueue(token, (stream, slots), (empty.naming_numbers(numbers), Some(nobodys)), deadline);
+        empty.call = Some(call);
+        self.enqueue(token, (stream, slots), (empty, Some(NOBODYS)), deadline);
     }
 
     /// None of this [keeper](SlotBatch::keeper)'s batches for the slot is given up before `until`, whatever its deadline.
@@ -461,16 +459,21 @@ impl<T> SlotWriter<T> {
             while bytes < FRAME_BYTES
                 && let Some((pending, serial, follows)) = queue.next_to_send(now)
             {
-                let (producer, first_seq) = (pending.sequence.producer_id(), pending.sequence.first.into());
+                let (producer, first_seq) =
+                    (ProducerId(pending.sequence.producer.into()), pending.sequence.first.into());
                 let (tag, records) =
                     (Subject { queue: id, round, serial: Some(serial) }.tag(), &pending.records);
                 let unsettled = (follows || self.outcomes.holes.may_be_below(place, pending.sequence)).into();
-                let claimed_in = pending.claimed_in;
-                let batch = Batch { tag, producer, first_seq, unsettled, claimed_in, records, ..empty };
-                let batch = match pending.count {
-                    0 => batch.claiming(place.slot),
-                    _ => batch.with_caution(pending.caution).with_unclaimed_keys(pending.has_unclaimed_keys),
-                };
+                let slot = Some(match pending.call {
+                    Some(call) => SlotHeader::of_call(place.slot, call),
+                    None => SlotHeader::from(SlotAppend {
+                        producer_epoch: pending.sequence.epoch,
+                        caution: pending.caution,
+                        has_unclaimed_keys: pending.has_unclaimed_keys,
+                        claimed_in: pending.claimed_in,
+                    }),
+                });
+                let batch = Batch { tag, producer, first_seq, unsettled, slot, records, ..empty };
                 frames.add(conn, &batch, net);
                 bytes += records.len();
             }
@@ -490,17 +493,16 @@ fn list<T>(listed: &mut VecDeque<QueueId>, id: QueueId, queue: &mut Queue<T>) {
 fn probe<T>(id: QueueId, queue: &Queue<T>, routing: &Routing) -> Batch<'static> {
     Batch {
         tag: Subject { queue: id, round: queue.round, serial: None }.tag(),
-        producer: tidelog_protocol::ProducerId(0),
+        producer: ProducerId(0),
         stream: routing.stream,
         partition: queue.partition,
         epoch: routing.epoch,
         first_seq: 0,
         unsettled: 0,
         fresh: false,
-        for_slot: true,
-        follows_gaps: false,
+        follows_holes: false,
         wants_refused_keys: false,
-        claimed_in: None,
+        slot: Some(SlotAppend::default().into()),
         records: &[],
     }
 }

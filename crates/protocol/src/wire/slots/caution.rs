@@ -1,7 +1,9 @@
 //! What a gateway tells a slot about a batch's producer.
 
+use serde::{Deserialize, Serialize};
+
 /// What a gateway knows of a batch that its numbers and records do not say.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Caution {
     /// If it begins an epoch with records that its producer may have had no answer for, it gets
     /// [`MayBeStored`](crate::wire::AckStatus::MayBeStored).
@@ -24,11 +26,10 @@ pub struct Caution {
     pub may_be_sent_twice: bool,
     /// Stands for its producer's connection, for as long as every batch there has had a definite answer. Zero is unknown.
     pub connection: u32,
-    /// Stands for all that its request has for the topic, if KafkaJS may spread that over other slots at its next try. It takes
-    /// the place of the connection. If it `may_be_sent_twice`, [some of its bits](Self::CONNECTION_IN_REQUEST) stand for that.
+    /// Stands for all that its request has for the topic, if KafkaJS may spread that over other slots at its next try. The
+    /// connection is then zero. If it `may_be_sent_twice`, [some of its bits](Self::CONNECTION_IN_REQUEST) stand for that.
     pub request: Option<u32>,
     /// With a request, the low bits of its connection's [turn](super::Look::Begin), or zero for its producer's first connection.
-    /// It takes the place of the epoch, which KafkaJS never raises.
     pub turn: u16,
 }
 
@@ -46,7 +47,7 @@ impl Caution {
 }
 
 /// The clients for which a slot's rules make an exception, each with the facts that allow it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Library {
     /// It may overtake itself, and cut its records into other batches.
     #[default]
@@ -64,19 +65,14 @@ pub enum Library {
     KafkaJs,
 }
 
-impl Library {
-    pub(super) const ALL: [Self; 6] =
-        [Self::Other, Self::Java, Self::Librdkafka, Self::Franz, Self::Sarama, Self::KafkaJs];
-}
-
 /// Where the times of a batch's records come from.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Times {
     /// They are part of the records.
     #[default]
-    Own = 0,
+    Own,
     /// Its producer may have set them at this try, or its caller once and for all.
-    Unknown = 1,
+    Unknown,
     /// A retry gets new ones, and keeps its numbers.
-    Restamped = 3,
+    Restamped,
 }

@@ -1,144 +1,102 @@
-//! What a batch for a slot carries beside its records.
+//! What a batch for a slot carries beside its numbers and its records.
 
-use super::{Caution, Library, Times};
-use crate::wire::Batch;
-use crate::{CredentialId, ProducerId, codec};
+use serde::{Deserialize, Serialize};
 
-/// A batch for a slot says more in the bits that its sequence leaves. Builds that do not know of
-/// these ignore them.
-impl Batch<'_> {
-    const CLAIMS: u128 = 1 << 81;
-    const HABITS_AT: u32 = 82;
-    const HAS_UNCLAIMED_KEYS: u128 = 1 << 90;
-    const CAUTION_AT: u32 = 91;
-    const OWNER_AT: u32 = 96;
+use super::{Caution, ClaimStep, Look};
+use crate::{CredentialId, codec};
 
-    /// Stands for its sender's credential. It is zero unless the cluster is secured.
-    pub fn owner(&self) -> u32 {
-        (self.producer.0 >> Self::OWNER_AT) as u32
-    }
+/// Says that a [`Batch`](crate::wire::Batch) is for one slot of a topic, and what that slot is to do. It is never stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotHeader {
+    /// A checksum of the sender's credential, which the entry node sets. It is zero unless the cluster is secured.
+    pub owner: u32,
+    /// What the slot is to do.
+    pub task: SlotTask,
+}
 
-    /// The same batch from the holder of `credential`, whatever it said before.
+impl SlotHeader {
+    /// The same header from the holder of `credential`, whatever it said before.
     #[must_use]
     pub fn owned_by(self, credential: CredentialId) -> Self {
-        let owner = u128::from(codec::checksum(&credential.0.to_le_bytes()).max(1)) << Self::OWNER_AT;
-        Self { producer: ProducerId(self.producer.0 & ((1 << Self::OWNER_AT) - 1) | owner), ..self }
+        Self { owner: codec::checksum(&credential.0.to_le_bytes()).max(1), ..self }
     }
 
-    /// What its slot is not to guess.
-    pub fn caution(&self) -> Caution {
-        let [bits, habits] = [Self::CAUTION_AT, Self::HABITS_AT].map(|at| (self.producer.0 >> at) as usize);
-        let (names_a_request, number) = (habits & 32 != 0, (self.first_seq >> 32) as u32);
-        Caution {
-            may_repeat_old_epoch: bits & 1 != 0,
-            may_be_given_up: bits & 2 != 0,
-            times: [Times::Own, Times::Unknown, Times::Own, Times::Restamped][bits >> 2 & 3],
-            follows_a_contest: bits & 16 != 0,
-            library: Library::ALL.get(habits & 7).copied().unwrap_or_default(),
-            repeats_a_failure: habits & 8 != 0,
-            follows_a_failure: habits & 128 != 0,
-            may_ignore_answers: habits & 16 != 0,
-            may_be_sent_twice: habits & 64 != 0,
-            connection: if names_a_request { 0 } else { number },
-            request: names_a_request.then_some(number),
-            turn: if names_a_request { (self.producer.0 >> 64) as u16 } else { 0 },
-        }
+    /// The header of a call to `slot`.
+    pub fn of_call(slot: u32, call: SlotCall) -> Self {
+        Self { owner: 0, task: SlotTask::Call(slot, call) }
     }
+}
 
-    /// The same batch, saying so.
-    #[must_use]
-    pub fn with_caution(self, caution: Caution) -> Self {
-        let bits = u128::from(caution.may_repeat_old_epoch)
-            | u128::from(caution.may_be_given_up) << 1
-            | (caution.times as u128) << 2
-            | u128::from(caution.follows_a_contest) << 4;
-        let habits = caution.library as u128
-            | u128::from(caution.repeats_a_failure) << 3
-            | u128::from(caution.may_ignore_answers) << 4
-            | u128::from(caution.request.is_some()) << 5
-            | u128::from(caution.may_be_sent_twice) << 6
-            | u128::from(caution.follows_a_failure) << 7;
-        let turn = u128::from(caution.request.map_or(0, |_| caution.turn)) << 64;
-        let producer =
-            ProducerId(self.producer.0 | turn | bits << Self::CAUTION_AT | habits << Self::HABITS_AT);
-        Self {
-            producer,
-            first_seq: self.first_seq | u64::from(caution.request.unwrap_or(caution.connection)) << 32,
-            ..self
-        }
+impl From<SlotAppend> for SlotHeader {
+    fn from(append: SlotAppend) -> Self {
+        Self { owner: 0, task: SlotTask::Append(append) }
     }
+}
 
-    /// Whether it has keys that belong in other slots, which have not been told since Kafka's producers have the whole topic.
-    pub fn has_unclaimed_keys(&self) -> bool {
-        self.producer.0 & Self::HAS_UNCLAIMED_KEYS != 0
-    }
+/// What a slot is to do. Calls travel with appends, since they too must follow a reshard, see the entries in flight, and wait
+/// for a commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SlotTask {
+    /// Store the batch's records, which are all of one slot, whole or not at all. The ack gives a slot offset.
+    Append(SlotAppend),
+    /// Have the slot with this number answer a call. The batch's producer and numbers mean nothing, and the ack's offset is the answer.
+    Call(u32, SlotCall),
+}
 
-    /// The same batch, saying whether it has.
-    #[must_use]
-    pub fn with_unclaimed_keys(self, has_any: bool) -> Self {
-        Self {
-            producer: ProducerId(self.producer.0 | (Self::HAS_UNCLAIMED_KEYS * u128::from(has_any))),
-            ..self
-        }
-    }
+/// What a leader needs to judge a batch, beside its producer id, its first number and its records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotAppend {
+    /// See [`Sequence::epoch`](super::Sequence::epoch).
+    pub producer_epoch: u16,
+    /// What the gateway knows of the producer.
+    pub caution: Caution,
+    /// The batch has keys that belong in other slots. Those have not been told, since Kafka's producers have the whole topic.
+    pub has_unclaimed_keys: bool,
+    /// The batch has keys that belong in other slots. They were [claimed](SlotCall::Claim) from the partitions that were open in
+    /// this [epoch](crate::wire::Routes::epoch).
+    pub claimed_in: Option<u64>,
+}
 
-    /// The slot whose keys it asks to put in other slots: those whose hashes its records have, or all if it has none.
-    /// An ack that covers a number [answers](super::ClaimStep), and
-    /// [`Behind`](crate::wire::AckStatus::Behind) refuses it. Any other ack is from a cluster that keeps no claims.
-    pub fn claimed_slot(&self) -> Option<u32> {
-        (self.producer.0 & Self::CLAIMS != 0).then_some(self.producer.0 as u32)
-    }
-
-    /// Makes it into such a claim.
-    #[must_use]
-    pub fn claiming(self, slot: u32) -> Self {
-        Self { producer: ProducerId(Self::CLAIMS | u128::from(slot)), ..self }
-    }
+/// A request to a slot's leader that stores no record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SlotCall {
+    /// A step in asking that the slot's keys may be put in other slots: those of the batch's records, or all if it has none.
+    /// [`Behind`](crate::wire::AckStatus::Behind) refuses it.
+    Claim(ClaimStep),
+    /// The slot ended at this offset before a [`Jump`](super::Jump) that does not say where. Tell it the highest first.
+    NoteEnd(u64),
+    /// The slot's partition is to honour no claim from before this epoch.
+    Revoke(u64),
+    /// Asks which of this producer's batches is [`Unheard`](super::Unheard), if any.
+    Look(u64, Look),
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::{Sequence, Tag};
-    use crate::{PartitionId, StreamId};
+    use crate::wire::{Batch, Batches, Tag};
+    use crate::{PartitionId, ProducerId, StreamId};
 
     #[test]
-    fn a_batch_carries_its_caution_beside_its_sequence() {
-        let sequence = Sequence { producer: u64::MAX, epoch: u16::MAX, first: u32::MAX >> 1 };
-        let batch = Batch {
+    fn a_header_travels_beside_any_producer_and_number() {
+        let caution = Caution { connection: u32::MAX, request: Some(9), turn: 3, ..Caution::default() };
+        let append =
+            SlotAppend { producer_epoch: u16::MAX, caution, has_unclaimed_keys: true, claimed_in: Some(0) };
+        let call = SlotHeader::of_call(7, SlotCall::Look(u64::MAX, Look::Begin(1))).owned_by(CredentialId(1));
+        let sent = [None, Some(append.into()), Some(call)].map(|slot| Batch {
             tag: Tag::default(),
-            producer: sequence.producer_id(),
+            producer: ProducerId(u128::MAX),
             stream: StreamId(1),
             partition: PartitionId(1),
             epoch: 0,
-            first_seq: sequence.first.into(),
+            first_seq: u64::MAX,
             unsettled: 0,
             fresh: false,
-            for_slot: true,
-            follows_gaps: false,
+            follows_holes: false,
             wants_refused_keys: false,
-            claimed_in: None,
-            records: &[],
-        };
-        assert_eq!(batch.caution(), Caution::default());
-        for (number, library) in (0..).zip(Library::ALL) {
-            let caution = Caution {
-                library,
-                times: [Times::Own, Times::Unknown, Times::Restamped][number % 3],
-                repeats_a_failure: number % 2 == 0,
-                follows_a_failure: number % 2 == 1,
-                may_ignore_answers: number > 2,
-                connection: if number == 5 { 0 } else { u32::MAX },
-                request: (number == 5).then_some(9),
-                turn: if number == 5 { 0xabcd } else { 0 },
-                ..Caution::default()
-            };
-            let sequence = Sequence { epoch: if number == 5 { 0 } else { u16::MAX }, ..sequence };
-            let batch = Batch { producer: sequence.producer_id(), ..batch }.with_caution(caution);
-            assert_eq!(
-                (batch.caution(), Sequence::of(&batch), batch.claimed_slot()),
-                (caution, sequence, None)
-            );
-        }
+            slot,
+            records: b"records",
+        });
+        assert!(Batches::from_iter(sent).iter().map(|it| it.unwrap().0).eq(sent));
     }
 }

@@ -1,10 +1,12 @@
 //! Asking a slot about the batches that a producer may have had no answer for.
 
+use serde::{Deserialize, Serialize};
+
 use super::Caution;
 use crate::Fingerprint;
 
-/// Which of a KafkaJS producer's batches in a slot a [look](super::ClaimStep::Look) is at.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Which of a KafkaJS producer's batches in a slot a [look](super::SlotCall::Look) is at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Look {
     /// The latest, with its first number.
     Numbers,
@@ -27,28 +29,7 @@ impl Look {
     }
 }
 
-impl From<Look> for u64 {
-    fn from(look: Look) -> Self {
-        match look {
-            Look::Numbers => Self::MAX,
-            Look::Request(place) => place.into(),
-            Look::Turn => Self::MAX - 1,
-            Look::Begin(turn) => turn,
-        }
-    }
-}
-
-impl From<u64> for Look {
-    fn from(number: u64) -> Self {
-        match u64::MAX - number {
-            0 => Self::Numbers,
-            1 => Self::Turn,
-            _ => number.try_into().map_or(Self::Begin(number), Self::Request),
-        }
-    }
-}
-
-/// A stored batch that KafkaJS may have had no answer for. It [fits in an ack's offset](super::ClaimStep::Look), and is never zero.
+/// A stored batch that KafkaJS may have had no answer for. It [fits in an ack's offset](super::SlotCall::Look), and is never zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Unheard(pub u64);
 

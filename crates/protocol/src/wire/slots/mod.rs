@@ -10,5 +10,6 @@ mod sequence;
 pub use caution::*;
 pub use claims::*;
 pub use ends::*;
+pub use header::*;
 pub use looks::*;
 pub use sequence::*;

@@ -1,7 +1,6 @@
 //! Kafka's numbering of a producer's batches.
 
 use crate::ProducerId;
-use crate::wire::Batch;
 
 /// How many of a producer's batches a slot remembers, and so how many may be in flight. It is Kafka's number.
 pub const REMEMBERED_BATCHES: usize = 5;
@@ -25,16 +24,9 @@ impl Sequence {
     pub const SELF_CHOSEN: u64 = 1 << 63;
     const MASK: u32 = u32::MAX >> 1;
 
-    /// That of a batch which is [for a slot](Batch::for_slot).
-    pub fn of(batch: &Batch<'_>) -> Self {
-        let (producer, epoch) = (batch.producer.0 as u64, (batch.producer.0 >> 64) as u16);
-        let epoch = if batch.caution().request.is_some() { 0 } else { epoch };
-        Self { producer, epoch, first: batch.first_seq as u32 & Self::MASK }
-    }
-
-    /// The id and the epoch, as a [`Batch`] carries them.
-    pub fn producer_id(self) -> ProducerId {
-        ProducerId(u128::from(self.epoch) << 64 | u128::from(self.producer))
+    /// That of a batch for a slot, from its producer, its header's epoch and its first number.
+    pub fn of(producer: ProducerId, epoch: u16, first_seq: u64) -> Self {
+        Self { producer: producer.0 as u64, epoch, first: first_seq as u32 & Self::MASK }
     }
 
     /// Whether the cluster issued its id.

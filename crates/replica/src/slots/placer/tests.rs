@@ -1,4 +1,4 @@
-use tidelog_protocol::wire::{AckStatus, Batch, ClaimStep, Tag};
+use tidelog_protocol::wire::{AckStatus, Batch, Caution, ClaimStep, SlotAppend, SlotCall, SlotHeader, Tag};
 use tidelog_protocol::{
     HashFunction, HashRange, PartitionId, Partitioner, ProducerId, RangeMap, Record, Slots, StreamId, codec,
 };
@@ -43,12 +43,20 @@ pub(crate) fn batch(records: &[u8]) -> Batch<'_> {
         first_seq: 0,
         unsettled: 0,
         fresh: false,
-        for_slot: true,
-        follows_gaps: false,
+        follows_holes: false,
         wants_refused_keys: false,
-        claimed_in: None,
+        slot: Some(SlotAppend::default().into()),
         records,
     }
+}
+
+pub(crate) fn cautious(records: &[u8], caution: Caution) -> Batch<'_> {
+    Batch { slot: Some(SlotAppend { caution, ..SlotAppend::default() }.into()), ..batch(records) }
+}
+
+/// To slot 0.
+pub(crate) fn call(call: SlotCall, keys: &[u8]) -> Batch<'_> {
+    Batch { slot: Some(SlotHeader::of_call(0, call)), ..batch(keys) }
 }
 
 /// Keys whose home is slot 0.
@@ -95,20 +103,22 @@ impl Partition {
     }
 
     fn claim(&mut self, step: ClaimStep) -> Result<Option<u64>, AckStatus> {
-        self.place(Batch { first_seq: step as u64, ..batch(&[]).claiming(0) })
+        self.place(call(SlotCall::Claim(step), &[]))
     }
 
     fn claim_key(&mut self, key: &str, step: ClaimStep) -> Result<Option<u64>, AckStatus> {
-        self.place(Batch { first_seq: step as u64, ..batch(&record_in(0, key)).claiming(0) })
+        self.place(call(SlotCall::Claim(step), &record_in(0, key)))
     }
 
     /// In slot 1, as a gateway that has taken the whole topic does.
     fn put_unclaimed(&mut self, key: &str, number: usize) -> Result<Option<u64>, AckStatus> {
-        self.place(Batch { first_seq: number as u64, ..batch(&record_in(1, key)).with_unclaimed_keys(true) })
+        let slot = Some(SlotAppend { has_unclaimed_keys: true, ..SlotAppend::default() }.into());
+        self.place(Batch { first_seq: number as u64, slot, ..batch(&record_in(1, key)) })
     }
 
     fn put_claimed(&mut self, key: &str, epoch: u64) -> Result<Option<u64>, AckStatus> {
-        self.place(Batch { claimed_in: Some(epoch), ..batch(&record_in(1, key)) })
+        let slot = Some(SlotAppend { claimed_in: Some(epoch), ..SlotAppend::default() }.into());
+        self.place(Batch { slot, ..batch(&record_in(1, key)) })
     }
 
     fn write_native(&mut self, key: &str) -> Result<(), AckStatus> {
@@ -295,10 +305,7 @@ fn a_slot_that_has_heard_of_a_loss_refuses_older_claims_and_so_do_its_children()
 fn claims_are_revoked_only_up_to_an_epoch_that_has_come() {
     let (mut partition, van) = (partition(true), &vans(1)[0]);
     for (epoch, answer) in [(6u64, Err(AckStatus::Busy)), (5, Ok(Some(ClaimStep::TAKEN)))] {
-        let mut record = Vec::new();
-        Record::new(slots().range(0).first(), b"", &codec::encode(&epoch)).encode_into(&mut record);
-        let revoke = Batch { first_seq: ClaimStep::Revoke as u64, ..batch(&record).claiming(0) };
-        assert_eq!(partition.place(revoke), answer);
+        assert_eq!(partition.place(call(SlotCall::Revoke(epoch), &[])), answer);
     }
     assert_eq!(partition.put_claimed(van, 4), Err(AckStatus::Unclaimed));
     assert_eq!(partition.put_claimed(van, 5), Ok(Some(0)));

@@ -100,9 +100,8 @@ const EMPTY_BATCH: Batch<'static> = Batch {
     first_seq: 0,
     unsettled: 0,
     fresh: false,
-    for_slot: false,
-    follows_gaps: false,
+    follows_holes: false,
     wants_refused_keys: false,
-    claimed_in: None,
+    slot: None,
     records: &[],
 };

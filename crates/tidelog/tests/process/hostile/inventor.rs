@@ -128,10 +128,9 @@ impl<'a> Inventor<'a> {
                 first_seq,
                 unsettled,
                 fresh,
-                for_slot: false,
-                follows_gaps: false,
+                follows_holes: false,
                 wants_refused_keys: false,
-                claimed_in: None,
+                slot: None,
                 records,
             }
             .encode_into(&mut batches);

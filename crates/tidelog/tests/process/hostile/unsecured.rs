@@ -6,7 +6,9 @@ use std::net::TcpStream;
 
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
-use tidelog_protocol::wire::{Batch, ClientFrame, Greeting, Role, Tag};
+use tidelog_protocol::wire::{
+    Batch, Caution, ClientFrame, Greeting, Look, Role, SlotAppend, SlotCall, SlotHeader, Tag,
+};
 use tidelog_protocol::{
     HashFunction, KeyHash, PartitionId, Partitioner, ProducerId, Random, Record, Slots, StreamId, codec,
     frame,
@@ -90,13 +92,26 @@ fn any_batch(stream: StreamId, function: HashFunction, random: &mut Random) -> C
         first_seq: edge(random),
         unsettled: edge(random) as u32,
         fresh: random.random(),
-        for_slot: random.random_bool(0.2),
-        follows_gaps: false,
+        follows_holes: false,
         wants_refused_keys: false,
-        claimed_in: None,
+        slot: random.random_bool(0.2).then(|| slot_header(random, edge)),
         records: &records,
     };
     ClientFrame::Produce([batch].into_iter().collect())
+}
+
+fn slot_header(random: &mut Random, edge: fn(&mut Random) -> u64) -> SlotHeader {
+    let call = match random.random_range(0..12) {
+        0 => SlotCall::NoteEnd(edge(random)),
+        1 => SlotCall::Revoke(edge(random)),
+        2 => SlotCall::Look(edge(random), Look::Begin(edge(random))),
+        _ => {
+            let caution = Caution { connection: edge(random) as u32, ..Caution::default() };
+            return SlotAppend { producer_epoch: edge(random) as u16, caution, ..SlotAppend::default() }
+                .into();
+        }
+    };
+    SlotHeader::of_call(edge(random) as u32, call)
 }
 
 #[test]

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidelog_protocol::timing::{ACK_TIMEOUT, RECENT};
-use tidelog_protocol::wire::{Caution, REMEMBERED_BATCHES, Sequence};
+use tidelog_protocol::wire::{Caution, REMEMBERED_BATCHES, Sequence, SlotCall};
 use tidelog_protocol::{FastMap, Instant, KeyHash, PartitionId, Random, StreamId, marks};
 
 use super::holes::{Holes, Place};
@@ -42,6 +42,7 @@ pub(super) struct Pending<T> {
     pub records: Vec<u8>,
     pub has_unclaimed_keys: bool,
     pub claimed_in: Option<u64>,
+    pub call: Option<SlotCall>,
     home: PartitionId,
     pub caution: Caution,
     /// The serial of its producer's previous batch, if that was unsettled when this came.
@@ -182,6 +183,7 @@ impl<T> Queue<T> {
             records,
             has_unclaimed_keys,
             claimed_in: batch.claimed_in,
+            call: batch.call,
             home: batch.home,
             caution,
             previous,
