@@ -3,6 +3,7 @@
 mod common;
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -160,4 +161,25 @@ fn a_rename_brings_back_only_a_file_that_was_deleted_behind_our_back() {
     disk.rename(from, to).unwrap();
     assert!(disk.read(to, 0, 9000).unwrap() == [[1; 4096], [2; 4096]].concat());
     assert!(disk.rename(from, to).is_err() && disk.list().unwrap() == [to]);
+}
+
+fn mode_of(path: &Path) -> u32 {
+    path.metadata().unwrap().permissions().mode() & 0o7777
+}
+
+#[test]
+fn other_users_can_read_neither_a_new_folder_nor_an_earlier_releases() {
+    let parent = tempfile::tempdir().unwrap();
+    let folder = parent.path().join("data");
+    let files = || fs::read_dir(&folder).unwrap().map(|it| it.unwrap().path());
+    drop(start(&folder, 1));
+    assert_eq!(mode_of(&folder), 0o700);
+    assert!(files().count() > 0 && files().all(|it| mode_of(&it) == 0o600));
+
+    for (file_mode, before, after) in [(0o600, 0o755, 0o755), (0o644, 0o755, 0o700), (0o644, 0o1777, 0o1777)] {
+        files().for_each(|it| fs::set_permissions(it, fs::Permissions::from_mode(file_mode)).unwrap());
+        fs::set_permissions(&folder, fs::Permissions::from_mode(before)).unwrap();
+        drop(RealDisk::open(&folder).unwrap());
+        assert_eq!(mode_of(&folder), after);
+    }
 }

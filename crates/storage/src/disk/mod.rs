@@ -7,6 +7,7 @@ mod drag;
 mod memory;
 mod name;
 mod opening;
+mod privacy;
 mod quota;
 mod real;
 mod run_file;

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, Metadata, OpenOptions, TryLockError};
 use std::io::{self, Seek};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
@@ -17,7 +17,7 @@ use super::quota::{self, Quota};
 use super::run_file::RunFile;
 use super::staging::Staging;
 use super::trash::Trash;
-use super::{Disk, FileName, PAGE_BYTES, Recalled, Space, Tally, lock, stamp, unless_missing};
+use super::{privacy, Disk, FileName, PAGE_BYTES, Recalled, Space, Tally, lock, stamp, unless_missing};
 use crate::cache::Cache;
 use crate::{Fatal, OpenError, WriteError};
 
@@ -54,12 +54,13 @@ impl RealDisk {
         let refused = |reason| Fatal::new("use the data folder", path, reason);
         let path = std::path::absolute(path).map_err(refused)?;
         // The lock is on the folder itself, so there is no lock file for anyone to delete or restore.
-        let folder = make_folder(&path).map_err(refused)?;
+        let folder = make_folder(&path, privacy::FOLDER_MODE).map_err(refused)?;
         match folder.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(OpenError::Locked(path)),
             Err(TryLockError::Error(error)) => return Err(refused(error).into()),
         }
+        privacy::close_old_folder(&path).map_err(refused)?;
         let files = Files { cached: Cache::new(CACHED_FILES), unsynced: FastMap::default(), forgotten: 0 };
         let trash = Trash::open(&path).map_err(refused)?;
         Ok(Self {
@@ -138,7 +139,7 @@ impl RealDisk {
         }
         let forgotten = files.forgotten;
         drop(files);
-        let open = || OpenOptions::new().read(true).write(true).create(create).open(self.path_of(name));
+        let open = || privacy::file_options().read(true).create(create).open(self.path_of(name));
         let file = Arc::new(patiently(open)?);
         match name {
             FileName::Wal(_) => system::bypass_cache(&file),
@@ -171,7 +172,8 @@ impl RealDisk {
 
     /// Makes a file again that has been deleted behind our back, from its descriptor.
     fn undelete(&self, name: FileName) -> io::Result<()> {
-        let (deleted, mut copy) = (self.file(name, false)?, File::create(self.path_of(name))?);
+        let deleted = self.file(name, false)?;
+ let mut copy = privacy::file_options().create(true).truncate(true).open(self.path_of(name))?;
         let copied = (&*deleted)
             .rewind()
             .and_then(|()| io::copy(&mut &*deleted, &mut copy))
@@ -384,12 +386,13 @@ impl Disk for RealDisk {
 }
 
 /// Opens a folder, after durably making whatever of its path is missing.
-fn make_folder(path: &Path) -> io::Result<File> {
+/// Its ancestors may be shared with other users, so the umask decides their modes.
+fn make_folder(path: &Path, mode: u32) -> io::Result<File> {
     if let Some(parent) = path.parent()
         && !path.try_exists()?
     {
-        let parent = make_folder(parent)?;
-        fs::create_dir_all(path)?;
+        let parent = make_folder(parent, 0o777)?;
+        fs::DirBuilder::new().recursive(true).mode(mode).create(path)?;
         parent.sync_all()?;
     }
     File::open(path)
