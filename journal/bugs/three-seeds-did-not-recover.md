@@ -6,7 +6,7 @@
 
 | seed | after its many faults |
 |---|---|
-| 7400025 | A consumer still lacked a write, though a majority of the partition's holders were well. |
+| 7400025 | A consumer still lacked a write, though a majority of the partition's holders were well. [Fixed](a-reader-shunned-healthy-holders.md). |
 | 7400572 | 31 replicas of a lost disk had yet to be made again. Its nodes have 270 kB of memory. |
 | 7400916 | A partition was not archived. |
 

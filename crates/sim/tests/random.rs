@@ -29,8 +29,7 @@ fn play(seed: u64) {
 }
 
 #[test]
-#[should_panic(expected = "lacks write")]
-fn known_issue_a_reader_lags_though_a_majority_is_well() {
+fn a_reader_keeps_up_though_every_holder_was_once_slow() {
     play(7_400_025);
 }
 

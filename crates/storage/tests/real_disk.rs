@@ -176,7 +176,8 @@ fn other_users_can_read_neither_a_new_folder_nor_an_earlier_releases() {
     assert_eq!(mode_of(&folder), 0o700);
     assert!(files().count() > 0 && files().all(|it| mode_of(&it) == 0o600));
 
-    for (file_mode, before, after) in [(0o600, 0o755, 0o755), (0o644, 0o755, 0o700), (0o644, 0o1777, 0o1777)] {
+    for (file_mode, before, after) in [(0o600, 0o755, 0o755), (0o644, 0o755, 0o700), (0o644, 0o1777, 0o1777)]
+    {
         files().for_each(|it| fs::set_permissions(it, fs::Permissions::from_mode(file_mode)).unwrap());
         fs::set_permissions(&folder, fs::Permissions::from_mode(before)).unwrap();
         drop(RealDisk::open(&folder).unwrap());

@@ -113,6 +113,12 @@ impl Cluster {
         self.served.values().map(|served| served.node)
     }
 
+    /// Tells every subscriber that this node leads now.
+    pub fn hint(&mut self, leader: NodeId) {
+        let hints = self.served.keys().map(|(conn, id)| (*conn, NodeFrame::Push(*id, Push::Leader(leader))));
+        self.outgoing.extend(hints);
+    }
+
     /// Every close here is a hang-up, which is the harder case for a member that lives.
     pub fn on_closed(&mut self, now: Instant, node: NodeId, conn: ConnId) {
         self.connections.on_hangup(conn);

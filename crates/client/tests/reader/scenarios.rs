@@ -332,6 +332,20 @@ fn a_reader_leaves_a_holder_that_answers_pings_and_has_nothing_of_the_tail() {
 }
 
 #[test]
+fn a_reader_that_is_owed_records_goes_to_a_leader_that_was_once_as_slow_as_its_holder() {
+    let mut world = World::new(1, Lineage::new(1, 1, 16));
+    let replicas = world.cluster.lineage.parts[&PartitionId(1)].partition.replicas.clone();
+    world.cluster.ailing.extend(replicas.iter().map(|node| (*node, Ailment::Quarantined)));
+    let reader = world.read(ReaderOptions::default());
+    world.run_ms(3000);
+    let holder = world.cluster.serving().next().unwrap();
+    world.cluster.ailing = [(holder, Ailment::Stranded)].into();
+    world.cluster.hint(*replicas.iter().find(|node| **node != holder).unwrap());
+    world.cluster.lineage.write(10);
+    world.run_until(3500, |world| world.has_read_all(reader, ALL));
+}
+
+#[test]
 fn a_reader_of_many_idle_tails_soon_leaves_such_a_holder() {
     let mut world = World::new(1, Lineage::new(1, 100, 100));
     let reader = world.read(ReaderOptions::default());

@@ -17,7 +17,7 @@ use super::quota::{self, Quota};
 use super::run_file::RunFile;
 use super::staging::Staging;
 use super::trash::Trash;
-use super::{privacy, Disk, FileName, PAGE_BYTES, Recalled, Space, Tally, lock, stamp, unless_missing};
+use super::{Disk, FileName, PAGE_BYTES, Recalled, Space, Tally, lock, privacy, stamp, unless_missing};
 use crate::cache::Cache;
 use crate::{Fatal, OpenError, WriteError};
 
@@ -173,7 +173,7 @@ impl RealDisk {
     /// Makes a file again that has been deleted behind our back, from its descriptor.
     fn undelete(&self, name: FileName) -> io::Result<()> {
         let deleted = self.file(name, false)?;
- let mut copy = privacy::file_options().create(true).truncate(true).open(self.path_of(name))?;
+        let mut copy = privacy::file_options().create(true).truncate(true).open(self.path_of(name))?;
         let copied = (&*deleted)
             .rewind()
             .and_then(|()| io::copy(&mut &*deleted, &mut copy))

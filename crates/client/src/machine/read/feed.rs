@@ -427,14 +427,21 @@ impl Feed {
     }
 
     /// Moves from `node` to the leader. A follower is only a little slower, so the leader must answer first.
+    /// A feed that is owed records also takes a leader with a bad score, unless that is worse than its holder's.
     fn heed_hint(&mut self, node: NodeId, known: &Known, supplies: &mut Supplies) -> Instant {
         let leader = known.holders.iter().find(|holder| Some(holder.id) == self.hint && holder.id != node);
         let (Some(leader), now) = (leader, supplies.now) else { return Instant::NEVER };
         if self.heed_hints_from > now {
             return self.heed_hints_from;
         }
-        let is_good = supplies.endpoints.score(now, &leader.address) == Score::Good;
-        if !is_good || !supplies.endpoints.probe(now, &leader.address, supplies.net) {
+        let worst_accepted = match &self.source {
+            Source::Subscribed(Subscribed { holder, behind_since: Some(_), .. }) => {
+                supplies.endpoints.score(now, &holder.address)
+            }
+            _ => Score::Good,
+        };
+        let is_accepted = supplies.endpoints.score(now, &leader.address) <= worst_accepted;
+        if !is_accepted || !supplies.endpoints.probe(now, &leader.address, supplies.net) {
             return now + BACKOFF;
         }
         marks::reached("reader moved to the leader");
