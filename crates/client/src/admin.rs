@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidelog_protocol::wire::{
-    Act, AdminChange, AdminRequest, AdminResponse, CallId, ClusterStatus, Consent, Description, End,
-    HistoryPage, Identity, Kin, Nonce, Outline, PartitionStatus, Refusal, Request, Reshard, ReshardOutcome,
-    Response, Risk, Routes,
+    AdminChange, AdminRequest, AdminResponse, CallId, ClusterStatus, Consent, Description, End, HistoryPage,
+    Identity, Kin, Nonce, Outline, PartitionStatus, Refusal, Request, Reshard, ReshardOutcome, Response,
+    Risk, Routes,
 };
 use tidelog_protocol::{
     Address, Credential, CredentialId, Grant, HashFunction, Hidden, KinesisChange, Located, PartitionId,
@@ -101,8 +101,7 @@ impl Admin {
         Ok(all)
     }
 
-    /// The topics from before version 3 whose [old keys](crate::Client::claim_old_keys) have never been claimed. The
-    /// cluster must be at that version.
+    /// The topics from before version 3 whose [old keys](crate::Client::claim_old_keys) a node has yet to claim.
     pub async fn unread_topics(&self) -> Result<Vec<Stream>, Error> {
         let AdminResponse::Streams(unread) = self.ask(AdminRequest::ListUnreadTopics).await? else {
             return Err(Error::Protocol);
@@ -208,7 +207,7 @@ impl Admin {
         Ok(located)
     }
 
-    /// How far a stream's lineage is settled, if the node knows the stream. The node must not be of release 0.2.
+    /// How far a stream's lineage is settled, if the node knows the stream.  
     pub async fn outline(&self, stream: &str) -> Result<Option<Outline>, Error> {
         let Response::Outline(outline) = self.call(Request::Outline(stream.into())).await? else {
             return Err(Error::Protocol);
@@ -260,6 +259,11 @@ impl Admin {
             .map(drop)
     }
 
+    /// Raises the cluster version. Every node must be up and speak it. **No node can then go back to a build that does not.**
+    pub async fn upgrade(&self, version: Version) -> Result<(), Error> {
+        self.change(AdminChange::Upgrade(version)).await.map(drop)
+    }
+
     /// Whether the cluster is at `version` or later, by the word of the metadata group unless it began there.
     pub async fn has_reached(&self, version: Version) -> Result<bool, Error> {
         if self.identify().await?.bootstrap.is_some_and(|it| it.version >= version) {
@@ -286,21 +290,15 @@ impl Admin {
         self.delete_this_stream(name, self.id_for_a_change(name).await?).await
     }
 
-    /// The same, if it is still this one. Below [`Version::SAFEGUARDS`] the cluster cannot tell.
+    /// The same, if it is still this one.  
     pub async fn delete_this_stream(&self, name: &str, id: StreamId) -> Result<(), Error> {
-        let change = match self.has_reached(Version::SAFEGUARDS).await? {
-            true => AdminChange::DeleteThisStream(name.into(), id),
-            false => AdminChange::DeleteStream(name.into()),
-        };
+        let change = AdminChange::DeleteThisStream(name.into(), id);
         self.change(change).await.map(drop)
     }
 
     /// Changes what a stream keeps for the Kinesis API, on the same terms.
     pub async fn change_kinesis(&self, name: &str, id: StreamId, change: KinesisChange) -> Result<(), Error> {
-        let change = match self.has_reached(Version::SAFEGUARDS).await? {
-            true => AdminChange::KinesisOfThisStream(name.into(), id, change),
-            false => AdminChange::Kinesis(name.into(), change),
-        };
+        let change = AdminChange::KinesisOfThisStream(name.into(), id, change);
         self.change(change).await.map(drop)
     }
 
@@ -335,13 +333,7 @@ impl Admin {
         id: PartitionId,
         consent: Consent,
     ) -> Result<Vec<PartitionId>, Error> {
-        let change = if self.has_reached(Version::SAFEGUARDS).await? {
-            AdminChange::ForceSealAsAgreed(stream.into(), id, Box::new(consent))
-        } else {
-            // Such a cluster can only seal, and cannot be told how far to go.
-            consent.check(id, Act::Seal, &self.assess_force_seal(stream, id).await?)?;
-            AdminChange::ForceSeal(stream.into(), id)
-        };
+        let change = AdminChange::ForceSealAsAgreed(stream.into(), id, Box::new(consent));
         match self.change(change).await? {
             AdminResponse::Resharded(ReshardOutcome::Done(children)) => Ok(children),
             _ => Err(Error::Protocol),

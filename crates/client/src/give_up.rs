@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidelog_protocol::timing::{HEARTBEAT, RECENT};
 use tidelog_protocol::wire::{GiveUp, Refusal, Request, Response, Waits};
-use tidelog_protocol::{Address, NodeId, Version};
+use tidelog_protocol::{Address, NodeId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -46,10 +46,9 @@ impl Admin {
         Ok((stakes, nodes))
     }
 
-    /// An older build would hang up, and has none to give.
     async fn waits(&self) -> Result<(NodeId, Option<Waits>), Error> {
         let identity = self.identify().await?;
-        if identity.versions.newest < Version::SAFEGUARDS || identity.bootstrap.is_none() {
+        if identity.bootstrap.is_none() {
             return Ok((identity.member.id, None));
         }
         let Response::Waits(waits) = self.call(Request::Waits).await? else { return Err(Error::Protocol) };

@@ -2,10 +2,10 @@
 //!
 //! Each of these may be done again. That changes nothing, but finishes the job if it was cut short.
 
+use tidelog_protocol::ClusterId;
 use tidelog_protocol::wire::{
     AdminChange, AfterGaps, Bootstrap, Identity, Refusal, Request, Response, Restored, StorePlan,
 };
-use tidelog_protocol::{ClusterId, Version};
 
 use crate::machine::bootstrap_for;
 use crate::{Admin, Error};
@@ -38,9 +38,6 @@ impl Admin {
     /// Says that this is the real cluster, though its folders are copies or its object store has catalogues that it did not
     /// write. It then archives again, and any other copy stops. Objects that the other wrote are kept, and are not served.
     pub async fn take_over_store(&self) -> Result<(), Error> {
-        if !self.has_reached(Version::SAFEGUARDS).await? {
-            return Err(Refusal::Invalid("that needs a newer cluster version".into()).into());
-        }
         self.change(AdminChange::TakeOverStore).await.map(drop)
     }
 
@@ -70,11 +67,7 @@ impl Admin {
     ) -> Result<(Bootstrap, Option<Restored>), Error> {
         let nodes = Nodes::of(self).await?;
         let mut bootstrap = nodes.plan()?;
-        let are_old = bootstrap.version < Version::SAFEGUARDS;
-        if after_gaps == AfterGaps::Keep && are_old {
-            return Err(Refusal::Invalid("these nodes' builds are too old to accept gaps".into()).into());
-        }
-        let request = if are_old { Request::PrepareStore } else { after_gaps.request() };
+        let request = after_gaps.request();
         let restored = if nodes.0.iter().all(|(_, identity)| identity.bootstrap.is_none()) {
             bootstrap.restore_from = Some(url.into());
             let is_empty = || {
@@ -101,12 +94,6 @@ impl Nodes {
         for node in admin.client.seeds().iter().map(|address| admin.only(address)) {
             let identity = node.identify().await?;
             nodes.push((node, identity));
-        }
-        if nodes
-            .iter()
-            .all(|(_, it)| it.bootstrap.is_none() && it.versions.check(Version::SAFEGUARDS).is_ok())
-        {
-            admin.insist_on_one_build(admin.client.seeds().to_vec(), Version::SAFEGUARDS).await?;
         }
         Ok(Self(nodes))
     }

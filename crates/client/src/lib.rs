@@ -33,7 +33,6 @@ mod shares;
 mod slot_reader;
 mod slot_writer;
 mod tally;
-mod upgrade;
 mod write;
 
 pub use admin::Admin;

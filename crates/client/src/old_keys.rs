@@ -84,7 +84,7 @@ impl Client {
     /// refused it. One that both have written is left to native producers, unless the others have claimed it already.
     /// Returns how many such keys it has found.
     ///
-    /// The cluster is not healthy until that has been done for each topic that it had before version 3.
+    /// The metadata leader's node does this by itself, for each topic from before cluster version 3.
     pub async fn claim_old_keys(&self, topic: &str) -> Result<usize, Error> {
         // The map must be able to tell whether a loss has come since the read began.
         let (_, routes) = self.admin().routes_afresh(topic).await?;

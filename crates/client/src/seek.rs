@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use tidelog_protocol::wire::{End, Request, Response};
 use tidelog_protocol::{
-    Checkpoint, HashRange, Offset, Partition, PartitionId, RangeMap, Stream, Timestamp, Version, timing,
+    Checkpoint, HashRange, Offset, Partition, PartitionId, RangeMap, Stream, Timestamp, timing,
 };
 
 use crate::machine::{Search, Seeker};
@@ -107,7 +107,7 @@ impl Admin {
     }
 
     /// Whether the map shows that all the records in a stream's pages are from before `time`, and so are their seals.
-    /// It needs no page. The node must not be of release 0.2.
+    /// It needs no page.  
     pub async fn are_pages_before(&self, stream: &Stream, time: Timestamp) -> Result<bool, Error> {
         let outline = self.outline(&stream.name).await?.filter(|it| it.stream == stream.id);
         Ok(outline.and_then(|it| it.pages_end).is_some_and(|end| end < time))
@@ -123,7 +123,7 @@ impl Admin {
         // No partition is sealed after one that is not born, so only the count comes back.
         let history = Request::History { stream: stream.name.clone(), after: Some(PartitionId(u64::MAX)) };
         let has_pages = matches!(self.call(history).await?, Response::History(page) if page.paged > 0);
-        if !has_pages || !self.has_reached(Version::SAFEGUARDS).await.unwrap_or(false) {
+        if !has_pages {
             return Ok(Checkpoint::origin(stream.id, range));
         }
         match self.call(Request::PastPages(stream.id, range, time)).await? {

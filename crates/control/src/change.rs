@@ -94,6 +94,25 @@ pub enum Change {
     Branch(crate::Branch),
     /// As [`ForcedSealWithTerms`](Self::ForcedSealWithTerms), where folders have been moved and nothing is known to be lost.
     ForcedSealOfAMove(ForcedSeal, Vec<(PartitionId, Vec<LogPosition>)>),
+    /// Raises a map from an older build to this version, whatever its nodes last registered. It is its leader's first change, so it
+    /// does the work of a [`Branch`](Self::Branch) too, or of [`Elected`](Self::Elected) if that has no causes.
+    Migrate(Version, crate::Branch),
+}
+
+impl Change {
+    /// Whether it begins a new history.
+    pub fn is_branch(&self) -> bool {
+        matches!(self, Self::Branch(_)) || matches!(self, Self::Migrate(_, it) if !it.causes.is_empty())
+    }
+
+    /// The stamp that it gives the map, if any.
+    pub fn stamp(&self) -> Option<u32> {
+        match self {
+            Self::Elected(stamp) => Some(*stamp),
+            Self::Branch(it) | Self::Migrate(_, it) => Some(it.stamp),
+            _ => None,
+        }
+    }
 }
 
 /// A step of archiving.

@@ -55,7 +55,6 @@ pub struct Coordinator {
     liveness: Liveness,
     kafka_timers: Timers,
     check_at: Instant,
-    has_safeguards: bool,
     room_kib: Option<u32>,
     growth: Growth,
 }
@@ -73,29 +72,20 @@ impl Coordinator {
             liveness: Liveness::new(now, shard),
             kafka_timers: Timers::default(),
             check_at: now,
-            has_safeguards: false,
             room_kib: None,
             growth: Growth::default(),
         }
     }
 
-    /// Tells it whether the cluster is at [`SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS) or later.
-    pub fn set_safeguards(&mut self, has_safeguards: bool) {
-        self.has_safeguards = has_safeguards;
-    }
-
-    /// Keeps the shard from growing much beyond `bytes`. New groups and members count only once the cluster has its safeguards.
+    /// Keeps the shard from growing much beyond `bytes`.  
     pub fn set_room(&mut self, bytes: usize) {
         self.room_kib = (bytes >> 10).try_into().ok();
     }
 
     /// Gives a restored cluster's shard its groups, and fences above all of the old cluster's. This must come
     /// before any request.
-    pub fn inherit(&mut self, first_fence: u64, mut groups: Commits) -> Order {
-        // Without safeguards none is made once its stream is over its limit, which only one group's growth can pass.
-        groups.native.sort_by_key(|(_, committed)| committed.run_count());
-        let first = self.has_safeguards.then_some(Step::Safeguards);
-        let steps: Vec<_> = first.into_iter().chain([Step::Inherit(first_fence, groups)]).collect();
+    pub fn inherit(&mut self, first_fence: u64, groups: Commits) -> Order {
+        let steps = vec![Step::Safeguards, Step::Inherit(first_fence, groups)];
         self.proposed = Some(vec![None; steps.len()]);
         Order::Propose(Command(steps))
     }
@@ -123,7 +113,7 @@ impl Coordinator {
         if let Err(refusal) = self.vet(&request) {
             return orders.push(Order::Reply(call, Err(refusal)));
         }
-        let step = Step::Request(match (request, call.id.nonce().filter(|_| self.has_safeguards)) {
+        let step = Step::Request(match (request, call.id.nonce()) {
             (GroupRequest::Change(key, GroupChange::Create(start)), Some(nonce)) => {
                 GroupRequest::Change(key, GroupChange::CreateOnce(nonce, start))
             }
@@ -183,10 +173,7 @@ impl Coordinator {
             let answer =
                 effect.0.remove(&number).unwrap_or_else(|| shard.answer(number, request, self.shards));
             let answer = answer.map_err(|refusal| match request {
-                // Only with the safeguards does it know what it has deleted.
-                GroupRequest::Describe(key) if self.has_safeguards && shard.may_have_lost(key) => {
-                    key.as_perhaps_lost()
-                }
+                GroupRequest::Describe(key) if shard.may_have_lost(key) => key.as_perhaps_lost(),
                 _ => refusal,
             });
             orders.push(Order::Reply(call, answer));
@@ -237,9 +224,8 @@ impl Coordinator {
             _ => None,
         })));
         let has_nonce = entry.iter().any(|(_, step)| step.nonce().is_some());
-        let last = (self.has_safeguards && has_nonce).then_some((None, Step::RefuseForGood));
-        let (calls, steps) =
-            first.filter(|_| self.has_safeguards).map(|step| (None, step)).chain(entry).chain(last).unzip();
+        let last = has_nonce.then_some((None, Step::RefuseForGood));
+        let (calls, steps) = first.map(|step| (None, step)).chain(entry).chain(last).unzip();
         self.proposed = Some(calls);
         orders.push(Order::Propose(Command(steps)));
         self.check_at
@@ -264,8 +250,9 @@ impl Coordinator {
         let timeouts = self.kafka_timers.expired(now, shard.kafka());
         steps.extend(timeouts.into_iter().map(|(group, timeout)| Step::TimeOut(group, timeout)));
         if self.proposed.is_none() {
-            let forget = if self.has_safeguards { Step::ForgetKeepingRights } else { Step::Forget };
-            steps.extend(shard.streams().into_iter().filter(|id| is_deleted(*id)).map(forget));
+            steps.extend(
+                shard.streams().into_iter().filter(|id| is_deleted(*id)).map(Step::ForgetKeepingRights),
+            );
         }
         steps.into_iter().for_each(|step| self.waiting.push(None, step));
         let is_idle = self.liveness.is_empty() && self.kafka_timers.is_empty();

@@ -71,6 +71,14 @@ impl Shard {
         self.turn(orders).expect("every request is answered")
     }
 
+    /// Applies the entry that a coordinator of release 0.2 made of a join: one request, with no other step.
+    fn join_before_the_safeguards(&mut self, id: &str) {
+        let join = Action::Join(self.joining(id)).into();
+        let steps = vec![(0_u8, GroupRequest::Kafka(self.group.clone(), self.rights.clone(), join))];
+        self.index += 1;
+        self.shard.apply(self.index, &codec::decode(&codec::encode(&steps)).unwrap());
+    }
+
     fn ask(&mut self, action: Action) -> Result<Answer, Error> {
         self.request(GroupRequest::Kafka(self.group.clone(), self.rights.clone(), action.into()))
     }
@@ -324,7 +332,6 @@ fn a_kafka_group_is_closed_to_those_who_may_not_read_its_topics() {
 #[test]
 fn members_keep_a_group_that_an_administrator_made_when_its_topic_is_deleted() {
     let mut shard = Shard::new();
-    shard.coordinator.set_safeguards(true);
     shard.commit(None, 5).unwrap();
     shard.rights = Rights::Only(vec!["vans".into()]);
     shard.join("a").unwrap();
@@ -343,9 +350,8 @@ fn a_group_from_before_the_safeguards_keeps_its_members_and_takes_their_like() {
     let mut shard = Shard::new();
     for (member, streams) in [("a", "vans"), ("b", "vans alerts"), ("c", "vans trips")] {
         shard.rights = only(streams);
-        shard.join(member).unwrap();
+        shard.join_before_the_safeguards(member);
     }
-    shard.coordinator.set_safeguards(true);
     assert_eq!(shard.join("stranger"), Err(Error::Unauthorized));
     for (member, streams) in [("b", "vans alerts"), ("c", "vans trips"), ("d", "vans fares"), ("a", "vans")] {
         shard.rights = only(streams);
@@ -383,7 +389,6 @@ fn a_full_shard_refuses_new_kafka_groups_and_serves_the_old() {
 #[test]
 fn kafka_groups_grow_only_as_far_as_the_coordinators_memory_allows() {
     let mut shard = Shard::new();
-    shard.coordinator.set_safeguards(true);
     shard.coordinator.set_room(8 << 20);
     shard.commit(None, 5).unwrap();
     let slots =
@@ -414,7 +419,6 @@ fn members_join_again_in_a_shard_whose_offsets_are_far_beyond_its_room() {
     for name in 0..22 {
         shard.request(GroupRequest::Kafka(name.to_string(), Rights::All, commit.clone().into())).unwrap();
     }
-    shard.coordinator.set_safeguards(true);
     shard.coordinator.set_room(8 << 20);
     assert_eq!(shard.commit(None, 6), DONE);
     assert!(shard.join("a").is_ok());
@@ -424,7 +428,6 @@ fn members_join_again_in_a_shard_whose_offsets_are_far_beyond_its_room() {
 #[test]
 fn a_tenants_leftover_groups_do_not_keep_the_members_of_another_out() {
     let mut shard = Shard::new();
-    shard.coordinator.set_safeguards(true);
     shard.rights = Rights::Only(vec!["vans".into()]);
     shard.commit(None, 5).unwrap();
     let mut names = 0..;
@@ -443,7 +446,6 @@ fn a_tenants_leftover_groups_do_not_keep_the_members_of_another_out() {
 fn a_kafka_group_without_offsets_is_open_only_to_rights_that_cover_its_makers() {
     let only = |topics: &[&str]| Rights::Only(topics.iter().map(|it| it.to_string()).collect());
     let mut shard = Shard::new();
-    shard.coordinator.set_safeguards(true);
     shard.rights = only(&["invoices"]);
     shard.join("a").unwrap();
     let generation = shard.joined("a").generation;
@@ -468,8 +470,7 @@ fn a_kafka_group_without_offsets_is_open_only_to_rights_that_cover_its_makers() 
 fn known_issue_a_stranger_who_learnt_a_members_id_before_the_safeguards_can_take_its_group() {
     let mut shard = Shard::new();
     shard.rights = Rights::Only(vec!["vans".into()]);
-    shard.join("a").unwrap();
-    shard.coordinator.set_safeguards(true);
+    shard.join_before_the_safeguards("a");
     shard.rights = Rights::Only(vec!["alerts".into()]);
     _ = shard.ask(Action::Heartbeat(speaker("a", 1)));
     assert_eq!(shard.join("stranger"), Err(Error::Unauthorized), "a stranger has taken the group");

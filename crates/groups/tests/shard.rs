@@ -302,7 +302,6 @@ fn one_stream_cannot_have_all_the_groups() {
 #[test]
 fn groups_that_are_left_over_do_not_stop_the_members_of_another() {
     let mut shard = Shard::with_group();
-    shard.coordinator.set_safeguards(true);
     let (first, mut start) = (shard.join(1), RangeMap::filled(10));
     cuts(0, 10_000).into_iter().for_each(|(range, next)| start.raise(range, next));
     let refused = (0..40).position(|n| {
@@ -316,7 +315,6 @@ fn groups_that_are_left_over_do_not_stop_the_members_of_another() {
 #[test]
 fn many_streams_together_make_groups_only_as_far_as_the_coordinators_memory_allows() {
     let mut shard = Shard::with_group();
-    shard.coordinator.set_safeguards(true);
     shard.coordinator.set_room(2 << 20);
     let (first, mut start) = (shard.join(1), RangeMap::filled(10));
     cuts(0, 10_000).into_iter().for_each(|(range, next)| start.raise(range, next));
@@ -335,56 +333,24 @@ fn a_restore_keeps_every_group_of_a_stream_that_had_no_room_for_more() {
     let (mut shard, mut start) = (Shard::with_group(), RangeMap::filled(10));
     cuts(0, 10_000).into_iter().for_each(|(range, next)| start.raise(range, next));
     let native: Vec<_> = (0..20).map(|n| (key(&n.to_string()), start.clone())).collect();
-    shard.coordinator.set_safeguards(true);
     let order = shard.coordinator.inherit(1 << 40, Commits { native, kafka: Vec::new() });
     shard.turn(vec![order]);
     assert_eq!(shard.shard.groups().count(), 21);
 }
 
-/// There the step that takes a stream over its limit is the last. It need not be the last group's.
 #[test]
-fn so_does_one_below_version_3() {
-    let (mut old, mut start) = (Shard::with_group(), RangeMap::filled(10));
-    cuts(0, 1000).into_iter().for_each(|(range, next)| start.raise(range, next));
-    for n in 0..120 {
-        old.ask(GroupRequest::Change(key(&format!("job-{n}")), GroupChange::Create(start.clone()))).unwrap();
-    }
-    let heartbeat = committing(1, &old.join(1), 20);
-    old.heartbeat(Heartbeat { progress: cuts(0, 10_000), ..heartbeat });
-
-    let (mut new, (_, commits)) = (Shard::empty(), old.shard.commits());
-    let order = new.coordinator.inherit(1 << 40, commits.clone());
-    new.turn(vec![order]);
-    assert_eq!(new.shard.groups().count(), 121);
-    assert!(new.shard.commits().1 == commits);
-}
-
-fn expect_a_restored_shard_to_remember_a_deletion(has_safeguards: bool) {
+fn a_restored_shard_remembers_a_deletion() {
     let mut shard = Shard::empty();
-    shard.coordinator.set_safeguards(has_safeguards);
     let order = shard.coordinator.inherit(1 << 40, Shard::with_group().shard.commits().1);
     shard.turn(vec![order]);
     shard.change(GroupChange::Delete(Nonce(1))).unwrap();
     assert!(!shard.shard.deleted.is_empty(), "the deletion looks like a loss");
 }
 
-#[test]
-fn a_restored_shard_remembers_a_deletion() {
-    expect_a_restored_shard_to_remember_a_deletion(true);
-}
-
-/// Release 0.2 must be able to apply the same entries, and to load the same snapshots.
-#[test]
-#[should_panic(expected = "the deletion looks like a loss")]
-fn known_issue_below_version_3_a_restored_shard_does_not_remember_a_deletion() {
-    expect_a_restored_shard_to_remember_a_deletion(false);
-}
-
 const SMALL_ROOM_BYTES: usize = 32 << 10;
 
 fn small_shard() -> Shard {
     let mut shard = Shard::with_group();
-    shard.coordinator.set_safeguards(true);
     shard.coordinator.set_room(SMALL_ROOM_BYTES);
     shard
 }
@@ -516,7 +482,6 @@ fn dozens_of_groups_that_begin_on_a_wide_stream_go_on_in_a_full_shard() {
 fn thousands_of_members_in_each_of_many_streams_do_not_outgrow_the_coordinators_memory() {
     const ROOM_BYTES: usize = 256 << 10;
     let mut shard = Shard::with_group();
-    shard.coordinator.set_safeguards(true);
     shard.coordinator.set_room(ROOM_BYTES);
     let groups = (2..100).map(|stream| GroupKey { stream: StreamId(stream), ..key("crowd") });
     let joins = (0..50).map(|member| {
@@ -536,7 +501,6 @@ fn thousands_of_members_in_each_of_many_streams_do_not_outgrow_the_coordinators_
 fn nor_do_those_of_streams_that_come_one_after_another_and_they_shut_no_other_out() {
     const ROOM_BYTES: usize = 256 << 10;
     let mut shard = Shard::with_group();
-    shard.coordinator.set_safeguards(true);
     shard.coordinator.set_room(ROOM_BYTES);
     let groups = Vec::from_iter((2..40).map(|stream| GroupKey { stream: StreamId(stream), ..key("crowd") }));
     for key in &groups {

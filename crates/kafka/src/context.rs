@@ -5,14 +5,12 @@ use std::sync::{Arc, Mutex};
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::protocol::StrBytes;
-use tidelog_protocol::StreamId;
 use tidelog_protocol::timing::RETRY;
 
 use crate::brokers::Cluster;
 use crate::brokers::dials::Redial;
 use crate::brokers::news::Prompts;
 use crate::clients::state::ClientState;
-use crate::fetch::epochs;
 use crate::fetch::state::FetchState;
 use crate::groups::state::GroupState;
 use crate::produce::idempotent::state::IdempotentState;
@@ -28,7 +26,6 @@ pub(crate) struct Connection {
     pub find_brokers: FindBrokers,
     pub begin_write: BeginWrite,
     pub has_just_paused: Arc<dyn Fn() -> bool + Send + Sync>,
-    pub has_safeguards: Arc<dyn Fn() -> bool + Send + Sync>,
     pub client: ClientState,
     pub prompts: Mutex<Prompts>,
     pub redial: Redial,
@@ -59,11 +56,6 @@ pub(crate) struct Context {
 impl Context {
     pub async fn topic(&self, name: &str) -> Result<Topic, ResponseError> {
         self.session.topic(name).await.map_err(|error| error.kind)
-    }
-
-    /// The leader epoch to tell a client. Below version 3 other nodes may give none, which librdkafka would take for an older one.
-    pub fn epoch(&self, stream: StreamId) -> i32 {
-        if (self.connection.has_safeguards)() { epochs::of(stream) } else { epochs::NONE }
     }
 
     /// The cluster as this client is to see it. It waits for the node to join one.

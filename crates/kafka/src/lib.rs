@@ -85,8 +85,6 @@ pub struct Standing {
     pub has_just_paused: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Whether it is cut off from most other nodes, and so hangs up on its clients.
     pub is_cut_off: Box<dyn Fn() -> bool + Send + Sync>,
-    /// Whether its cluster is at version 3.
-    pub has_safeguards: Arc<dyn Fn() -> bool + Send + Sync>,
 }
 
 /// Why a write must not begin.
@@ -174,7 +172,6 @@ impl Service {
                 find_brokers,
                 begin_write,
                 has_just_paused: standing.has_just_paused.clone(),
-                has_safeguards: standing.has_safeguards.clone(),
                 client: ClientState::new(greeting, standing.patience.clone()),
                 prompts: Default::default(),
                 redial: Default::default(),

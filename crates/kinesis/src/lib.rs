@@ -125,10 +125,9 @@ impl Service {
         let is_put = target.contains("PutRecord");
         let doubted = |error: Error| if is_put && attempt > 1 { error.in_doubt() } else { error };
         let (_space, (caller, session), body) = self.arrivals.run(admit).await.map_err(doubted)?;
-        // Without it, nobody could say whether records are to have receipts.
         let unjoined =
             || Kind::ServiceUnavailable.because("this node is starting, or has not joined a cluster");
-        let has_receipts = *head.extensions.get::<Version>().ok_or_else(unjoined)? >= Version::SAFEGUARDS;
+        head.extensions.get::<Version>().ok_or_else(unjoined)?;
         let write = is_put.then(|| begin_write(&head.extensions)).transpose().map_err(doubted)?;
         let operation = Operation::decode(target, encoding, &body)?;
         let subject: Subject = encoding.decode(&body)?;
@@ -136,7 +135,7 @@ impl Service {
         let is_from_kpl = text(&head.headers, header::USER_AGENT.as_str()).is_some_and(kpl::is_named_in);
         drop(body);
         let region = signature.map_or(DEFAULT_REGION, |signature| signature.region);
-        let context = Context::new(session, subject, region, (call, attempt, has_receipts), is_from_kpl);
+        let context = Context::new(session, subject, region, (call, attempt), is_from_kpl);
         operation.run(context.holding(write), encoding).await
     }
 }

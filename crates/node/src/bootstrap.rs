@@ -12,7 +12,7 @@ use crate::groups::CoordinatorShards;
 use crate::message::Hello;
 use crate::metadata::Metadata;
 
-const BOOTSTRAP_NOTE: &str = "founding";
+pub(crate) const BOOTSTRAP_NOTE: &str = "founding";
 const MAX_BOOTSTRAP_NODES: usize = 7;
 
 pub(crate) fn load(store: &Store) -> Option<Bootstrap> {

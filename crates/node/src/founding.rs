@@ -50,9 +50,6 @@ impl SeedCheck {
             }
             let inquiry = self.seeds.entry(seed.clone()).or_default();
             let open_dial = inquiry.dial.filter(|(conn, _)| peers.transport().was_dialled(*conn));
-            if let Some(at) = inquiry.greeted_at.filter(|_| open_dial.is_none()) {
-                *inquiry = Inquiry::answered(at, std::mem::take(&mut inquiry.seeds));
-            }
             next.extend(inquiry.seeds.iter().cloned());
             if inquiry.was_empty_at.is_some_and(|at| now - at < 2 * RECENT) {
                 continue;

@@ -109,7 +109,6 @@ impl Shard {
                 let (shard, Inheritance { first_fence, commits }) = (&replica.state().0, map.inheritance());
                 let mut coordinator = Coordinator::new(cx.now.instant, shard, Shards(COORDINATOR_SHARDS));
                 coordinator.set_room(room_bytes);
-                coordinator.set_safeguards(map.has_safeguards());
                 self.first_fence = *first_fence;
                 if shard.first_fence() < *first_fence {
                     self.orders.push(match shard.first_fence() {
@@ -132,7 +131,6 @@ impl Shard {
     /// It forgets a deleted stream's groups only if it `may_forget`, since a backup may yet bring that back.
     fn coordinate(&mut self, now: Instant, map: &Map, may_forget: bool) -> Instant {
         let Some((coordinator, replica)) = self.membership.office_mut() else { return Instant::NEVER };
-        coordinator.set_safeguards(map.has_safeguards());
         let count =
             |id, sealed_too| map.stream(id).map_or(0, |it| map.count_partitions(&it.name, sealed_too));
         let partitions_of = |id| {

@@ -64,14 +64,9 @@ pub(crate) fn look_up(map: &Map, request: &Request, pages: &mut dyn Pages) -> Re
 }
 
 /// What to tell a caller whose question needs a page that is not at hand. `error` is why the last fetch failed, if it did.
-pub(crate) fn without_page(
-    Unloaded(page): Unloaded,
-    error: Option<Error>,
-    map: &Map,
-    tiering: &Tiering,
-) -> Refusal {
+pub(crate) fn without_page(Unloaded(page): Unloaded, error: Option<Error>, tiering: &Tiering) -> Refusal {
     match error {
-        _ if tiering.is_bad(page) => Refusal::bad_page(Name::Page(page), map.has_safeguards()),
+        _ if tiering.is_bad(page) => Refusal::bad_page(Name::Page(page)),
         Some(error) => Refusal::Unavailable(format!("the object store is failing: {error}")),
         None => Refusal::Unavailable("part of the map is being fetched from the object store".into()),
     }

@@ -21,6 +21,7 @@ impl VersionCheck {
 
     /// The cluster has reached `version`, if not a later one. Returns whether this node can go on.
     pub fn learn(&mut self, version: Version, store: &mut Store, peers: &mut Peers) -> bool {
+        let version = self.build.migrated(version);
         if version > store.version() {
             if let Err(unsupported) = self.build.check(version) {
                 marks::reached("cluster is at a version that this build does not speak");

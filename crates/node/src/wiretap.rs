@@ -46,7 +46,7 @@ impl<'a> PeerFrame<'a> {
     /// Takes apart a frame that was sent after the handshake.
     pub fn parse(mut body: &'a [u8]) -> Result<Self, Malformed> {
         let frame = body;
-        Envelope::take(&mut body)?;
+        codec::take::<Envelope>(&mut body)?;
         let envelope = &frame[..frame.len() - body.len()];
         let mut messages = Vec::new();
         while !body.is_empty() {
@@ -89,7 +89,7 @@ pub fn describe_peer_frame(mut body: &[u8]) -> String {
     if let Ok(hello) = codec::decode::<Hello>(body) {
         return format!("{hello:?}");
     }
-    let Ok(envelope) = Envelope::take(&mut body) else { return "(not a peer frame)".into() };
+    let Ok(envelope) = codec::take::<Envelope>(&mut body) else { return "(not a peer frame)".into() };
     let messages: Vec<PeerMessage> = std::iter::from_fn(|| codec::take(&mut body).ok()).collect();
     format!("{envelope:?} {messages:?}")
 }

@@ -29,7 +29,6 @@ fn check_autoscale(scale: &Autoscale) -> Result<(), Refusal> {
     require(merge_delay >= Autoscale::MIN_MERGE_DELAY, || {
         format!("the merge delay must be at least {:?}", Autoscale::MIN_MERGE_DELAY)
     })?;
-    // Below version 3, clients read the bounds back from these words.
     require(1 <= min && min <= max && max <= MAX_PARTITIONS, || {
         format!("autoscaling needs MIN..MAX with 1 <= MIN <= MAX <= {MAX_PARTITIONS}, not {min}..{max}")
     })?;

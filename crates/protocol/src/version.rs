@@ -3,6 +3,9 @@
 //! A build speaks a range of versions, and writes only what its cluster's version allows. That version never falls, and
 //! rises only when an operator asks and every node speaks the new one. Until then any node can go back to its old build.
 //!
+//! Data from before that range is *migrated*: all nodes are stopped and started on the new build, and the cluster then raises
+//! itself to the oldest version that the build speaks, before it serves.
+//!
 //! To change a format, add a version here, and use the new form only where the cluster has reached it.
 
 use std::fmt;
@@ -37,9 +40,24 @@ pub struct Versions {
 
 impl Versions {
     /// What this build speaks.
-    pub const OF_THIS_BUILD: Self = Self { oldest: Version::FIRST, newest: Version::FOURTH };
-    /// What the last release speaks. Its formats never change, and upgrades are tested from it.
-    pub const OF_THE_LAST_RELEASE: Self = Self { oldest: Version::FIRST, newest: Version::DIRECT_WRITES };
+    pub const OF_THIS_BUILD: Self = Self { oldest: Version::FOURTH, newest: Version::FOURTH };
+    /// What release 0.2 speaks. Tests have a node pose as that, to get folders and objects in its formats.
+    pub const OF_THE_LAST_RELEASE: Self = Self::up_to(Version::DIRECT_WRITES);
+
+    /// What a build from before version 4 speaks.
+    pub const fn up_to(newest: Version) -> Self {
+        Self { oldest: Version::FIRST, newest }
+    }
+
+    /// The version at which such a build runs on data that is at `version`. It is higher if the data must be migrated.
+    pub fn migrated(self, version: Version) -> Version {
+        if version == Version::NONE { version } else { version.max(self.oldest) }
+    }
+
+    /// Whether such a build must migrate data that is at `version`.
+    pub fn must_migrate(self, version: Version) -> bool {
+        self.migrated(version) > version
+    }
 
     /// Whether such a build can run in a cluster, or on a folder, that is at `version`.
     pub fn check(self, version: Version) -> Result<(), UnsupportedVersion> {
@@ -68,8 +86,8 @@ pub struct UnsupportedVersion {
 impl UnsupportedVersion {
     fn advice(&self) -> &'static str {
         match self.cluster > self.build.newest {
-            true => "Run a newer build: there is no way back from `tidelog upgrade`",
-            false => "Go back to an older build, and run `tidelog upgrade` first",
+            true => "Run a newer build: there is no way back from an upgrade",
+            false => "Use the same build for the nodes and for the command",
         }
     }
 }

@@ -11,6 +11,12 @@ use tidelog_protocol::{
     Partitioner, ProducerId, Record, Slots, StreamId, Timestamp, Versions, codec, frame,
 };
 
+fn framed(message: &impl serde::Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    frame::write(message, &mut bytes);
+    bytes
+}
+
 fn encoded(record: Record<'_>) -> Vec<u8> {
     let mut bytes = Vec::new();
     record.encode_into(&mut bytes);
@@ -47,6 +53,7 @@ fn golden_formats_of_clients() {
         .layout::<NodeFrame>("a frame to a client")
         .layout::<AckStatus>("an ack's status")
         .layout::<SlotHeader>("the header of a batch for a slot")
+        .bytes("a greeting, framed", &framed(&Greeting::from(Role::Client)))
         .bytes("a page", &page.finish(700).bytes)
         .bytes("a batch, after its connection", &writes(batch).encoded)
         .bytes("a batch that follows gaps", &writes(Batch { follows_holes: true, ..batch }).encoded)
@@ -68,11 +75,8 @@ fn golden_formats_of_clients() {
 fn golden_formats_that_outlive_a_protocol() {
     Formats::default()
         .layout::<Role>("a greeting's role")
-        .bytes("a greeting, framed", &{
-            let mut bytes = Vec::new();
-            frame::write(&Greeting::from(Role::Client), &mut bytes);
-            bytes
-        })
+        .bytes("a goodbye, framed", &framed(&NodeFrame::Goodbye("why".into())))
+        .bytes("a denial, framed", &framed(&NodeFrame::Denied("why".into())))
         .text("a checkpoint", Checkpoint::origin(StreamId(7), HashRange::ALL))
         .text(
             "a dated checkpoint",

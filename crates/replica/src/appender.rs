@@ -73,6 +73,7 @@ pub(crate) struct Draft {
     lossy_hashes: Option<RangeMap<bool>>,
     forgotten_writers: Writers,
     is_unread: bool,
+    awaits_migration: bool,
     epoch: u64,
     /// Written rows.
     receipts: Vec<u8>,
@@ -100,6 +101,14 @@ impl Draft {
     }
 }
 
+/// Whether it tells a slot what a read of its topic has found.
+fn is_of_a_read(batch: &Batch<'_>) -> bool {
+    use tidelog_protocol::wire::ClaimStep::{Leave, Recall, Reclaim};
+    use tidelog_protocol::wire::{SlotCall, SlotTask};
+    let Some(SlotTask::Call(_, call)) = batch.slot.map(|it| it.task) else { return false };
+    matches!(call, SlotCall::Claim(Leave | Recall | Reclaim) | SlotCall::NoteEnd(_) | SlotCall::Revoke(_))
+}
+
 impl Appender {
     /// Begins an entry with room for `bytes` of records.
     pub fn draft(&mut self, state: &State, bytes: usize, outlook: &Outlook<'_>) -> Draft {
@@ -125,6 +134,7 @@ impl Appender {
             lossy_hashes: outlook.lossy_hashes.cloned(),
             forgotten_writers: outlook.forgotten_writers,
             is_unread: outlook.is_unread,
+            awaits_migration: outlook.awaits_migration,
             epoch: outlook.epoch,
             receipts: Vec::new(),
             acks: Vec::new(),
@@ -165,6 +175,10 @@ impl Appender {
         // Its sender knows this id from a history that the cluster has lost.
         if batch.stream != spec.stream {
             return Err(AckStatus::Invalid("the partition is of another stream".into()));
+        }
+        if draft.awaits_migration && !is_of_a_read(batch) {
+            marks::reached("a write waited for its topic's old keys");
+            return Err(AckStatus::Busy);
         }
         if batch.slot.is_some() {
             return self.add_slot_batch(draft, batch, (spec, state), around);
@@ -310,15 +324,12 @@ impl Appender {
             }
             return Err(Skip::MayBeForgotten);
         }
-        // Its sender has seen the cluster's version rise, but this node's folder may not have yet.
-        if around.store.version() >= Version::SAFEGUARDS {
-            let row = receipts::Row { receipt, check, partition: spec.id, offset: draft.block.next_offset() };
-            row.write(&mut draft.receipts);
-            self.receipts_ahead.insert(receipt, row);
-            if needs_note {
-                receipts::Row::stored_by_a_retry(receipt).write(&mut draft.receipts);
-                self.retried_ahead.insert(call, row.offset);
-            }
+        let row = receipts::Row { receipt, check, partition: spec.id, offset: draft.block.next_offset() };
+        row.write(&mut draft.receipts);
+        self.receipts_ahead.insert(receipt, row);
+        if needs_note {
+            receipts::Row::stored_by_a_retry(receipt).write(&mut draft.receipts);
+            self.retried_ahead.insert(call, row.offset);
         }
         let (record, mut encoded) =
             (Record { slot_offset: None, may_be_stored: false, ..*record }, Vec::new());

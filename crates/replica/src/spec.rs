@@ -100,6 +100,8 @@ pub struct Outlook<'a> {
     pub forgotten_writers: Writers,
     /// It is of a topic that may be from before there were claims, and has never been read.
     pub is_unread: bool,
+    /// Its topic takes nothing but the claims of the node that reads it.
+    pub awaits_migration: bool,
     /// That of its stream's routes.
     pub epoch: u64,
     /// The cluster's time, if this node has heard it.
@@ -116,6 +118,4 @@ pub struct Outlook<'a> {
     pub is_disk_busy: bool,
     /// So much of what the lightest callers have waiting needs no room.
     pub light_bytes: usize,
-    /// The cluster is at [`SAFEGUARDS`](tidelog_protocol::Version::SAFEGUARDS) or later.
-    pub has_safeguards: bool,
 }

@@ -33,6 +33,8 @@ impl Proof {
 pub struct Credentials {
     proof: Proof,
     trust: Replaceable<Trust>,
+    /// A node's own client shows that node's certificate instead of the proof.
+    node: Option<crate::NodeIdentity>,
 }
 
 /// The authorities whose nodes a client will speak to.
@@ -65,7 +67,11 @@ impl Credentials {
     }
 
     pub(crate) fn trusting(proof: Proof, trust: Replaceable<Trust>) -> Self {
-        Self { proof, trust }
+        Self { proof, trust, node: None }
+    }
+
+    pub(crate) fn of_node(self, node: crate::NodeIdentity) -> Self {
+        Self { node: Some(node), ..self }
     }
 
     /// Reads a file that `tidelog certs` or `tidelog credential create` wrote.
@@ -83,7 +89,7 @@ impl Credentials {
 
     /// Other credentials for the same cluster.
     pub fn with_proof(&self, proof: Proof) -> Self {
-        Self { proof, ..self.clone() }
+        Self::trusting(proof, self.trust.clone())
     }
 
     /// What it shows to nodes.
@@ -91,8 +97,13 @@ impl Credentials {
         &self.proof
     }
 
+    /// Whether it shows a node's certificate instead.
+    pub fn are_a_nodes(&self) -> bool {
+        self.node.is_some()
+    }
+
     /// How it dials them.
     pub fn tls(&self) -> Arc<ClientConfig> {
-        self.trust.get().tls.clone()
+        self.node.as_ref().map_or_else(|| self.trust.get().tls.clone(), crate::NodeIdentity::dialler)
     }
 }

@@ -101,6 +101,13 @@ impl NodeIdentity {
         Credentials::trusting(Proof { id, secret: self.cluster_key.secret_of(id) }, self.trust.clone())
     }
 
+    /// Credentials for work that the node does by itself, as a client. They have every right, and cannot be revoked.
+    pub fn own_credentials(&self) -> Credentials {
+        let nobody = crate::Secret([0; 32]);
+        let proof = Proof { id: nobody.claims(), secret: nobody };
+        Credentials::trusting(proof, self.trust.clone()).of_node(self.clone())
+    }
+
     /// For the port that nodes and clients share. A certificate is optional there, but one that is shown
     /// must be a node's.
     pub fn acceptor(&self) -> Arc<ServerConfig> {

@@ -63,7 +63,6 @@ pub struct KafkaNode {
     standing: watch::Receiver<Standing>,
     is_cut_off: Arc<AtomicBool>,
     has_ended: Arc<AtomicBool>,
-    has_safeguards: Arc<AtomicBool>,
     writes: Writes,
     /// That of the connection that it was given to.
     place: Option<Arc<Place>>,
@@ -119,11 +118,6 @@ impl KafkaNode {
         self.is_cut_off.load(Relaxed)
     }
 
-    /// Whether the cluster is at version 3, as far as it knows.
-    pub fn has_safeguards(&self) -> bool {
-        self.has_safeguards.load(Relaxed)
-    }
-
     /// Whether it lets no more writes begin, and will hang up when they have ended. It says no just after a long pause.
     pub fn is_stopping(&self) -> bool {
         self.writes.is_only_stopping(std::time::Instant::now())
@@ -144,7 +138,6 @@ impl KafkaNode {
 pub(crate) struct Port {
     standing: watch::Sender<Standing>,
     revocations: watch::Sender<u64>,
-    has_safeguards: Arc<AtomicBool>,
     writes: Writes,
 }
 
@@ -173,11 +166,6 @@ impl Port {
         if *self.standing.borrow() != standing {
             self.standing.send_replace(standing);
         }
-    }
-
-    /// Tells it whether the map is at version 3.
-    pub fn follow_safeguards(&self, has_safeguards: bool) {
-        self.has_safeguards.store(has_safeguards, Relaxed);
     }
 
     /// Tells it the map's count of revocations.
@@ -216,7 +204,6 @@ pub(crate) fn start(
     let port = Port {
         standing: watch::Sender::new(Standing::Sound),
         revocations: watch::Sender::new(0),
-        has_safeguards: Arc::default(),
         writes: Writes::default(),
     };
     let node = KafkaNode {
@@ -225,7 +212,6 @@ pub(crate) fn start(
         standing: port.standing.subscribe(),
         is_cut_off: Arc::default(),
         has_ended: Arc::default(),
-        has_safeguards: port.has_safeguards.clone(),
         writes: port.writes.clone(),
         place: None,
     };

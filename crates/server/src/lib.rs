@@ -8,6 +8,7 @@
 //! | `objects` | requests to the object store, and the encoding and decoding of objects |
 //! | `http` | the HTTP port, and the services on it |
 //! | `kafka` | the Kafka port, and the service on it |
+//! | `old_topics` | after a migration, the reading of topics for their old keys |
 //! | `side` | signals and name look-ups |
 //! | `identity` | with TLS, a look at the identity file each second |
 //!
@@ -28,6 +29,7 @@ mod kafka;
 mod kafka_writes;
 mod lanes;
 mod mailbox;
+mod migration;
 mod net;
 mod node_loop;
 mod object_store;
@@ -50,6 +52,7 @@ pub use heap::{count_allocation, headroom};
 pub use http::{BeginWrite, Routes};
 pub use identity_file::IdentityFile;
 pub use kafka::{KafkaConnection, KafkaNode, KafkaService};
+pub use migration::ReadTopic;
 pub use salvage::salvage;
 pub use startup::run;
 pub use tidelog_node::{Config as NodeConfig, Suspended};
@@ -71,6 +74,8 @@ pub struct Options {
     pub security: Security,
     /// For benchmarks: a file that cuts the node off, or slows it, while it holds `mute`, `deaf` or some milliseconds.
     pub network_faults: Option<PathBuf>,
+    /// Migrates an older build's folder without waiting for most voters to run this one.
+    pub migrates_now: bool,
     /// How the node itself behaves.
     pub node: NodeConfig,
 }

@@ -42,6 +42,7 @@ pub(crate) struct NodeLoop {
     pub object_store: ObjectStore,
     pub commands: Receiver<Command>,
     pub gate: Gate,
+    pub old_topics: Option<crate::migration::OldTopics>,
     pub kafka_port: Option<kafka::Port>,
     pub http_writes: crate::kafka_writes::Writes,
     /// `NEVER` until it is told to stop.
@@ -74,7 +75,9 @@ impl NodeLoop {
             if let Some(port) = &self.kafka_port {
                 port.follow(self.is_stopping(), self.node().is_isolated());
                 port.follow_revocations(self.node().map().revocations());
-                port.follow_safeguards(self.node().map().has_safeguards());
+            }
+            if let Some(old_topics) = &mut self.old_topics {
+                old_topics.follow(&self.gate.node).context("cannot start a thread to read old topics")?;
             }
             if let Some(duplicate) = self.node().duplicate() {
                 return Err(duplicate.clone().into());

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use rand::SeedableRng;
-use tidelog_node::Node;
+use tidelog_node::{Lobby, Node};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::GREETING_TIME;
 use tidelog_protocol::{Address, Instant, KeyedHasher, Random};
@@ -32,8 +32,23 @@ const BYTES_PER_CLIENT: usize = 16 << 10;
 
 /// Runs a node on this thread until SIGTERM, SIGINT or a failure of its disk. It takes the process
 /// over: a panic on any thread but HTTP's and Kafka's aborts it.
-pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Result<()> {
-    let Options { dir, run_dir, listen, http, kafka, security, node: mut config, network_faults } = options;
+pub fn run(
+    options: Options,
+    routes: Routes,
+    kafka_service: KafkaService,
+    read_topic: Option<crate::ReadTopic>,
+) -> Result<()> {
+    let Options {
+        dir,
+        run_dir,
+        listen,
+        http,
+        kafka,
+        security,
+        node: mut config,
+        network_faults,
+        migrates_now,
+    } = options;
     process::abort_on_panic();
     KeyedHasher::use_secret_keys();
     let descriptors = process::raise_descriptor_limit();
@@ -49,13 +64,18 @@ pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Res
     let keys = identity.cloned().map(Keys);
     let listener = claim_port(&listen, "--listen", &security)?;
     let http_listener = http.as_ref().map(|address| claim_port(address, "--http", &security)).transpose()?;
-    let kafka_listener =
-        kafka.as_ref().map(|address| claim_port(address, "--kafka", &security)).transpose()?;
+    let claim_kafka = || kafka.as_ref().map(|address| claim_port(address, "--kafka", &security)).transpose();
+    let mut kafka_listener = claim_kafka()?;
     let mut disk = patiently(|| RealDisk::open(&dir), |error| matches!(error, OpenError::Locked(_)))
         .map_err(|error| anyhow!("--dir {}: {error}", dir.display()))?;
     crate::run_folder::attach(&mut disk, run_dir.as_deref())?;
     let disk = Arc::new(disk.with_memory(config.memory_bytes));
-    salvage::withdraw(&dir, disk.clone()).map_err(|error| anyhow!("--dir {}: {error}", dir.display()))?;
+    let blame_dir = |error: anyhow::Error| anyhow!("--dir {}: {error}", dir.display());
+    let lobby = if migrates_now {
+        None
+    } else {
+        Lobby::of(&config, disk.clone()).map_err(|it| blame_dir(it.into()))?
+    };
 
     network_faults.map(net::drill::start).transpose()?;
     let poll = mio::Poll::new()?;
@@ -70,26 +90,31 @@ pub fn run(options: Options, routes: Routes, kafka_service: KafkaService) -> Res
     let serve_http = |socket| http::start(socket, http_places, identity_file, routes, node);
     // Dropping it would wait for any name look-up that a request has begun.
     std::mem::forget(http_listener.map(serve_http).transpose()?);
+    let (clock, advertise, tls) = (Clock::new(), config.advertise.clone(), keys.is_some());
+    let (resolver, writers) = (Resolver::new(side, &mailbox), WriterThreads::new(&mailbox));
+    let mut sockets = Sockets::new(poll, listener, resolver, writers, limits, keys)?;
+    if let Some(lobby) = lobby {
+        // Kafka's clients go to other nodes if the port is closed, but would wait in its backlog.
+        drop(kafka_listener);
+        if !crate::migration::wait_in(lobby, &mut sockets, &clock, &commands)? {
+            return Ok(());
+        }
+        kafka_listener = claim_kafka()?;
+    }
+    salvage::withdraw(&dir, disk.clone()).map_err(blame_dir)?;
     let serve_kafka =
         |socket| kafka::start(socket, connections, identity, kafka_service, NodeHandle(mailbox.clone()));
     let kafka_port = kafka_listener.map(serve_kafka).transpose()?;
 
-    let (clock, advertise) = (Clock::new(), config.advertise.clone());
     let node = Node::start(config, disk, Random::from_os_rng(), clock.now())
         .map_err(|error| anyhow!("--dir {}: {error}", dir.display()))?;
     let (version, http) = (env!("CARGO_PKG_VERSION"), http.as_ref().map(Address::as_str));
-    let (kafka, tls) = (kafka.as_ref().map(Address::as_str), keys.is_some());
+    let kafka = kafka.as_ref().map(Address::as_str);
     tracing::info!(version, %listen, %advertise, http, kafka, tls, dir = %dir.display(), "started");
     let node_loop = NodeLoop {
         clock,
-        sockets: Sockets::new(
-            poll,
-            listener,
-            Resolver::new(side, &mailbox),
-            WriterThreads::new(&mailbox),
-            limits,
-            keys,
-        )?,
+        sockets,
+        old_topics: read_topic.map(crate::migration::OldTopics::new),
         lanes: Lanes::start(&mailbox).context("cannot start the disk's threads")?,
         object_store: ObjectStore::new(&mailbox),
         commands,

@@ -32,6 +32,7 @@ fn neither_a_panic_nor_a_crowd_stops_health_checks() {
     let (folder, listen, http) = (tempfile::tempdir().unwrap(), free_address(), free_address());
     let node = NodeConfig { memory_bytes: MEMORY_BYTES, ..NodeConfig::new(listen.clone(), Vec::new()) };
     let options = Options {
+        migrates_now: false,
         run_dir: None,
         kafka: None,
         network_faults: None,
@@ -48,6 +49,7 @@ fn neither_a_panic_nor_a_crowd_stops_health_checks() {
             options,
             Routes { self_guarding, ..Routes::default() },
             std::sync::Arc::new(|_| Box::pin(async {})),
+            None,
         )
     });
     let connect = || loop {

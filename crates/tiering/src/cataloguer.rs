@@ -6,7 +6,7 @@
 //! What the controller wants of the store passes through here. No attempt begins before this leader has added to the
 //! chain, and no file is released before its object has just been [seen](crate::presence), by [the other voters](crate::second_look) too.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use tidelog_protocol::{BootId, ClusterId, Digest, Instant, NodeId, Now, Partitio
 
 use crate::catalogue::{self, Shards, merge};
 use crate::job::Jobs;
-use crate::presence::{self, Ended, Presence};
+use crate::presence::{self, Presence};
 use crate::releases::Releases;
 use crate::second_look::{self, Finders, Look};
 use crate::strays::Strays;
@@ -51,10 +51,6 @@ pub(crate) struct Cataloguer {
     releases: Releases,
     /// Objects are being looked for, to be called archived.
     is_checking: bool,
-    /// Objects are being looked for, to be named by the map. A look that fails is tried again after the next round.
-    is_checking_uploads: bool,
-    /// Those that it has found, and that no other node has yet.
-    unconfirmed_uploads: BTreeMap<Name, Ended>,
     /// Lists of objects that another node is to look for.
     questions: Vec<Vec<Name>>,
     pub strays: Strays,
@@ -90,12 +86,11 @@ pub(crate) struct Written {
 
 pub(crate) enum Outcome {
     Round(Result<Round, Error>),
-    UploadsChecked(Result<Vec<Ended>, Error>),
     Checked(Arc<Written>, Result<Presence, Error>),
-    CheckedAgain(Arc<Written>, Result<Presence, Error>),
-    Refilled(Arc<Written>, Result<Presence, Error>),
+    CheckedAgain(Result<Presence, Error>),
+    Refilled(Result<Presence, Error>),
     Watched(Arc<Written>, Result<Presence, Error>),
-    Reread(Arc<Written>, Vec<Stored>, Result<Presence, Error>),
+    Reread(Vec<Stored>, Result<Presence, Error>),
     Swept(Result<String, Error>),
     PageWritten(Attempt, Result<(), Error>),
 }
@@ -131,8 +126,6 @@ impl Cataloguer {
             uploads: None,
             releases: Releases::default(),
             is_checking: false,
-            is_checking_uploads: false,
-            unconfirmed_uploads: BTreeMap::new(),
             questions: Vec::new(),
             strays: Strays::default(),
             has_catalogue_to_show: false,
@@ -190,7 +183,7 @@ impl Cataloguer {
             looks.extend(lookers.into_iter().map(|node| (node, Look::For(names.clone()))));
         }
         if std::mem::take(&mut self.has_catalogue_to_show)
-            && let Some(written) = self.written.as_ref().filter(|_| map.speaks_safeguards(me))
+            && let Some(written) = &self.written
         {
             let lookers = second_look::lookers(map, me);
             self.is_agreed = self.strays.all_agree(&lookers);
@@ -218,12 +211,6 @@ impl Cataloguer {
 
     /// Another node has looked for some objects.
     pub fn on_looked(&mut self, map: &Map, (from, me): (NodeId, NodeId), answers: Vec<(Name, bool)>) {
-        let found = answers.iter().filter(|it| it.1);
-        let end = Vec::from_iter(found.filter_map(|(name, _)| self.unconfirmed_uploads.remove(name)));
-        if !end.is_empty() {
-            self.is_checking_uploads = false;
-            self.proposals.push(Change::Archive(Archival::Uploads { end, begin: Vec::new() }));
-        }
         if answers.iter().any(|answer| matches!(answer, (Name::Catalogue(_), true))) {
             // That catalogue names all that was asked about with it.
             let found = BTreeSet::from_iter(answers.iter().filter(|it| it.1).map(|it| it.0));
@@ -313,18 +300,10 @@ impl Cataloguer {
 
     /// Only for a leader whose own catalogue has been the newest. A copy would use the real cluster's names again.
     fn see_to_wishes(&mut self, now: Instant, map: &Map, written: Arc<Written>, jobs: &mut Jobs<Outcome>) {
-        if let Some(Archival::Uploads { mut end, begin }) = self.uploads.take() {
-            // Such a map cannot be told later that an object is missing, so it must not name one that is.
-            let ended = Vec::from_iter(end.extract_if(.., |it| it.2.is_some() && !map.has_safeguards()));
-            if !ended.is_empty() && !std::mem::replace(&mut self.is_checking_uploads, true) {
-                let number = written.number;
-                jobs.spawn_blocking(async move |bucket| {
-                    Outcome::UploadsChecked(presence::fail_the_unlisted(&*bucket, number, ended).await)
-                });
-            }
-            if !end.is_empty() || !begin.is_empty() {
-                self.proposals.push(Change::Archive(Archival::Uploads { end, begin }));
-            }
+        if let Some(Archival::Uploads { end, begin }) = self.uploads.take()
+            && (!end.is_empty() || !begin.is_empty())
+        {
+            self.proposals.push(Change::Archive(Archival::Uploads { end, begin }));
         }
         if let Some(attempt) = map.pending_page().filter(|it| self.page_in_hand != Some(*it))
             && let Some(page) = map.draft_page()
@@ -343,7 +322,7 @@ impl Cataloguer {
             let written = written.clone();
             jobs.spawn_blocking(async move |bucket| {
                 let presence = presence::reread(&*bucket, (&written.map, written.number), &batch).await;
-                Outcome::Reread(written, batch, presence)
+                Outcome::Reread(batch, presence)
             });
         }
     }
@@ -356,27 +335,15 @@ impl Cataloguer {
                 self.due_at = now + self.period * periods.clamp(1, MAX_PERIODS) as u32;
                 self.round_error = round.as_ref().err().cloned();
                 round.into_iter().for_each(|round| self.on_round(round, jobs));
-                self.is_checking_uploads = false;
                 match self.unconfirmed_page {
                     Some((attempt, PAGE_ROUNDS)) => self.end_page(attempt, false),
                     Some((attempt, rounds)) => self.ask_about_page(attempt, rounds + 1),
                     None => {}
                 }
             }
-            Outcome::UploadsChecked(Ok(ended)) => {
-                let (found, end): (Vec<_>, Vec<_>) = ended.into_iter().partition(|it| it.2.is_some());
-                self.is_checking_uploads = !found.is_empty();
-                self.unconfirmed_uploads = found.into_iter().map(|it| (Name::Data(it.0, it.1), it)).collect();
-                self.questions.push(self.unconfirmed_uploads.keys().copied().collect());
-                self.strays.missed.extend(end.iter().map(|it| it.0));
-                if !end.is_empty() {
-                    self.proposals.push(Change::Archive(Archival::Uploads { end, begin: Vec::new() }));
-                }
-            }
-            Outcome::UploadsChecked(Err(error)) => self.round_error = Some(error),
             Outcome::Checked(written, presence) => {
                 self.is_checking = false;
-                let Presence { found, missing, .. } = self.on_checked(&written.map, presence);
+                let Presence { found, missing, .. } = self.on_checked(presence);
                 let ids = written.map.restorable(|id| found.binary_search(&id).is_ok());
                 if !ids.is_empty() {
                     let objects = ids.into_iter().filter_map(|id| Stored::in_map(&written.map, id));
@@ -385,26 +352,26 @@ impl Cataloguer {
                 }
                 return missing;
             }
-            Outcome::CheckedAgain(written, presence) => {
+            Outcome::CheckedAgain(presence) => {
                 self.must_recheck_archived |= !presence.as_ref().is_ok_and(Presence::has_all);
-                return self.on_checked(&written.map, presence).missing;
+                return self.on_checked(presence).missing;
             }
             Outcome::Watched(written, mut presence) => {
                 // A sole holder's file may have rot that nobody has met, and the object could then not be put back.
                 let is_sole = |it: &mut Stored| matches!(written.map.standing(it.id), Standing::Sealed(it) if it.replicas.len() < 2);
                 let mut missing =
                     Vec::from_iter(presence.iter_mut().flat_map(|it| it.missing.extract_if(.., is_sole)));
-                missing.extend(self.on_checked(&written.map, presence).missing);
+                missing.extend(self.on_checked(presence).missing);
                 return missing;
             }
-            Outcome::Refilled(written, presence) => {
+            Outcome::Refilled(presence) => {
                 self.is_refilling |= !presence.as_ref().is_ok_and(Presence::has_all);
-                return self.on_checked(&written.map, presence).missing;
+                return self.on_checked(presence).missing;
             }
-            Outcome::Reread(written, batch, presence) => {
+            Outcome::Reread(batch, presence) => {
                 self.missing.retain(|(id, _)| !presence.as_ref().is_ok_and(|it| it.found.contains(id)));
                 self.questions.push(self.releases.finish(&batch, presence.as_ref().ok(), now + self.period));
-                return self.on_checked(&written.map, presence).missing;
+                return self.on_checked(presence).missing;
             }
             Outcome::Swept(cursor) => {
                 self.sweep_error = cursor.as_ref().err().cloned();
@@ -427,9 +394,9 @@ impl Cataloguer {
     }
 
     /// Gives what was seen, with what was found in order.
-    fn on_checked(&mut self, map: &Map, presence: Result<Presence, Error>) -> Presence {
+    fn on_checked(&mut self, presence: Result<Presence, Error>) -> Presence {
         let mut presence = presence.map_err(|error| self.round_error = Some(error)).unwrap_or_default();
-        if !presence.missing.is_empty() && map.has_safeguards() {
+        if !presence.missing.is_empty() {
             marks::reached("the leader found an object missing");
             self.proposals.push(Change::Archive(Archival::Missing(presence.missing_attempts())));
             self.missing.extend(presence.missing_attempts());
@@ -486,14 +453,13 @@ impl Cataloguer {
         if (is_refilling || must_recheck || is_due) && written.map.all_held().next().is_some() {
             self.unwatched_rounds = 0;
             let written = written.clone();
-            let outcome = match (is_refilling, must_recheck) {
-                (true, _) => Outcome::Refilled,
-                (_, true) => Outcome::CheckedAgain,
-                _ => Outcome::Watched,
-            };
             jobs.spawn_blocking(async move |bucket| {
                 let presence = presence::check_the_held(&*bucket, (&written.map, written.number)).await;
-                outcome(written, presence)
+                match (is_refilling, must_recheck) {
+                    (true, _) => Outcome::Refilled(presence),
+                    (_, true) => Outcome::CheckedAgain(presence),
+                    _ => Outcome::Watched(written, presence),
+                }
             });
         }
         (self.written, self.has_catalogue_to_show) = (Some(written), true);

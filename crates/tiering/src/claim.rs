@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use futures_util::future::join_all;
 use tidelog_control::{Folder, Map};
 use tidelog_protocol::wire::{AfterGaps, Bootstrap, Restored, StorePlan};
-use tidelog_protocol::{ClusterId, CredentialId, NodeId, Timestamp, Version, marks};
+use tidelog_protocol::{ClusterId, CredentialId, NodeId, Timestamp, marks};
 
 use crate::catalogue::{self, Shards};
 use crate::name::DATA;
@@ -134,12 +134,10 @@ async fn restore(
 
     // The new cluster's shards start their logs afresh, and their first word must replace these.
     let shards: Shards = old.shards.into_iter().map(|(shard, (_, commits))| (shard, (0, commits))).collect();
-    // Older nodes could not be told of either choice.
-    let has_a_choice = bootstrap.version >= Version::SAFEGUARDS
-        && match refuse_to_choose(&map, bootstrap, &folders, now) {
-            Err(refusal) if after_gaps == AfterGaps::Refuse => return Err(refusal),
-            result => result.is_err(),
-        };
+    let has_a_choice = match refuse_to_choose(&map, bootstrap, &folders, now) {
+        Err(refusal) if after_gaps == AfterGaps::Refuse => return Err(refusal),
+        result => result.is_err(),
+    };
     let commits = shards.values().map(|(_, commits)| &**commits).collect();
     let horizons = Horizon::of(&map);
     let (map, mut losses) = map.restored(bootstrap, (commits, &folders), now, after_gaps == AfterGaps::Keep);

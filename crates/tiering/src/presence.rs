@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
-use tidelog_control::{Attempt, Map, Object, Standing};
+use tidelog_control::{Attempt, Map, Standing};
 use tidelog_protocol::PartitionId;
 
 use crate::bucket::LISTING_LENGTH;
@@ -21,9 +21,6 @@ pub(crate) const SMALL_BYTES: u64 = 256 << 10;
 pub(crate) const AT_ONCE: usize = 24;
 /// One failure would otherwise hold up all of a partition's descendants until the next catalogue.
 const TRIES: usize = 3;
-
-/// An upload that is over, with its object if it worked.
-pub(crate) type Ended = (PartitionId, Attempt, Option<Object>);
 
 /// What was seen in the store that has the cluster's catalogues. Any object that is in no list has not been tried.
 #[derive(Default)]
@@ -167,21 +164,6 @@ impl Listing {
         }
         Ok(self.sizes.get(&name).copied())
     }
-}
-
-/// Fails those of these ended uploads whose objects the store that has the catalogue `number` does not list.
-pub(crate) async fn fail_the_unlisted(
-    bucket: &dyn Bucket,
-    number: u64,
-    mut ended: Vec<Ended>,
-) -> Result<Vec<Ended>, Error> {
-    let mut listing = Listing::default();
-    ended.sort_unstable_by_key(|(id, ..)| *id);
-    for (id, attempt, object) in &mut ended {
-        let size = listing.size(bucket, Name::Data(*id, *attempt)).await?;
-        object.take_if(|it| size != Some(it.bytes));
-    }
-    catalogue::confirm(bucket, number).await.map(|()| ended)
 }
 
 async fn look_for(bucket: &dyn Bucket, stored: Stored) -> Result<(), Error> {

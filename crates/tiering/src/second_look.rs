@@ -34,11 +34,7 @@ pub enum Look {
 }
 
 /// The nodes to ask, of which one must say yes. A leader is in touch with some other voter for as long as it leads.
-/// If none of them has a build that could be asked, nothing is confirmed until one does.
 pub(crate) fn lookers(map: &Map, me: NodeId) -> Vec<NodeId> {
-    if !map.speaks_safeguards(me) {
-        return Vec::new();
-    }
     let voters = Vec::from_iter(map.voters().iter().copied().filter(|id| *id != me));
     let others = map.nodes().filter(|it| !it.superseded).map(|it| it.member.id);
     let others = others.filter(|id| *id != me && !map.silent().contains(id));

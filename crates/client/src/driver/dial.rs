@@ -64,7 +64,9 @@ async fn shake_hands(
         .connect(node_name(), connect(address, on_connect).await?)
         .await?;
     let mut proof = Vec::new();
-    frame::write(credentials.proof(), &mut proof);
+    if !credentials.are_a_nodes() {
+        frame::write(credentials.proof(), &mut proof);
+    }
     tls.write_all(&proof).await?;
     Ok(Box::new(tls))
 }

@@ -111,10 +111,10 @@ fn misfit(survey: &Survey, entry: &Entry, basis: &Basis) -> Option<Misfit> {
     shared.map(Misfit::Crowded).or((usize::from(entry.copies) > wanted).then_some(Misfit::Spare))
 }
 
-/// How many copies a sealed file should have. Until the map can be told of a lower count, it keeps the one that it has.
+/// How many copies a sealed file should have.  
 pub(super) fn wanted_copies(survey: &Survey, entry: &Entry) -> usize {
     let replicas = survey.map.stream(entry.partition.stream).map_or(entry.copies, |it| it.settings.replicas);
-    if survey.map.has_safeguards() { replicas } else { replicas.max(entry.copies) }.into()
+    replicas.into()
 }
 
 /// The first `wanted` of `holders`, unless later ones spread them further.

@@ -65,7 +65,7 @@ impl Copier {
             } else if is_done && are_apart(survey, &kept) && drop.len().max(recount.len()) < FILES_PER_TICK {
                 let spare = entry.partition.replicas.iter().filter(|node| !kept.contains(node));
                 drop.extend(spare.map(|node| (id, *node)));
-                let is_miscounted = usize::from(entry.copies) != wanted && survey.map.has_safeguards();
+                let is_miscounted = usize::from(entry.copies) != wanted;
                 recount.extend(is_miscounted.then_some((id, wanted as u8)));
             } else {
                 // The earlier holders have the file, even if they have yet to say so again.

@@ -44,17 +44,10 @@ pub(super) fn edit(
             Ok(Edit::ConfigureStream(stream.id, settings))
         }
         AdminChange::AmendStream(name, amendment) => {
-            require(map.has_safeguards(), || "that needs a newer cluster version".into())?;
             require(named(name)?.id == amendment.stream, || "the stream has just been deleted".into())?;
             amendment.from.check()?;
             check_change(map, &amendment.from, &amendment.to)?;
             Ok(Edit::AmendStream(amendment))
-        }
-        AdminChange::ReplaceSettings(name, settings, read) => {
-            require(map.has_safeguards(), || "that needs a newer cluster version".into())?;
-            let stream = named(name)?;
-            check_change(map, &stream.settings, &settings)?;
-            Ok(Edit::ReplaceSettings(stream.id, settings, read))
         }
         AdminChange::DeleteStream(name) => Ok(Edit::DeleteStream(named(name)?.id)),
         AdminChange::DeleteThisStream(name, id) => {
@@ -92,14 +85,8 @@ pub(super) fn edit(
         }
         AdminChange::IssueProducerIds(count) => Ok(Edit::IssueProducerIds(count)),
         AdminChange::UseStore(url) => Ok(Edit::UseStore(url)),
-        AdminChange::TakeOverStore => {
-            require(map.has_safeguards(), || "that needs a newer cluster version".into())?;
-            Ok(Edit::TakeOverStore)
-        }
-        AdminChange::OldKeysClaimed(topic, epoch, writers) => {
-            require(map.has_safeguards(), || "that needs a newer cluster version".into())?;
-            Ok(Edit::OldKeysClaimed(topic, epoch, writers))
-        }
+        AdminChange::TakeOverStore => Ok(Edit::TakeOverStore),
+        AdminChange::OldKeysClaimed(topic, epoch, writers) => Ok(Edit::OldKeysClaimed(topic, epoch, writers)),
         AdminChange::Upgrade(version) => upgrade(survey, version),
     }
 }

@@ -153,7 +153,7 @@ impl Controller {
                 .map(|it| it.map(AdminResponse::Obstacles)),
             AdminRequest::ListStreams => Some(Ok(questions::streams(map))),
             AdminRequest::ListUnreadTopics => {
-                Some(Ok(AdminResponse::Streams(map.unread_topics().cloned().collect())))
+                Some(Ok(AdminResponse::Streams(map.topics_to_read().into_iter().cloned().collect())))
             }
             AdminRequest::Change(nonce, change, by) => match map.answer(*nonce) {
                 Some(Answer::Given(answer))
@@ -180,7 +180,7 @@ impl Controller {
                     // A refusal stays in every node's map, with thousands of others.
                     let edit = edit.map_err(Refusal::shortened);
                     self.agenda.propose(now.instant, Change::Asked(*nonce, edit, *by), orders);
-                    if deleted_by(change).is_some() && map.has_safeguards() {
+                    if deleted_by(change).is_some() {
                         self.requests.deletions.retain(|_, (at, _)| now.instant < *at + LONGEST_DELETION);
                         self.requests.deletions.insert(*nonce, (now.instant, held.request.clone()));
                     }

@@ -24,10 +24,7 @@ pub(super) fn changes(survey: &Survey) -> Vec<Change> {
             let through = newest_expired(survey, lineage)?;
             tracing::info!(stream = lineage.stream.name, %through, "deleting history that is past retention");
             let (stream, retention) = (lineage.stream.id, lineage.stream.settings.retention);
-            Some(match survey.map.has_safeguards() {
-                true => Change::ExpireUnder { stream, through, retention },
-                false => Change::Expire { stream, through },
-            })
+            Some(Change::ExpireUnder { stream, through, retention })
         })
         .collect()
 }
@@ -78,7 +75,7 @@ fn has_the_last_keys(survey: &Survey, lineage: &Lineage, id: PartitionId) -> boo
             || has_slot_ends(map, child)
     };
     let needs_them = |child| map.entry(child).is_some_and(|it| !it.is_archived) && has_keys(child);
-    if map.store_url().is_none() || !map.has_safeguards() {
+    if !map.archives_key_tables() {
         return false;
     }
     if let Some(entry) = map.entry(id) {

@@ -179,7 +179,7 @@ fn next_to_expire(survey: &Survey, lineage: &Lineage) -> Option<Timestamp> {
         }
         oldest
     };
-    map.store_url().filter(|_| map.has_safeguards())?;
+    map.archives_key_tables().then_some(())?;
     let by_size = retention.bytes.filter(|limit| lineage.sealed_bytes > limit / 2).and_then(by_size);
     let due = by_size.max(retention.age.map(|age| survey.time.earliest - age / 2))?;
     // One that has only keys stays until later records expire, so a stream that is all quiet does not roll again.
@@ -203,7 +203,7 @@ fn outlives_its_keys(survey: &Survey, entry: &Entry, next_to_expire: Option<Time
 
 /// Whether retention has already taken an ancestor whose table a restore would read. One that has no log has none.
 fn has_lost_its_table(map: &Map, entry: &Entry) -> bool {
-    if map.store_url().is_none() || !map.has_safeguards() {
+    if !map.archives_key_tables() {
         return false;
     }
     let (mut ancestors, mut next) = (entry.partition.parents.clone(), 0);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::{ClusterStatus, NodeStatus, StoreStatus};
-use tidelog_protocol::{Address, ClusterId, FastMap, Instant, LogId, NodeId, Stream, Version};
+use tidelog_protocol::{Address, ClusterId, FastMap, Instant, LogId, NodeId, Stream};
 
 use super::archiving;
 use super::census::Census;
@@ -155,7 +155,7 @@ pub(super) fn problems(survey: &Survey, census: &Census, recovery: &Recovery) ->
         }
     }
     problems.extend(census.problems(survey));
-    problems.extend(map.unread_topics().map(|it| unread(it, map.keeps_records_for_a_read(it.id))));
+    problems.extend(map.unread_topics().map(|it| unread(map, it)));
     problems
 }
 
@@ -178,21 +178,24 @@ fn without_a_whole_copy<'a>(survey: &Survey<'a>) -> impl Iterator<Item = String>
     })
 }
 
-fn unread(topic: &Stream, keeps_records: bool) -> String {
+fn unread(map: &crate::Map, topic: &Stream) -> String {
     let harm = match topic.hash.slots().map(|slots| slots.count()) {
         Some(1) => format!("a consumer of topic `{}` can miss expired records and not be told", topic.name),
+        _ if map.awaits_migration(topic.id) => format!("topic `{}` takes no writes", topic.name),
         _ => format!("an old key of topic `{}` can be put in a second slot", topic.name),
     };
+    let keeps_records = map.keeps_records_for_a_read(topic.id);
     let cost = if keeps_records { ", and retention deletes nothing of it," } else { "" };
-    format!("{harm}{cost} until `tidelog upgrade --to {}` has been run to its end", Version::SAFEGUARDS)
+    format!(
+        "{harm}{cost} until the metadata leader has read its old records. That node's log says if the read fails"
+    )
 }
 
 /// It is no problem, since no key gets a second slot meanwhile.
 fn to_read_again(topic: &Stream) -> String {
     format!(
-        "topic `{}` may have forgotten whose its old keys are, and can refuse new ones until `tidelog upgrade --to {}` has been run to its end",
-        topic.name,
-        Version::SAFEGUARDS
+        "topic `{}` may have forgotten whose its old keys are, and can refuse new ones until the metadata leader has read its old records again",
+        topic.name
     )
 }
 

@@ -64,9 +64,14 @@ impl Map {
             Change::Elected(_) | Change::Branch(_) if !self.has_safeguards() => {}
             Change::Elected(stamp) => self.note_leader(parent, *stamp),
             Change::Branch(branch) => self.branch(parent, branch),
+            Change::Migrate(version, opening) => self.migrate(parent, *version, opening),
             Change::DeletionHeard(stream) => _ = self.safeguards.deletions.remove(stream),
         }
         self.forget_kept_terms();
+        if self.version < tidelog_protocol::Version::FOURTH {
+            // No snapshot would keep them, and a replay must come to the same map as a snapshot.
+            self.additions = Default::default();
+        }
         applied
     }
 

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::Refusal;
-use tidelog_protocol::{BootId, ClusterId, NodeId, Partition, PartitionId, StreamId, Timestamp, Version};
+use tidelog_protocol::{BootId, ClusterId, NodeId, Partition, PartitionId, StreamId, Timestamp};
 
 use super::pages::Paging;
 use super::{Entry, Map};
@@ -98,15 +98,15 @@ impl Map {
         self.archive.url.is_some() && self.archive.replaced_by.is_none()
     }
 
-    /// Whether a node's latest known run could be asked to look in the store, whatever the cluster's version is.
-    pub fn speaks_safeguards(&self, node: NodeId) -> bool {
-        self.has_safeguards() || self.node(node).is_some_and(|it| it.versions.newest >= Version::SAFEGUARDS)
+    /// Whether it has a store, whose objects keep their partitions' key tables.
+    pub(crate) fn archives_key_tables(&self) -> bool {
+        self.store_url().is_some() && self.has_safeguards()
     }
 
     /// Whether a node must find an object before anything is let go. An operator who drains a voter does without its word.
     pub fn must_look(&self, node: NodeId) -> bool {
         let stays = self.node(node).is_some_and(|it| !it.superseded && !it.draining);
-        stays && self.voters().contains(&node) && self.speaks_safeguards(node)
+        stays && self.voters().contains(&node)
     }
 
     /// The uploads that have no outcome yet.

@@ -1,4 +1,4 @@
-//! The cluster's version. It only rises, and every node in the map speaks it.
+//! The cluster's version, and the migration of an older build's map. The version only rises.
 
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::wire::{Refusal, Writers};
@@ -40,11 +40,42 @@ impl Map {
                 "{address} speaks {versions}: restart it with a newer build first"
             )));
         }
+        self.switch_to(version);
+        Ok(())
+    }
+
+    /// `parent` is the index of the change before. The work that is left for later is noted here, and holds up writes through
+    /// [`awaits_migration`](Self::awaits_migration).
+    pub(super) fn migrate(&mut self, parent: u64, version: Version, opening: &crate::Branch) {
+        self.switch_to(version);
+        match opening.causes.is_empty() {
+            true => self.note_leader(parent, opening.stamp),
+            false => self.branch(parent, opening),
+        }
+    }
+
+    fn switch_to(&mut self, version: Version) {
         if !self.has_safeguards() && version >= Version::SAFEGUARDS {
             self.safeguards.heirs.first.0 = self.last_partition.0 + 1;
         }
         self.raise_version(version);
-        Ok(())
+    }
+
+    /// Whether a stream must take no writes yet. A write to an unread topic could put an old key in a second slot.
+    /// No read gets past history that an operator has given up, so such a topic does not wait for one.
+    pub fn awaits_migration(&self, stream: StreamId) -> bool {
+        let has_several_slots = |it: &Stream| it.hash.slots().is_some_and(|slots| slots.count() > 1);
+        self.version >= Version::FOURTH
+            && self.may_be_unread(stream)
+            && self.stream(stream).is_some_and(has_several_slots)
+            && !self.has_waived_history(stream)
+    }
+
+    /// The topics whose old keys a node is to claim, for the first time or again. The smallest come first.
+    pub fn topics_to_read(&self) -> Vec<&Stream> {
+        let mut topics = Vec::from_iter(self.unread_topics().chain(self.topics_to_read_again()));
+        topics.sort_by_key(|it| self.lineage_of(it.id).map(|lineage| lineage.sealed_bytes));
+        topics
     }
 
     /// A restore does so too, if its nodes speak a later one than the catalogue has.

@@ -49,7 +49,7 @@ async fn search(
     places.iter().for_each(|(slot, _)| lock(&cx.connection.fetch.positions).on_search(name, *slot));
     let mut found = cx.connection.fetch.searches.find(&cx.session, &topic, &places).await?.into_iter();
     let found = asked.into_iter().map(|it| it.and_then(|_| found.next().expect("each place has an outcome")));
-    Ok((cx.epoch(topic.stream.id), found.collect()))
+    Ok((epochs::of(topic.stream.id), found.collect()))
 }
 
 /// A time is one at which records were saved. Their producers' timestamps are in no order, and nothing indexes them.

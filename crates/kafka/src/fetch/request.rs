@@ -224,7 +224,7 @@ impl Wanted {
         if let Some(reader) = reader.filter(|_| found.iter().flatten().any(|it| !it.is_empty())) {
             reader.on_served();
         }
-        let epoch = stream.map_or(epochs::NONE, |stream| cx.epoch(stream));
+        let epoch = stream.map_or(epochs::NONE, epochs::of);
         let slots = fetches
             .iter()
             .zip(found)

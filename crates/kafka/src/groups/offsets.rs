@@ -64,8 +64,10 @@ async fn fetch_group(cx: &Context, group: &str, wanted: Wanted) -> OffsetFetchRe
         let partitions = partitions.iter().filter(|index| answered.insert((name, **index))).map(|&index| {
             let topic = offsets.get(name.as_str());
             let stored = topic.and_then(|topic| topic.slots.get(&index.try_into().ok()?));
-            let epoch =
-                stored.and(topic).filter(|_| has_epochs).map_or(epochs::NONE, |topic| cx.epoch(topic.stream));
+            let epoch = stored
+                .and(topic)
+                .filter(|_| has_epochs)
+                .map_or(epochs::NONE, |topic| epochs::of(topic.stream));
             let Committed { offset, metadata } =
                 stored.cloned().unwrap_or(Committed { offset: -1, metadata: String::new() });
             OffsetFetchResponsePartitions::default()

@@ -63,7 +63,7 @@ async fn put_at_start(cx: &Context, group: &str, member: &Speaker, topic: &Topic
     Ok(())
 }
 
-/// The id to tell a member that has just joined. Below version 3 another node might not know it.
+/// The id to tell a member that has just joined.  
 pub(super) async fn id_to_tell(
     cx: &Context,
     request: &JoinGroupRequest,
@@ -72,7 +72,7 @@ pub(super) async fn id_to_tell(
 ) -> String {
     let (id, _) = split(&request.member_id);
     let follows_epochs = lock(&cx.connection.client.software).follows_epochs();
-    if follows_epochs || &*request.protocol_type != "consumer" || !(cx.connection.has_safeguards)() {
+    if follows_epochs || &*request.protocol_type != "consumer" {
         return id.into();
     }
     let last_stream = match note {

@@ -25,9 +25,8 @@ pub(crate) async fn cluster(cx: &Context) -> Option<Cluster> {
 }
 
 /// Whether this node is a worker's coordinator in place of one that is back. It must ask some broker, so none may be frozen.
-/// Below version 3 that one may choose otherwise.
 pub(super) async fn should_move_back(cx: &Context) -> bool {
-    let Some(cluster) = cluster(cx).await.filter(|_| (cx.connection.has_safeguards)()) else { return false };
+    let Some(cluster) = cluster(cx).await else { return false };
     let heartbeats = &mut lock(&cx.connection.groups).heartbeats;
     *heartbeats = heartbeats.saturating_add(1);
     *heartbeats > HEARTBEATS_BEFORE_A_MOVE

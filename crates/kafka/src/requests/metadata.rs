@@ -72,7 +72,7 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
     cx.reserve(&cx.session.rooms.answers, slots * SLOT_BYTES).await;
     let left_out = redials::left_out(cx, &cluster).await;
     let topics =
-        found.into_iter().map(|it| it.map_or_else(|refusal| refusal, |topic| describe(cx, &cluster, &topic)));
+        found.into_iter().map(|it| it.map_or_else(|refusal| refusal, |topic| describe(&cluster, &topic)));
     let broker = |Broker { id, host, port, rack }| {
         MetadataResponseBroker::default().with_node_id(id).with_host(host).with_port(port).with_rack(rack)
     };
@@ -147,13 +147,13 @@ fn refusal(name: TopicName, id: Uuid, error: ResponseError) -> MetadataResponseT
     MetadataResponseTopic::default().with_name(Some(name)).with_topic_id(id).with_error_code(error.code())
 }
 
-fn describe(cx: &Context, cluster: &Cluster, Topic { stream, slots, .. }: &Topic) -> MetadataResponseTopic {
+fn describe(cluster: &Cluster, Topic { stream, slots, .. }: &Topic) -> MetadataResponseTopic {
     let slot = |slot| {
         let leader = cluster.leader(slot, slots.count()).id;
         MetadataResponsePartition::default()
             .with_partition_index(slot as i32)
             .with_leader_id(leader)
-            .with_leader_epoch(cx.epoch(stream.id))
+            .with_leader_epoch(crate::fetch::epochs::of(stream.id))
             .with_replica_nodes(vec![leader])
             .with_isr_nodes(vec![leader])
     };

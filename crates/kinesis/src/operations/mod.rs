@@ -142,8 +142,6 @@ pub(crate) struct Context {
     call: Option<CallId>,
     /// Which of those attempts it is, from 1.
     attempt: u32,
-    /// The cluster has its safeguards, so its partitions keep receipts.
-    has_receipts: bool,
     is_from_kpl: bool,
     /// For an answer that may be long.
     space: Mutex<Option<Space>>,
@@ -156,7 +154,7 @@ impl Context {
         session: Arc<Session>,
         subject: Subject,
         region: &str,
-        (call, attempt, has_receipts): (Option<CallId>, u32, bool),
+        (call, attempt): (Option<CallId>, u32),
         is_from_kpl: bool,
     ) -> Self {
         Self {
@@ -165,7 +163,6 @@ impl Context {
             region: region.into(),
             call,
             attempt,
-            has_receipts,
             is_from_kpl,
             space: Mutex::default(),
             write: None,
@@ -228,10 +225,7 @@ impl Context {
         }
         // This takes the right to administer, and names neither a stream's id nor a consumer.
         let (name, nobody) = (self.stream()?.into(), KinesisChange::DeregisterConsumer(String::new()));
-        let nothing = match self.has_receipts {
-            true => AdminChange::KinesisOfThisStream(name, StreamId(0), nobody),
-            false => AdminChange::Kinesis(name, nobody),
-        };
+        let nothing = AdminChange::KinesisOfThisStream(name, StreamId(0), nobody);
         let mut nonce = self.nonce(step);
         loop {
             match self.session.admin.once(nonce).change(nothing.clone()).await {

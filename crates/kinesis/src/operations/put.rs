@@ -34,9 +34,6 @@ const PART_RECORDS: usize = 16 << 10;
 const SMALL_BYTES: usize = 64 << 10;
 /// A full request has fewer, unless they take under 20 bytes each.
 const MAX_UNPACKED_RECORDS: usize = RECEIPTS_PER_CALL as usize;
-/// An SDK retries a `PutRecord` that is in doubt, so without receipts its record is not given up until the SDK has had its tries.
-/// It leaves the failed records of a `PutRecords` to the application, whose next call cannot be told from a new one.
-const GRACE_SECONDS: u16 = 100;
 
 /// `SequenceNumberForOrdering` is not needed: a record always comes after those acknowledged before it.
 #[derive(Debug, Deserialize)]
@@ -70,10 +67,7 @@ fn number_or_unknown<S: Serializer>(
 
 impl PutRecord {
     pub(super) async fn run(self, context: &Context) -> Result<Placed> {
-        put(&[self], GRACE_SECONDS * u16::from(context.call.is_some() && !context.has_receipts), context)
-            .await?
-            .pop()
-            .expect("each record has its result")
+        put(&[self], context).await?.pop().expect("each record has its result")
     }
 
     /// What is to be stored for it. Of an aggregate that was stored whole, the KCL would drop each record whose MD5 is not in its shard.
@@ -96,14 +90,9 @@ impl UserRecord<'_> {
         Kind::Validation.unless(self.data.len() <= MAX_VALUE_BYTES, "Data is at most 1 MiB")
     }
 
-    fn write(&self, layout: Layout, grace_seconds: u16) -> Write<'_> {
+    fn write(&self, layout: Layout) -> Write<'_> {
         let hash = self.explicit_hash.map(|key| layout.hash(key));
-        Write {
-            hash,
-            may_split_key: true,
-            grace_seconds,
-            ..Write::new(self.key, self.data).deadline(PATIENCE)
-        }
+        Write { hash, may_split_key: true, ..Write::new(self.key, self.data).deadline(PATIENCE) }
     }
 }
 
@@ -153,7 +142,7 @@ impl PutRecords {
         let bytes: usize = self.records.iter().map(|it| it.partition_key.len() + it.data.0.len()).sum();
         Kind::InvalidArgument.unless(bytes <= MAX_TOTAL_BYTES, "a request's records are at most 5 MiB")?;
 
-        let results = put(&self.records, 0, context).await?;
+        let results = put(&self.records, context).await?;
         // Clients retry any failed entry, so an error that a retry cannot cure must fail the whole request.
         let is_final = |error: &Error| matches!(error.kind, Kind::AccessDenied | Kind::ResourceNotFound);
         if let Some(Err(error)) =
@@ -170,7 +159,7 @@ impl PutRecords {
 }
 
 /// An aggregate has its first record's place, unless any has failed.
-async fn put(entries: &[PutRecord], grace_seconds: u16, context: &Context) -> Result<Vec<Result<Placed>>> {
+async fn put(entries: &[PutRecord], context: &Context) -> Result<Vec<Result<Placed>>> {
     let (began, count) = (Instant::now(), entries.iter().map(|entry| kpl::count(&entry.data.0)).sum());
     let mut share = room_to_unpack(count, entries.len(), context).await?;
     let (mut records, mut ends) = (Vec::with_capacity(count + entries.len()), Vec::new());
@@ -186,7 +175,7 @@ async fn put(entries: &[PutRecord], grace_seconds: u16, context: &Context) -> Re
         let part = Part { records, first, has_explicit_hash, began };
         let stored = match first > 0 && began.elapsed() >= PATIENCE {
             true => Err(too_many("the records before it took too long", context)),
-            false => store(part, (grace_seconds, share.take_if(|_| is_last)), context).await,
+            false => store(part, share.take_if(|_| is_last), context).await,
         };
         let stored = match stored {
             Err(error) if first > 0 => records.iter().map(|_| Err(error.clone())).collect(),
@@ -252,7 +241,7 @@ struct Part<'a> {
 
 async fn store(
     part @ Part { records, began, .. }: Part<'_>,
-    (grace_seconds, unpacked): (u16, Option<Share<StreamId>>),
+    unpacked: Option<Share<StreamId>>,
     context: &Context,
 ) -> Result<Vec<Result<Placed>>> {
     let writer = context.session.writer(context.stream()?).await?;
@@ -264,9 +253,9 @@ async fn store(
     let has_missed_any = call.has_missed_any_before(context.attempt);
     let doubted = |error: Error| if has_missed_any { error.in_doubt() } else { error };
     // A call without an id still has its records found by their receipts.
-    let receipts = context.has_receipts.then(|| context.call.unwrap_or_else(CallId::random));
-    let is_retry = receipts.is_some() && call.must_retry(context.attempt);
-    let sending = Sending { part, grace_seconds, receipts, is_retry };
+    let receipts = context.call.unwrap_or_else(CallId::random);
+    let is_retry = call.must_retry(context.attempt);
+    let sending = Sending { part, receipts, is_retry };
     let (mut stream, mut outcomes) =
         send(sending, (&mut call, unpacked), &writer, context).await.map_err(doubted)?;
     // The producer outlives requests, so it may have been aiming at an earlier stream of this name.
@@ -301,8 +290,7 @@ async fn store(
 #[derive(Clone, Copy)]
 struct Sending<'a> {
     part: Part<'a>,
-    grace_seconds: u16,
-    receipts: Option<CallId>,
+    receipts: CallId,
     is_retry: bool,
 }
 
@@ -310,8 +298,8 @@ impl<'a> Sending<'a> {
     fn writes(self, stream: &Stream) -> Vec<Write<'a>> {
         let receipt = if self.is_retry { Receipt::Retry } else { Receipt::Keep };
         let write = |(place, record): (usize, &'a UserRecord<'a>)| Write {
-            receipt: self.receipts.map(|call| receipt(call.receipt(place))),
-            ..record.write(Layout::of(stream), self.grace_seconds)
+            receipt: Some(receipt(self.receipts.receipt(place))),
+            ..record.write(Layout::of(stream))
         };
         (self.part.first..).zip(self.part.records).map(write).collect()
     }

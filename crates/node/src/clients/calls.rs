@@ -3,11 +3,9 @@
 use std::sync::Arc;
 
 use tidelog_control::{Attempt, Map, MapPage, Unloaded};
+use tidelog_protocol::PartitionId;
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
-use tidelog_protocol::wire::{
-    AdminChange, AdminRequest, AfterGaps, Call, CallId, GroupResponse, Identity, Refusal, Request, Response,
-};
-use tidelog_protocol::{PartitionId, Version};
+use tidelog_protocol::wire::{AfterGaps, Call, CallId, GroupResponse, Identity, Refusal, Request, Response};
 use tidelog_replica::{PartitionRequest, Question, Task};
 use tidelog_tiering::Error;
 
@@ -20,10 +18,7 @@ use crate::message::ControllerRequest;
 use crate::recovery::suspicion::registered_at;
 
 fn identify(call: CallId, identity: Identity, map: &Map) -> Response {
-    let is_restored = identity
-        .bootstrap
-        .as_ref()
-        .is_some_and(|it| it.restore_from.is_some() && it.version >= Version::SAFEGUARDS);
+    let is_restored = identity.bootstrap.as_ref().is_some_and(|it| it.restore_from.is_some());
     let may_have_forebears = map.bootstrap().is_none() || !map.forebears().is_empty();
     match call == CallId::WITH_FOREBEARS && is_restored && may_have_forebears {
         true => Response::IdentifyRestored(identity, map.forebears().to_vec()),
@@ -37,9 +32,6 @@ impl Clients {
             return cx.reply(call, Err(refusal));
         }
         match request {
-            Request::Identify if call.id == CallId::OF_THE_BUILD => {
-                cx.reply(call, Ok(Response::Build(crate::message::EDITION as u32)))
-            }
             Request::Identify => {
                 let (member, zone) = (self.me.clone(), self.bulletin.zone.clone());
                 let (bootstrap, versions) = (cx.peers.transport().bootstrap.clone(), cx.version.build);
@@ -63,21 +55,17 @@ impl Clients {
             // The node has answered these itself.
             Request::Waits | Request::GiveUp(_) => {}
             Request::HasLatelyLostGroups(stream) => match map.has_lately_lost_groups(stream, cx.now.wall) {
-                // This map may be from before the loss.
-                false if map.has_safeguards() => cx.ask_controller(ControllerRequest::Call(call, request)),
                 false if map.bootstrap().is_none() => {
                     cx.reply(call, Err(Refusal::Unavailable("this node has no map yet".into())))
                 }
-                has => cx.reply(call, Ok(Response::HasLatelyLostGroups(has))),
+                // This map may be from before the loss.
+                false => cx.ask_controller(ControllerRequest::Call(call, request)),
+                true => cx.reply(call, Ok(Response::HasLatelyLostGroups(true))),
             },
             Request::Members => self.bulletin.on_call(call, map, cx),
             Request::End(partition) => ask_leader(call, partition, Question::End, cx),
-            Request::SlotJumps(partition) if map.has_safeguards() => {
-                ask_leader(call, partition, Question::SlotJumps, cx)
-            }
-            Request::SlotEnds(partition) | Request::SlotJumps(partition) => {
-                ask_leader(call, partition, Question::SlotEnds, cx)
-            }
+            Request::SlotJumps(partition) => ask_leader(call, partition, Question::SlotJumps, cx),
+            Request::SlotEnds(partition) => ask_leader(call, partition, Question::SlotEnds, cx),
             Request::LastKeySeq { ref stream, ref key } => {
                 match map.stream_named(stream).and_then(|it| map.open_at(it.id, it.hash.hash(key))) {
                     Some(partition) => ask_leader(call, partition.id, Question::LastKeySeq(key.clone()), cx),
@@ -95,31 +83,6 @@ impl Clients {
             // A write to a partition that has since expired could only be answered "unknown".
             Request::Resolve(_) if is_catching_up(map, cx) => {
                 cx.ask_controller(ControllerRequest::Call(call, request))
-            }
-            // The controller's node may still run a build that could not read it.
-            Request::Admin(
-                AdminRequest::Change(
-                    _,
-                    AdminChange::AmendStream(..)
-                    | AdminChange::ReplaceSettings(..)
-                    | AdminChange::ForceSealAsAgreed(..)
-                    | AdminChange::DeleteThisStream(..)
-                    | AdminChange::KinesisOfThisStream(..)
-                    | AdminChange::TakeOverStore
-                    | AdminChange::OldKeysClaimed(..),
-                    _,
-                )
-                | AdminRequest::ListUnreadTopics,
-            ) if !map.has_safeguards() => cx.reply(
-                call,
-                Err(Refusal::Unavailable("this node is still at an older cluster version".into())),
-            ),
-            Request::Admin(AdminRequest::Change(nonce, AdminChange::ConfigureStream(name, to), by))
-                if map.has_safeguards() =>
-            {
-                let read = self.shown.source_of(call.caller.conn, &name, nonce);
-                let change = AdminRequest::Change(nonce, AdminChange::ReplaceSettings(name, to, read), by);
-                cx.ask_controller(ControllerRequest::Call(call, Request::Admin(change)))
             }
             Request::Admin(_) | Request::ResolveAfresh(_) => {
                 cx.ask_controller(ControllerRequest::Call(call, request))

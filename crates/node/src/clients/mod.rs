@@ -4,7 +4,6 @@ mod bounds;
 mod bulletin;
 mod calls;
 mod listings;
-mod shown;
 
 use std::collections::VecDeque;
 
@@ -18,7 +17,6 @@ use self::bulletin::Bulletin;
 pub(crate) use self::bulletin::is_cut_off;
 pub(crate) use self::calls::is_catching_up;
 use self::listings::{Listings, PAGES_A_TURN};
-use self::shown::Shown;
 use crate::context::{Context, Effect};
 
 pub(crate) struct Clients {
@@ -29,15 +27,14 @@ pub(crate) struct Clients {
     bulletin: Bulletin,
     listings: Listings,
     members: MemberConnections,
-    shown: Shown,
     /// They have been told since the last maintenance that this node is slow.
     are_warned: bool,
 }
 
 impl Clients {
     pub fn new(me: Member, zone: String) -> Self {
-        let (greeted, newcomers, listings, members, shown, are_warned) = Default::default();
-        Self { me, greeted, newcomers, bulletin: Bulletin::new(zone), listings, members, shown, are_warned }
+        let (greeted, newcomers, listings, members, are_warned) = Default::default();
+        Self { me, greeted, newcomers, bulletin: Bulletin::new(zone), listings, members, are_warned }
     }
 
     pub fn contains(&self, conn: ConnId) -> bool {
@@ -61,13 +58,6 @@ impl Clients {
         self.greeted.insert(conn);
     }
 
-    /// `frame` is on its way to a client.
-    pub fn on_answer(&mut self, conn: ConnId, frame: &NodeFrame) {
-        if self.contains(conn) {
-            self.shown.on_answer(conn, frame);
-        }
-    }
-
     pub fn on_hangup(&mut self, conn: ConnId) {
         self.members.on_hangup(conn);
     }
@@ -82,7 +72,6 @@ impl Clients {
 
     pub fn on_closed(&mut self, conn: ConnId) {
         self.members.forget(conn);
-        self.shown.forget(conn);
         self.greeted.remove(&conn);
         self.bulletin.on_closed(conn);
     }

@@ -62,7 +62,10 @@ pub(crate) struct MapCopy {
 impl MapCopy {
     /// Whatever cannot be read is fetched again from peers.
     pub fn load(store: &mut Store, snapshot_after_bytes: u64) -> Self {
-        let log = store.log(LogId::Map);
+        Self::of_log(store.log(LogId::Map), snapshot_after_bytes)
+    }
+
+    pub fn of_log(log: Log, snapshot_after_bytes: u64) -> Self {
         let saved =
             log.snapshot().and_then(|saved| Some((saved.position.index, codec::decode(&saved.state).ok()?)));
         let (saved_at, map): (u64, Map) = saved.unwrap_or_default();
@@ -111,7 +114,7 @@ impl MapCopy {
         // It is the whole map. As a change it would be copied, logged and sent to every node, and then snapshotted.
         let is_large = matches!(change, Change::Restore(_)) && codec::encoded_bytes(change) > RECENT_BYTES;
         // No changes lead across a branch, since the map that asks for them may be of the history that is left.
-        if is_large || matches!(change, Change::Branch(_)) {
+        if is_large || change.is_branch() {
             let mut map = self.map.clone();
             map.apply(index, change);
             return self.take(map);
@@ -212,8 +215,7 @@ impl MapCopy {
         for (index, encoded) in changes {
             let Ok(change) = codec::decode(&encoded) else { return Ok(()) };
             self.apply(after, index, &change);
-            after =
-                Point { index, stamp: if let Change::Elected(stamp) = change { stamp } else { after.stamp } };
+            after = Point { index, stamp: change.stamp().unwrap_or(after.stamp) };
         }
         if began_here && after.index > self.map.index() {
             Err(Parted { is_of_copies: false, is_chosen: false })

@@ -4,15 +4,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_control::Point;
 use tidelog_protocol::wire::Bootstrap;
-use tidelog_protocol::{Address, BootId, LogId, Member, NodeId, Version, codec};
+use tidelog_protocol::{Address, BootId, LogId, Member, NodeId, Version};
 use tidelog_storage::Watermark;
 
 use super::Heartbeat;
 
-/// A hello to this node asks whoever has no cluster to follow its own with its seeds. Release 0.2 just hangs up after its hello.
+/// A hello to this node asks whoever has no cluster to follow its own with its seeds.  
 pub(crate) const ANY_SEED: NodeId = NodeId(0);
 
-/// This is how any two builds find out whether they can talk, so it is the same in all versions.
+/// This is how any two builds find out whether they can talk, so it is the same in all cluster versions.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
     /// The cluster version, as far as the sender knows it.
@@ -27,16 +27,7 @@ pub(crate) struct Hello {
     /// How far the sender's map has got.
     pub map_index: u64,
     /// In the answer to a hello of its own id: whether the sender is itself looking for [a copy](crate::recovery::identity).
-    /// In any other it is set, except by [earlier builds](Self::is_of_an_earlier_build).
     pub is_checking_identity: bool,
-}
-
-impl Hello {
-    /// Whether its sender is of release 0.2, or from before the messages of [`Version::SAFEGUARDS`] were settled. Such a
-    /// build may say that it speaks that version, and would misread them.
-    pub fn is_of_an_earlier_build(&self) -> bool {
-        !self.is_checking_identity
-    }
 }
 
 /// A node's latest watermark, and the address that it had then.
@@ -60,36 +51,11 @@ pub(crate) struct Envelope {
     /// How far the sender's map has got, so that news spreads along every link.
     pub map_index: u64,
     pub heartbeat: Heartbeat,
-    /// Which history that map is of. It follows the rest, from [`Version::SAFEGUARDS`] on.
-    #[serde(skip)]
+    /// Which history that map is of.
     pub stamp: u32,
 }
 
-/// Tells apart the builds that have spoken [`Version::SAFEGUARDS`] before its release. Raise it when their messages change.
-/// It is mixed into the low bits of each envelope's `to`, so that no other edition takes what that holds to be meant for it.
-pub(crate) const EDITION: u64 = 3;
-
-const EDITIONS: u64 = 64;
-
 impl Envelope {
-    /// Decodes the one at the front of a frame, and steps past it.
-    pub fn take(body: &mut &[u8]) -> Result<Self, codec::Malformed> {
-        let envelope: Self = codec::take(body)?;
-        let stamp = if envelope.version >= Version::SAFEGUARDS { codec::take(body)? } else { [0; 4] };
-        Ok(Self { stamp: u32::from_le_bytes(stamp), ..envelope }.mixed())
-    }
-
-    /// Mixes the edition in, or out again.
-    pub fn mixed(self) -> Self {
-        let edition = if self.version >= Version::SAFEGUARDS { EDITION } else { 0 };
-        Self { to: BootId(self.to.0 ^ edition), ..self }
-    }
-
-    /// Whether it is meant for `boot`, by a build of another edition.
-    pub fn is_of_another_edition(&self, boot: BootId) -> bool {
-        (1..EDITIONS).contains(&(self.to.0 ^ boot.0))
-    }
-
     pub fn point(&self) -> Point {
         Point { index: self.map_index, stamp: self.stamp }
     }

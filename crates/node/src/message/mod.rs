@@ -19,7 +19,7 @@ use tidelog_replica::{Answer, PartitionRequest, Signal, Task};
 
 pub(crate) use self::controller::{ControllerRequest, MapUpdate};
 pub(crate) use self::health::{DiskTimes, Heartbeat, Timing};
-pub(crate) use self::link::{ANY_SEED, EDITION, Envelope, Fragment, FragmentBody, GIVEN_UP, Hello, Sighting};
+pub(crate) use self::link::{ANY_SEED, Envelope, Fragment, FragmentBody, GIVEN_UP, Hello, Sighting};
 pub(crate) use self::recovery::{Notices, TableMessage, TablePart};
 
 /// Requests pass an entry node, perhaps a follower or two, and reach the leader. More is a loop.
@@ -63,9 +63,9 @@ pub(crate) enum PeerMessage {
     Archive(tidelog_archive::Message),
     /// "My tables have outgrown my memory."
     Shortage(Shortage),
-    /// A `PartitionRequest` on its first hop, for the sender's own clients. Since [`Version::DIRECT_WRITES`].
+    /// A `PartitionRequest` on its first hop, for the sender's own clients.  
     DirectWrites(Writes),
-    /// An `Answer` for the receiver's own clients. Since [`Version::DIRECT_WRITES`].
+    /// An `Answer` for the receiver's own clients.  
     DirectAcks(WriteAcks),
     /// About the tables of an heir's ancestor. Since [`Version::SAFEGUARDS`].
     Tables(TableMessage),

@@ -19,7 +19,10 @@ impl MetadataHost {
     ) -> bool {
         let Some(replica) = self.membership.replica() else { return true };
         let map = &replica.state().0;
-        let Some(term) = replica.group.leading_term().filter(|_| map.has_safeguards()) else { return true };
+        let must_migrate = cx.version.build.must_migrate(map.version());
+        let Some(term) = replica.group.leading_term().filter(|_| must_migrate || map.has_safeguards()) else {
+            return true;
+        };
         // Each boot is random, so no other disk that leads in this term has the same.
         let stamp = |index: u64| {
             (Digest::default().then(&codec::encode(&(cx.store.boot(), term, index))).0 as u32).max(1)
@@ -27,7 +30,19 @@ impl MetadataHost {
         let causes: BTreeSet<_> =
             cx.peers.causes().iter().copied().chain(shown_up).filter(|it| !map.has_settled(*it)).collect();
         // Only an operator may give up changes that are known of. The controller halts instead.
-        if causes.is_empty() || is_disowned && causes.iter().all(|it| matches!(it, Cause::Copied(_))) {
+        let must_branch = causes.iter().any(|it| !is_disowned || !matches!(it, Cause::Copied(_)));
+        if must_migrate {
+            if self.stamped_in.replace(term) != Some(term) {
+                let (from, to) = (map.version(), cx.version.build.oldest);
+                tracing::info!(%from, %to, "migrating the cluster to a new version");
+                let causes = if must_branch { causes } else { BTreeSet::new() };
+                let opening = Branch { causes, stamp: stamp(0), at: cx.now.wall };
+                self.membership.propose(Change::Migrate(to, opening));
+            }
+            self.membership.vacate_office();
+            return false;
+        }
+        if !must_branch {
             if self.stamped_in.replace(term) != Some(term) {
                 self.membership.propose(Change::Elected(stamp(0)));
             }
@@ -57,7 +72,7 @@ impl MetadataHost {
                 Kinship::Ahead => copy.index() > last,
                 Kinship::Forked => true,
             };
-            map.has_safeguards() && (sees_a_fork || is_unexplained)
+            map.bootstrap().is_some() && (sees_a_fork || is_unexplained)
         })
     }
 

@@ -87,7 +87,7 @@ impl MetadataHost {
                 if let Some(time) = office.controller.time_of_day(now, map) {
                     cx.peers.post(report.member.id, PeerMessage::Time(time));
                 }
-                if let Some(given_up) = cx.suspicion.given_up_to_tell(&cx.store) {
+                if let Some(given_up) = cx.suspicion.given_up_to_tell() {
                     cx.peers.post(report.member.id, PeerMessage::GivenUp(given_up));
                 }
                 for (id, ending) in
@@ -118,8 +118,7 @@ impl MetadataHost {
             ControllerRequest::GivenUp(nodes) => cx.suspicion.said_to_be_given_up.extend(nodes),
             ControllerRequest::Commits(shard, index, commits) => {
                 let Inheritance { first_fence, commits: inherited } = map.inheritance();
-                let is_heir =
-                    index >= *first_fence && map.has_safeguards() && **inherited != Default::default();
+                let is_heir = index >= *first_fence && **inherited != Default::default();
                 if is_heir && office.heirs.insert(shard) && office.heirs.len() == COORDINATOR_SHARDS as usize
                 {
                     orders.push(Order::Propose(Change::Inherited));
@@ -173,13 +172,12 @@ impl MetadataHost {
                 Ok(Lookup::Missing(refusal)) => Err(refusal),
                 Err(_)
                     if error.as_ref().is_some_and(|it| it.bad_object().is_none())
-                        && map.has_safeguards()
                         && let Some(other) = office.controller.other_user_of_the_store(cx.now, map) =>
                 {
                     cx.peers.post(other, PeerMessage::Listing(call, Box::new(request)));
                     continue;
                 }
-                Err(page) => Err(without_page(page, error, map, &cx.tiering)),
+                Err(page) => Err(without_page(page, error, &cx.tiering)),
             };
             cx.reply(call, reply);
         }

@@ -3,6 +3,7 @@
 mod access;
 mod dispatch;
 mod inspect;
+mod migration;
 mod recovery;
 mod scouting;
 

@@ -182,11 +182,11 @@ fn outlook<'a>(map: &'a Map, tables: &Tables, time: Option<TimeOfDay>, replica: 
         lossy_hashes: map.lossy_hashes(replica.spec().stream),
         forgotten_writers: map.forgotten_writers(replica.spec().stream, replica.spec().range),
         is_unread: map.may_be_unread(replica.spec().stream),
+        awaits_migration: map.awaits_migration(replica.spec().stream),
         epoch: map.epoch(replica.spec().stream),
         refuses_new_keys: tables.refuses_new_keys(&replica.spec().replicas),
         room_for_producers: tables.room_for_producers(replica.spec().stream),
         room_for_receipts: tables.room_for_receipts,
-        has_safeguards: map.has_safeguards(),
         time,
         is_published: replica.is_final() && !is_open(),
         ..Outlook::default()

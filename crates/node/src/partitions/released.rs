@@ -51,7 +51,7 @@ pub(super) fn lacking_page(id: PartitionId, map: &Map, tiering: &mut Tiering) ->
         recalled.map_or(Ok(None), |(partition, _)| map.succession(&partition, &mut pages))
     });
     let (page, error) = (ending.err()?, pages.error);
-    Some(without_page(page, error, map, tiering))
+    Some(without_page(page, error, tiering))
 }
 
 impl Partitions {

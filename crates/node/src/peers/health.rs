@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidelog_control::Map;
 use tidelog_protocol::net::Network;
-use tidelog_protocol::{Instant, NodeId, Version};
+use tidelog_protocol::{Instant, NodeId};
 use tidelog_storage::Step;
 
 use super::Peers;
@@ -96,10 +96,7 @@ impl Peers {
                 Action::Discard => self.transport.discard(node),
                 Action::Disconnect => self.transport.disconnect(node, net),
                 Action::Forget => self.transport.forget(node, net),
-                Action::Pad if self.transport.version >= Version::SAFEGUARDS => {
-                    self.post(node, PeerMessage::Padding(vec![0; PADDING_BYTES].into()))
-                }
-                Action::Pad => {}
+                Action::Pad => self.post(node, PeerMessage::Padding(vec![0; PADDING_BYTES].into())),
             }
         }
         self.follow_transport();

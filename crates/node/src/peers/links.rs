@@ -23,11 +23,6 @@ impl Peers {
         self.transport.bootstrap = Some(bootstrap);
     }
 
-    /// Links no more with this run of `node`, whose envelopes are those of another build.
-    pub fn refuse_build(&mut self, node: NodeId) {
-        self.transport.refuse_build(node);
-    }
-
     pub fn set_version(&mut self, version: Version) {
         self.transport.version = version;
     }

@@ -19,14 +19,6 @@ impl Peers {
         }
     }
 
-    /// Posts a message of version 3, which below that version goes only to a run that is known to speak it.
-    pub fn post_if_understood(&mut self, to: NodeId, message: PeerMessage, map: &Map) {
-        let is_known_run = || self.transport.boot_of(to) == map.node(to).map(|it| it.boot);
-        if map.has_safeguards() || map.speaks_safeguards(to) && is_known_run() {
-            self.post(to, message);
-        }
-    }
-
     /// As [`post`](Self::post), but it waits for the next envelope to `to`. Returns whether it does.
     pub fn enqueue(&mut self, to: NodeId, message: PeerMessage) -> bool {
         if to == self.me {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_protocol::timing::RECENT;
 use tidelog_protocol::wire::{AdminResponse, Refusal, Response, WaitingGroup};
-use tidelog_protocol::{Address, Instant, NodeId, Version};
+use tidelog_protocol::{Address, Instant, NodeId};
 use tidelog_storage::{FileName, Store};
 
 use crate::message::Notices;
@@ -117,7 +117,7 @@ impl NoticeBoard {
         for node in status.nodes.iter_mut().filter(|it| it.drained && it.up) {
             let fresh = self.0.get(&node.member.id).filter(|(at, _)| now - *at < RECENT);
             let searched = fresh.map(|(_, notices)| notices).filter(|it| it.has_searched_folder);
-            node.drained = searched.is_some() || status.version < Version::SAFEGUARDS;
+            node.drained = searched.is_some();
             warnings.extend(searched.into_iter().flat_map(|it| it.warnings.clone()));
         }
         status.warnings.extend(warnings);

@@ -53,7 +53,7 @@ impl RollCall {
 
     /// It `is_alone` if only a disk that is in doubt says that some group has no other voter.
     pub fn begin(&mut self, is_alone: bool, map: &Map, me: NodeId) {
-        let voters = map.voters().iter().filter(|voter| **voter != me && map.has_safeguards());
+        let voters = map.voters().iter().filter(|voter| **voter != me);
         (self.voters, self.others) = (voters.map(|it| (*it, None)).collect(), is_alone.then(BTreeMap::new));
     }
 

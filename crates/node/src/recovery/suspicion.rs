@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_consensus::{Loss, Message, Misgivings, Trust};
 use tidelog_control::Map;
-use tidelog_protocol::{BootId, LogId, NodeId, Version, codec, marks};
+use tidelog_protocol::{BootId, LogId, NodeId, codec, marks};
 use tidelog_storage::{Accepted, COPIED_NOTE, LogEnds, Proof, Store, Watermark};
 
 use crate::Config;
@@ -94,16 +94,13 @@ impl Suspicion {
             let ends = store.lost_ends().clone();
             let was_copy = suspicion.misgivings.loss.is_some() && is_noted(COPY_NOTE, store);
             let is_copy = was_copy || store.was_damaged() && is_noted(COPIED_NOTE, store);
-            store.set_note(
-                COPY_NOTE,
-                codec::encode(&(is_copy && store.version() >= Version::SAFEGUARDS)).into(),
-            );
+            store.set_note(COPY_NOTE, codec::encode(&is_copy).into());
             suspicion.misgivings.loss = Some(Loss { is_certain, ends, ..Loss::default() });
             suspicion.save_misgivings(store);
         }
         suspicion.misgivings.loss.iter_mut().for_each(|loss| loss.is_copy = is_noted(COPY_NOTE, store));
         let accepted = store.take_accepted();
-        if suspicion.misgivings.loss.is_some() && store.version() >= Version::SAFEGUARDS {
+        if suspicion.misgivings.loss.is_some() {
             let noted = store.note(ACCEPTED_NOTE).and_then(|it| codec::decode::<Accepted>(&it).ok());
             let noted = noted.into_iter().flatten().filter(|(id, _)| store.has_log((*id).into()));
             suspicion.accepted = noted.chain(accepted).collect();
@@ -143,7 +140,7 @@ impl Suspicion {
             self.has_just_gone_on |= self.misgivings.loss.is_some();
             store.set_note(WENT_ON_NOTE, codec::encode(&map.branched_at()).into());
         }
-        self.misgivings.is_unregistered = map.has_safeguards() && registered_at(map, store).is_none();
+        self.misgivings.is_unregistered = map.bootstrap().is_some() && registered_at(map, store).is_none();
         let Some(me) = map.node(store.node()) else { return false };
         let lost: Vec<_> =
             me.boots().filter(|&boot| !store.has_written(Watermark { boot, write: 0 })).collect();
@@ -205,11 +202,10 @@ impl Suspicion {
         }
     }
 
-    /// The nodes that have been given up, if there are any and the cluster's version has a message for that.
-    pub fn given_up_to_tell(&self, store: &Store) -> Option<Vec<NodeId>> {
+    /// The nodes that have been given up, if there are any.
+    pub fn given_up_to_tell(&self) -> Option<Vec<NodeId>> {
         let given_up = &self.misgivings.given_up;
-        (!given_up.is_empty() && store.version() >= Version::SAFEGUARDS)
-            .then(|| given_up.iter().copied().collect())
+        (!given_up.is_empty()).then(|| given_up.iter().copied().collect())
     }
 
     /// A loss is made good once every log has caught up.

@@ -3,17 +3,16 @@
 //! Their return address is the entry node and its boot, which the link and the envelope name already. It takes 27 bytes
 //! each way, and with many partitions there are only a record or two for each.
 
-use tidelog_protocol::codec::Malformed;
 use tidelog_protocol::net::ConnId;
 use tidelog_protocol::wire::Caller;
-use tidelog_protocol::{BootId, NodeId, Version, marks};
+use tidelog_protocol::{BootId, NodeId, marks};
 use tidelog_replica::{Answer, PartitionRequest, Task};
 
 use super::Transport;
 use crate::message::{Envelope, PeerMessage};
 
 impl Transport {
-    /// The shortest form of `message` that `to` can read.
+    /// The shortest form of `message` for `to`.
     ///
     /// What waits for a peer is dropped when its boot changes, so the envelope will name the boot that is compared here.
     pub fn shorten(&self, to: NodeId, message: PeerMessage) -> PeerMessage {
@@ -21,7 +20,6 @@ impl Transport {
             self.links.get(&to).and_then(|link| link.boot).is_some_and(|boot| caller == entry_node(to, boot))
         };
         match message {
-            _ if self.version < Version::DIRECT_WRITES => message,
             PeerMessage::PartitionRequest(PartitionRequest {
                 caller,
                 hops: 1,
@@ -38,19 +36,8 @@ impl Transport {
     }
 
     /// The full form of a message that came from `from` in `envelope`.
-    pub fn expand(
-        &self,
-        from: NodeId,
-        envelope: &Envelope,
-        message: PeerMessage,
-    ) -> Result<PeerMessage, Malformed> {
-        Ok(match message {
-            // So it would be to a build of that version.
-            PeerMessage::DirectWrites(_) | PeerMessage::DirectAcks(_)
-                if envelope.version < Version::DIRECT_WRITES =>
-            {
-                return Err(Malformed);
-            }
+    pub fn expand(&self, from: NodeId, envelope: &Envelope, message: PeerMessage) -> PeerMessage {
+        match message {
             PeerMessage::DirectWrites(writes) => {
                 let caller = entry_node(from, envelope.watermark.boot);
                 PeerMessage::PartitionRequest(PartitionRequest { caller, hops: 1, task: Task::Write(writes) })
@@ -59,7 +46,7 @@ impl Transport {
                 PeerMessage::Answer(entry_node(self.me.id, envelope.to), acks.into())
             }
             _ => message,
-        })
+        }
     }
 }
 

@@ -4,9 +4,8 @@
 //! been heard. So by the time a node's votes or answers count, it has been shown its watermark.
 
 use tidelog_protocol::net::{ConnId, Network};
-use tidelog_protocol::timing::IDLE_TIMEOUT;
 use tidelog_protocol::wire::{Greeting, Role};
-use tidelog_protocol::{Address, BootId, NodeId, Version, marks};
+use tidelog_protocol::{Address, BootId, NodeId, marks};
 
 use super::{Conn, Event, Link, Transport};
 use crate::message::{GIVEN_UP, Hello, Sighting};
@@ -77,7 +76,7 @@ impl Transport {
             to,
             watermark: to.and_then(|node| self.sighting_of(node)),
             map_index: self.map_index,
-            is_checking_identity: true,
+            is_checking_identity: false,
         }
     }
 
@@ -92,12 +91,6 @@ impl Transport {
     pub fn on_hello(&mut self, conn: ConnId, hello: &Hello, net: &mut dyn Network) {
         let node = hello.member.id;
         let is_expected = match self.conns.get(&conn) {
-            // It would take an answer for a link, and dial again as soon as that was closed.
-            Some(Conn::Accepted)
-                if self.is_of_an_earlier_build(hello) && hello.version >= Version::SAFEGUARDS =>
-            {
-                false
-            }
             Some(Conn::Accepted) => {
                 net.send(conn, &self.hello(Some(node)));
                 // One who wanted this address's last incarnation is about to hang up.
@@ -109,7 +102,7 @@ impl Transport {
             _ => !self.peer_watermarks.contains_key(&node),
         };
         let is_welcome = self.is_of_our_cluster(conn, hello) && !self.shut_out.contains(&node);
-        if is_welcome && node != self.me.id && self.speaks_as_we_do(hello) {
+        if is_welcome && node != self.me.id {
             let link = self.links.entry(node).or_default();
             if let Some(futile) = link.on_address_heard(&hello.member.address).filter(|dial| *dial != conn) {
                 self.close(futile, net);
@@ -135,40 +128,6 @@ impl Transport {
             (Some(_), theirs) => theirs.is_some() || !self.was_dialled(conn),
             (None, _) => false,
         }
-    }
-
-    fn is_of_an_earlier_build(&self, hello: &Hello) -> bool {
-        hello.is_of_an_earlier_build() || self.earlier_runs.get(&hello.member.id) == Some(&hello.boot)
-    }
-
-    /// The run that `node` is connected as is refused at its next hello.
-    pub fn refuse_build(&mut self, node: NodeId) {
-        self.earlier_runs.extend(self.boot_of(node).map(|boot| (node, boot)));
-    }
-
-    fn speaks_as_we_do(&mut self, hello: &Hello) -> bool {
-        let address = &hello.member.address;
-        if !self.is_of_an_earlier_build(hello) || self.version.max(hello.version) < Version::SAFEGUARDS {
-            self.earlier_builds.remove(address);
-            return true;
-        }
-        self.earlier_builds.retain(|_, at| self.now - *at < IDLE_TIMEOUT);
-        if self.earlier_builds.insert(address.clone(), self.now).is_none() {
-            tracing::error!("{}", refusal_of_build(address));
-        }
-        false
-    }
-
-    /// What to say of the nodes that have lately been refused for their build.
-    pub fn refusals_of_builds(&self) -> impl Iterator<Item = String> {
-        let recent = self.earlier_builds.iter().filter(|(_, at)| self.now - **at < IDLE_TIMEOUT);
-        recent.map(|(address, _)| refusal_of_build(address))
-    }
-
-    /// Whether the cluster's version has passed `node` by since it was linked with.
-    pub fn has_outgrown(&self, node: NodeId) -> bool {
-        self.version >= Version::SAFEGUARDS
-            && self.links.get(&node).is_some_and(|it| it.is_of_an_earlier_build)
     }
 
     fn last_boot_of(&self, node: NodeId) -> Option<BootId> {
@@ -197,19 +156,10 @@ impl Transport {
             stale.push(link.conns.remove(0));
         }
         link.conns.push(conn);
-        link.is_of_an_earlier_build = hello.is_of_an_earlier_build();
         link.failed_dials = Default::default();
         self.conns.insert(conn, Conn::Established(node));
         stale.into_iter().for_each(|conn| self.close(conn, net));
         self.events.extend((earlier_boot != Some(hello.boot)).then_some(Event::Restarted(node)));
         self.events.push_back(Event::Connected(node));
     }
-}
-
-fn refusal_of_build(address: &Address) -> String {
-    format!(
-        "{address} runs an earlier build, which cannot share a cluster with this one at version {}. Stop every node that \
-         runs it, and start them with this build",
-        Version::SAFEGUARDS
-    )
 }

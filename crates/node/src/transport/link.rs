@@ -23,7 +23,6 @@ pub(super) struct Link {
     pub tries_heard_address: bool,
     pub dialled_address: Option<Address>,
     pub boot: Option<BootId>,
-    pub is_of_an_earlier_build: bool,
     /// Usually one. Two, if both sides dialled at once, or if the peer gave up on the first and word of that has not
     /// arrived. So the newest is sent on.
     pub conns: Vec<ConnId>,

@@ -64,10 +64,6 @@ pub(crate) struct Transport {
     pub stamp: u32,
     /// The cluster version that it writes at.
     pub version: Version,
-    /// When each node was last refused for its build.
-    earlier_builds: BTreeMap<Address, Instant>,
-    /// The runs that only their envelopes have shown to be of one.
-    earlier_runs: BTreeMap<NodeId, BootId>,
     links: FastMap<NodeId, Link>,
     conns: FastMap<ConnId, Conn>,
     seed_dial: Option<ConnId>,
@@ -95,8 +91,6 @@ impl Transport {
             map_index: 0,
             stamp: 0,
             version: Version::NONE,
-            earlier_builds: BTreeMap::new(),
-            earlier_runs: BTreeMap::new(),
             links,
             conns,
             seed_dial,
@@ -201,14 +195,11 @@ impl Transport {
 
     /// Sends a connected peer all that waits for it.
     pub fn send(&mut self, node: NodeId, heartbeat: Heartbeat, net: &mut dyn Network) {
-        if self.has_outgrown(node) {
-            return self.disconnect(node, net);
-        }
         let Some(link) = self.links.get_mut(&node) else { return };
         let (Some(&conn), Some(to)) = (link.conns.last(), link.boot) else { return };
         self.waiting_bytes -= link.waiting_bytes();
         let Self { version, watermark, map_index, stamp, .. } = *self;
-        link.outbox.send(Envelope { version, watermark, to, map_index, heartbeat, stamp }.mixed(), conn, net);
+        link.outbox.send(Envelope { version, watermark, to, map_index, heartbeat, stamp }, conn, net);
         (link.backlog, link.told) = (net.backlog(conn), Some((self.watermark, self.now)));
         link.owes_envelope = false;
         self.waiting_bytes += link.waiting_bytes();

@@ -3,7 +3,6 @@
 //! Frame buffers are kept small so that the receiver finds most of them whole in one read, and need not copy them
 //! together.
 
-use tidelog_protocol::Version;
 use tidelog_protocol::frame_buffer::FrameBuffer;
 use tidelog_protocol::net::{ConnId, Network};
 
@@ -45,17 +44,10 @@ impl Outbox {
     /// Sends them all, each under `envelope`. If there are none, the envelope goes by itself.
     pub fn send(&mut self, mut envelope: Envelope, conn: ConnId, net: &mut dyn Network) {
         for mut frame_buffer in self.full.drain(..) {
-            send(&mut frame_buffer, &envelope, conn, net);
+            frame_buffer.send(&envelope, conn, net);
             envelope.heartbeat.timing = None;
         }
-        send(&mut self.open, &envelope, conn, net);
+        self.open.send(&envelope, conn, net);
         self.full_bytes = 0;
-    }
-}
-
-fn send(frame_buffer: &mut FrameBuffer, envelope: &Envelope, conn: ConnId, net: &mut dyn Network) {
-    match envelope.version >= Version::SAFEGUARDS {
-        true => frame_buffer.send(&(envelope, envelope.stamp.to_le_bytes()), conn, net),
-        false => frame_buffer.send(envelope, conn, net),
     }
 }

@@ -114,7 +114,6 @@ fn only_dials_that_are_not_urgent_back_off() {
 #[test]
 fn acks_for_an_earlier_boot_keep_their_return_address() {
     let (mut transport, mut net) = transport();
-    transport.version = Version::DIRECT_WRITES;
     accept(&mut transport, 1, 8, &mut net);
     let is_shortened = |boot| {
         let caller = Caller { node: PEER, boot: BootId(boot), conn: ConnId::SEVERAL, relay: None };
@@ -122,49 +121,4 @@ fn acks_for_an_earlier_boot_keep_their_return_address() {
         matches!(transport.shorten(PEER, acks), PeerMessage::DirectAcks(_))
     };
     assert!(is_shortened(8) && !is_shortened(7));
-}
-
-#[test]
-fn a_node_of_an_earlier_build_is_refused_from_version_3_on() {
-    let (mut transport, mut net) = transport();
-    let conn = accept(&mut transport, 1, 7, &mut net);
-    assert!(net.is_open(conn) && transport.refusals_of_builds().next().is_none());
-    net.take_frames(conn);
-
-    transport.version = Version::SAFEGUARDS;
-    transport.send(PEER, QUIET, &mut net);
-    assert!(!net.is_open(conn) && net.take_frames(conn).is_empty());
-    let conn = accept(&mut transport, 1, 7, &mut net);
-    assert!(
-        !net.is_open(conn) && transport.refusals_of_builds().all(|it| it.starts_with("somewhere:1 runs"))
-    );
-    assert_eq!(transport.refusals_of_builds().count(), 1);
-
-    let (conn, hello) = (net.accept(), Hello { member: member(PEER), ..transport.hello(None) });
-    transport.on_greeted(conn);
-    transport.on_hello(conn, &hello, &mut net);
-    assert!(
-        net.is_open(conn) && !transport.has_outgrown(PEER) && transport.refusals_of_builds().count() == 0
-    );
-}
-
-#[test]
-fn a_run_whose_envelopes_are_of_another_edition_is_refused() {
-    let (mut transport, mut net) = transport();
-    transport.version = Version::SAFEGUARDS;
-    let mut greet = |transport: &mut Transport, boot| {
-        let (conn, hello) = (net.accept(), Hello { member: member(PEER), boot, ..transport.hello(None) });
-        transport.on_greeted(conn);
-        transport.on_hello(conn, &hello, &mut net);
-        transport.send(PEER, QUIET, &mut net);
-        net.take_frames(conn).pop().filter(|_| net.is_open(conn))
-    };
-    let frame = greet(&mut transport, BootId(7)).unwrap();
-    let (ours, unmixed) = (Envelope::take(&mut &frame[..]), codec::take::<Envelope>(&mut &frame[..]));
-    assert!(ours.is_ok_and(|it| it.to == BootId(7) && !it.is_of_another_edition(BootId(7))));
-    assert!(unmixed.is_ok_and(|it| it.to != BootId(7) && it.is_of_another_edition(BootId(7))));
-
-    transport.refuse_build(PEER);
-    assert!(greet(&mut transport, BootId(7)).is_none() && transport.refusals_of_builds().count() == 1);
-    assert!(greet(&mut transport, BootId(8)).is_some() && transport.refusals_of_builds().count() == 0);
 }

@@ -89,9 +89,6 @@ pub enum AdminChange {
     /// Changes the settings of the stream with this name, or is answered [`AdminResponse::Outdated`]. From
     /// [`Version::SAFEGUARDS`] on.
     AmendStream(String, Box<Amendment>),
-    /// What an entry node makes of [`ConfigureStream`](Self::ConfigureStream), from [`Version::SAFEGUARDS`] on. It adds the
-    /// [digest](Stream::settings_digest) of the settings that it last showed that client, if it has one.
-    ReplaceSettings(String, StreamSettings, Option<crate::Digest>),
     /// Says that this is the real cluster, and no backup of it, so that it is to have the object store. From
     /// [`Version::SAFEGUARDS`] on.
     TakeOverStore,

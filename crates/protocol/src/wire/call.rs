@@ -17,8 +17,6 @@ pub struct CallId(pub u64);
 impl CallId {
     /// A [`Request::Identify`] with this id may be answered with [`Response::IdentifyRestored`]. Every build can read that request.
     pub const WITH_FOREBEARS: Self = Self(u64::MAX - 2);
-    /// One with this id is answered with [`Response::Build`], except by earlier builds.
-    pub const OF_THE_BUILD: Self = Self(u64::MAX - 3);
     /// The top two bits of an id that is a nonce too. No client counts so high, and a few fixed ids are higher.
     const NONCE_MARK: u64 = 0b10;
 
@@ -210,8 +208,6 @@ pub enum Response {
     Kin(Option<(crate::StreamId, super::Kin)>),
     /// A node of a restored cluster, to a call [that can read this](CallId::WITH_FOREBEARS). It names none until it has a map.
     IdentifyRestored(Identity, Vec<super::Forebear>),
-    /// To a call [that asks for it](CallId::OF_THE_BUILD): which form of its newest version's messages the node speaks.
-    Build(u32),
     /// Whether it may have.
     HasLatelyLostGroups(bool),
 }
@@ -265,10 +261,9 @@ impl Refusal {
         matches!(self, Self::Invalid(why) if why.ends_with(NOT_YET_GONE))
     }
 
-    /// A listing needs this page of the map, which is missing or damaged. A cluster with its `safeguards` can list what comes before.
-    pub fn bad_page(name: impl std::fmt::Display, has_safeguards: bool) -> Self {
-        let words = if has_safeguards { ONLY_EARLIER } else { "some history cannot be listed" };
-        Self::Invalid(format!("{words}: the object {name} is missing or damaged"))
+    /// A listing needs this page of the map, which is missing or damaged. What comes before it can be listed.
+    pub fn bad_page(name: impl std::fmt::Display) -> Self {
+        Self::Invalid(format!("{ONLY_EARLIER}: the object {name} is missing or damaged"))
     }
 
     /// Whether [`Request::EarlierLineage`] would be answered instead.

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec;
+use crate::{ClusterId, NodeId, Versions, codec};
 
 const MAGIC: [u8; 4] = *b"TIDE";
 /// The version of the protocol. It changes only if the builds on either side cannot talk at all: anything less is a matter
 /// for the [cluster version](crate::Version).
-pub const VERSION: u16 = 2;
+pub const VERSION: u16 = 3;
 /// How long a node waits for a new connection to say what it is.
 pub const GREETING_TIME: Duration = Duration::from_secs(10);
 
@@ -20,6 +20,21 @@ pub enum Role {
     Client,
     /// Another node, which goes on to introduce itself.
     Node,
+    /// A node that waits for the voters before it migrates its folder. It is answered with a [`Presence`], and hung up on.
+    WaitingNode(Presence),
+}
+
+/// Which build a node runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Presence {
+    /// Who it is.
+    pub node: NodeId,
+    /// Its cluster, if it has joined one.
+    pub cluster: Option<ClusterId>,
+    /// What its build speaks.
+    pub build: Versions,
+    /// Whether it has yet to migrate its folder.
+    pub is_waiting: bool,
 }
 
 /// The first frame from the side that dials.
@@ -36,6 +51,12 @@ pub enum BadGreeting {
     /// Some other protocol.
     #[error("this port speaks the tidelog protocol")]
     Foreign,
+    /// A client or a node of a build from before cluster version 4.
+    #[error(
+        "this program is too old for the cluster, which has been upgraded. Install the cluster's release of tidelog, or \
+         build with its client library"
+    )]
+    OldBuild(Role),
     /// Our protocol, in a version that we do not know.
     #[error("protocol version {0} is unknown here: this node speaks version {VERSION}")]
     Version(u16),
@@ -52,6 +73,9 @@ impl Greeting {
     pub fn accept(mut body: &[u8]) -> Result<Role, BadGreeting> {
         match codec::take(&mut body) {
             Ok((MAGIC, VERSION)) => codec::decode(body).map_err(|_| BadGreeting::Foreign),
+            Ok((MAGIC, ..VERSION)) => {
+                Err(codec::decode(body).map_or(BadGreeting::Foreign, BadGreeting::OldBuild))
+            }
             Ok((MAGIC, version)) => Err(BadGreeting::Version(version)),
             _ => Err(BadGreeting::Foreign),
         }

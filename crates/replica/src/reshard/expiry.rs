@@ -43,7 +43,7 @@ impl Expiry {
         let (now, keys_silent_since, producers_silent_since) =
             (time.latest, time.earliest - life, time.earliest - producer_life);
         if key_life.is_some() && turn.state.keys.needs_sweep(keys_silent_since) {
-            return Some(match turn.outlook.has_safeguards && turn.state.slots.row_count() > 0 {
+            return Some(match turn.state.slots.row_count() > 0 {
                 true => Command::SweepApart { now, keys_silent_since, producers_silent_since },
                 false => Command::SweepKeys { now, silent_since: keys_silent_since },
             });

@@ -126,7 +126,7 @@ impl Resharding {
     /// Adds them to the seal of a large table. There is no command while that has to wait.
     fn with_last_pieces(&mut self, command: Command, turn: &Turn<'_>) -> Option<Command> {
         let large = self.state_transfer.as_ref().filter(|_| StateTransfer::is_long(turn));
-        match (command, large.filter(|_| turn.outlook.has_safeguards)) {
+        match (command, large) {
             (Command::Seal(intent, participant), Some(state_transfer)) => {
                 self.is_draining = turn.group.entries_in_flight() > 0;
                 let pieces = || state_transfer.last_pieces(turn);

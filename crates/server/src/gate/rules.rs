@@ -179,7 +179,6 @@ impl<'a> Bearer<'a> {
                 AdminChange::CreateStream { name, .. }
                 | AdminChange::ConfigureStream(name, _)
                 | AdminChange::AmendStream(name, _)
-                | AdminChange::ReplaceSettings(name, ..)
                 | AdminChange::DeleteStream(name)
                 | AdminChange::DeleteThisStream(name, _)
                 | AdminChange::Kinesis(name, _)

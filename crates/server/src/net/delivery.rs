@@ -75,9 +75,16 @@ impl<S: Service> Delivery<'_, S> {
     }
 
     fn greet(&mut self, trust: Trust, body: &[u8]) -> Result<Party, NodeFrame> {
-        let party = match Greeting::accept(body).map_err(|bad| NodeFrame::Goodbye(bad.to_string()))? {
-            Role::Node if trust == Trust::Full => Party::Node,
-            Role::Node => return Err(NodeFrame::Denied("only a node's certificate lets a node in".into())),
+        let role = match Greeting::accept(body) {
+            // The service knows what to tell an old build.
+            Ok(role) | Err(tidelog_protocol::wire::BadGreeting::OldBuild(role)) => role,
+            Err(bad) => return Err(NodeFrame::Goodbye(bad.to_string())),
+        };
+        let party = match role {
+            Role::Node | Role::WaitingNode(_) if trust == Trust::Full => Party::Node,
+            Role::Node | Role::WaitingNode(_) => {
+                return Err(NodeFrame::Denied("only a node's certificate lets a node in".into()));
+            }
             Role::Client if !self.has_room_for(trust) => {
                 return Err(NodeFrame::Goodbye("this node has no room for more clients".into()));
             }

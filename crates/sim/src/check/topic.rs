@@ -27,8 +27,6 @@ pub(crate) struct Topic {
     pub may_be_short_of_memory: bool,
     /// The partitions of a restored map at which no operator has accepted a gap.
     pub without_gaps: BTreeSet<PartitionId>,
-    /// It was made before the cluster had its safeguards.
-    pub is_old: bool,
     /// Batches ask a slot to refuse them sooner than guess, as the real gateway's do. Otherwise it must know every repeat.
     pub has_cautious_gateways: bool,
     /// How many have failed because they may have been in a partition that was given up.

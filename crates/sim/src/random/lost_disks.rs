@@ -8,32 +8,17 @@ use crate::dice::{Dice, secs};
 use crate::{Checked, World, require};
 
 /// Gives up every lost disk that a group waits for. All faults must have ended. Only `spoilt` nodes' disks have lied.
-pub(super) fn give_up(world: &mut World, spoilt: &[usize]) -> Checked {
+pub(super) fn give_up(world: &mut World) -> Checked {
     for _ in 0..3 {
         let may_wait = |node| world.has_unproven_disk(node) || world.unmet_witnesses(node).next().is_some();
         if world.nodes().any(|node| may_wait(node) && world.is_running(node)) {
             world.run_for(secs(3))?;
         }
         for node in world.awaited_in_vain() {
-            // Before that version a forced seal forgets keys and producers, which the checks would rightly notice.
-            if !world.map().has_safeguards() {
-                return trust_honest_disks(world, spoilt);
-            }
             marks::reached("sim: a lost disk was given up");
             let outcome = world.give_up(node)?;
             require!(Recovery, outcome.is_ok() || world.awaited_in_vain().is_empty(), "n{node}: {outcome:?}");
         }
-    }
-    Ok(())
-}
-
-fn trust_honest_disks(world: &mut World, spoilt: &[usize]) -> Checked {
-    marks::reached("sim: the honest disks were trusted");
-    for node in world.nodes().filter(|node| !spoilt.contains(node)) {
-        world.kill(node);
-        world.reconfigure(node, |config| config.trust_disk = true);
-        world.start(node)?;
-        world.reconfigure(node, |config| config.trust_disk = false);
     }
     Ok(())
 }

@@ -106,6 +106,7 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
     let longest_storm = if random.chance(0.04) { secs(45) } else { secs(8) };
     let storm_ends_at = world.now() + secs(1) + random.up_to(longest_storm);
     world = rivals::run_storm(world, &mut storm, storm_ends_at, &mut Random::seed_from_u64(seed ^ 1 << 50))?;
+    storm.upgrade.finish(&mut world)?;
     let Storm { nemesis, workload, topic, tuners, mut stray, .. } = storm;
     stray.end(&mut world);
     nemesis.bad_disks.clones.iter().for_each(|clone| world.scrap(*clone));
@@ -131,7 +132,7 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
         lasting::test(&mut world, &workload, &core, &mut Random::seed_from_u64(seed ^ 1 << 58))?;
     }
     world.heal()?;
-    lost_disks::give_up(&mut world, &nemesis.bad_disks.spoilt)?;
+    lost_disks::give_up(&mut world)?;
     workload::end_drains(&mut world)?;
     world.settle()?;
     tuners.check(&world)?;
@@ -142,11 +143,7 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
         world.scrap(random.one_of(world.nodes()));
         majorities::demand_writes_now(&mut world, &workload, secs(5), &mut random)?;
         world.settle()?;
-    } else if workload.replicas >= 3
-        && bootstrap_nodes >= 3
-        && world.map().has_safeguards()
-        && random.chance(0.1)
-    {
+    } else if workload.replicas >= 3 && bootstrap_nodes >= 3 && random.chance(0.1) {
         lost_disks::strike(&mut world, &workload, &mut random)?;
     } else if !setup.config.strict_recovery && random.chance(0.5) {
         assurances::test(&mut world, &workload, &mut random)?;

@@ -35,11 +35,7 @@ fn grow(world: &mut World, random: &mut Random) -> Checked {
 
 /// A count is lowered only where the cluster's version lets that reach sealed files.
 fn recount(world: &mut World, was: u8, random: &mut Random) -> Checked<u8> {
-    let is_possible = |count: &u8| {
-        *count != was
-            && usize::from(*count) <= running(world).count()
-            && (*count > was || world.map().has_safeguards())
-    };
+    let is_possible = |count: &u8| *count != was && usize::from(*count) <= running(world).count();
     let Some(replicas) = random.any_of([3, 5].into_iter().filter(is_possible)) else { return Ok(was) };
     marks::reached("sim: streams were given another count of replicas");
     for stream in world.map().streams().cloned().collect::<Vec<_>>() {

@@ -60,11 +60,10 @@ impl Stray {
     }
 }
 
-/// Whether it leads, and has nobody to ask for a second look: it is alone, or runs the last release.
+/// Whether it leads, and has nobody to ask for a second look: it is alone.
 fn is_only_witness(world: &World, node: usize) -> bool {
     let map = world.map();
-    let is_old = world.id_of(node).is_none_or(|id| !map.speaks_safeguards(id));
-    world.leader_of(LogId::Metadata) == Some(node) && (is_old || map.voters().len() == 1)
+    world.leader_of(LogId::Metadata) == Some(node) && map.voters().len() == 1
 }
 
 fn check_releases(world: &World) -> Checked {

@@ -41,12 +41,9 @@ impl Tuners {
             return Ok(());
         }
         self.next_at = world.now() + self.random.up_to(ms(200));
-        // Below version 3 it is a known issue that they undo each other.
-        if world.map().has_safeguards() {
-            for tuner in &mut self.tuners {
-                if self.random.chance(0.7) {
-                    tuner.step(self.stream, world);
-                }
+        for tuner in &mut self.tuners {
+            if self.random.chance(0.7) {
+                tuner.step(self.stream, world);
             }
         }
         self.check(world)

@@ -1,15 +1,12 @@
-//! An operator who changes nodes' builds during the storm, with no care for what else is down, and then raises the version.
+//! An operator who gives nodes the new build during the storm, with no care for what else is down, and so has the cluster migrate.
 
 use rand::Rng;
-use tidelog_protocol::wire::AdminChange;
-use tidelog_protocol::{Instant, Random, Versions};
+use tidelog_protocol::{Instant, Random, Version, Versions};
 
 use crate::dice::{Dice, ms};
 use crate::{Checked, World};
 
 const NEW: Versions = Versions::OF_THIS_BUILD;
-const LAST: Versions = Versions::OF_THE_LAST_RELEASE;
-const FIRST: Versions = Versions { newest: NEW.oldest, ..NEW };
 
 pub(super) struct Upgrade {
     random: Random,
@@ -21,20 +18,20 @@ pub(super) struct Upgrade {
 }
 
 impl Upgrade {
-    /// Most runs have none. In the others, the cluster begins with the old build, and later machines get the new one.
+    /// Most runs have none. In the others, the cluster begins with an old build.
     pub fn bootstrap(
         world: &mut World,
         (nodes, voters): (usize, usize),
         mut random: Random,
     ) -> Checked<Self> {
         // It takes no number from the others' draws, so that those stay as they were.
-        let old_build = if random.clone().fork().chance(0.3) { FIRST } else { LAST };
+        let is_recent = random.clone().fork().chance(0.5);
+        let old_build = Versions::up_to(if is_recent { Version::SAFEGUARDS } else { Version::DIRECT_WRITES });
         let (build, next_at) =
             if random.chance(0.1) { (old_build, Instant(0)) } else { (NEW, Instant::NEVER) };
         world.give_new_machines(build);
         world.bootstrap(nodes, voters)?;
-        world.give_new_machines(NEW);
-        Ok(Self { random, old_build, old: (0..nodes).collect(), new: Vec::new(), next_at })
+        Ok(Self { random, old_build, old: Vec::new(), new: Vec::new(), next_at })
     }
 
     pub fn act(&mut self, world: &mut World) -> Checked {
@@ -42,22 +39,38 @@ impl Upgrade {
             return Ok(());
         }
         self.next_at = world.now() + self.random.up_to(ms(800));
+        self.old.extend(self.old.len() + self.new.len()..world.nodes().len());
         if self.old.is_empty() {
-            world.change(AdminChange::Upgrade(NEW.newest));
+            return self.finish(world);
+        }
+        // A node goes back only while it has not opened its folder.
+        let waiting = self.new.iter().position(|node| world.is_in_lobby(*node));
+        if let Some(place) = waiting.filter(|_| self.random.chance(0.2)) {
+            let node = self.new.swap_remove(place);
+            self.old.push(node);
+            return install(world, node, self.old_build);
+        }
+        let node = self.old.swap_remove(self.random.random_range(0..self.old.len()));
+        self.new.push(node);
+        install(world, node, NEW)
+    }
+
+    /// Gives the new build to every machine that lacks it.
+    pub fn finish(&mut self, world: &mut World) -> Checked {
+        if std::mem::replace(&mut self.next_at, Instant::NEVER) == Instant::NEVER {
             return Ok(());
         }
-        let (from, to, build) = match !self.new.is_empty() && self.random.chance(0.2) {
-            true => (&mut self.new, &mut self.old, self.old_build),
-            false => (&mut self.old, &mut self.new, NEW),
-        };
-        let node = from.swap_remove(self.random.random_range(0..from.len()));
-        to.push(node);
-        tracing::info!("n{node} is given a build that speaks {build}");
-        world.reconfigure(node, |config| config.storage.versions = build);
-        if world.is_running(node) {
-            world.kill(node);
-            world.start(node)?;
-        }
-        Ok(())
+        world.give_new_machines(NEW);
+        world.nodes().filter(|node| !self.new.contains(node)).try_for_each(|node| install(world, node, NEW))
     }
+}
+
+fn install(world: &mut World, node: usize, build: Versions) -> Checked {
+    tracing::info!("n{node} is given a build that speaks {build}");
+    world.reconfigure(node, |config| config.storage.versions = build);
+    if world.is_running(node) || world.is_in_lobby(node) {
+        world.kill(node);
+        world.start(node)?;
+    }
+    Ok(())
 }

@@ -112,7 +112,6 @@ impl World {
         }
         if let AdminChange::ForceSeal(stream, id) = &change
             && let Standing::Sealed(sealed) = self.map().standing(*id)
-            && self.map().has_safeguards()
             && self.map().object(*id).is_none()
         {
             let lost = sealed.replicas.iter().filter_map(|it| Some(self.map().member(*it)?.address.clone()));
@@ -328,13 +327,6 @@ impl World {
                 |node| self.node(node).is_some_and(|it| it.map().branched_at() == self.map().branched_at());
             let are_all_back = self.nodes().all(is_back);
             self.checker.lineage.jumps.on_healthy(&running, are_all_back);
-        }
-        // The operator finishes the upgrade. No key here is written by both kinds of producer, so it has none to claim.
-        if let Some(topic) = self.checker.topic.stream.as_ref().filter(|_| self.checker.topic.is_old)
-            && all.iter().any(|it| it.ends_with("has been run to its end"))
-        {
-            let epoch = self.map().routes(topic.id, u64::MAX).map_or(0, |it| it.epoch);
-            self.change(AdminChange::OldKeysClaimed(topic.id, epoch, Default::default()));
         }
         Ok(all)
     }

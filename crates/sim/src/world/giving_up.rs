@@ -76,10 +76,8 @@ impl World {
             if self.now > deadline {
                 broken!(Recovery, "{open:?} cannot be sealed, though what they wait for was given up");
             }
-            let has_safeguards = self.map().has_safeguards();
-            let force = |(stream, id): &(String, _)| match has_safeguards {
-                true => AdminChange::ForceSealAsAgreed(stream.clone(), *id, Box::new(stakes.consent())),
-                false => AdminChange::ForceSeal(stream.clone(), *id),
+            let force = |(stream, id): &(String, _)| {
+                AdminChange::ForceSealAsAgreed(stream.clone(), *id, Box::new(stakes.consent()))
             };
             let calls: Vec<_> = open.iter().map(|it| self.change(force(it))).collect();
             self.run_until(deadline - self.now, |world| {

@@ -45,6 +45,8 @@ const MAX_IDLE_SPINS: u32 = 2000;
 
 /// A cluster, its clients, and everything around them.
 pub struct World {
+    /// No node reads a topic from before version 3 until then.
+    pub read_old_topics_at: Instant,
     setup: Setup,
     now: Instant,
     random: Random,
@@ -102,6 +104,7 @@ impl World {
             operator,
             checker,
             milestone_on,
+            read_old_topics_at: Instant(0),
         }
     }
 

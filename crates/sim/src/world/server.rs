@@ -22,6 +22,8 @@ pub(super) struct Server {
     pub config: Config,
     pub disk: Arc<MemoryDisk>,
     pub process: Option<Process>,
+    /// Its process, while that waits to migrate the folder, with the settings that it was started with.
+    pub lobby: Option<(tidelog_node::Lobby, Config)>,
     /// No job ends before this.
     pub stalled_until: Instant,
     /// What is added to each job.
@@ -75,6 +77,7 @@ impl Server {
             process,
             stalled_until,
             disk_handicap,
+            lobby: None,
             disk_bytes_per_ms: None,
             time_per_byte: Duration::ZERO,
             is_disk_failing,
@@ -205,6 +208,18 @@ impl World {
     /// Gives the node its turn, and says when it wants the next, by its own clock.
     pub(super) fn turn_node(&mut self, index: usize, moment: Moment) -> Checked<Instant> {
         let (host, server) = (Host::Node(index), &mut self.servers[index]);
+        if let Some((lobby, _)) = &mut server.lobby {
+            let mut sockets = self.net.sockets(host);
+            while let Some(arrival) = sockets.next_arrival() {
+                hand_over(arrival, moment.local, lobby, &mut sockets)?;
+            }
+            let wake_at = lobby.turn(moment.local, &mut sockets);
+            drop(sockets);
+            if !lobby.is_over() {
+                return Ok(wake_at);
+            }
+            return self.migrate_now(index).map(|()| Instant::NEVER);
+        }
         let Some(process) = &mut server.process else { return Ok(Instant::NEVER) };
         if moment.real < process.turn_ends_at {
             let free_at = process.turn_ends_at;
@@ -255,7 +270,20 @@ impl World {
         }
         self.wake_at(host, if has_unread || self.net.has_arrivals(host) { moment.real } else { next_job });
         self.observe_node(index)?;
+        self.read_old_topics(index);
         Ok(wake_at)
+    }
+
+    /// Stands in for the read that a real node's shell makes. No key here is written by both kinds of producer, so it has none to claim.
+    fn read_old_topics(&mut self, index: usize) {
+        let reader =
+            self.node(index).filter(|it| it.reads_old_topics() && self.now >= self.read_old_topics_at);
+        let Some(map) = reader.map(Node::map) else { return };
+        let epoch = |id| map.routes(id, u64::MAX).map_or(0, |it| it.epoch);
+        for (id, epoch) in Vec::from_iter(map.topics_to_read().iter().map(|it| (it.id, epoch(it.id)))) {
+            self.read_old_topics_at = self.now + Duration::from_millis(500);
+            self.change(tidelog_protocol::wire::AdminChange::OldKeysClaimed(id, epoch, Default::default()));
+        }
     }
 
     fn observe_node(&mut self, index: usize) -> Checked {
@@ -303,7 +331,8 @@ impl World {
             tracing::info!("stops: {given_up}");
             self.kill(index);
         } else if let Some(unsupported) = process.node.unsupported_version() {
-            require!(Sanity, unsupported.cluster <= self.map().version(), "n{index} stopped: {unsupported}");
+            let reached = tidelog_protocol::Versions::OF_THIS_BUILD.migrated(self.map().version());
+            require!(Sanity, unsupported.cluster <= reached, "n{index} stopped: {unsupported}");
             tracing::info!("stops: {unsupported}");
             self.kill(index);
         } else if process.is_stopping && process.node.may_stop() {

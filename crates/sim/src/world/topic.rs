@@ -30,7 +30,6 @@ impl World {
         let hash =
             HashFunction::Slots(Slots::new(slots, Partitioner::Murmur2).expect("a topic has some slots"));
         let change = AdminChange::CreateStream { name: name.into(), partitions, hash, settings };
-        self.checker.topic.is_old = !self.map().has_safeguards();
         let nonce = Nonce(self.random.random());
         let answer = self.ask(Request::Admin(AdminRequest::Change(nonce, change, None)))?;
         self.run_until(secs(5), |world| world.map().stream_named(name).is_some())?;

@@ -1,8 +1,8 @@
 //! The store has two claimants of one id: a cluster and its backup, or a cluster and its own lost future.
 
 use tidelog_control::Standing;
+use tidelog_protocol::Versions;
 use tidelog_protocol::wire::AdminChange;
-use tidelog_protocol::{Version, Versions};
 use tidelog_sim::{Restoration, Service};
 use tidelog_storage::MemoryDisk;
 
@@ -62,16 +62,12 @@ fn a_backup_from_before_the_first_stamp_leaves_the_store_alone() {
                 (Versions::OF_THE_LAST_RELEASE, secs(1))
         })
         .play(|s| {
-            for node in s.nodes() {
-                s.kill(node);
-                s.reconfigure(node, |config| config.storage.versions = Versions::OF_THIS_BUILD);
-                s.start(node);
-                s.wait(secs(3));
-            }
+            s.wait(secs(9));
             s.hold_store_requests("catalogue", secs(5));
             s.wait(secs(1));
-            s.administer(AdminChange::Upgrade(Version::SAFEGUARDS));
-            s.wait(ms(200));
+            s.nodes().for_each(|node| s.kill(node));
+            s.nodes().for_each(|node| crate::migration::start_new_build(s, node));
+            s.until("it has migrated", |world| world.map().has_safeguards());
             s.nodes().for_each(|node| s.kill(node));
             s.assume(s.map().last_stamp().is_none());
             let backups = Vec::from_iter(s.nodes().map(|node| s.back_up(node)));

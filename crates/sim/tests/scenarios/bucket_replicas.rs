@@ -1,14 +1,13 @@
 //! The metadata leader finds a replica of the bucket at the store's URL, and nothing may come to rest on that.
 
 use tidelog_protocol::wire::{Bootstrap, Request, StorePlan};
-use tidelog_protocol::{ClusterId, HashRange, PartitionId, Versions};
+use tidelog_protocol::{ClusterId, HashRange, PartitionId};
 use tidelog_sim::{Progress, Service};
 use tidelog_tiering::Name;
 
 use crate::object_store::{archiving, until_released};
-use crate::other_stores::{expect_in_store, of_the_last_release, without_pages};
+use crate::other_stores::{expect_in_store, without_pages};
 use crate::script::*;
-use crate::upgrades::restart_with;
 
 /// It has the cluster's catalogues, so nothing in it gives it away.
 fn give_the_leader_a_replica_of_the_bucket(s: &mut Stage, partitions: u64) {
@@ -39,48 +38,6 @@ fn a_leader_that_is_the_only_holder_releases_nothing_to_a_replica_of_the_bucket(
     scenario.play(|s| give_the_leader_a_replica_of_the_bucket(s, 6));
 }
 
-/// Every node runs this build, and the new version has yet to be switched on.
-#[test]
-fn nor_does_it_below_version_3() {
-    of_the_last_release(without_pages(3, 6)).with_stream(|it| it.replicas = 1).play(|s| {
-        upgrade_the_builds(s, 3);
-        give_the_leader_a_replica_of_the_bucket(s, 6);
-    });
-}
-
-/// Restarts so many nodes with this build. A stream of one replica is never safe to stop, so nobody asks.
-fn upgrade_the_builds(s: &mut Stage, nodes: usize) {
-    for node in 0..nodes {
-        s.shut_down(node);
-        s.until("it stops", |world| !world.is_running(node));
-        s.reconfigure(node, |config| config.storage.versions = Versions::OF_THIS_BUILD);
-        s.start(node);
-        s.wait(secs(2));
-    }
-    assert!(!s.map().has_safeguards());
-}
-
-#[test]
-fn a_leader_that_alone_runs_this_build_keeps_files_until_a_second_voter_does() {
-    of_the_last_release(without_pages(3, 1)).play(|s| {
-        restart_with(s, 0, Versions::OF_THIS_BUILD);
-        for _ in 0..20 {
-            s.wait(secs(2));
-            let leader = s.leader(METADATA);
-            if leader != 0 {
-                restart_with(s, leader, Versions::OF_THE_LAST_RELEASE);
-            }
-        }
-        s.save_everywhere();
-        s.rolled(P1);
-        s.wait(secs(5));
-        s.assume(s.leader_of(METADATA) == Some(0));
-        s.expect(Promise::Saved, !s.is_released(P1), "it is released on one node's word");
-        restart_with(s, 1, Versions::OF_THIS_BUILD);
-        until_released(s, P1);
-    });
-}
-
 #[test]
 fn no_page_is_left_in_a_replica_of_the_bucket_that_only_the_leader_sees() {
     archiving(3, 1).play(|s| {
@@ -97,20 +54,6 @@ fn no_page_is_left_in_a_replica_of_the_bucket_that_only_the_leader_sees() {
         s.until("there is a page", |world| world.map().page_of(P1).is_some());
         let name = Name::Page(s.map().page_of(P1).unwrap()).to_string();
         s.expect(Promise::Saved, s.objects_in("pages/").contains(&name), "the page is not in the store");
-    });
-}
-
-#[test]
-fn below_version_3_an_upload_to_a_replica_of_the_bucket_is_made_again() {
-    of_the_last_release(without_pages(3, 6)).play(|s| {
-        s.save_everywhere();
-        let stray = (s.leader(METADATA) + 1) % 3;
-        s.give_own_store(stray, false);
-        let ids = (1..=6).map(PartitionId);
-        ids.clone().for_each(|id| _ = s.rolled(id));
-        s.wait(secs(3));
-        s.share_store(stray);
-        ids.for_each(|id| until_released(s, id));
     });
 }
 

@@ -2,15 +2,12 @@
 
 use tidelog_control::Standing;
 use tidelog_node::Gist;
+use tidelog_protocol::StreamSettings;
 use tidelog_protocol::wire::{AdminChange, Request, Response};
-use tidelog_protocol::{StreamSettings, Version, Versions};
 
 use crate::script::*;
 
 const YEAR_MS: i64 = 365 * 86_400_000;
-/// With the steady time, and without.
-const BUILDS: [Versions; 2] =
-    [Versions::OF_THIS_BUILD, Versions { newest: Version::DIRECT_WRITES, ..Versions::OF_THIS_BUILD }];
 
 fn keep_for_a_day(stream: &mut StreamSettings) {
     stream.retention.age = Some(secs(86_400));
@@ -27,26 +24,22 @@ fn expect_it_kept(s: &mut Stage) {
 
 #[test]
 fn a_controller_whose_clock_is_slow_is_elected_in_mid_reshard() {
-    for build in BUILDS {
-        Scenario::of(5, 1).with_nodes(|it| it.storage.versions = build).with_stream(keep_for_a_day).play(
-            |s| {
-                let [old, slow, _] = s.members(METADATA);
-                let coordinator = s.leader(P1);
-                s.assume(coordinator != old && coordinator != slow);
-                s.skew_clock(Host::Node(slow), -YEAR_MS);
-                s.save(Van(1));
-                let outcomes = s.hold(outcomes());
-                let roll = s.roll(P1);
-                s.reach(&roll, Step::Opened);
-                s.kill(old);
-                let successor = s.successor(METADATA, old);
-                s.assume(successor == slow);
-                s.lift(outcomes);
-                s.succeeds(&roll);
-                expect_it_kept(s);
-            },
-        );
-    }
+    Scenario::of(5, 1).with_stream(keep_for_a_day).play(|s| {
+        let [old, slow, _] = s.members(METADATA);
+        let coordinator = s.leader(P1);
+        s.assume(coordinator != old && coordinator != slow);
+        s.skew_clock(Host::Node(slow), -YEAR_MS);
+        s.save(Van(1));
+        let outcomes = s.hold(outcomes());
+        let roll = s.roll(P1);
+        s.reach(&roll, Step::Opened);
+        s.kill(old);
+        let successor = s.successor(METADATA, old);
+        s.assume(successor == slow);
+        s.lift(outcomes);
+        s.succeeds(&roll);
+        expect_it_kept(s);
+    });
 }
 
 /// Seals `P1` while one node of three is down, and one of the other two has this skew.
@@ -62,14 +55,10 @@ fn seal_between_two_clocks(s: &mut Stage, skew_ms: i64) {
 
 #[test]
 fn one_of_only_two_clocks_is_slow_at_a_seal() {
-    for build in BUILDS {
-        Scenario::of(3, 1).with_nodes(|it| it.storage.versions = build).with_stream(keep_for_a_day).play(
-            |s| {
-                seal_between_two_clocks(s, -YEAR_MS);
-                expect_it_kept(s);
-            },
-        );
-    }
+    Scenario::of(3, 1).with_stream(keep_for_a_day).play(|s| {
+        seal_between_two_clocks(s, -YEAR_MS);
+        expect_it_kept(s);
+    });
 }
 
 #[test]
@@ -171,19 +160,14 @@ fn a_leader_whose_clock_is_slow_is_one_of_only_two_nodes() {
 
 #[test]
 fn a_leader_whose_clock_is_fast_is_one_of_only_two_nodes() {
-    for build in BUILDS {
-        Scenario::of(3, 1)
-            .with_nodes(|it| it.storage.versions = build)
-            .with_stream(|stream| stream.key_expiry = Some(secs(3)))
-            .play(|s| {
-                save_between_two_clocks(s, YEAR_MS);
-                s.let_keys_expire(secs(3));
-                s.wait(secs(10));
-                let answer = s.ask(Request::LastKeySeq { stream: STREAM.into(), key: "van-1".into() });
-                let is_forgotten = matches!(answer, Ok(Ok(Response::LastKeySeq(None))));
-                s.expect(Promise::Recovery, is_forgotten, "keys have stopped expiring for a year");
-            });
-    }
+    Scenario::of(3, 1).with_stream(|stream| stream.key_expiry = Some(secs(3))).play(|s| {
+        save_between_two_clocks(s, YEAR_MS);
+        s.let_keys_expire(secs(3));
+        s.wait(secs(10));
+        let answer = s.ask(Request::LastKeySeq { stream: STREAM.into(), key: "van-1".into() });
+        let is_forgotten = matches!(answer, Ok(Ok(Response::LastKeySeq(None))));
+        s.expect(Promise::Recovery, is_forgotten, "keys have stopped expiring for a year");
+    });
 }
 
 #[test]
@@ -282,14 +266,12 @@ fn history_still_expires_through_elections_and_restarts() {
 
 #[test]
 fn the_node_that_restores_a_cluster_has_a_slow_clock() {
-    for build in BUILDS {
-        let scenario = Scenario::of(3, 1).with_nodes(|it| it.storage.versions = build).with_store();
-        scenario.with_stream(keep_for_a_day).losing_records().play(|s| {
-            s.save(Van(1));
-            s.wait(secs(6));
-            s.nodes().for_each(|node| s.salvage(node).expect("its folder is sound"));
-            s.restore_beside_with(3, |heir| heir.skew_clock(Host::Node(2), -YEAR_MS));
-            expect_it_kept(s);
-        });
-    }
+    let scenario = Scenario::of(3, 1).with_store();
+    scenario.with_stream(keep_for_a_day).losing_records().play(|s| {
+        s.save(Van(1));
+        s.wait(secs(6));
+        s.nodes().for_each(|node| s.salvage(node).expect("its folder is sound"));
+        s.restore_beside_with(3, |heir| heir.skew_clock(Host::Node(2), -YEAR_MS));
+        expect_it_kept(s);
+    });
 }

@@ -5,7 +5,7 @@ use tidelog_node::Purpose;
 use tidelog_sim::Conditions;
 
 use tidelog_protocol::wire::AdminChange;
-use tidelog_protocol::{Credential, CredentialId, Grant, Right, Version, Versions};
+use tidelog_protocol::{Credential, CredentialId, Grant, Right};
 
 use crate::script::*;
 
@@ -71,15 +71,8 @@ fn the_link_to_the_childs_leader_fails_just_as_the_parent_seals() {
 
 #[test]
 fn a_key_table_must_be_sent_again_to_a_leader_that_is_left_with_one_follower() {
-    // From the next version on, a table of so many pieces is not sent again: the seal carries its last piece.
-    for newest in [Version::DIRECT_WRITES, Versions::OF_THIS_BUILD.newest] {
-        send_a_key_table_past_a_cut(Versions { newest, ..Versions::OF_THIS_BUILD });
-    }
-}
-
-fn send_a_key_table_past_a_cut(build: Versions) {
     let scenario = Scenario::of(12, 1).with_nodes(|node| node.tuning.piece_bytes = 512);
-    scenario.with_nodes(|node| node.storage.versions = build).play(|s| {
+    scenario.play(|s| {
         let coordinator = s.leader(P1);
         for van in 0..200 {
             s.save(Reading { key_seq: Some(0), ..Van(van).into() });

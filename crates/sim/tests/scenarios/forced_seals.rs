@@ -189,14 +189,14 @@ fn below_version_3_a_node_that_returns_with_a_dropped_child_sets_its_records_asi
     return_with_a_dropped_child(of_the_last_release(Scenario::of(9, 1)));
 }
 
-/// The next partition begins with no keys, and the producer sends a numbered record again that it has in doubt.
 #[test]
-#[should_panic(expected = "is stored, and not repeat")]
-fn known_issue_below_version_3_a_resend_is_stored_again_after_a_forced_seal() {
+fn a_resend_from_before_the_migration_is_known_after_a_forced_seal() {
     of_the_last_release(Scenario::of(7, 1)).losing_records().play(|s| {
         let [a, b, c] = members(s);
         s.write_through(a);
         s.save(numbered(1, 0));
+        crate::migration::migrate(s);
+        s.until_healthy();
         [b, c].into_iter().for_each(|node| s.cut_power(node));
         force(s, P1);
         expect_outcome(s, numbered(1, 0), "repeat");

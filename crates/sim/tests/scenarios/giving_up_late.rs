@@ -5,15 +5,11 @@ use tidelog_protocol::wire::{GiveUp, Request};
 
 use crate::bad_disks::EVERY_KIND;
 use crate::giving_up::waits_for;
+use crate::migration::start_new_build;
 use crate::script::*;
 
 fn old_cluster(nodes: usize) -> Scenario {
     Scenario::of(nodes, 2).with_nodes(|node| node.storage.versions = Versions::OF_THE_LAST_RELEASE)
-}
-
-fn start_new_build(s: &mut Stage, node: usize) {
-    s.reconfigure(node, |config| config.storage.versions = Versions::OF_THIS_BUILD);
-    s.start(node);
 }
 
 #[test]
@@ -29,6 +25,7 @@ fn a_node_is_given_up_before_the_cluster_has_been_upgraded() {
             s.give_up_and_save(dead);
             EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
             s.wipe(dead);
+            start_new_build(s, dead);
         });
     }
 }
@@ -48,6 +45,7 @@ fn a_wait_before_the_cluster_has_been_upgraded_is_ended_by_trusting_the_disks() 
             }
             EVERY_KIND.into_iter().for_each(|kept| kept.commit(s));
         }
+        start_new_build(s, 0);
     });
 }
 

@@ -1,6 +1,5 @@
 //! Key tables that are large, or change fast, beside the pieces that they are handed on in.
 
-use tidelog_protocol::Versions;
 use tidelog_protocol::wire::{Request, Response};
 use tidelog_sim::WriteId;
 
@@ -242,13 +241,10 @@ fn a_restart_replays_only_a_few_small_records_for_each_key() {
 fn large_tables_that_change_fast_are_handed_on_whole_through_a_crash_at_any_step() {
     let steps = [Step::Inheriting, Step::Sealing, Step::Sealed, Step::Opening];
     for (is_merge, kills_all) in [(false, false), (false, true), (true, false), (true, true)] {
-        for (build, step) in [Versions::OF_THE_LAST_RELEASE, Versions::OF_THIS_BUILD]
-            .into_iter()
-            .flat_map(|build| steps.map(|step| (build, step)))
-        {
+        for step in steps {
             Scenario::of(3, 2)
-                .with_nodes(|node| (node.tuning.piece_bytes, node.storage.versions) = (1024, build))
-                .variant(format!("merge {is_merge}, all {kills_all}, {step:?}, version {}", build.newest))
+                .with_nodes(|node| node.tuning.piece_bytes = 1024)
+                .variant(format!("merge {is_merge}, all {kills_all}, {step:?}"))
                 .on_seeds(2)
                 .play(|s| crash_at(s, step, is_merge, kills_all));
         }

@@ -247,13 +247,6 @@ fn a_restore_from_the_last_release_keeps_nothing_for_its_first_try() {
     restore_after_a_failed_try(of_the_last_release(), Versions::OF_THIS_BUILD);
 }
 
-/// Its map has no field that could say which try has won.
-#[test]
-#[should_panic(expected = "a deleted stream's object stays")]
-fn known_issue_a_restore_that_stays_below_version_3_keeps_objects_for_its_first_try() {
-    restore_after_a_failed_try(of_the_last_release(), Versions::OF_THE_LAST_RELEASE);
-}
-
 fn restore_after_a_failed_try(scenario: Scenario, build: Versions) {
     scenario.losing_records().play(|s| {
         s.save_everywhere();

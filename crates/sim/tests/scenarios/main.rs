@@ -62,6 +62,7 @@ mod lost_tables;
 mod lost_tables_and_faults;
 mod memberships;
 mod memory;
+mod migration;
 mod missing_pages;
 mod moves;
 mod object_store;

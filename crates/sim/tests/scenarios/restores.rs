@@ -130,9 +130,8 @@ fn known_issue_a_restore_does_not_list_an_old_object_that_is_damaged() {
     expect_damage_to_be_listed(30);
 }
 
-/// From version 3 on the clock would make offsets jump in any case.
 #[test]
-fn a_restore_below_version_3_uses_no_offset_again() {
+fn a_restore_from_the_last_release_uses_no_offset_again() {
     crate::lost_tables::of_the_last_release().play(|s| {
         s.save_everywhere();
         let open = s.rolled(P1);
@@ -145,7 +144,7 @@ fn a_restore_below_version_3_uses_no_offset_again() {
         };
         let lost_from = start(s, open);
         s.nodes().for_each(|node| s.cut_power(node));
-        s.restore_beside_with(3, |new| new.install(Versions::OF_THE_LAST_RELEASE));
+        s.restore_beside_with(3, |new| new.install(Versions::OF_THIS_BUILD));
         let stream = s.map().stream_named(STREAM).unwrap().id;
         let heir = s.map().open_partitions(stream).next().unwrap().id;
         s.expect(Promise::Checkpoints, start(s, heir) > lost_from + 1000, "offsets are used again");

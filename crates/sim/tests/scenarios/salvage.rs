@@ -515,11 +515,7 @@ fn an_object_from_before_the_upgrade_is_made_again_by_a_salvage() {
             s.save_everywhere();
             s.rolled(P1);
             s.wait(secs(5));
-            s.nodes().for_each(|node| {
-                crate::upgrades::restart_with(s, node, tidelog_protocol::Versions::OF_THIS_BUILD)
-            });
-            s.until_healthy();
-            s.administer(AdminChange::Upgrade(tidelog_protocol::Version::SAFEGUARDS));
+            crate::migration::migrate(s);
             s.wait(secs(5));
             cut_all_power(s);
             let name = s.object_of(P1).unwrap();

@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use tidelog_protocol::wire::{AdminChange, Bootstrap, Request, StorePlan};
-use tidelog_protocol::{ClusterId, PartitionId, Version, Versions};
+use tidelog_protocol::{ClusterId, PartitionId};
 use tidelog_sim::Service;
 use tidelog_tiering::Name;
 
 use crate::object_store::{archiving, until_released};
-use crate::other_stores::{expect_in_store, of_the_last_release, without_pages};
+use crate::other_stores::{expect_in_store, without_pages};
 use crate::script::*;
-use crate::upgrades::{restart_all_with, upgrades};
 
 /// Nothing tells which voters see the real store, so these are kept until all do. Then they must go within `limit`.
 #[track_caller]
@@ -23,19 +22,15 @@ fn expect_kept_until_voters_agree(s: &mut Stage, ids: &[PartitionId], limit: Dur
     ids.iter().for_each(|id| expect_in_store(s, *id));
 }
 
-/// While a follower sees a replica of the bucket, these reach the real store within `limit`. Release 0.2 does not notice
-/// that follower, and releases them too. This build has what is left of `limit` for that, once the follower is mended.
+/// While a follower sees a replica of the bucket, these reach the real store within `limit`. They are released in
+/// what is left of `limit`, once the follower is mended.
 #[track_caller]
-fn expect_archived_past_a_stray(s: &mut Stage, ids: &[PartitionId], is_old: bool, limit: Duration) {
-    let is_done =
-        |world: &World, id| if is_old { world.is_released(id) } else { world.map().is_archived(id) };
+fn expect_archived_past_a_stray(s: &mut Stage, ids: &[PartitionId], limit: Duration) {
     let deadline = s.now() + limit;
-    let are_done = s.comes_true(limit, |world| ids.iter().all(|id| is_done(world, *id)));
+    let are_done = s.comes_true(limit, |world| ids.iter().all(|id| world.map().is_archived(*id)));
     s.expect(Promise::Recovery, are_done, "archiving has stopped");
     ids.iter().for_each(|id| expect_in_store(s, *id));
-    if !is_old {
-        expect_kept_until_voters_agree(s, ids, deadline - s.now());
-    }
+    expect_kept_until_voters_agree(s, ids, deadline - s.now());
 }
 
 #[test]
@@ -60,12 +55,9 @@ fn archiving_goes_on_while_only_the_leader_sees_a_replica_of_the_bucket() {
 /// It does so long before a partition is late, and nothing is uploaded in vain from then on.
 #[test]
 fn status_names_the_one_node_that_sees_a_replica_of_the_bucket() {
-    for (nodes, place, is_old) in [(3, 0, false), (3, 1, false), (5, 0, false), (3, 0, true), (3, 1, true)] {
-        let scenario = without_pages(nodes, 6).variant(format!("{place} of {nodes}, old: {is_old}"));
-        if is_old { of_the_last_release(scenario) } else { scenario }.play(|s| {
-            if is_old {
-                restart_all_with(s, Versions::OF_THIS_BUILD);
-            }
+    for (nodes, place) in [(3, 0), (3, 1), (5, 0)] {
+        let scenario = without_pages(nodes, 6).variant(format!("{place} of {nodes}"));
+        scenario.play(|s| {
             s.save_everywhere();
             let stray = (s.leader(METADATA) + place) % nodes;
             s.give_own_store(stray, false);
@@ -111,38 +103,23 @@ fn nothing_is_released_to_a_replica_of_the_bucket_by_voters_that_have_outvoted_t
 /// Its files are kept for hours yet, but a restore needs the object now.
 #[test]
 fn what_was_archived_in_a_replica_of_the_bucket_is_uploaded_again_once_the_voters_agree() {
-    for is_old in [false, true] {
-        let scenario = without_pages(3, 1).with_stream(|it| it.local_retention = secs(3600));
-        let scenario = scenario.variant(format!("old: {is_old}"));
-        if is_old { of_the_last_release(scenario) } else { scenario }.play(|s| {
-            if is_old {
-                restart_all_with(s, Versions::OF_THIS_BUILD);
-            }
-            s.save_everywhere();
-            let leader = s.leader(METADATA);
-            let [one, other] = [1, 2].map(|place| (leader + place) % 3);
-            s.give_own_store(one, false);
-            s.give_store_of(one, other);
-            s.replace_object("none", None);
-            s.rolled(P1);
-            s.until("they have archived it", |world| world.map().is_archived(P1));
-            s.wait(secs(2));
-            s.nodes().for_each(|node| s.share_store(node));
-            if is_old {
-                // Such a map cannot forget an object, so an operator has to copy it.
-                let name = s.object_of(P1).unwrap();
-                s.wait(secs(10));
-                let said = s.problems().unwrap();
-                let is_named = said.iter().any(|it| it.contains(&name));
-                s.expect(Promise::Saved, is_named, format_args!("the status says {said:?}"));
-                assert!(upgrades(s, Version::SAFEGUARDS));
-            }
-            let is_there =
-                |it: &World| it.object_of(P1).is_some_and(|name| it.objects_in("data/").contains(&name));
-            let is_mended = s.comes_true(secs(10), |world| world.map().is_archived(P1) && is_there(world));
-            s.expect(Promise::Saved, is_mended, "it is called archived, and a restore would lack it");
-        });
-    }
+    let scenario = without_pages(3, 1).with_stream(|it| it.local_retention = secs(3600));
+    scenario.play(|s| {
+        s.save_everywhere();
+        let leader = s.leader(METADATA);
+        let [one, other] = [1, 2].map(|place| (leader + place) % 3);
+        s.give_own_store(one, false);
+        s.give_store_of(one, other);
+        s.replace_object("none", None);
+        s.rolled(P1);
+        s.until("they have archived it", |world| world.map().is_archived(P1));
+        s.wait(secs(2));
+        s.nodes().for_each(|node| s.share_store(node));
+        let is_there =
+            |it: &World| it.object_of(P1).is_some_and(|name| it.objects_in("data/").contains(&name));
+        let is_mended = s.comes_true(secs(10), |world| world.map().is_archived(P1) && is_there(world));
+        s.expect(Promise::Saved, is_mended, "it is called archived, and a restore would lack it");
+    });
 }
 
 /// That is sooner than the look which comes in every twelfth round.
@@ -253,15 +230,15 @@ fn a_holder_that_is_no_voter_and_sees_a_replica_of_the_bucket_is_passed_over() {
 /// Each holder is the stray in turn, so one of them is the first choice.
 #[test]
 fn a_holder_that_sees_a_replica_of_the_bucket_is_not_given_every_upload() {
-    for (is_old, place) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
-        let scenario = if is_old { of_the_last_release(without_pages(3, 1)) } else { without_pages(3, 1) };
-        scenario.variant(format!("old: {is_old}, {place}")).play(|s| {
+    for place in [1, 2] {
+        let scenario = without_pages(3, 1);
+        scenario.variant(format!("{place}")).play(|s| {
             s.save_everywhere();
             let stray = (s.leader(METADATA) + place) % 3;
             s.give_own_store(stray, false);
             s.replace_object("none", None);
             s.rolled(P1);
-            expect_archived_past_a_stray(s, &[P1], is_old, secs(40));
+            expect_archived_past_a_stray(s, &[P1], secs(40));
             s.share_store(stray);
         });
     }
@@ -278,7 +255,7 @@ fn archiving_goes_on_while_the_only_other_holder_sees_a_replica_of_the_bucket() 
         s.give_own_store(stray, false);
         s.replace_object("none", None);
         s.rolled(P1);
-        expect_archived_past_a_stray(s, &[P1], false, secs(40));
+        expect_archived_past_a_stray(s, &[P1], secs(40));
         s.share_store(stray);
     });
 }
@@ -286,31 +263,29 @@ fn archiving_goes_on_while_the_only_other_holder_sees_a_replica_of_the_bucket() 
 /// The lots must bring neither a release to the leader's replica nor a backlog that outlasts it.
 #[test]
 fn late_partitions_are_not_released_to_a_replica_of_the_bucket_that_only_the_leader_sees() {
-    for is_old in [false, true] {
-        let scenario = if is_old { of_the_last_release(without_pages(3, 6)) } else { without_pages(3, 6) };
-        scenario.variant(format!("old: {is_old}")).play(|s| {
-            s.save_everywhere();
-            let leader = s.leader(METADATA);
-            s.give_own_store(leader, false);
-            s.replace_object("none", None);
-            let ids = (1..=6).map(PartitionId);
-            ids.clone().for_each(|id| _ = s.rolled(id));
-            s.wait(secs(30));
-            s.share_store(leader);
-            for id in ids {
-                until_released(s, id);
-                expect_in_store(s, id);
-            }
-        });
-    }
+    let scenario = without_pages(3, 6);
+    scenario.play(|s| {
+        s.save_everywhere();
+        let leader = s.leader(METADATA);
+        s.give_own_store(leader, false);
+        s.replace_object("none", None);
+        let ids = (1..=6).map(PartitionId);
+        ids.clone().for_each(|id| _ = s.rolled(id));
+        s.wait(secs(30));
+        s.share_store(leader);
+        for id in ids {
+            until_released(s, id);
+            expect_in_store(s, id);
+        }
+    });
 }
 
 /// Each waits for its parent, so one that the stray kept would hold up all the rest.
 #[test]
 fn a_long_lineage_is_archived_past_a_holder_that_sees_a_replica_of_the_bucket() {
-    for (is_old, place) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
-        let scenario = if is_old { of_the_last_release(without_pages(3, 1)) } else { without_pages(3, 1) };
-        scenario.variant(format!("old: {is_old}, {place}")).play(|s| {
+    for place in [1, 2] {
+        let scenario = without_pages(3, 1);
+        scenario.variant(format!("{place}")).play(|s| {
             let stray = (s.leader(METADATA) + place) % 3;
             s.give_own_store(stray, false);
             s.replace_object("none", None);
@@ -320,7 +295,7 @@ fn a_long_lineage_is_archived_past_a_holder_that_sees_a_replica_of_the_bucket() 
                 ids.push(s.rolled(ids[last]));
             }
             ids.pop();
-            expect_archived_past_a_stray(s, &ids, is_old, secs(60));
+            expect_archived_past_a_stray(s, &ids, secs(60));
             s.share_store(stray);
         });
     }

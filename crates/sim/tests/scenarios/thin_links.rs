@@ -277,18 +277,3 @@ fn known_issue_a_third_leader_whose_links_trickle_is_excused_for_a_while() {
         widen(s, thin);
     });
 }
-
-/// Below version 3 a node cannot time its own link.
-#[test]
-#[should_panic(expected = "a write waits for a leader whose links trickle")]
-fn known_issue_below_version_3_a_second_leader_whose_links_trickle_is_excused_by_the_first() {
-    let versions = tidelog_protocol::Versions::OF_THE_LAST_RELEASE;
-    Scenario::of(5, 32).with_nodes(move |config| config.storage.versions = versions).on_seeds(20).play(|s| {
-        let thin = [s.members::<3>(METADATA)[0], s.outsider(METADATA)];
-        vans_led_by(s, thin).iter().for_each(|vans| {
-            save_large(s, vans);
-            s.wait(secs(1));
-        });
-        widen(s, thin);
-    });
-}

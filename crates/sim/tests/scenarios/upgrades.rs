@@ -1,4 +1,4 @@
-//! Two builds in one cluster, switching a new version on, and knowing when a node may be stopped.
+//! A later release beside this one, switching a new version on, and knowing when a node may be stopped.
 
 use tidelog_node::Purpose;
 use tidelog_protocol::wire::{AdminChange, AdminRequest, AdminResponse, CallId, Request, Response};
@@ -6,11 +6,8 @@ use tidelog_protocol::{Version, Versions};
 
 use crate::script::*;
 
-const OLD: Versions = Versions::OF_THE_LAST_RELEASE;
-const FIRST: Versions = Versions { oldest: Version::FIRST, newest: Version::FIRST };
-const NEW: Versions = Versions::OF_THIS_BUILD;
-/// From one build to another.
-const STEPS: [(Versions, Versions); 3] = [(FIRST, OLD), (FIRST, NEW), (OLD, NEW)];
+const OLD: Versions = Versions::OF_THIS_BUILD;
+const NEW: Versions = Versions { newest: Version(OLD.newest.0 + 1), ..OLD };
 const UNSUPPORTED: &str = "cluster is at a version that this build does not speak";
 
 fn cluster_of(nodes: usize, build: Versions) -> Scenario {
@@ -18,14 +15,14 @@ fn cluster_of(nodes: usize, build: Versions) -> Scenario {
 }
 
 #[track_caller]
-fn start_with(s: &mut Stage, node: usize, build: Versions) {
+pub fn start_with(s: &mut Stage, node: usize, build: Versions) {
     s.reconfigure(node, |config| config.storage.versions = build);
     s.start(node);
 }
 
 /// As an operator would.
 #[track_caller]
-pub fn restart_with(s: &mut Stage, node: usize, build: Versions) {
+fn restart_with(s: &mut Stage, node: usize, build: Versions) {
     let is_safe = (0..20).any(|_| obstacles(s, node).is_empty());
     s.expect(Promise::Recovery, is_safe, format_args!("n{node} is never safe to stop"));
     s.shut_down(node);
@@ -34,7 +31,7 @@ pub fn restart_with(s: &mut Stage, node: usize, build: Versions) {
 }
 
 #[track_caller]
-pub fn restart_all_with(s: &mut Stage, build: Versions) {
+fn restart_all_with(s: &mut Stage, build: Versions) {
     s.nodes().for_each(|node| restart_with(s, node, build));
     s.until_healthy();
 }
@@ -55,7 +52,7 @@ fn obstacles(s: &mut Stage, node: usize) -> Vec<String> {
 }
 
 #[track_caller]
-pub fn upgrades(s: &mut Stage, version: Version) -> bool {
+fn upgrades(s: &mut Stage, version: Version) -> bool {
     let call = s.change(AdminChange::Upgrade(version));
     answer(s, call).is_some()
 }
@@ -69,7 +66,7 @@ fn expect_all_at(s: &mut Stage, version: Version) {
 }
 
 #[track_caller]
-fn expect_to_stop(s: &mut Stage, node: usize) {
+pub fn expect_to_stop(s: &mut Stage, node: usize) {
     let has_stopped = s.comes_true(secs(3), |world| !world.is_running(node));
     s.expect(Promise::Agreement, has_stopped, format_args!("n{node} runs a build that is too old"));
 }
@@ -87,135 +84,104 @@ fn expect_unsafe(s: &mut Stage, node: usize, why: &str) {
 
 #[test]
 fn nodes_go_forward_and_back_under_load_until_the_new_version_is_switched_on() {
-    for (old, new) in STEPS {
-        cluster_of(3, old).on_seeds(1).reaches("writes were sent without a return address").play(|s| {
-            s.start_traffic();
-            for build in [new, old, new] {
-                restart_all_with(s, build);
-                expect_all_at(s, old.newest);
-            }
-            assert!(upgrades(s, new.newest));
-            expect_all_at(s, new.newest);
-            restart_with(s, 0, new);
-            let goes_back = upgrades(s, old.newest);
-            s.expect(Promise::Agreement, !goes_back, "the cluster version fell");
-        });
-    }
-}
-
-#[test]
-fn a_new_build_writes_only_old_formats_until_the_switch() {
-    cluster_of(3, FIRST).play(|s| {
-        let [_, entry, _] = s.members(P1);
-        restart_with(s, entry, NEW);
-        s.until_healthy();
-        let leader = s.leader(P1);
-        s.assume(leader != entry);
-        s.write_through(entry);
-        let write = s.send(s.van_in(P1));
-        let is_answered = s.comes_true(ms(100), |world| world.answer(write).is_some());
-        s.expect(Promise::Majority, is_answered, "an old node could not read what a new one sent");
+    cluster_of(3, OLD).on_seeds(1).reaches("writes were sent without a return address").play(|s| {
+        s.start_traffic();
+        for build in [NEW, OLD, NEW] {
+            restart_all_with(s, build);
+            expect_all_at(s, OLD.newest);
+        }
+        assert!(upgrades(s, NEW.newest));
+        expect_all_at(s, NEW.newest);
+        restart_with(s, 0, NEW);
+        let goes_back = upgrades(s, OLD.newest);
+        s.expect(Promise::Agreement, !goes_back, "the cluster version fell");
     });
 }
 
 #[test]
 fn a_version_is_not_switched_on_while_one_node_runs_an_old_build() {
-    for (old, new) in STEPS {
-        cluster_of(4, old).play(|s| {
-            (0..3).for_each(|node| restart_with(s, node, new));
-            s.until_healthy();
-            let is_upgraded = upgrades(s, new.newest);
-            s.expect(Promise::Agreement, !is_upgraded, "n3 was left behind");
-        });
-    }
+    cluster_of(4, OLD).play(|s| {
+        (0..3).for_each(|node| restart_with(s, node, NEW));
+        s.until_healthy();
+        let is_upgraded = upgrades(s, NEW.newest);
+        s.expect(Promise::Agreement, !is_upgraded, "n3 was left behind");
+    });
 }
 
 #[test]
 fn a_version_is_not_switched_on_while_a_node_is_down() {
-    for (old, new) in STEPS {
-        cluster_of(3, old).play(|s| {
-            restart_all_with(s, new);
-            s.kill(2);
-            s.wait(secs(4));
-            let is_upgraded = upgrades(s, new.newest);
-            s.expect(Promise::Agreement, !is_upgraded, "n2 was left behind");
-            start_with(s, 2, old);
-        });
-    }
+    cluster_of(3, OLD).play(|s| {
+        restart_all_with(s, NEW);
+        s.kill(2);
+        s.wait(secs(4));
+        let is_upgraded = upgrades(s, NEW.newest);
+        s.expect(Promise::Agreement, !is_upgraded, "n2 was left behind");
+        start_with(s, 2, OLD);
+    });
 }
 
 #[test]
 fn an_old_build_refuses_a_folder_that_has_run_at_the_new_version() {
-    for (old, new) in STEPS {
-        cluster_of(3, old).play(|s| {
-            restart_all_with(s, new);
-            assert!(upgrades(s, new.newest));
-            s.wait(secs(1));
-            s.cut_power(2);
-            start_with(s, 2, old);
-            s.expect(Promise::Agreement, !s.is_running(2), "the old build opened the folder");
-            start_with(s, 2, new);
-        });
-    }
+    cluster_of(3, OLD).play(|s| {
+        restart_all_with(s, NEW);
+        assert!(upgrades(s, NEW.newest));
+        s.wait(secs(1));
+        s.cut_power(2);
+        start_with(s, 2, OLD);
+        s.expect(Promise::Agreement, !s.is_running(2), "the old build opened the folder");
+        start_with(s, 2, NEW);
+    });
 }
 
 #[test]
 fn a_node_that_missed_the_switch_follows_it_or_stops() {
-    for (old, new) in STEPS {
-        cluster_of(3, old).reaches(UNSUPPORTED).play(|s| {
-            restart_all_with(s, new);
-            let [_, missing, _] = s.members(METADATA);
-            s.start_traffic();
-            s.kill(missing);
-            assert!(upgrades(s, new.newest));
-            s.wait(secs(1));
-            // Neither the map nor the metadata group's log tells it.
-            let trap = s.hold(Mail::about(|_| true).to(missing));
-            start_with(s, missing, old);
-            expect_to_stop(s, missing);
-            s.lift(trap);
-            start_with(s, missing, new);
-            expect_all_at(s, new.newest);
-        });
-    }
+    cluster_of(3, OLD).reaches(UNSUPPORTED).play(|s| {
+        restart_all_with(s, NEW);
+        let [_, missing, _] = s.members(METADATA);
+        s.start_traffic();
+        s.kill(missing);
+        assert!(upgrades(s, NEW.newest));
+        s.wait(secs(1));
+        // Neither the map nor the metadata group's log tells it.
+        let trap = s.hold(Mail::about(|_| true).to(missing));
+        start_with(s, missing, OLD);
+        expect_to_stop(s, missing);
+        s.lift(trap);
+        start_with(s, missing, NEW);
+        expect_all_at(s, NEW.newest);
+    });
 }
 
 #[test]
 fn a_node_whose_rollback_is_overtaken_by_the_switch_stops_before_it_reads_a_new_format() {
-    for (old, new) in STEPS {
-        cluster_of(4, old).reaches(UNSUPPORTED).play(|s| {
-            restart_all_with(s, new);
-            let late = s.outsider(METADATA);
-            s.start_traffic();
-            // Its links are made before the switch, and neither its report nor the map gets through.
-            let traps = [s.hold(Mail::about(|_| true).from(late)), s.hold(map_news().to(late))];
-            s.kill(late);
-            start_with(s, late, old);
-            s.wait(ms(300));
-            s.assume(s.map().nodes().all(|node| node.versions == new));
-            assert!(upgrades(s, new.newest));
-            let has_stopped = s.comes_true(ms(200), |world| !world.is_running(late));
-            s.expect(Promise::Agreement, has_stopped, "the old build reads on");
-            traps.into_iter().for_each(|trap| s.lift(trap));
-            start_with(s, late, new);
-        });
-    }
+    cluster_of(4, OLD).reaches(UNSUPPORTED).play(|s| {
+        restart_all_with(s, NEW);
+        let late = s.outsider(METADATA);
+        s.start_traffic();
+        // Its links are made before the switch, and neither its report nor the map gets through.
+        let traps = [s.hold(Mail::about(|_| true).from(late)), s.hold(map_news().to(late))];
+        s.kill(late);
+        start_with(s, late, OLD);
+        s.wait(ms(300));
+        s.assume(s.map().nodes().all(|node| node.versions == NEW));
+        assert!(upgrades(s, NEW.newest));
+        let has_stopped = s.comes_true(ms(200), |world| !world.is_running(late));
+        s.expect(Promise::Agreement, has_stopped, "the old build reads on");
+        traps.into_iter().for_each(|trap| s.lift(trap));
+        start_with(s, late, NEW);
+    });
 }
 
 #[test]
 fn an_empty_node_with_an_old_build_does_not_join() {
-    for (old, new) in STEPS {
-        Scenario::of(3, 1).with_nodes(|config| config.storage.versions = new).reaches(UNSUPPORTED).play(
-            |s| {
-                expect_all_at(s, new.newest);
-                s.kill(2);
-                s.wipe(2);
-                start_with(s, 2, old);
-                expect_to_stop(s, 2);
-                start_with(s, 2, new);
-            },
-        );
-    }
+    Scenario::of(3, 1).with_nodes(|config| config.storage.versions = NEW).reaches(UNSUPPORTED).play(|s| {
+        expect_all_at(s, NEW.newest);
+        s.kill(2);
+        s.wipe(2);
+        start_with(s, 2, OLD);
+        expect_to_stop(s, 2);
+        start_with(s, 2, NEW);
+    });
 }
 
 #[test]

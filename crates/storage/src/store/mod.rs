@@ -14,6 +14,7 @@ mod missing;
 mod open;
 mod orphans;
 mod placing;
+mod preview;
 mod proof;
 mod reads;
 mod recent;
@@ -31,6 +32,7 @@ mod setting_aside;
 mod shared_files;
 mod unchecked;
 
+pub use preview::Preview;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 

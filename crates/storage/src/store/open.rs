@@ -29,8 +29,13 @@ const ACCEPTED_NOTE: &str = "accepted";
 impl Store {
     /// Reads the folder and durably records a new boot. It blocks. An empty folder becomes a new node, and
     /// so does one that no longer says whose it is.
+    ///
+    /// A folder that must be migrated is marked with this build's version before that boot, so that older builds refuse it.
     pub fn open(disk: Arc<dyn Disk>, options: Options, random: &mut Random) -> Result<Self, OpenError> {
-        let salvage = Salvage::read(&disk, &options, NodeId::random(random))?;
+        let mut salvage = Salvage::read(&disk, &options, NodeId::random(random))?;
+        if options.versions.must_migrate(salvage.manifest.version) {
+            (salvage.manifest.version, salvage.manifests_agree) = (options.versions.oldest, false);
+        }
         Self::start(salvage, disk, options, random)
     }
 

@@ -176,7 +176,7 @@ impl Salvage {
 
 /// Replays the write-ahead log, less any file in which it meets another node's id than the manifest's. A manifest that
 /// knows none of the files by their fingerprints may be the stranger itself, and is dropped instead.
-fn replay_own(
+pub(crate) fn replay_own(
     disk: &Arc<dyn Disk>,
     options: &Options,
     files: &mut Vec<WalFile>,

@@ -102,7 +102,7 @@ impl Manifest {
         };
         match codec::take(&mut body) {
             Ok(FORMAT_VERSION) => {
-                versions.check(codec::take(&mut { body }).unwrap_or_default())?;
+                versions.check(versions.migrated(codec::take(&mut { body }).unwrap_or_default()))?;
                 Ok(codec::take(&mut body).ok())
             }
             Ok(version) => Err(OpenError::Version(version)),

@@ -2,7 +2,6 @@
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use tidelog_protocol::Version;
 use tidelog_protocol::wire::{Loss, Restored};
 
 use crate::session::Session;
@@ -93,20 +92,11 @@ pub async fn run(Args { store, take_over_store, session }: Args) -> Result<()> {
     }
     // The cluster is restored whatever comes of this, and is not healthy if it has been left undone.
     if store.restore.is_some()
-        && let Err(error) = finish_upgrade(&session).await
+        && let Err(error) = super::upgrade::await_old_topics(&session).await
     {
-        eprintln!("Topics from before version 3 may be unread: {error:#}. Run `tidelog upgrade --to 3`.");
+        eprintln!("Topics from before version 3 may be unread: {error:#}.");
     }
     Ok(())
-}
-
-/// A restore switches on its nodes' version, which may be later than the store's.
-async fn finish_upgrade(session: &Session) -> Result<()> {
-    let admin = session.admin()?;
-    if admin.status().await?.version < Version::SAFEGUARDS {
-        return Ok(());
-    }
-    super::upgrade::read_topics(session, admin.unread_topics().await?).await
 }
 
 fn for_scripts(Restored { cluster, catalogued_at, salvaged_nodes, losses }: &Restored) -> Value {

@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use serde_json::{Value, json};
+use tidelog_protocol::Versions;
 use tidelog_protocol::wire::{ClusterStatus, NodeStatus, StoreStatus};
-use tidelog_protocol::{Version, Versions};
 
 use crate::output;
 use crate::session::Session;
@@ -17,12 +17,6 @@ pub struct Args {
 pub async fn run(Args { session }: Args) -> Result<()> {
     let mut status = session.admin()?.status().await?;
     status.nodes.sort_by(|a, b| a.member.address.cmp(&b.member.address));
-    if status.version < Version::SAFEGUARDS {
-        status.warnings.push(format!(
-            "some safeguards against lost records and wrong answers are off until `tidelog upgrade --to {}`",
-            Version::SAFEGUARDS
-        ));
-    }
     if session.json { output::line(for_scripts(&status)) } else { print_for_people(&status) }
 }
 

@@ -1,19 +1,42 @@
-//! Folders, a store and checkpoints that bfbccf96 wrote at cluster version 3. `scripts/golden-data` says what is in them.
+//! Folders, a store and checkpoints that real builds wrote: 0aab3ce at cluster version 2, and two others at 3.
+//! `scripts/golden-data` says what is in them.
 
 use std::fs;
 use std::process::Command;
 
 use serde_json::{Value, json};
+use tidelog_protocol::{Partitioner, Slots, frame};
 
-use crate::support::TestCluster;
+use crate::support::secured::make_certs;
+use crate::support::{TestCluster, eventually, exchange};
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/golden/bfbccf96.tar.gz");
+const BUILDS: [&str; 3] = ["0aab3ce", "bfbccf96", "cec5bfce"];
 
-fn unpacked() -> TestCluster {
+fn unpacked(build: &str) -> TestCluster {
+    let archive = format!("{}/../../tests/golden/{build}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let cluster = TestCluster::planned(3);
-    let tar = Command::new("tar").args(["-xzf", ARCHIVE, "-C"]).arg(cluster.folder()).status();
+    let tar = Command::new("tar").args(["-xzf", &archive, "-C"]).arg(cluster.folder()).status();
     assert!(tar.unwrap().success());
     cluster
+}
+
+fn on_folders_of(build: &str) -> TestCluster {
+    let mut cluster = unpacked(build);
+    for node in 0..3 {
+        cluster.nodes_mut()[node].dir = cluster.folder().join(format!("folders/node-{node}"));
+        // The machine would remember these nodes' writes from this test's last run, and rightly take the folders for old.
+        let run_dir = cluster.folder().join("run").display().to_string();
+        cluster.nodes_mut()[node].flags.extend(["--run-dir".into(), run_dir]);
+    }
+    cluster
+}
+
+fn for_each_build(test: fn(&str)) {
+    std::thread::scope(|scope| {
+        for build in BUILDS {
+            std::thread::Builder::new().name(build.into()).spawn_scoped(scope, move || test(build)).unwrap();
+        }
+    });
 }
 
 /// The numbers that `consume` gives, sorted. Each van's must come in order.
@@ -44,27 +67,78 @@ fn expect_everything(cluster: &TestCluster, name: &str) {
     assert_eq!(read(cluster, &format!("s --checkpoint {checkpoint}")), Vec::from_iter(100..310));
     assert_eq!(read(cluster, "s --group g"), Vec::from_iter(100..310));
     assert_eq!(read(cluster, "topic"), Vec::from_iter(0..100));
+    assert_eq!(cluster.status().unwrap()["version"], 4);
+
+    // librdkafka has put most of these keys in other slots than their own, and a native record must not follow them there.
+    let trucks = (0..20).map(|n| format!("{}\n", json!({"key": format!("truck-{n}"), "value": "native"})));
+    let answers = cluster.tidelog("produce mixed --json").input(trucks.collect::<String>()).run().json();
+    let [ours, theirs] = [Partitioner::Murmur2, Partitioner::Crc32].map(|it| Slots::new(8, it).unwrap());
+    let is_at_home = |key: &String| ours.of_key(key.as_bytes()) == theirs.of_key(key.as_bytes());
+    let at_home = (0..20).map(|n| format!("truck-{n}")).filter(is_at_home).count();
+    assert_eq!(answers.iter().filter(|it| it["outcome"] == "saved").count(), at_home, "{answers:?}");
 }
 
 #[test]
-fn the_folders_of_an_earlier_build_load_with_nothing_lost() {
-    let mut cluster = unpacked();
+fn the_folders_of_an_earlier_build_migrate_with_nothing_lost() {
+    for_each_build(|build| {
+        let mut cluster = on_folders_of(build);
+        (0..3).for_each(|node| cluster.start(node).unwrap());
+        expect_everything(&cluster, "folders");
+    });
+}
+
+#[test]
+fn the_store_of_an_earlier_build_is_restored_with_nothing_lost() {
+    for_each_build(|build| {
+        let mut cluster = unpacked(build);
+        let url = format!("file://{}/archiving/store", cluster.folder().display());
+        let said = cluster.up_with(&["--json".into(), "--restore".into(), url]).unwrap();
+        let said: Value = serde_json::from_str(&said).unwrap();
+        assert_eq!(said["restored"]["lost"], json!([]), "{said}");
+        expect_everything(&cluster, "archiving");
+    });
+}
+
+/// The node reads its topics with its own certificate, since `admin.toml` may have been revoked.
+#[test]
+fn secured_nodes_migrate_too() {
+    let mut cluster = on_folders_of(BUILDS[0]);
+    let certs = make_certs(cluster.folder());
+    cluster.use_credentials(certs.join("admin.toml"));
     for node in 0..3 {
-        cluster.nodes_mut()[node].dir = cluster.folder().join(format!("folders/node-{node}"));
-        // The machine would remember these nodes' writes from this test's last run, and rightly take the folders for old.
-        let run_dir = cluster.folder().join("run").display().to_string();
-        cluster.nodes_mut()[node].flags.extend(["--run-dir".into(), run_dir]);
+        cluster.nodes_mut()[node]
+            .flags
+            .push(format!("--identity={}", certs.join("node-127.0.0.1.toml").display()));
         cluster.start(node).unwrap();
     }
     expect_everything(&cluster, "folders");
 }
 
 #[test]
-fn the_store_of_an_earlier_build_is_restored_with_nothing_lost() {
-    let mut cluster = unpacked();
-    let url = format!("file://{}/archiving/store", cluster.folder().display());
-    let said = cluster.up_with(&["--json".into(), "--restore".into(), url]).unwrap();
-    let said: Value = serde_json::from_str(&said).unwrap();
-    assert_eq!(said["restored"]["lost"], json!([]), "{said}");
-    expect_everything(&cluster, "archiving");
+fn a_node_leaves_an_old_folder_as_it_is_until_most_voters_run_this_build_or_it_is_told_to_go_on() {
+    let mut cluster = on_folders_of(BUILDS[2]);
+    let dir = cluster.nodes()[0].dir.clone();
+    let contents = || {
+        let paths = fs::read_dir(&dir).unwrap().map(|it| it.unwrap().path());
+        std::collections::BTreeMap::from_iter(paths.map(|path| (path.clone(), fs::read(path).unwrap())))
+    };
+    let before = contents();
+    cluster.start(0).unwrap();
+    let says_why = || cluster.tidelog("status --timeout 1").run().stderr.contains("Stop all nodes");
+    eventually("it says why it waits", || says_why().then_some(()));
+    cluster.stop(0).unwrap();
+    assert!(contents() == before, "the folder has changed");
+
+    cluster.nodes_mut()[0].flags.push("--migrate-now".into());
+    cluster.start(0).unwrap();
+    eventually("it answers", || cluster.status().ok());
+    assert!(contents() != before);
+}
+
+#[test]
+fn a_client_of_an_earlier_build_is_told_what_to_do() {
+    let (cluster, mut greeting) = (TestCluster::running(1), Vec::new());
+    frame::write(&(*b"TIDE", 2_u16, 0_u8), &mut greeting);
+    let answer = exchange(&cluster.nodes()[0].listen, &greeting);
+    assert!(answer.contains("Install the cluster's release"), "{answer}");
 }

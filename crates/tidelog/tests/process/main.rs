@@ -21,7 +21,6 @@ mod hostile;
 mod library;
 mod lost_group;
 mod lost_parent;
-mod mixed_builds;
 mod nodes;
 mod object_store;
 mod old_disks;

@@ -9,7 +9,7 @@ use tidelog_protocol::wire::{AdminChange, AdminRequest, Nonce, Request};
 use tidelog_protocol::{Partitioner, Slots};
 
 use crate::force_seal::{doom, force};
-use crate::slot_claims::at_version_2;
+use crate::slot_claims::{at_version_2, older_build, upgrade_and_read};
 use crate::support::{PATIENCE, TestCluster, eventually};
 
 /// As many go to each of two slots, so that a slot's offsets are below its partition's.
@@ -147,9 +147,12 @@ async fn a_consumer_behind_retention_is_told_so_after_a_restore_from_version_2()
     }
 }
 
-/// As a command does that is interrupted before its read.
+/// That node reads no topic by itself.
 async fn restore_without_a_read(url: &str) -> TestCluster {
-    let mut new = TestCluster::planned(1);
+    restore_onto(older_build(), url).await
+}
+
+async fn restore_onto(mut new: TestCluster, url: &str) -> TestCluster {
     new.start(0).unwrap();
     Client::new(&new.addresses()).unwrap().admin().restore(url).await.unwrap();
     Client::new(&new.addresses()).unwrap().admin().stream_afresh("s").await.unwrap();
@@ -180,7 +183,7 @@ async fn retention_waits_for_the_read_that_follows_a_restore_from_version_2() {
     });
     assert_eq!(new.tidelog("consume s --until-end").succeeds().lines().count(), 20, "they expire unread");
     assert!(new.tidelog("status").succeeds().contains("retention deletes nothing"), "nobody is told");
-    new.tidelog("upgrade --to 3").succeeds();
+    upgrade_and_read(&new).await.unwrap();
     expect_only_those_behind_to_be_told(&new).await;
 }
 
@@ -197,7 +200,7 @@ async fn retention_does_not_wait_for_a_read_of_history_that_an_operator_has_gone
     give_up_table(&new, &id);
     new.tidelog("stream configure s --retention 1s").succeeds();
     eventually("it expires", || (oldest() != id).then_some(()));
-    new.tidelog("upgrade --to 3").succeeds();
+    upgrade_and_read(&new).await.unwrap();
 }
 
 /// The heir has gone on without those records, so only the read finds where their slots ended.
@@ -211,7 +214,7 @@ async fn a_read_tells_a_slot_where_it_ended_once_a_lost_object_is_put_back() {
     give_up_table(&new, &new.tidelog("stream describe s --lineage --json").json()["partitions"][0]["id"]);
     Client::new(&new.addresses()).unwrap().admin().last_key_seq("s", "van-0").await.unwrap();
     objects.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
-    new.tidelog("upgrade --to 3").succeeds();
+    upgrade_and_read(&new).await.unwrap();
     expect_only_those_behind_to_be_told(&new).await;
 }
 
@@ -228,7 +231,7 @@ async fn known_issue_retention_waits_for_a_read_of_history_that_is_lost_later() 
     let oldest = || new.tidelog("stream describe s --lineage --json").json()["partitions"][0]["id"].clone();
     let id = oldest();
     new.tidelog("stream configure s --retention 1s").succeeds();
-    new.tidelog("upgrade --to 3").run();
+    _ = upgrade_and_read(&new).await;
     tokio::time::sleep(Duration::from_secs(13)).await;
     assert_ne!(oldest(), id, "retention waits");
 }
@@ -303,7 +306,7 @@ async fn a_consumer_is_told_of_missed_records_whose_object_had_a_damaged_table()
     old.kill_all().unwrap();
     damage_tables(&store, &[]);
 
-    let new = restore_without_a_read(&url).await;
+    let new = restore_onto(TestCluster::planned(1), &url).await;
     give_up_table(&new, &id);
     assert_eq!(fetch(&new, 5).await, Ok(5));
     expect_only_those_behind_to_be_told(&new).await;
@@ -323,7 +326,7 @@ async fn a_consumer_is_served_or_stopped_but_never_moved_at_a_jump_that_a_damage
         old.until_archived();
         old.kill_all().unwrap();
 
-        let (mut middle, spared) = (restore_without_a_read(&url).await, files_in(&store));
+        let (mut middle, spared) = (restore_onto(TestCluster::planned(1), &url).await, files_in(&store));
         save(&middle, 1000);
         let (first, mut id) = (fetch(&middle, 10).await.unwrap(), middle.open()[0]["id"].clone());
         let expire_the_first = |cluster: &TestCluster| {
@@ -343,11 +346,11 @@ async fn a_consumer_is_served_or_stopped_but_never_moved_at_a_jump_that_a_damage
         middle.kill_all().unwrap();
         damage_tables(&store, &spared);
 
-        let new = restore_without_a_read(&url).await;
+        let new = restore_onto(TestCluster::planned(1), &url).await;
         give_up_table(&new, &id);
         Client::new(&new.addresses()).unwrap().admin().last_key_seq("s", "van-0").await.unwrap();
         expire_the_first(&new);
-        new.tidelog("upgrade --to 3").succeeds();
+        Client::new(&new.addresses()).unwrap().claim_old_keys("s").await.unwrap();
         // If nothing says where the jump began, it is stopped where it is, and gets the same from the earliest offset.
         let answer = if has_expired { Err(FetchError::MayHaveMissed) } else { Ok(first) };
         assert_eq!(fetch(&new, 10).await, answer, "it is made to skip");

@@ -382,11 +382,6 @@ impl Endpoints {
         self.calls.open_as(CallId::unique(rand::Rng::random(&mut self.random)), request)
     }
 
-    /// The same, under an id that means something to the node.
-    pub(crate) fn call_as(&mut self, id: CallId, request: Request) -> CallId {
-        self.calls.open_as(id, request)
-    }
-
     /// Stops asking. No answer to the call will be given.
     pub fn cancel(&mut self, id: CallId) {
         self.calls.cancel(id);

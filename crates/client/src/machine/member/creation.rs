@@ -28,8 +28,6 @@ enum Step {
         start: RangeMap<Offset>,
         seems_lost: bool,
     },
-    /// Whether the node can be asked the next.
-    Build(RangeMap<Offset>),
     /// Whether that would have been lately.
     Lately(RangeMap<Offset>),
     Create,
@@ -61,18 +59,13 @@ impl Creation {
                     match self.former.take() {
                         Some(former) if may_be_lost => self.create(key, former.committed, endpoints),
                         None if may_be_lost => {
-                            let call = endpoints.call_as(CallId::OF_THE_BUILD, Request::Identify);
-                            self.step = Some((call, Step::Build(start)));
+                            let call = endpoints.call(Request::HasLatelyLostGroups(key.stream));
+                            self.step = Some((call, Step::Lately(start)));
                         }
                         _ => self.create(key, start, endpoints),
                     }
                 }
-                (Step::Build(start), Ok(Response::Build(_))) => {
-                    let call = endpoints.call(Request::HasLatelyLostGroups(key.stream));
-                    self.step = Some((call, Step::Lately(start)));
-                }
-                (Step::Build(start), Ok(_))
-                | (Step::Lately(start), Ok(Response::HasLatelyLostGroups(false))) => {
+                (Step::Lately(start), Ok(Response::HasLatelyLostGroups(false))) => {
                     self.create(key, start, endpoints)
                 }
                 (Step::Lately(_), Ok(_)) => {

@@ -1,7 +1,7 @@
 //! What ends a replica's doubt of its disk, other than hearing every member, and what it waits for meanwhile.
 
 use tidelog_protocol::timing::CONNECT_TIMEOUT;
-use tidelog_protocol::{Instant, LogId, LogPosition, NodeId, Version, marks};
+use tidelog_protocol::{Instant, LogId, LogPosition, NodeId, marks};
 use tidelog_storage::{Lost, Store};
 
 use super::is_able;
@@ -26,7 +26,7 @@ impl Group {
 
     pub(in crate::group) fn answer_with(&self, id: InquiryId, report: Box<LogReport>, store: &Store) -> Body {
         let is_term_saved = self.log.hard_state().term == report.term && self.term_write <= store.durable();
-        if self.is_in_doubt() || !is_term_saved || store.version() < Version::SAFEGUARDS {
+        if self.is_in_doubt() || !is_term_saved {
             return Body::LogReport(id, report);
         }
         let has_settled_members = matches!(self.id, LogId::Partition(_))

@@ -112,8 +112,7 @@ pub(super) fn assess(
             group_of(map, id).into_iter().flat_map(|it| it.1).filter_map(|it| liveness.latest(now, map, *it));
         heard.any(|it| it.report.recovering.contains(&LogId::Partition(id)))
     };
-    let has_cause =
-        |risk: &Risk| !risk.lost.is_empty() || map.has_safeguards() && is_recovering(risk.partition);
+    let has_cause = |risk: &Risk| !risk.lost.is_empty() || is_recovering(risk.partition);
     if risks.iter().any(|risk| is_leaderless(risk.partition)) && risks.iter().any(has_cause) {
         return with_survivors_up(survey, risks);
     }

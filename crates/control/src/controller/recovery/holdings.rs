@@ -30,8 +30,7 @@ struct Inquiry {
 impl Holdings {
     /// Begins or prolongs the inquiry about `id`, if no holder has its file.
     pub fn ask(&mut self, survey @ &Survey { now, map, .. }: &Survey, id: PartitionId) {
-        let Some(ending) = out_of_reach(survey, id).and_then(|it| it.ending).filter(|_| map.has_safeguards())
-        else {
+        let Some(ending) = out_of_reach(survey, id).and_then(|it| it.ending) else {
             return;
         };
         let Self(all) = self;
@@ -94,9 +93,8 @@ fn holding_of<'a>(
 /// Whether a node that is up has yet to say what it has of `id`.
 pub(super) fn are_awaited(survey: &Survey, holdings: &Holdings, id: PartitionId) -> bool {
     let up = || survey.map.nodes().map(|it| it.member.id).filter(|node| survey.is_up(*node));
-    survey.map.has_safeguards()
-        && out_of_reach(survey, id)
-            .is_some_and(|sealed| up().any(|node| holding_of(survey, holdings, sealed, node).is_none()))
+    out_of_reach(survey, id)
+        .is_some_and(|sealed| up().any(|node| holding_of(survey, holdings, sealed, node).is_none()))
 }
 
 /// The longest start that a holder has.
@@ -115,11 +113,6 @@ pub(super) fn best_start(survey: &Survey, holdings: &Holdings, id: PartitionId) 
 pub(super) fn risk(survey: &Survey, holdings: &Holdings, sealed: &Partition) -> Result<Risk, Refusal> {
     let (map, id, holders) = (survey.map, sealed.id, &sealed.replicas);
     let ending = out_of_reach(survey, id).and_then(|it| it.ending).ok_or_else(|| sealed_already(id))?;
-    if !map.has_safeguards() {
-        return Err(Refusal::Invalid(
-            "giving up a sealed partition needs cluster version 3: run `tidelog upgrade`".into(),
-        ));
-    }
     let nodes = || map.nodes().map(|it| it.member.id).filter(|node| !is_replaced(map, *node));
     let mut lost = Vec::from_iter(holders.iter().copied().filter(|node| !survey.is_up(*node)));
     if lost.is_empty() {

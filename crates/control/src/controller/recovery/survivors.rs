@@ -29,11 +29,7 @@ impl Survivors {
         id: PartitionId,
     ) -> Option<Survivor> {
         let report = &liveness.latest(now, map, node)?.report;
-        if map.has_safeguards() {
-            return self.0.get(&(node, report.boot))?.iter().find(|log| log.whole.partition == id).cloned();
-        }
-        // An older node says too little to cut by.
-        report.remains.iter().find(|remains| remains.partition == id).copied().map(Survivor::of_all)
+        self.0.get(&(node, report.boot))?.iter().find(|log| log.whole.partition == id).cloned()
     }
 }
 

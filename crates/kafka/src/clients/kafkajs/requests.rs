@@ -279,9 +279,6 @@ impl TopicPart {
         let may_be_given_up = age == Age::MayBeGivenUp;
         let (writer, stream) = (&cx.session.writer, &self.topic.stream);
         let (mut slots, mut told) = (Vec::from_iter(0..self.topic.slots.count()), Vec::new());
-        if !(cx.connection.has_safeguards)() {
-            return Ok(told);
-        }
         let (keyless, own, mut first) =
             (&cx.connection.client.keyless, (stream.id, self.producer), Look::Request(0));
         if may_be_given_up && !lock(keyless).has_a_turn(own) {
@@ -308,8 +305,7 @@ impl TopicPart {
     /// Fails if a slot would [contest](crate::clients::kafkajs::contests) its batch, for one that an earlier connection has left there.
     async fn refuse_if_contested(&self, cx: &Context) -> Result<()> {
         let (Context { session, connection, .. }, Self { topic, producer, batches, .. }) = (cx, self);
-        if lock(&connection.client.keyless).new_producer == Some(*producer) || !(connection.has_safeguards)()
-        {
+        if lock(&connection.client.keyless).new_producer == Some(*producer) {
             return Ok(());
         }
         let is_open = |slot: &u32| {

@@ -14,6 +14,10 @@ impl Node {
         match Greeting::accept(body) {
             Ok(Role::Client) => self.clients.on_greeted(conn),
             Ok(Role::Node) => self.cx.peers.on_greeted(conn),
+            Ok(Role::WaitingNode(_)) => self.answer_waiting_node(conn, net),
+            Err(tidelog_protocol::wire::BadGreeting::OldBuild(role)) => {
+                self.refuse_old_build(conn, role, net)
+            }
             Err(why) => self.dismiss(conn, &why.to_string(), net),
         }
     }
@@ -25,9 +29,13 @@ impl Node {
         net: &mut dyn Network,
     ) {
         let (now, caller) = (self.cx.now.instant, clients::caller_on(conn, &self.cx));
+        let is_migrating = self.is_migrating();
         let (is_held, feeds) = (self.is_held(), self.partitions.feeds_mut());
         self.batcher.on_client_frame(conn);
         match ClientFrame::decode(body) {
+            Ok(frame) if is_migrating && !histories::is_for_an_operator(&frame) => {
+                self.dismiss(conn, crate::node::migration::MIGRATING, net)
+            }
             Ok(frame) if is_held && !histories::is_for_an_operator(&frame) => {
                 self.dismiss(conn, histories::HELD, net)
             }

@@ -47,7 +47,7 @@ impl Node {
             }
             let map = self.map.map();
             // One that was dialled as a seed has not been told, and would take what follows for an envelope.
-            match map.has_safeguards() && !cx.peers.transport().is_seed_dial(conn) {
+            match !cx.peers.transport().is_seed_dial(conn) {
                 true => self.send_offs.begin(cx.now.instant, conn, map, net),
                 false => net.close(conn),
             }
@@ -89,21 +89,15 @@ impl Node {
     fn on_envelope(&mut self, from: NodeId, mut body: &[u8]) -> Result<(), codec::Malformed> {
         if !self.cx.learn_version(codec::take(&mut { body })?) {
             return Ok(());
-        } else if self.cx.peers.transport().has_outgrown(from) {
-            return Err(codec::Malformed);
         }
         self.cx.peers.on_frame_ended(from, body.len());
-        let envelope = Envelope::take(&mut body)?;
-        if envelope.is_of_another_edition(self.cx.store.boot()) {
-            self.cx.peers.refuse_build(from);
-            return Err(codec::Malformed);
-        }
+        let envelope = codec::take::<Envelope>(&mut body)?;
         if self.cx.peers.on_envelope(from, &envelope) {
             self.greet_if_witness(from);
             self.roll_call.on_envelope(from, envelope.map_index);
             let kinship = self.judge_history(from, envelope.point());
             while !body.is_empty() {
-                let message = self.cx.peers.transport().expand(from, &envelope, codec::take(&mut body)?)?;
+                let message = self.cx.peers.transport().expand(from, &envelope, codec::take(&mut body)?);
                 self.on_message_of(from, kinship, message);
             }
             self.map.on_peer_index(self.cx.now.instant, from, envelope.map_index);

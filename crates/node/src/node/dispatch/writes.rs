@@ -187,10 +187,7 @@ impl Node {
             return match answer {
                 _ if caller.boot != cx.store.boot() => {}
                 Answer::Frame(_) if caller.conn == ConnId::SEVERAL => {}
-                Answer::Frame(frame) => {
-                    self.clients.on_answer(caller.conn, &frame);
-                    self.batcher.hold_answer(caller.conn, *frame)
-                }
+                Answer::Frame(frame) => self.batcher.hold_answer(caller.conn, *frame),
                 Answer::Acks(acks) => self.batcher.hold_acks(acks),
             };
         }

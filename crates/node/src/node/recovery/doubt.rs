@@ -6,7 +6,7 @@ use tidelog_consensus::{Group, Peers};
 use tidelog_control::{Cause, Map, Standing};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::wire::{AdminResponse, GiveUp, Refusal, Response, WaitingGroup, Waits};
-use tidelog_protocol::{Address, LogId, Member, NodeId, PartitionId, Version};
+use tidelog_protocol::{Address, LogId, Member, NodeId, PartitionId};
 
 use crate::message::witness::Message;
 use crate::message::{ControllerRequest, Notices, PeerMessage};
@@ -103,8 +103,7 @@ impl Node {
             farewell.is_due(now, || self.groups().any(|group| group.could_transfer_leadership(peers)));
         self.farewell = farewell;
         if is_due {
-            let has_witnesses = self.version() >= Version::SAFEGUARDS;
-            let told: BTreeSet<_> = self.groups().flat_map(Group::peers).filter(|_| has_witnesses).collect();
+            let told: BTreeSet<_> = self.groups().flat_map(Group::peers).collect();
             self.cx.peers.leave_all_groups();
             for member in &told {
                 self.cx.peers.post(*member, PeerMessage::Witness(Message::LastWord(self.cx.store.boot())));
@@ -167,7 +166,7 @@ impl Node {
         let untold = self.cx.peers.untold_of_copies(self.map.map());
         let mut notices = Notices::of(&self.config.advertise, &self.waits().groups, &untold, &self.cx.store);
         notices.add_silent_seeds(&self.config.advertise, &self.unheard().1);
-        notices.faults.extend(self.cx.peers.transport().refusals_of_builds().chain(self.faults_of_history()));
+        notices.faults.extend(self.faults_of_history());
         let (map, store) = (self.map.map(), &self.cx.store);
         notices.has_searched_folder = map.node(self.cx.me).is_some_and(|me| me.draining)
             && crate::recovery::suspicion::registered_at(map, store).is_some()
@@ -175,11 +174,11 @@ impl Node {
             && store.has_listed_set_aside();
         let earlier = self.cx.notices.post(self.cx.now.instant, self.cx.me, notices.clone());
         notices.problems.difference(&earlier.problems).for_each(|problem| tracing::warn!("{problem}"));
-        if notices != Notices::default() && self.version() >= Version::SAFEGUARDS {
+        if notices != Notices::default() {
             self.cx.ask_controller(ControllerRequest::Notices(self.cx.me, notices));
         }
         // The controller of this map's history knows of the others. Any other would take the word for its operator's.
-        let mut given_up = self.cx.suspicion.given_up_to_tell(&self.cx.store).unwrap_or_default();
+        let mut given_up = self.cx.suspicion.given_up_to_tell().unwrap_or_default();
         given_up.retain(|node| !self.map().has_settled(Cause::GivenUp(*node)));
         if !given_up.is_empty() {
             self.cx.ask_controller(ControllerRequest::GivenUp(given_up));
@@ -236,8 +235,7 @@ impl Node {
         let count = |node| (node, map.placed_on(node).filter(is_only_copy).count() as u64);
         let given_up = cx.suspicion.misgivings.given_up.iter().copied().collect();
         // A backup's map is no reason to keep changes that the voters' backups lack. It is left behind at the branch.
-        let is_a_backup =
-            self.config.suspect_disk && cx.suspicion.misgivings.loss.is_some() && map.has_safeguards();
+        let is_a_backup = self.config.suspect_disk && cx.suspicion.misgivings.loss.is_some();
         Waits {
             map_index: if is_a_backup { 0 } else { map.log_index() },
             groups,

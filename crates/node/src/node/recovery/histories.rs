@@ -7,7 +7,7 @@ use tidelog_control::{Archival, Cause, Change, Kinship, Point};
 use tidelog_protocol::net::Network;
 use tidelog_protocol::timing::{RECENT, REQUEST_TIMEOUT};
 use tidelog_protocol::wire::{AdminRequest, ClientFrame, Request};
-use tidelog_protocol::{Instant, LogId, NodeId, Version, codec, marks};
+use tidelog_protocol::{Instant, LogId, NodeId, codec, marks};
 use tidelog_storage::Store;
 
 use super::doubt::to_seal;
@@ -120,9 +120,6 @@ impl Node {
     /// Adds to the causes for a branch, and drops those that the map has had one for.
     pub(in crate::node) fn review_causes(&mut self, more: impl IntoIterator<Item = Cause>) {
         let (cx, map) = (&mut self.cx, self.map.map());
-        if cx.store.version() < Version::SAFEGUARDS {
-            return;
-        }
         let given_up = cx.suspicion.misgivings.given_up.iter().map(|node| Cause::GivenUp(*node));
         let all = cx.peers.causes().iter().copied().chain(given_up).chain(more);
         let causes: BTreeSet<_> = all.filter(|cause| !map.has_settled(*cause)).collect();
@@ -269,7 +266,7 @@ impl Node {
     /// Takes a message, unless it may mean something else in its sender's history.
     pub(in crate::node) fn on_message_of(&mut self, from: NodeId, kinship: Kinship, message: PeerMessage) {
         let is_understood = match (kinship, &message) {
-            _ if self.is_held() && is_for_clients(&message) => false,
+            _ if (self.is_held() || self.is_migrating()) && is_for_clients(&message) => false,
             (Kinship::Past, PeerMessage::Leader(LogId::Metadata, _)) => {
                 self.histories.led_at = Some(self.cx.now.instant);
                 true
@@ -324,7 +321,7 @@ impl Node {
         let knows = self.histories.is_disputed() && is_in_touch
             || self.is_told_of_dispute() && self.metadata.is_in_office()
             || self.metadata.has_gone_back();
-        if knows && self.map().has_safeguards() {
+        if knows {
             for peer in Vec::from_iter(self.cx.peers.health().connected()) {
                 self.cx.peers.post(peer, PeerMessage::Disputed(self.map.map().branched_at()));
             }

@@ -58,7 +58,7 @@ impl Node {
         if self.config.strict_recovery || !std::mem::take(&mut self.sleep.has_slept) {
             return;
         }
-        if self.cx.is_stopping || !self.map().has_safeguards() {
+        if self.cx.is_stopping || self.map().bootstrap().is_none() {
             return;
         }
         marks::reached("a node woke from a long sleep");

@@ -4,7 +4,7 @@
 //! controller what it holds, and then, if the chosen ending is in it, to make the sealed file. Whatever else it holds is set aside first.
 
 use tidelog_control::{Holding, Map, Remains, Standing, Survivor};
-use tidelog_protocol::{Ending, LogId, LogPosition, Offset, Partition, PartitionId, Retention, Version};
+use tidelog_protocol::{Ending, LogId, LogPosition, Offset, Partition, PartitionId, Retention};
 use tidelog_replica::SurvivingLog;
 use tidelog_storage::{Kept, Store};
 
@@ -130,7 +130,7 @@ impl Partitions {
             let is_sound = survivor.is_sound && !cx.store.log(LogId::Partition(*id)).is_demoted();
             logs.extend((*write <= cx.store.durable()).then(|| Survivor { is_sound, ..survivor.clone() }));
         }
-        if !logs.is_empty() && cx.store.version() >= Version::SAFEGUARDS {
+        if !logs.is_empty() {
             cx.ask_controller(ControllerRequest::Survivors(cx.me, cx.store.boot(), logs));
         }
     }

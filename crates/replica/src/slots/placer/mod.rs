@@ -241,7 +241,7 @@ pub(super) const NOT_FOR_NATIVE_PRODUCERS: &str = "a Kafka producer has put this
     write through Kafka as it does, or make a topic with its --partitioner (crc32 for librdkafka)";
 
 pub(super) const MAY_BE_FORGOTTEN: &str = "a forced seal or a restore may have made this topic forget that a Kafka \
-    producer has put this key in another slot: run `tidelog upgrade --to 3`, which reads the topic again";
+    producer has put this key in another slot: try again once a node has read the topic, as `tidelog status` shows";
 
 #[cfg(test)]
 pub(super) mod tests;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use tidelog_node::Node;
+use tidelog_node::{Lobby, Node};
 
 use crate::dice::Dice;
 use crate::world::World;
@@ -13,9 +13,33 @@ use crate::{Checked, Host, require};
 impl World {
     /// Starts a node, unless it is running or scrapped.
     pub fn start(&mut self, node: usize) -> Checked {
-        if self.is_running(node) || self.servers[node].is_scrapped {
+        if self.is_running(node) || self.is_in_lobby(node) || self.servers[node].is_scrapped {
             return Ok(());
         }
+        let server = &mut self.servers[node];
+        // Any error comes again when the folder is opened.
+        server.lobby = Lobby::of(&server.config, server.disk.clone())
+            .ok()
+            .flatten()
+            .map(|it| (it, server.config.clone()));
+        if server.lobby.is_none() {
+            return self.migrate_now(node);
+        }
+        tracing::info!("n{node} waits to migrate its folder");
+        self.begin_process(Host::Node(node));
+        Ok(())
+    }
+
+    /// Whether its process waits for most voters to run its build. It does not count as running.
+    pub fn is_in_lobby(&self, node: usize) -> bool {
+        self.servers[node].lobby.is_some()
+    }
+
+    /// Starts a node that is not running, without that wait.
+    pub fn migrate_now(&mut self, node: usize) -> Checked {
+        let server = &self.servers[node];
+        let config = server.lobby.as_ref().map_or(&server.config, |(_, config)| config).clone();
+        self.kill(node);
         self.withdraw_salvage(node)?;
         let (host, now) = (Host::Node(node), self.now);
         tracing::info!("{host} starts");
@@ -23,15 +47,14 @@ impl World {
         self.begin_process(host);
         let local = self.cpu(host).moment(now).local;
         let server = &mut self.servers[node];
-        match Node::start(server.config.clone(), server.disk.clone(), self.random.fork(), local) {
+        match Node::start(config, server.disk.clone(), self.random.fork(), local) {
             Ok(started) => {
                 let process = server.process.insert(Process::new(started));
                 tracing::info!("{host} is {}", process.id);
                 self.checker.uptime.on_started(process.id);
             }
             Err(error) => {
-                let is_outdated =
-                    server.config.storage.versions.check(self.checker.lineage.map.version()).is_err();
+                let is_outdated = matches!(error, tidelog_storage::OpenError::ClusterVersion(it) if it.cluster > it.build.newest);
                 let has_cause = server.is_disk_failing || server.is_disk_full || is_outdated;
                 require!(Sanity, has_cause, "{host} does not start: {error}");
                 self.net.process_ended(host);
@@ -42,9 +65,23 @@ impl World {
 
     /// Starts a node, and cuts its power while it is opening its folder.
     pub fn start_and_lose_power(&mut self, node: usize) -> Checked {
+        self.lose_power_in(node, Self::start)
+    }
+
+    /// The same, for one that has just left its lobby.
+    pub fn migrate_and_lose_power(&mut self, node: usize) -> Checked {
+        self.lose_power_in(node, Self::migrate_now)
+    }
+
+    /// How much has ever been written to a node's disk.
+    pub fn bytes_written_by(&self, node: usize) -> u64 {
+        self.servers[node].disk.written_bytes()
+    }
+
+    fn lose_power_in(&mut self, node: usize, start: fn(&mut Self, usize) -> Checked) -> Checked {
         self.servers[node].is_disk_failing = true;
         self.servers[node].disk.fail_after(self.random.random_range(0..12));
-        self.start(node)?;
+        start(self, node)?;
         self.cut_power(node);
         Ok(())
     }
@@ -95,12 +132,14 @@ impl World {
             process.is_stopping = true;
             process.node.begin_shutdown(local);
             self.wake(host);
+        } else {
+            self.kill(node);
         }
     }
 
     fn end_process(&mut self, node: usize) -> bool {
         let server = &mut self.servers[node];
-        let Some(process) = server.process.take() else { return false };
+        let Some(process) = server.process.take() else { return server.lobby.take().is_some() };
         self.checker.uptime.on_stopped(self.now, process.id);
         process.die(&server.disk, &mut self.random);
         true

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::builder::BoolishValueParser;
-use tidelog_client::Client;
+use tidelog_client::{Client, ClientOptions};
 use tidelog_kafka::{Standing, TooLate};
-use tidelog_protocol::Address;
+use tidelog_protocol::{Address, Version, Versions};
 use tidelog_security::NodeIdentity;
 use tidelog_server::{IdentityFile, KafkaConnection, KafkaService, NodeConfig, Options, Routes, Security};
 
@@ -83,6 +83,9 @@ pub struct Args {
     /// The disk was put back from a snapshot, so catch up before voting. Give it for one start only
     #[arg(long, env = "TIDELOG_RESTORED", value_parser = BoolishValueParser::new())]
     restored: bool,
+    /// Migrate an older build's folder at once, though most metadata voters are gone for good. There is no way back
+    #[arg(long, env = "TIDELOG_MIGRATE_NOW", value_parser = BoolishValueParser::new())]
+    migrate_now: bool,
     /// Let admin.toml restore onto this node a cluster that has revoked it. Give it for that restore only
     #[arg(long, env = "TIDELOG_ALLOW_RESTORE", value_parser = BoolishValueParser::new())]
     allow_restore: bool,
@@ -109,6 +112,9 @@ pub struct Args {
     started_again: bool,
     #[arg(long, hide = true)]
     network_faults: Option<PathBuf>,
+    /// For tests: store data in the formats of this cluster version from before 4, as an older build would
+    #[arg(long, hide = true, value_parser = clap::value_parser!(u16).range(1..4))]
+    pose_as_version: Option<u16>,
 }
 
 pub fn run(mut args: Args) -> Result<()> {
@@ -135,6 +141,7 @@ pub fn run(mut args: Args) -> Result<()> {
         http: args.http,
         kafka: args.kafka,
         network_faults: args.network_faults,
+        migrates_now: args.migrate_now,
     };
     tidelog_client::ration_descriptors(tidelog_server::spare_descriptors);
     tidelog_client::ration_memory(tidelog_server::headroom);
@@ -144,7 +151,8 @@ pub fn run(mut args: Args) -> Result<()> {
     let routes = routes(&client, identity, memory_bytes, names);
     let is_restart = options.dir.join("manifest-0").exists();
     let service = tidelog_kafka::Service::new(&client, identity, memory_bytes, is_restart);
-    match tidelog_server::run(options, routes, kafka(Arc::new(service))) {
+    let read_topic = args.pose_as_version.is_none().then(|| topic_reader(&client, identity));
+    match tidelog_server::run(options, routes, kafka(Arc::new(service)), read_topic) {
         Err(why) if why.is::<tidelog_server::Suspended>() => start_again(why),
         ended => ended,
     }
@@ -173,20 +181,37 @@ fn kafka(service: Arc<tidelog_kafka::Service>) -> KafkaService {
             None if writing.is_stopping() => Err(TooLate::Stopping),
             None => Err(TooLate::Stale),
         });
-        let (gate, watched, upgraded) = (node.clone(), node.clone(), node.clone());
         let paused = node.clone();
+        let (gate, watched) = (node.clone(), node.clone());
         let until_stopping = Box::pin(node.clone().until_stopping());
         let standing = Standing {
             until_stopping,
             patience,
             has_just_paused: Arc::new(move || paused.has_just_paused()),
             is_cut_off: Box::new(move || watched.is_cut_off()),
-            has_safeguards: Arc::new(move || upgraded.has_safeguards()),
         };
         let brokers = Box::new(move || Box::pin(node.clone().brokers()) as _);
         Box::pin(service.clone().serve(input, output, peer, (brokers, begin_write, standing), |id| {
             Box::pin(gate.until_refused(id))
         }))
+    })
+}
+
+fn topic_reader(client: &Client, identity: Option<&NodeIdentity>) -> tidelog_server::ReadTopic {
+    let credentials = identity.map(NodeIdentity::own_credentials);
+    let client = client.with(ClientOptions { credentials, ..ClientOptions::default() });
+    Arc::new(move |topic| {
+        let client = client.clone();
+        Box::pin(async move {
+            match client.claim_old_keys(&topic).await? {
+                0 => tracing::info!(topic, "its slots know their old keys"),
+                shared => tracing::warn!(
+                    "topic `{topic}` has {shared} keys that native producers and Kafka's may both have placed. Kafka's are now \
+                     refused them, except any that they had claimed"
+                ),
+            }
+            Ok(())
+        })
     })
 }
 
@@ -222,6 +247,9 @@ impl Args {
         config.records_per_s = self.node_rate.unwrap_or(config.records_per_s);
         if self.write_twice {
             config.storage = config.storage.without_shared_files();
+        }
+        if let Some(version) = self.pose_as_version {
+            config.storage.versions = Versions::up_to(Version(version));
         }
         config.strict_recovery = self.strict_recovery;
         config.trust_disk = self.trust_disk;

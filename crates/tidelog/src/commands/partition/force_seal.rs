@@ -8,7 +8,7 @@ use anyhow::{Result, bail};
 use serde_json::{Value, json};
 use tidelog_client::{Admin, Error};
 use tidelog_protocol::wire::{Act, Consent, Risk};
-use tidelog_protocol::{Address, PartitionId, Version};
+use tidelog_protocol::{Address, PartitionId};
 
 use crate::output;
 use crate::session::Session;
@@ -21,10 +21,6 @@ const CONSEQUENCES: &str = "\
 Records that only the lost replicas hold will be gone for good, even if they were acknowledged or read.
 Producers will be told \"unknown\" for their records in doubt, and each key's key_seq may jump forward once.
 Make sure that the lost nodes are switched off. If they can be started again instead, nothing is lost.";
-
-const BELOW_VERSION_3: &str = "\
-But this cluster is below version 3. It keeps the longest surviving log whole, and forgets which records that has. So one that is
-in doubt, or is sent again, can be stored TWICE, even with a key_seq or from an idempotent producer. Stop the producers first.";
 
 const WITHOUT_KEYS: &str = "\
 No record is deleted. But one that is in that history, and is sent again, can then be stored twice, even with a key_seq.
@@ -69,9 +65,6 @@ pub async fn run(
         None => risks.iter().for_each(|risk| output::note(explain(risk))),
     }
     output::note(if loses_records { CONSEQUENCES } else { WITHOUT_KEYS });
-    if loses_records && admin.status().await.is_ok_and(|it| it.version < Version::SAFEGUARDS) {
-        output::note(BELOW_VERSION_3);
-    }
     let kept_to = start.map(|(_, lost)| lost.start);
     let at_risk: Vec<_> = risks.iter().map(|risk| to_json(risk, kept_to)).collect();
     let act = match keep_to {

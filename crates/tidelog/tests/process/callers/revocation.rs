@@ -27,7 +27,7 @@ fn a_node_whose_seed_is_silent_founds_no_cluster_and_touches_no_store() {
         cluster: ClusterId(7),
         voters: vec![identity.member],
         restore_from: None,
-        version: Version::FIRST,
+        version: Version::FOURTH,
     };
     let url = format!("file://{}", cluster.folder().join("store").display());
     let claim = StorePlan { url, bootstrap: bootstrap.clone(), claim: true };
@@ -60,7 +60,7 @@ fn a_node_whose_seeds_lead_to_a_silent_one_founds_no_cluster() {
         panic!("it is nobody")
     };
     let (voters, silent) = (vec![identity.member], cluster.nodes()[0].listen.clone());
-    let bootstrap = Bootstrap { cluster: ClusterId(7), voters, restore_from: None, version: Version::FIRST };
+    let bootstrap = Bootstrap { cluster: ClusterId(7), voters, restore_from: None, version: Version::FOURTH };
     eventually("it names the silent node", || {
         match ask(new, &revoked, Request::Bootstrap(bootstrap.clone())) {
             Err(Refusal::Unavailable(why)) => why.contains(&silent).then_some(()),

@@ -81,7 +81,7 @@ impl Topic {
         self.client.producer("s").await.unwrap().send(write).await.await.is_saved()
     }
 
-    /// As a command does that is interrupted before its read. It returns once slot 0 keeps claims.
+    /// As a command of version 3 did that is interrupted before its read. It returns once slot 0 keeps claims.
     async fn switch_version_on(&self) {
         self.client.admin().upgrade(Version::SAFEGUARDS).await.unwrap();
         let deadline = tokio::time::Instant::now() + PATIENCE;
@@ -213,12 +213,12 @@ async fn kafkas_producers_cannot_shut_out_the_new_vans_of_a_large_fleet() {
     assert!(topic.takes_reading(&others[11], 1).await && !topic.takes_reading(&others[0], 1).await);
 }
 
-/// The command reads every topic, and `status` asks for it after a loss in any old one.
+/// A node does so after a loss in any old topic.
 #[tokio::test]
 async fn to_read_a_large_fleet_again_takes_no_key_from_kafkas_producers() {
     let cluster = TestCluster::running(1);
     let (topic, fleet, others) = with_a_large_fleet(&cluster).await;
-    cluster.tidelog("upgrade --to 3").succeeds();
+    topic.client.claim_old_keys("s").await.unwrap();
     assert_eq!(topic.claim(0, Some(&others[0]), ClaimStep::Take).await, SlotClaim::Granted, "nobody has it");
     assert_eq!(topic.claim(0, Some(&fleet[39]), ClaimStep::Take).await, SlotClaim::Refused);
 }
@@ -237,8 +237,32 @@ async fn a_van_keeps_its_slot_when_its_number_has_expired() {
     assert_eq!(claim, SlotClaim::Refused, "a key is in two slots");
 }
 
-pub async fn at_version_2() -> TestCluster {
+/// A node that stores data as a build of version 3 did. It reads no topic by itself, and holds back no write for that.
+pub fn older_build() -> TestCluster {
     let mut cluster = TestCluster::planned(1);
+    cluster.nodes_mut()[0].flags.push(POSE.into());
+    cluster
+}
+
+const POSE: &str = "--pose-as-version=3";
+
+/// Starts such a node again as this build, and waits until it has read its topics.
+pub fn migrate(cluster: &mut TestCluster) {
+    cluster.kill_all().unwrap();
+    cluster.nodes_mut()[0].flags.retain(|it| it != POSE);
+    cluster.start(0).unwrap();
+    cluster.tidelog("upgrade --to 4").succeeds();
+}
+
+/// What `tidelog upgrade --to 3` did.
+pub async fn upgrade_and_read(cluster: &TestCluster) -> Result<usize, tidelog_client::Error> {
+    let client = Client::new(&cluster.addresses()).unwrap();
+    client.admin().upgrade(Version::SAFEGUARDS).await?;
+    client.claim_old_keys("s").await
+}
+
+pub async fn at_version_2() -> TestCluster {
+    let mut cluster = older_build();
     cluster.start(0).unwrap();
     let admin = Client::new(&cluster.addresses()).unwrap().admin().only(&cluster.addresses().as_str().into());
     let node = admin.identify().await.unwrap();

@@ -1,0 +1,225 @@
+//! All nodes of an older build are stopped and started on this one, and the cluster migrates by itself.
+
+use tidelog_protocol::{Instant, StreamSettings, Version, Versions};
+
+use crate::script::*;
+use crate::upgrades::{expect_to_stop, start_with};
+
+const NEW: Versions = Versions::OF_THIS_BUILD;
+const OLD_BUILDS: [Versions; 3] =
+    [Versions::up_to(Version::FIRST), Versions::OF_THE_LAST_RELEASE, Versions::up_to(Version::SAFEGUARDS)];
+
+fn cluster_of(nodes: usize, build: Versions) -> Scenario {
+    Scenario::of(nodes, 2).with_nodes(|config| config.storage.versions = build).variant(build.to_string())
+}
+
+#[track_caller]
+pub fn start_new_build(s: &mut Stage, node: usize) {
+    start_with(s, node, NEW);
+}
+
+fn has_migrated(world: &World, node: usize) -> bool {
+    world.node(node).is_some_and(|it| it.map().version() == NEW.oldest)
+}
+
+#[track_caller]
+fn expect_all_to_migrate(s: &mut Stage) {
+    let have = s.comes_true(secs(5), |world| world.nodes().all(|node| has_migrated(world, node)));
+    s.expect(Promise::Recovery, have, "some node has not migrated");
+}
+
+/// As the documents say.
+#[track_caller]
+pub fn migrate(s: &mut Stage) {
+    s.nodes().for_each(|node| s.kill(node));
+    s.nodes().for_each(|node| start_new_build(s, node));
+    expect_all_to_migrate(s);
+}
+
+/// It has a native producer.
+fn add_topic(s: &mut Stage) {
+    s.create_topic("topic", (8, 2), StreamSettings::default()).unwrap();
+    s.add_native_producer(ms(20));
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Stop {
+    InTheLobby,
+    WhileFoldersOpen,
+    FolderMarked,
+    LeaderElected,
+    MapMigrated,
+    MapSpread,
+    TopicRead,
+}
+
+#[test]
+fn a_migration_under_load_survives_a_crash_at_any_step() {
+    use Stop::*;
+    for old in [OLD_BUILDS[1], OLD_BUILDS[2]] {
+        for stop in
+            [InTheLobby, WhileFoldersOpen, FolderMarked, LeaderElected, MapMigrated, MapSpread, TopicRead]
+        {
+            for hits_all in [false, true] {
+                let scenario = cluster_of(4, old).variant(format!("{old}, {stop:?}, all: {hits_all}"));
+                scenario.on_seeds(1).play(|s| crash_at(s, stop, hits_all));
+            }
+        }
+    }
+}
+
+fn crash_at(s: &mut Stage, stop: Stop, hits_all: bool) {
+    add_topic(s);
+    s.start_traffic();
+    s.wait(ms(300));
+    // The old build leaves a reshard unfinished.
+    let split = s.split(P1);
+    s.reach(&split, Step::Sealing);
+    s.nodes().for_each(|node| s.kill(node));
+    s.nodes().for_each(|node| start_new_build(s, node));
+
+    let is_there = |world: &World, node| match stop {
+        Stop::InTheLobby | Stop::WhileFoldersOpen => world.is_in_lobby(node),
+        Stop::FolderMarked => world.is_running(node),
+        Stop::LeaderElected => world.leader_of(METADATA) == Some(node),
+        Stop::MapMigrated => has_migrated(world, node),
+        Stop::MapSpread => {
+            world.leader_of(METADATA) == Some(node) && world.nodes().all(|it| has_migrated(world, it))
+        }
+        Stop::TopicRead => {
+            has_migrated(world, node)
+                && world.node(node).is_some_and(|it| it.map().topics_to_read().is_empty())
+        }
+    };
+    s.until("a node gets there", |world| world.nodes().any(|node| is_there(world, node)));
+    let first = s.nodes().find(|node| is_there(s, *node)).expect("one has");
+    let victims = if hits_all { s.nodes() } else { first..first + 1 };
+    for node in victims.clone() {
+        match stop {
+            Stop::WhileFoldersOpen => s.migrate_and_lose_power(node).unwrap(),
+            _ => s.cut_power(node),
+        }
+    }
+    s.wait(ms(200));
+    victims.for_each(|node| s.start(node));
+    expect_all_to_migrate(s);
+    s.until_healthy();
+    s.save_everywhere();
+}
+
+#[test]
+fn a_node_that_is_restarted_alone_leaves_its_folder_as_it_is_and_can_go_back() {
+    for old in OLD_BUILDS {
+        cluster_of(3, old).play(|s| {
+            s.start_traffic();
+            // Each goes back before the next is tried, so they never make a majority.
+            for node in s.nodes() {
+                s.kill(node);
+                let written = s.bytes_written_by(node);
+                start_new_build(s, node);
+                s.wait(secs(2));
+                s.expect(Promise::Agreement, s.bytes_written_by(node) == written, "the folder has changed");
+                s.save_everywhere();
+                s.kill(node);
+                start_with(s, node, old);
+                s.expect(Promise::Recovery, s.is_running(node), "the old build refuses the folder");
+                s.until_healthy();
+            }
+            migrate(s);
+        });
+    }
+}
+
+#[test]
+fn once_most_voters_have_the_new_build_the_old_one_stops_and_refuses_their_folders() {
+    for old in OLD_BUILDS {
+        cluster_of(3, old).play(|s| {
+            s.start_traffic();
+            for node in 0..2 {
+                s.wait(secs(1));
+                s.kill(node);
+                start_new_build(s, node);
+            }
+            s.until("one opens its folder", |world| world.is_running(0));
+            s.cut_power(0);
+            start_with(s, 0, old);
+            s.expect(Promise::Agreement, !s.is_running(0), "the old build has opened a migrated folder");
+            start_new_build(s, 0);
+            expect_to_stop(s, 2);
+            start_new_build(s, 2);
+            expect_all_to_migrate(s);
+        });
+    }
+}
+
+#[test]
+fn a_folder_is_marked_as_soon_as_it_is_opened() {
+    cluster_of(3, OLD_BUILDS[2]).play(|s| {
+        s.nodes().for_each(|node| s.kill(node));
+        start_new_build(s, 0);
+        s.migrate_now(0).unwrap();
+        s.cut_power(0);
+        start_with(s, 0, OLD_BUILDS[2]);
+        s.expect(Promise::Agreement, !s.is_running(0), "the old build has opened the folder");
+        migrate(s);
+    });
+}
+
+/// `Upgrade` would be refused, since the map has that node's old build.
+#[test]
+fn a_cluster_migrates_without_a_voter_that_is_down_which_follows_later() {
+    cluster_of(3, OLD_BUILDS[2]).play(|s| {
+        s.save_everywhere();
+        s.nodes().for_each(|node| s.kill(node));
+        (0..2).for_each(|node| start_new_build(s, node));
+        s.save_everywhere();
+        start_new_build(s, 2);
+        expect_all_to_migrate(s);
+    });
+}
+
+#[test]
+fn a_voter_with_an_empty_disk_counts_as_running_the_new_build() {
+    cluster_of(3, OLD_BUILDS[2]).play(|s| {
+        s.save_everywhere();
+        s.nodes().for_each(|node| s.kill(node));
+        s.wipe(1);
+        (0..2).for_each(|node| start_new_build(s, node));
+        s.until("the other opens its folder", |world| world.is_running(0));
+        start_new_build(s, 2);
+        expect_all_to_migrate(s);
+    });
+}
+
+#[test]
+fn no_record_is_saved_before_the_map_has_been_migrated() {
+    cluster_of(3, OLD_BUILDS[1]).play(|s| {
+        s.save_everywhere();
+        s.nodes().for_each(|node| s.kill(node));
+        let trap = s.hold(raft(METADATA));
+        s.nodes().for_each(|node| start_new_build(s, node));
+        let write = s.send(Van(1));
+        let is_saved = s.comes_true(secs(3), |world| world.answer(write).is_some());
+        s.expect(Promise::Agreement, !is_saved, "it is saved by the old map's rules");
+        s.lift(trap);
+        s.saved(write);
+    });
+}
+
+#[test]
+fn an_old_topic_takes_no_write_until_it_has_been_read() {
+    cluster_of(3, OLD_BUILDS[1]).reaches("a write waited for its topic's old keys").play(|s| {
+        add_topic(s);
+        s.add_slot_consumer(1 << 20, false);
+        s.wait(secs(1));
+        s.read_old_topics_at = Instant::NEVER;
+        migrate(s);
+        s.wait(secs(2));
+        let before = s.records_read_by(1);
+        s.save_everywhere();
+        s.wait(secs(2));
+        s.expect(Promise::Agreement, s.records_read_by(1) == before, "an unread topic has taken writes");
+        s.read_old_topics_at = Instant(0);
+        s.until("it takes them again", |world| world.records_read_by(1) > before);
+    });
+}
