@@ -227,6 +227,29 @@ fn a_static_members_last_run_is_fenced_off() {
 }
 
 #[test]
+fn a_static_consumers_restart_causes_a_rebalance_just_when_its_topics_have_changed() {
+    let phase_after = |action: fn(Join) -> Action, later_topics: &[&str]| {
+        let mut shard = Shard::new();
+        for (id, topics) in [("a@1", &["trips", "alerts"][..]), ("b@1", later_topics)] {
+            let mut subscription = vec![0, 1, 0, 0, 0, topics.len() as u8];
+            topics.iter().for_each(|it| subscription.extend([&[0, it.len() as u8], it.as_bytes()].concat()));
+            // What follows the topics, such as the slots that it owns, differs at every restart.
+            subscription.extend(id.bytes());
+            let mut join = shard.joining(id);
+            join.profile.protocols[0].1 = subscription.into();
+            shard.ask(action(join)).unwrap();
+            _ = shard.ask(Action::Sync(speaker("a@1", 1), [].into()));
+        }
+        shard.phase().unwrap()
+    };
+    assert_eq!(phase_after(Action::JoinComparingTopics, &["alerts", "trips"]), Phase::Stable);
+    for others in [&["trips", "alerts", "tolls"][..], &["trips"], &["trips", "tolls"]] {
+        assert_eq!(phase_after(Action::JoinComparingTopics, others), Phase::CompletingRebalance);
+        assert_eq!(phase_after(Action::Join, others), Phase::Stable, "an old entry replays as it first did");
+    }
+}
+
+#[test]
 fn a_rebalance_that_times_out_keeps_static_members_and_needs_a_leader() {
     let (mut shard, old) = Shard::with(&["a", "b@1"]);
     shard.join("c").unwrap();

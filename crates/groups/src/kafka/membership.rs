@@ -24,6 +24,7 @@ use tidelog_protocol::wire::kafka_group::{
 use tidelog_protocol::{codec, marks};
 
 use super::ITEM_BYTES;
+use super::subscription::{CONSUMER, topics};
 use super::takers::Takers;
 
 /// Clients have at most four.
@@ -75,7 +76,7 @@ impl Member {
 
 /// Changes. Those that take memory are refused if they would take more than `room`.
 impl Membership {
-    pub fn join(&mut self, join: &Join, room: usize) -> Result<(), Error> {
+    pub fn join(&mut self, join: &Join, room: usize, compares_topics: bool) -> Result<(), Error> {
         let Join { name, ticket, profile, .. } = join;
         self.count_takers();
         let old_id = match self.member(name) {
@@ -97,6 +98,10 @@ impl Membership {
         }
         let is_restart = old_id.as_ref().is_some_and(|id| *id != name.id);
         let is_same = old.is_some_and(|old| old.profile.protocols == profile.protocols);
+        let has_other_topics = compares_topics
+            && is_restart
+            && self.protocol_type == CONSUMER
+            && old.is_some_and(|old| topics(&old.profile, &self.protocol) != topics(profile, &self.protocol));
 
         let old = old_id.as_ref().and_then(|id| self.remove(id));
         let (instance, assignment) =
@@ -112,8 +117,8 @@ impl Membership {
         }
 
         let keeps_generation = match self.phase {
-            // That a restart moves no slots is the point of being static.
-            Phase::Stable if is_restart => self.choose_protocol() == self.protocol,
+            // That a restart moves no slots is the point of being static. But its slots were chosen for the topics that it had.
+            Phase::Stable if is_restart => !has_other_topics && self.choose_protocol() == self.protocol,
             // A leader joins again when it sees that a topic has changed.
             Phase::Stable => is_same && self.leader != name.id,
             // The leader is assigning by the ids that it was given.

@@ -7,6 +7,7 @@
 mod group;
 mod membership;
 mod offsets;
+mod subscription;
 mod takers;
 mod timers;
 
@@ -65,11 +66,15 @@ pub(crate) fn vet(name: &str, rights: &Rights, action: &Action) -> Result<(), Er
     match action {
         _ if name.is_empty() || name.len() > MAX_NAME_BYTES => Err(Error::InvalidGroupId),
         _ if codec::encoded_bytes(&(rights, action)) > MAX_REQUEST_BYTES => Err(Error::TooLarge),
-        Action::Join(join) if !SESSION_TIMEOUTS.contains(&join.profile.session_timeout) => {
+        _ if action.join().is_some_and(|it| !SESSION_TIMEOUTS.contains(&it.profile.session_timeout)) => {
             Err(Error::InvalidSessionTimeout)
         }
         _ => Ok(()),
     }
+}
+
+fn may_grow_members(action: &Action) -> bool {
+    action.join().is_some() || matches!(action, Action::Sync(..))
 }
 
 /// Changes.
@@ -90,11 +95,11 @@ impl KafkaGroups {
         let within = |bytes| self.room_within(bytes, group, maker, action);
         let room = self.room(group, maker, rules).min(shards_room.map_or(usize::MAX, within));
         match action {
-            Action::Join(join) => self.change(name, maker, |group| {
+            Action::Join(join) | Action::JoinComparingTopics(join) => self.change(name, maker, |group| {
                 if let (true, Rules::Safeguards, Rights::Only(streams)) = (group.is_empty(), rules, rights) {
                     group.makers_streams = Some(streams.clone());
                 }
-                group.members.join(join, room)
+                group.members.join(join, room, matches!(action, Action::JoinComparingTopics(_)))
             }),
             Action::Sync(speaker, assignments) => {
                 self.change(name, maker, |group| group.members.sync(speaker, assignments, room))
@@ -188,8 +193,7 @@ impl KafkaGroups {
         let of_maker = maker.and(self.bytes.get(&maker).copied()).unwrap_or(0);
         let room = limit.saturating_sub(self.bytes.values().sum()).min((limit / 2).saturating_sub(of_maker));
         // Offsets from before an upgrade or a restore may have taken it all.
-        if room < MAX_REQUEST_BYTES && group.is_some() && matches!(action, Action::Join(_) | Action::Sync(..))
-        {
+        if room < MAX_REQUEST_BYTES && group.is_some() && may_grow_members(action) {
             return room.max(self.room_for_members(bytes, maker));
         }
         room
@@ -229,7 +233,7 @@ impl KafkaGroups {
         let members = || group.map(|group| &group.members).ok_or(Error::UnknownMember);
         match action {
             Action::TakeTicket => Ok(Answer::Ticket(ticket)),
-            Action::Join(join) => members()?.answer_join(&join.name),
+            Action::Join(join) | Action::JoinComparingTopics(join) => members()?.answer_join(&join.name),
             Action::AwaitJoin(member) => members()?.answer_join(member),
             Action::Sync(speaker, _) => members()?.answer_sync(speaker, ticket),
             Action::Heartbeat(speaker) => members()?.answer_heartbeat(speaker),
@@ -264,21 +268,25 @@ impl KafkaGroups {
         self.groups.get(name).map_or(0, |Group { members, offsets, .. }| match action {
             Action::Fetch(slots) => offsets.bytes_of(slots.as_ref()),
             Action::Describe => members.bytes(),
-            Action::Join(_) | Action::Leave(..) | Action::AwaitJoin(_) | Action::Sync(..) => {
-                members.overhead_of(action.member())
-            }
+            Action::Join(_)
+            | Action::JoinComparingTopics(_)
+            | Action::Leave(..)
+            | Action::AwaitJoin(_)
+            | Action::Sync(..) => members.overhead_of(action.member()),
             _ => 0,
         }) + self.work_of(name, action)
     }
 
     /// The part of that which goes on looking at every member, or at every group to find room for one.
     pub fn work_of(&self, name: &str, action: &Action) -> usize {
-        let groups = if matches!(action, Action::Join(_) | Action::Sync(..)) { self.groups.len() } else { 0 };
+        let groups = if may_grow_members(action) { self.groups.len() } else { 0 };
         groups
             + self.groups.get(name).map_or(0, |Group { members, .. }| match action {
                 // A static member's return has them all vote on the protocol again.
-                Action::Join(join) if join.name.instance.is_some() => members.len() * BYTES_PER_VOTE,
-                Action::Join(_) | Action::Leave(..) => members.len(),
+                _ if action.join().is_some_and(|it| it.name.instance.is_some()) => {
+                    members.len() * BYTES_PER_VOTE
+                }
+                Action::Join(_) | Action::JoinComparingTopics(_) | Action::Leave(..) => members.len(),
                 _ if action.member().is_some_and(|it| members.must_search_for(it)) => members.len(),
                 _ => 0,
             })

@@ -25,7 +25,9 @@ const TIME_TO_LEARN_TOPICS: Duration = Duration::from_secs(1);
 
 pub(crate) async fn join(cx: &Context, mut request: JoinGroupRequest) -> JoinGroupResponse {
     let mut is_new = lock(&cx.connection.groups).new_member.as_ref() == Some(&request.member_id);
-    let response = JoinGroupResponse::default().with_member_id(request.member_id.clone());
+    let response = JoinGroupResponse::default()
+        .with_member_id(request.member_id.clone())
+        .with_protocol_name((cx.version < 7).then(StrBytes::new));
     if request.member_id.is_empty() {
         let prefix = request.group_instance_id.as_ref().unwrap_or(&cx.client_id);
         (request.member_id, is_new) = (format!("{prefix}-{}", Uuid::from_u128(rand::random())).into(), true);
@@ -78,7 +80,7 @@ async fn join_next(cx: &Context, request: &JoinGroupRequest, is_new: bool) -> Re
     loop {
         let (ticket, protocol_type) = (take_ticket(cx, group).await?, request.protocol_type.to_string());
         let join = Join { name: name.clone(), is_new, ticket, protocol_type, profile: profile(cx, request) };
-        match wait(cx, group, Action::Join(join), Action::AwaitJoin(name.clone())).await {
+        match wait(cx, group, Action::JoinComparingTopics(join), Action::AwaitJoin(name.clone())).await {
             Ok(Answer::Joined(joined)) => return Ok(joined),
             // A generation has come and gone between two looks.
             Err(ResponseError::RebalanceInProgress) => {}

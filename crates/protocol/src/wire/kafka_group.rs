@@ -41,6 +41,9 @@ pub enum Action {
     DeleteOffsets(Nonce, Slots),
     /// Forgets a group without members.
     Delete(Nonce),
+    /// As [`Self::Join`], but a static consumer that comes back with other topics causes a rebalance. Gateways send only
+    /// this. The logs from before cluster version 4 have the other.
+    JoinComparingTopics(Join),
 }
 
 /// The names of the streams on which the caller has the right that its action needs. A secured node fills this in,
@@ -261,10 +264,17 @@ pub enum Error {
 }
 
 impl Action {
+    /// The join, if it is either kind.
+    pub fn join(&self) -> Option<&Join> {
+        if let Self::Join(join) | Self::JoinComparingTopics(join) = self { Some(join) } else { None }
+    }
+
     /// The member that it comes from.
     pub fn member(&self) -> Option<&MemberName> {
         match self {
-            Self::Join(Join { name, .. }) | Self::AwaitJoin(name) => Some(name),
+            Self::Join(Join { name, .. })
+            | Self::JoinComparingTopics(Join { name, .. })
+            | Self::AwaitJoin(name) => Some(name),
             Self::Sync(it, _) | Self::Heartbeat(it) | Self::Commit(Some(it), ..) => Some(&it.name),
             _ => None,
         }

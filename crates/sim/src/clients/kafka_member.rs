@@ -105,7 +105,7 @@ impl KafkaMember {
             }
             (_, Ok(Answer::Ticket(ticket))) => {
                 let (name, is_new) = (self.speaker.name.clone(), std::mem::take(&mut self.is_new));
-                Action::Join(Join {
+                Action::JoinComparingTopics(Join {
                     name,
                     is_new,
                     ticket,
