@@ -93,6 +93,13 @@ impl Admin {
         Ok(status)
     }
 
+    /// Those of the [streams](Self::streams) that the caller may write or read. It needs no right on all of them.
+    pub async fn usable_streams(&self) -> Result<Vec<Stream>, Error> {
+        let request = AdminRequest::ListUsableStreams(tidelog_protocol::wire::kafka_group::Rights::All);
+        let AdminResponse::Streams(usable) = self.ask(request).await? else { return Err(Error::Protocol) };
+        Ok(usable)
+    }
+
     /// Every stream, by name. While the metadata group is out of reach, it is a node's own list, which may be old.
     pub async fn streams(&self) -> Result<Vec<Stream>, Error> {
         let AdminResponse::Streams(all) = self.ask(AdminRequest::ListStreams).await? else {

@@ -142,9 +142,9 @@ impl Session {
         }
     }
 
-    /// Every topic, for a caller who has a right on every stream. Others are shown none.
+    /// Every topic that the caller may write or read.
     pub async fn topics(&self) -> Result<Vec<Topic>> {
-        match self.admin.streams().await.map_err(Error::from) {
+        match self.admin.usable_streams().await.map_err(Error::from) {
             Ok(streams) => Ok(streams.into_iter().flat_map(Topic::try_from).collect()),
             Err(error) if error.kind == ResponseError::TopicAuthorizationFailed => Ok(Vec::new()),
             Err(error) => Err(error),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidelog_protocol::Instant;
+use tidelog_protocol::wire::kafka_group::Rights;
 use tidelog_protocol::wire::{AdminRequest, AdminResponse, ClusterStatus, Description};
 use tidelog_protocol::wire::{PartitionStatus, Refusal, Response};
 
@@ -21,6 +22,7 @@ pub fn answer_from_map(map: &Map, request: &AdminRequest) -> Option<Result<Respo
         }
         AdminRequest::Claim(_) => Err(not_secured()),
         AdminRequest::ListStreams => Ok(streams(map)),
+        AdminRequest::ListUsableStreams(rights) => Ok(usable_streams(map, rights)),
         AdminRequest::Describe { stream, lineage } => Ok(describe(map, None, stream, *lineage).ok()?),
         AdminRequest::Change(..)
         | AdminRequest::ListCredentials
@@ -35,6 +37,10 @@ pub fn answer_from_map(map: &Map, request: &AdminRequest) -> Option<Result<Respo
 
 pub(super) fn streams(map: &Map) -> AdminResponse {
     AdminResponse::Streams(map.streams().cloned().collect())
+}
+
+pub(super) fn usable_streams(map: &Map, rights: &Rights) -> AdminResponse {
+    AdminResponse::Streams(map.streams().filter(|it| rights.cover(&it.name)).cloned().collect())
 }
 
 pub(super) fn credentials(map: &Map) -> AdminResponse {

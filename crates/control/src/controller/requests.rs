@@ -152,6 +152,7 @@ impl Controller {
                 .obstacles(&survey, address, held.asked_at)
                 .map(|it| it.map(AdminResponse::Obstacles)),
             AdminRequest::ListStreams => Some(Ok(questions::streams(map))),
+            AdminRequest::ListUsableStreams(rights) => Some(Ok(questions::usable_streams(map, rights))),
             AdminRequest::ListUnreadTopics => {
                 Some(Ok(AdminResponse::Streams(map.topics_to_read().into_iter().cloned().collect())))
             }

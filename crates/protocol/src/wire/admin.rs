@@ -42,6 +42,8 @@ pub enum AdminRequest {
     /// The topics from before [`Version::SAFEGUARDS`] that have yet to be read. Answered with [`AdminResponse::Streams`],
     /// from that version on.
     ListUnreadTopics,
+    /// As [`Self::ListStreams`], but only those that the caller may write or read. A secured node fills in which those are.
+    ListUsableStreams(super::kafka_group::Rights),
 }
 
 /// A change to the cluster.

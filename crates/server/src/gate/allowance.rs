@@ -62,6 +62,9 @@ pub(super) fn answer_bytes(map: &Map, request: &Request) -> usize {
         Request::Admin(AdminRequest::ListStreams | AdminRequest::ListUnreadTopics) => {
             map.streams().map(codec::encoded_bytes).sum()
         }
+        Request::Admin(AdminRequest::ListUsableStreams(rights)) => {
+            map.streams().filter(|it| rights.cover(&it.name)).map(codec::encoded_bytes).sum()
+        }
         Request::Admin(AdminRequest::ListCredentials) => DESCRIPTION_BYTES * map.credentials().count(),
         Request::Admin(AdminRequest::Change(..)) => CHANGE_BYTES,
         _ => 0,

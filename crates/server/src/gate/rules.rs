@@ -90,28 +90,37 @@ impl<'a> Bearer<'a> {
 
     fn admit_call(&mut self, request: &mut Request) -> Result<(), Refusal> {
         self.may_ask(request)?;
+        // What it costs depends on these.
+        if let Request::Admin(AdminRequest::ListUsableStreams(rights)) = request {
+            *rights = self.rights(&[Right::Produce, Right::Consume])?;
+        }
         if !self.allowance.spend(self.now, || answer_bytes(self.map, request)) {
             return Err(Refusal::Unavailable("this credential is asking too often".into()));
         }
         match request {
             Request::Admin(AdminRequest::Change(.., by)) => *by = Some(self.id),
-            Request::Group(GroupRequest::ListKafka(_, rights)) => *rights = self.rights(Right::Consume)?,
+            Request::Group(GroupRequest::ListKafka(_, rights)) => *rights = self.rights(&[Right::Consume])?,
             Request::Group(GroupRequest::Kafka(_, rights, action)) => {
-                *rights = self.rights(right_for(action))?
+                *rights = self.rights(&[right_for(action)])?
             }
             _ => {}
         }
         Ok(())
     }
 
-    /// The streams on which it has `right`. Only its coordinator knows which of them a Kafka group reads.
-    fn rights(&self, right: Right) -> Result<Rights, Refusal> {
-        let (credential, Err(refusal)) = (self.credential()?, self.on_name(right, None)) else {
+    /// The streams on which it has any of `rights`. Only its coordinator knows which of them a Kafka group reads.
+    fn rights(&self, rights: &[Right]) -> Result<Rights, Refusal> {
+        let credential = self.credential()?;
+        let allows = |stream: Option<&str>| rights.iter().any(|right| credential.allows(*right, stream));
+        if allows(None) {
             return Ok(Rights::All);
-        };
+        }
         let named = credential.grants.iter().filter_map(|grant| grant.stream.clone());
-        let streams: Vec<_> = named.filter(|stream| credential.allows(right, Some(stream))).collect();
-        if streams.is_empty() { Err(refusal) } else { Ok(Rights::Only(streams)) }
+        let streams: Vec<_> = named.filter(|stream| allows(Some(stream))).collect();
+        if streams.is_empty() {
+            self.on_name(rights[0], None)?;
+        }
+        Ok(Rights::Only(streams))
     }
 
     /// The stream that a batch names is the client's word, so its partition is checked as well.
@@ -128,7 +137,9 @@ impl<'a> Bearer<'a> {
             Request::Members | Request::Identify => Ok(()),
             // An operator needs this most when the node is cut off.
             Request::Admin(AdminRequest::Status) => self.last_known_credential().map(drop),
-            Request::Admin(AdminRequest::SafeToStop(_)) => self.credential().map(drop),
+            Request::Admin(AdminRequest::SafeToStop(_) | AdminRequest::ListUsableStreams(_)) => {
+                self.credential().map(drop)
+            }
             Request::LastKeySeq { stream, .. }
             | Request::Resolve(stream)
             | Request::ResolveAfresh(stream)
