@@ -60,6 +60,14 @@ impl SlotReader {
         self.until(|reader, now| reader.is_ready(now.instant, fetches).then_some(())).await
     }
 
+    /// Waits until the slots that are newly asked for, or at new offsets, have been found and have their first records.
+    /// Each is waited for only in its first `patience`, so one that is down does not slow every call.
+    pub async fn catch_up(&self, fetches: &[Fetch], patience: Duration) {
+        let all =
+            self.until(|reader, now| reader.has_caught_up(now.instant, fetches, patience).then_some(()));
+        _ = tokio::time::timeout(patience, all).await;
+    }
+
     /// Asks the leaders where these slots end.
     pub fn ask_ends(&self, fetches: &[Fetch]) -> EndsTicket {
         self.driver.with(|it, _| it.reader.ask_ends(fetches))

@@ -6,6 +6,8 @@ use kafka_protocol::ResponseError;
 use tidelog_protocol::{PartitionId, RangeMap, Slots, Stream, StreamId};
 
 use crate::error::{Error, Result};
+use crate::records::Bounds;
+use crate::settings;
 
 /// A topic's id, and the number of one of its slots.
 pub(crate) type Slot = (StreamId, u32);
@@ -19,6 +21,12 @@ pub(crate) struct Topic {
     pub routes: Arc<RangeMap<Option<PartitionId>>>,
     /// The epoch of those routes.
     pub epoch: u64,
+}
+
+impl Topic {
+    pub fn bounds(&self) -> Bounds {
+        settings::bounds(&self.stream.settings)
+    }
 }
 
 impl TryFrom<Stream> for Topic {

@@ -1,7 +1,7 @@
-//! ListOffsets: where a slot begins and ends, and what it had got to at some time.
+//! ListOffsets: where a slot begins and ends, and its first record from some time on.
 
 use futures_util::{StreamExt, stream};
-use kafka_protocol::ResponseError::{UnknownTopicOrPartition, UnsupportedVersion};
+use kafka_protocol::ResponseError::{self, UnknownTopicOrPartition, UnsupportedVersion};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::error::{Result, for_consumer};
 use crate::fetch::epochs;
 use crate::lock;
+use crate::requests::repeated;
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
@@ -41,10 +42,16 @@ async fn search(
     ListOffsetsTopic { name, partitions, .. }: &ListOffsetsTopic,
 ) -> Result<(i32, Vec<Result<Found>>)> {
     let topic = cx.session.topic(name).await?;
-    if partitions.len() > topic.slots.count() as usize {
-        return Err(UnknownTopicOrPartition.into());
-    }
-    let asked: Vec<_> = partitions.iter().map(|it| place(it, topic.slots)).collect();
+    let twice = repeated(partitions.iter().map(|it| it.partition_index));
+    let vet = |it: &ListOffsetsPartition| match twice.contains(&it.partition_index) {
+        true => Err(ResponseError::InvalidRequest.into()),
+        // The client knows of a later topic of this name than this node does.
+        false if it.current_leader_epoch > epochs::of(topic.stream.id) => {
+            Err(ResponseError::FencedLeaderEpoch.into())
+        }
+        false => place(it, topic.slots),
+    };
+    let asked: Vec<_> = partitions.iter().map(vet).collect();
     let places: Vec<_> = asked.iter().flatten().copied().collect();
     places.iter().for_each(|(slot, _)| lock(&cx.connection.fetch.positions).on_search(name, *slot));
     let mut found = cx.connection.fetch.searches.find(&cx.session, &topic, &places).await?.into_iter();
@@ -52,7 +59,6 @@ async fn search(
     Ok((epochs::of(topic.stream.id), found.collect()))
 }
 
-/// A time is one at which records were saved. Their producers' timestamps are in no order, and nothing indexes them.
 fn place(asked: &ListOffsetsPartition, slots: Slots) -> Result<(u32, Mark)> {
     let slot = u32::try_from(asked.partition_index).ok().filter(|slot| *slot < slots.count());
     let mark = match asked.timestamp {
@@ -69,8 +75,8 @@ fn describe(asked: &ListOffsetsPartition, found: Result<Found>, epoch: i32) -> L
     let nothing = ListOffsetsPartitionResponse::default().with_partition_index(asked.partition_index);
     match (asked.timestamp, found) {
         (_, Err(error)) => nothing.with_error_code(for_consumer(&error).code()),
-        (0.., Ok(Found { saved_at: None, .. })) => nothing,
-        (0.., Ok(Found { offset, saved_at: Some(time) })) => {
+        (0.., Ok(Found { timestamp: None, .. })) => nothing,
+        (0.., Ok(Found { offset, timestamp: Some(time) })) => {
             nothing.with_offset(offset as i64).with_leader_epoch(epoch).with_timestamp(time.0 as i64)
         }
         (_, Ok(Found { offset, .. })) => nothing.with_offset(offset as i64).with_leader_epoch(epoch),

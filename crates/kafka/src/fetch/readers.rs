@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::ops::Deref;
-use std::sync::{Arc, Mutex, Once, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, Once, Weak};
 use std::time::Instant;
 
 use kafka_protocol::ResponseError;
 use tidelog_client::{Client, ReaderMemory, SlotReader};
-use tidelog_protocol::StreamId;
 use tidelog_protocol::timing::{IDLE_TIMEOUT, RECENT, REQUEST_TIMEOUT};
+use tidelog_protocol::{FastMap, StreamId};
 
 use crate::error::Result;
 use crate::lock;
@@ -81,8 +81,19 @@ pub(crate) struct OpenReader {
     reader: SlotReader,
     /// Which slots have been paid for, and with what.
     paid: Mutex<(Vec<bool>, Vec<Space>)>,
-    /// When an answer last had records of it.
-    served_at: Mutex<Option<Instant>>,
+    served: Mutex<Served>,
+}
+
+/// An answer has room for only so much, and for only one record that is over its limits. So topics take turns to be first in
+/// it, and so do a topic's slots.
+#[derive(Default)]
+pub(crate) struct Served {
+    /// When the first of its slots that had records was last given some.
+    pub at: Option<Instant>,
+    /// When each slot was.
+    pub slots: FastMap<u32, Instant>,
+    /// A fetch has since waited beyond its time for records that the leaders said were there, and got none.
+    pub has_waited_in_vain: bool,
 }
 
 impl ReaderRooms {
@@ -191,7 +202,7 @@ impl ReaderSupply {
                 .client
                 .slot_reader(&topic.stream, self.rooms.memory.part(LEAST_BYTES + more_bytes))?,
             paid: Mutex::new((vec![false; topic.slots.count() as usize], spaces)),
-            served_at: Mutex::default(),
+            served: Mutex::default(),
         })
     }
 }
@@ -251,12 +262,8 @@ impl LastTurn {
 }
 
 impl OpenReader {
-    pub fn served_at(&self) -> Option<Instant> {
-        *lock(&self.served_at)
-    }
-
-    pub fn on_served(&self) {
-        *lock(&self.served_at) = Some(Instant::now());
+    pub fn served(&self) -> MutexGuard<'_, Served> {
+        lock(&self.served)
     }
 
     fn pay_for(&self, slots: impl Iterator<Item = usize> + Clone, supply: &ReaderSupply) -> Result<()> {

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use kafka_protocol::ResponseError::{self, UnknownTopicOrPartition};
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
@@ -14,7 +14,7 @@ use kafka_protocol::messages::{FetchRequest, FetchResponse, TopicName};
 use tidelog_client::{Fetch, FetchError, Fetched, headroom};
 use tidelog_protocol::timing::{BACKOFF, RECENT, RETRY};
 use tidelog_protocol::{FastSet, Slots, StreamId};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::brokers::departures::should_refuse_fetch;
 use crate::context::Context;
@@ -22,12 +22,16 @@ use crate::error::{Error, for_consumer};
 use crate::fetch::epoch_checks;
 use crate::fetch::epochs;
 use crate::fetch::readers::OpenReader;
+use crate::records::Limit;
 use crate::room::SMALL_BYTES;
 use crate::topic::Topic;
 use crate::{PATIENCE, lock, records};
 
 /// Clients ask for 50 MiB, and take less without complaint.
 const MAX_ANSWER_BYTES: usize = 4 << 20;
+
+/// For each topic, where each slot ends, if that is known.
+type Ends = Vec<Vec<Option<u64>>>;
 
 /// What is asked of one topic.
 struct Wanted {
@@ -39,7 +43,8 @@ struct Wanted {
 }
 
 pub(crate) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse {
-    if request.session_id != 0 {
+    // These two epochs say that the request names all its slots, whatever session it also asks to end.
+    if !matches!(request.session_epoch, -1 | 0) {
         return FetchResponse::default().with_error_code(ResponseError::FetchSessionIdNotFound.code());
     }
     let deadline = Instant::now() + Duration::from_millis(size(request.max_wait_ms) as u64).min(PATIENCE);
@@ -50,8 +55,7 @@ pub(crate) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
     named.sort_by_cached_key(|(topic, ..)| cx.connection.fetch.readers.last_turn(topic.as_ref().ok()?));
     let mut topics: Vec<_> =
         named.into_iter().map(|(topic, name, partitions)| Wanted::new(cx, topic, name, partitions)).collect();
-    // An answer has room for only so much, and a backlog in one topic must not keep the others out.
-    topics.sort_by_cached_key(|topic| topic.reader.as_ref().map(|reader| reader.served_at()));
+    topics.sort_by_cached_key(|topic| topic.reader.as_ref().map(|reader| reader.served().at));
     if let Some(topic) =
         topics.iter_mut().find(|it| !it.fetches.is_empty()).filter(|_| should_refuse_fetch(cx))
     {
@@ -73,6 +77,7 @@ pub(crate) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
     if may_wait {
         _ = timeout_at(deadline, wait_for_any(&topics)).await;
     }
+    let idle_ends = wait_for_saved_records(&topics, is_all_served, may_wait).await;
     let (mut found, bytes) = loop {
         let (found, bytes) = take(&topics, max_bytes).await;
         let has_failed = found.iter().flatten().any(Result::is_err);
@@ -100,11 +105,18 @@ pub(crate) async fn fetch(cx: &Context, request: FetchRequest) -> FetchResponse 
             found = take(&topics, bytes).await.0;
         }
     }
-    let is_idle = may_wait && found.iter().flatten().all(|it| it.as_ref().is_ok_and(Fetched::is_empty));
-    let ends = confirm_ends(&topics, is_idle).await;
-    let answers =
-        topics.into_iter().zip(found).zip(ends).map(|((topic, found), ends)| topic.answer(cx, found, ends));
-    let answers: Vec<_> = answers.collect();
+    let is_empty = found.iter().flatten().flatten().all(|it| it.next_offset().is_none());
+    let ends = match idle_ends.filter(|_| is_empty) {
+        Some(ends) => ends,
+        None => confirm_ends(&topics, false).await,
+    };
+    let mut limit = Limit { bytes: max_bytes, is_first: true };
+    let answers = (topics.into_iter().zip(found).zip(ends))
+        .map(|((topic, found), ends)| topic.answer(cx, found, ends, &mut limit));
+    let mut answers: Vec<_> = answers.collect();
+    // Only a consumer that reads committed records is given this list, which is always empty.
+    let slots = answers.iter_mut().flat_map(|topic| &mut topic.partitions);
+    slots.for_each(|slot| slot.aborted_transactions = (request.isolation_level != 0).then(Vec::new));
     // KafkaJS heeds only an answer's first error.
     let mut slots = answers.iter().flat_map(|topic| topic.partitions.iter().map(move |slot| (topic, slot)));
     if let Some((topic, slot)) = slots.find(|(_, slot)| slot.error_code != 0)
@@ -130,9 +142,29 @@ async fn wait_for_any(topics: &[Wanted]) {
     waits.collect::<FuturesUnordered<_>>().next().await;
 }
 
+/// A fetch's `max_wait_ms` and `min_bytes` are about records that have yet to be written. Those that are there must be given
+/// regardless, though they may have to come from another node first. Gives the ends, if it has had to ask for them.
+async fn wait_for_saved_records(topics: &[Wanted], is_all_served: bool, may_wait: bool) -> Option<Ends> {
+    let open = || topics.iter().filter_map(|topic| Some((topic.reader.as_ref()?, &topic.fetches)));
+    join_all(open().map(|(reader, fetches)| reader.catch_up(fetches, BACKOFF))).await;
+    if open().any(|(reader, fetches)| reader.wait(fetches).now_or_never().is_some()) {
+        return None;
+    }
+    let ends = confirm_ends(topics, may_wait).await;
+    let owing = topics.iter().zip(&ends).filter_map(|(Wanted { reader, fetches, .. }, ends)| {
+        let owes = fetches.iter().zip(ends).any(|(fetch, end)| *end > Some(fetch.offset));
+        reader.as_ref().filter(|it| owes && is_all_served && !it.served().has_waited_in_vain)
+    });
+    let owing = Vec::from_iter(owing);
+    if !owing.is_empty() && timeout(RECENT, wait_for_any(topics)).await.is_err() {
+        owing.iter().for_each(|reader| reader.served().has_waited_in_vain = true);
+    }
+    Some(ends)
+}
+
 /// Where each topic's slots end, if their leaders say so in time. A consumer takes an end as a promise that nothing lies
 /// beyond it, and Streams that nothing there is older than the answer's records. So they are asked for after those.
-async fn confirm_ends(topics: &[Wanted], is_idle: bool) -> Vec<Vec<Option<u64>>> {
+async fn confirm_ends(topics: &[Wanted], is_idle: bool) -> Ends {
     let asked: Vec<_> = topics
         .iter()
         .map(|Wanted { reader, fetches, .. }| reader.as_ref().map(|it| (it, fetches, it.ask_ends(fetches))))
@@ -202,6 +234,9 @@ impl Wanted {
             }
         }
         let (reader, stream) = opened.ok().map(|(reader, topic)| (reader, topic.stream.id)).unzip();
+        if let Some(served) = reader.as_ref().map(|it| it.served()) {
+            fetches.sort_by_cached_key(|fetch| served.slots.get(&fetch.slot).copied());
+        }
         Self { name, stream, reader, fetches, refused }
     }
 
@@ -210,27 +245,39 @@ impl Wanted {
         cx: &Context,
         found: Vec<Result<Fetched, FetchError>>,
         ends: Vec<Option<u64>>,
+        limit: &mut Limit,
     ) -> FetchableTopicResponse {
         let Self { name, stream, reader, fetches, refused } = self;
         let (mut positions, room) =
             (lock(&cx.connection.fetch.positions), cx.session.readers.room_for_positions());
-        for (fetch, found) in fetches.iter().zip(&found) {
+        let (epoch, now) = (stream.map_or(epochs::NONE, epochs::of), std::time::Instant::now());
+        let (mut served, mut is_any_left_out) = (reader.as_ref().map(|it| it.served()), false);
+        let mut slots = Vec::with_capacity(fetches.len() + refused.len());
+        for ((fetch, found), end) in fetches.iter().zip(found).zip(ends) {
             if found.as_ref().is_err_and(|it| *it == FetchError::MayHaveMissed) {
                 stream.inspect(|stream| cx.session.on_stopped_consumer(*stream, &name, fetch));
             }
-            let next = found.as_ref().ok().and_then(Fetched::next_offset).unwrap_or(fetch.offset);
-            stream.inspect(|stream| positions.note(&name, *stream, fetch.slot, fetch.offset..=next, room));
+            let has_news = found.as_ref().is_ok_and(|it| it.next_offset().is_some());
+            let (slot, next) = describe(
+                fetch,
+                found,
+                end,
+                (epoch, Limit { bytes: limit.bytes.min(fetch.max_bytes), ..*limit }),
+            );
+            let offsets = fetch.offset..=next.unwrap_or(fetch.offset);
+            stream.inspect(|stream| positions.note(&name, *stream, fetch.slot, offsets, room));
+            is_any_left_out |= has_news && next.is_none();
+            if let Some(served) = served.as_mut().filter(|_| next.is_some()) {
+                let bytes = slot.records.as_ref().map_or(0, |it| it.len());
+                *limit = Limit { bytes: limit.bytes.saturating_sub(bytes), is_first: false };
+                served.slots.insert(fetch.slot, now);
+                served.at = if is_any_left_out { served.at } else { Some(now) };
+                served.has_waited_in_vain = false;
+            }
+            slots.push(slot);
         }
-        if let Some(reader) = reader.filter(|_| found.iter().flatten().any(|it| !it.is_empty())) {
-            reader.on_served();
-        }
-        let epoch = stream.map_or(epochs::NONE, epochs::of);
-        let slots = fetches
-            .iter()
-            .zip(found)
-            .zip(ends)
-            .map(|((fetch, found), end)| describe(fetch, found, end, epoch));
-        FetchableTopicResponse::default().with_topic(name).with_partitions(slots.chain(refused).collect())
+        slots.extend(refused);
+        FetchableTopicResponse::default().with_topic(name).with_partitions(slots)
     }
 }
 
@@ -245,32 +292,35 @@ fn check(partition: &FetchPartition, slots: Slots) -> Result<Fetch, ResponseErro
     })
 }
 
+/// With the offset that follows the answer, unless that is empty.
 fn describe(
     fetch: &Fetch,
     found: Result<Fetched, FetchError>,
     end: Option<u64>,
-    epoch: i32,
-) -> PartitionData {
+    (epoch, limit): (i32, Limit),
+) -> (PartitionData, Option<u64>) {
     let slot = fetch.slot as i32;
-    match found {
-        Ok(_) if end.is_some_and(|end| end < fetch.offset) => refusal(slot, ResponseError::OffsetOutOfRange),
+    let error = match found {
+        Ok(_) if end.is_some_and(|end| end < fetch.offset) => ResponseError::OffsetOutOfRange,
         Ok(fetched) => {
             let end = end.map_or(-1, |end| end as i64);
-            let batch = fetched.gap_end.map_or_else(
-                || records::encode(fetched.iter(), fetched.bytes(), epoch),
-                |next| records::encode_gap(next, epoch),
+            let (batch, next) = fetched.gap_end.map_or_else(
+                || records::encode(fetched.iter(), fetched.bytes(), epoch, limit),
+                |next| records::encode_gap(next, epoch, limit),
             );
-            PartitionData::default()
+            let data = PartitionData::default()
                 .with_partition_index(slot)
                 .with_high_watermark(end)
                 .with_last_stable_offset(end)
-                .with_records(Some(batch.into()))
+                .with_records(Some(batch.into()));
+            return (data, next);
         }
-        Err(FetchError::OutOfRange) => refusal(slot, ResponseError::OffsetOutOfRange),
+        Err(FetchError::OutOfRange) => ResponseError::OffsetOutOfRange,
         // Clients show this to their application, and stay where they are.
-        Err(FetchError::MayHaveMissed) => refusal(slot, ResponseError::PolicyViolation),
-        Err(FetchError::Failed(error)) => refusal(slot, for_consumer(&error.into())),
-    }
+        Err(FetchError::MayHaveMissed) => ResponseError::PolicyViolation,
+        Err(FetchError::Failed(error)) => for_consumer(&error.into()),
+    };
+    (refusal(slot, error), None)
 }
 
 fn refusal(slot: i32, error: ResponseError) -> PartitionData {

@@ -75,7 +75,7 @@ impl Searches {
                     }
                     found
                 }
-                Ok(None) => Ok(Found { offset: 0, saved_at: None }),
+                Ok(None) => Ok(Found { offset: 0, timestamp: None }),
                 Err(error) => Err(error),
             });
         }
@@ -173,7 +173,7 @@ fn key(stream: StreamId, slot: u32, mark: Mark) -> Key {
 fn needs_end(mark: Mark, found: Found, is_resumed: bool) -> bool {
     match mark {
         Mark::Earliest => found.offset >= Jump::LEAST,
-        _ => is_resumed && found.saved_at.is_none(),
+        _ => is_resumed && found.timestamp.is_none(),
     }
 }
 

@@ -1,5 +1,7 @@
 //! Listing, describing and deleting groups.
 
+use std::collections::BTreeSet;
+
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
 use kafka_protocol::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
@@ -46,7 +48,7 @@ pub(crate) async fn begin_list(arrival: Arrival) -> anyhow::Result<Pending> {
 
 async fn list(cx: &Context, request: ListGroupsRequest) -> ListGroupsResponse {
     let passes = |filter: &[StrBytes], value| {
-        filter.is_empty() || filter.iter().any(|it| it.eq_ignore_ascii_case(value))
+        filter.is_empty() || filter.iter().any(|it| it.trim().eq_ignore_ascii_case(value))
     };
     let response = ListGroupsResponse::default();
     if !passes(&request.types_filter, GROUP_TYPE) {
@@ -81,8 +83,9 @@ pub(crate) async fn describe(cx: &Context, request: DescribeGroupsRequest) -> De
                     .with_protocol_data(if is_stable { summary.protocol.into() } else { StrBytes::new() })
                     .with_members(members.into_iter().map(|it| describe_member(it, is_stable)).collect())
             }
-            Err(ResponseError::GroupIdNotFound) if cx.version < 6 => {
-                DescribedGroup::default().with_group_state("Dead".into())
+            Err(error @ ResponseError::GroupIdNotFound) => {
+                let code = if cx.version < 6 { 0 } else { error.code() };
+                DescribedGroup::default().with_group_state("Dead".into()).with_error_code(code)
             }
             other => DescribedGroup::default().with_error_code(code(&other)),
         };
@@ -106,7 +109,7 @@ fn describe_member(member: MemberDescription, is_stable: bool) -> DescribedGroup
 
 pub(crate) async fn delete(cx: &Context, request: DeleteGroupsRequest) -> DeleteGroupsResponse {
     let mut response = DeleteGroupsResponse::default();
-    for name in request.groups_names {
+    for name in BTreeSet::from_iter(request.groups_names) {
         let deleted = ask(cx, &name, Action::Delete(Nonce(rand::random()))).await;
         response
             .results

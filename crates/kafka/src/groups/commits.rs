@@ -180,7 +180,8 @@ fn add(
         let is_behind = partition.committed_leader_epoch > epochs::of(stream.id);
         return if is_behind { Err(ResponseError::UnknownTopicOrPartition) } else { answer };
     }
-    if metadata.len() > MAX_METADATA_BYTES {
+    // Kafka counts Java's characters.
+    if metadata.encode_utf16().count() > MAX_METADATA_BYTES {
         return Err(ResponseError::OffsetMetadataTooLarge);
     }
     let topic =

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Buf;
+use futures_util::{StreamExt, stream};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::offset_delete_response::{
     OffsetDeleteResponsePartition, OffsetDeleteResponseTopic,
@@ -24,6 +25,9 @@ use super::{Result, ask, code, trouble};
 use crate::context::Context;
 use crate::fetch::epochs;
 use crate::lock;
+
+const DENIED: ResponseError = ResponseError::TopicAuthorizationFailed;
+const LOOKUPS_AT_ONCE: usize = 16;
 
 /// Topics and their partitions, as a client names them. `None` asks for all that have offsets.
 type Wanted = Option<Vec<(TopicName, Vec<i32>)>>;
@@ -59,8 +63,12 @@ async fn fetch_group(cx: &Context, group: &str, wanted: Wanted) -> OffsetFetchRe
             .map(|(name, topic)| (name.clone(), topic.slots.keys().map(|it| *it as i32).collect()));
         all.map(|(name, partitions)| (TopicName(name.into()), partitions)).collect()
     });
+    // A caller who is told of no offset would start afresh, so it must hear if it may not know.
+    let lacking = wanted.iter().filter(|(name, _)| error_code == 0 && !offsets.contains_key(name.as_str()));
+    let denied = Box::pin(denied_among(cx, lacking.map(|(name, _)| name.clone()).collect())).await;
     let (mut answered, has_epochs) = (BTreeSet::new(), !lock(&cx.connection.groups).wants_no_epochs);
     let topics = wanted.iter().map(|(name, partitions)| {
+        let error_code = if denied.contains(name) { DENIED.code() } else { error_code };
         let partitions = partitions.iter().filter(|index| answered.insert((name, **index))).map(|&index| {
             let topic = offsets.get(name.as_str());
             let stored = topic.and_then(|topic| topic.slots.get(&index.try_into().ok()?));
@@ -80,6 +88,17 @@ async fn fetch_group(cx: &Context, group: &str, wanted: Wanted) -> OffsetFetchRe
         OffsetFetchResponseTopics::default().with_name(name.clone()).with_partitions(partitions.collect())
     });
     OffsetFetchResponseGroup::default().with_error_code(error_code).with_topics(topics.collect())
+}
+
+async fn denied_among(cx: &Context, topics: BTreeSet<TopicName>) -> BTreeSet<TopicName> {
+    let check =
+        |name: TopicName| async move { (cx.topic(&name).await.err() == Some(DENIED)).then_some(name) };
+    stream::iter(topics)
+        .map(check)
+        .buffer_unordered(LOOKUPS_AT_ONCE)
+        .filter_map(std::future::ready)
+        .collect()
+        .await
 }
 
 /// The coordinator forgets a deleted topic's offsets only after a moment. Meanwhile a consumer of its namesake would
@@ -136,9 +155,13 @@ pub(crate) async fn delete(cx: &Context, request: OffsetDeleteRequest) -> Offset
         let indexes: Vec<_> = topic.partitions.iter().map(|it| it.partition_index).collect();
         let allowed = match cx.topic(&topic.name).await {
             Ok(_) if subscribed.contains(&topic.name.0) => Err(ResponseError::GroupSubscribedToTopic),
-            found => found.map(|_| doomed.push((topic.name.clone(), indexes.clone()))),
+            found => found
+                .map(|it| it.slots.count())
+                .inspect(|_| doomed.push((topic.name.clone(), indexes.clone()))),
         };
         let partition = |index| {
+            let is_unknown = allowed.is_ok_and(|count| index as u32 >= count);
+            let allowed = if is_unknown { Err(ResponseError::UnknownTopicOrPartition) } else { allowed };
             OffsetDeleteResponsePartition::default()
                 .with_partition_index(index)
                 .with_error_code(code(&allowed))

@@ -15,6 +15,21 @@ const PRODUCER_AT: usize = HEADER_BYTES - 18;
 /// A transaction's records, or the marker that ends one.
 const TRANSACTIONAL: i16 = 3 << 4;
 
+/// What a topic allows of a batch.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Bounds {
+    /// Of the batch as it was sent, so after compression.
+    pub bytes: usize,
+    /// Of its records' timestamps.
+    pub earliest: i64,
+    pub latest: i64,
+}
+
+impl Bounds {
+    /// A record has no place for a time before 1970.
+    pub const NONE: Self = Self { bytes: usize::MAX, earliest: 0, latest: i64::MAX };
+}
+
 /// A batch whose checksum is good.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Batch<'a> {
@@ -26,6 +41,9 @@ pub(crate) struct Batch<'a> {
     pub count: i32,
     pub(super) codec: i16,
     pub(super) records: &'a [u8],
+    /// A piece has those of the whole.
+    pub(super) sent_bytes: usize,
+    pub(super) bounds: Bounds,
 }
 
 impl<'a> Batch<'a> {
@@ -61,7 +79,14 @@ impl<'a> Batch<'a> {
             count,
             codec: attributes & CODEC,
             records,
+            sent_bytes: bytes.len(),
+            bounds: Bounds::NONE,
         })
+    }
+
+    /// Has [`for_each`](Self::for_each) refuse it unless it is within these, as it refuses any other bad record.
+    pub fn within(self, bounds: Bounds) -> Self {
+        Self { bounds, ..self }
     }
 
     /// By its header alone.
@@ -74,13 +99,16 @@ impl<'a> Batch<'a> {
         &self,
         mut take: impl FnMut(Record<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
+        if self.sent_bytes > self.bounds.bytes {
+            return Err(ResponseError::MessageTooLarge.into());
+        }
         let records = decompress(self.codec, self.records)?;
         let (mut rest, mut headers) = (&*records, HeaderBuf::default());
         for _ in 0..self.count {
             let record = field(&mut rest).flatten().and_then(|bytes| self.record(bytes, &mut headers));
             let (record, timestamp) = record.ok_or(InvalidRecord)?;
-            // Minus one is Kafka's "none". A record has no place for a time before 1970.
-            if timestamp < -1 {
+            // Minus one is Kafka's "none".
+            if timestamp != -1 && !(self.bounds.earliest..=self.bounds.latest).contains(&timestamp) {
                 return Err(ResponseError::InvalidTimestamp.into());
             }
             take(record)?;

@@ -11,40 +11,63 @@ const MAX_DISTANCE_MS: u64 = 250 * 365 * 24 * 3_600_000;
 /// Their headers are not counted in an answer's room. The consumer asks again for any records that are left.
 const MAX_BATCHES: usize = 64;
 
-/// Records whose slot offsets are consecutive, or nothing if there are none. They are one batch, unless their times are far apart.
+/// How much of one slot an answer may hold.
+#[derive(Clone, Copy)]
+pub(crate) struct Limit {
+    pub bytes: usize,
+    /// The answer is still empty, so it takes one record of any size. Otherwise its consumer could never go on.
+    pub is_first: bool,
+}
+
+/// As many of these records as fit, and the slot offset that follows them. Their slot offsets must be consecutive.
+/// They are one batch, unless their times are far apart.
 pub(crate) fn encode<'a>(
     records: impl Iterator<Item = SavedRecord<'a>>,
     capacity: usize,
     epoch: i32,
-) -> Vec<u8> {
-    let (mut records, mut batches) = (records.peekable(), Vec::new());
+    limit: Limit,
+) -> (Vec<u8>, Option<u64>) {
+    let (mut records, mut batches, mut next) = (records.peekable(), Vec::new(), None);
     for _ in 0..MAX_BATCHES {
         let Some(first) = records.peek() else { break };
         let base_offset = first.record.slot_offset.expect("a topic's records are stamped");
         let (base_timestamp, start) = (timestamp(first), batches.len());
         let (mut count, mut max_timestamp) = (0, base_timestamp);
-        batches.reserve((HEADER_BYTES + capacity).saturating_sub(start));
+        batches.reserve((HEADER_BYTES + capacity).min(limit.bytes).saturating_sub(start));
         batches.resize(start + HEADER_BYTES, 0);
-        while let Some(saved) =
-            records.next_if(|it| timestamp(it).abs_diff(base_timestamp) <= MAX_DISTANCE_MS)
-        {
-            let deltas = (timestamp(&saved) - base_timestamp, count.into());
+        while let Some(saved) = records.peek() {
+            let deltas = (timestamp(saved) - base_timestamp, count.into());
             let mut length = Length(0);
             write(&saved.record, deltas, &mut length);
+            let mut end = Length(batches.len() + length.0);
+            end.number(length.0 as i64);
+            let fits = end.0 <= limit.bytes || limit.is_first && next.is_none();
+            if !fits || deltas.0.unsigned_abs() > MAX_DISTANCE_MS {
+                break;
+            }
             batches.number(length.0 as i64);
             write(&saved.record, deltas, &mut batches);
-            (count, max_timestamp) = (count + 1, max_timestamp.max(timestamp(&saved)));
+            (count, max_timestamp) = (count + 1, max_timestamp.max(timestamp(saved)));
+            next = Some(base_offset + count as u64);
+            records.next();
+        }
+        if count == 0 {
+            batches.truncate(start);
+            break;
         }
         finish(&mut batches[start..], (base_offset, count), (base_timestamp, max_timestamp), epoch);
     }
-    batches
+    (batches, next)
 }
 
-/// A batch without records, as compaction leaves them, which moves a consumer on to `next`.
-pub(crate) fn encode_gap(next: u64, epoch: i32) -> Vec<u8> {
+/// The same for a batch without records, as compaction leaves them, which moves a consumer on to `next`.
+pub(crate) fn encode_gap(next: u64, epoch: i32, limit: Limit) -> (Vec<u8>, Option<u64>) {
+    if limit.bytes < HEADER_BYTES && !limit.is_first {
+        return (Vec::new(), None);
+    }
     let mut batch = vec![0; HEADER_BYTES];
     finish(&mut batch, (next - 1, 0), (-1, -1), epoch);
-    batch
+    (batch, Some(next))
 }
 
 /// Fills in the header.

@@ -12,7 +12,7 @@ use proptest::sample::Index;
 use tidelog_protocol::{HeaderBuf, KeyHash, Record, SavedRecord, Timestamp};
 
 use super::compression::{MAX_BLOCKS, MAX_BYTES, decompress};
-use super::{Batch, CHECKSUM_END, HEADER_BYTES, LENGTH_END, encode};
+use super::{Batch, CHECKSUM_END, HEADER_BYTES, LENGTH_END, Limit, encode};
 
 type Field = Option<Vec<u8>>;
 
@@ -52,7 +52,7 @@ fn batch_of(samples: &[Sample]) -> Vec<u8> {
         };
         SavedRecord { offset: 0, saved_at: Timestamp(0), record }
     });
-    encode(records, 0, -1)
+    encode(records, 0, -1, Limit { bytes: usize::MAX, is_first: true }).0
 }
 
 fn samples_in(batch: &[u8]) -> Result<Vec<Sample>, ResponseError> {

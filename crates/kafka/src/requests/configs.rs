@@ -5,20 +5,23 @@ use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::describe_configs_response::{
     DescribeConfigsResourceResult, DescribeConfigsResult,
 };
-use kafka_protocol::messages::incremental_alter_configs_request::AlterConfigsResource;
+use kafka_protocol::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
 use kafka_protocol::messages::incremental_alter_configs_response::AlterConfigsResourceResponse;
 use kafka_protocol::messages::{
     DescribeConfigsRequest, DescribeConfigsResponse, IncrementalAlterConfigsRequest,
     IncrementalAlterConfigsResponse,
 };
 
+use super::{named_twice, repeated};
 use crate::context::Context;
 use crate::error::{Error, Result};
-use crate::settings::{DESCRIPTION_BYTES, Setting, Settings};
+use crate::settings::{Change, DESCRIPTION_BYTES, Setting, Settings};
 
 const TOPIC: i8 = 2;
 const SET: i8 = 0;
 const DELETE: i8 = 1;
+const APPEND: i8 = 2;
+const SUBTRACT: i8 = 3;
 
 pub(super) async fn describe(cx: &Context, request: DescribeConfigsRequest) -> DescribeConfigsResponse {
     cx.reserve(&cx.session.rooms.answers, request.resources.len() * DESCRIPTION_BYTES).await;
@@ -43,11 +46,13 @@ async fn describe_one(
     }
     let names = resource.configuration_keys.as_deref().unwrap_or_default();
     let is_wanted = |setting: &Setting| names.is_empty() || names.iter().any(|name| name == setting.name);
-    let describe = |Setting { name, value, source }| {
+    let describe = |Setting { name, value, source, kind }| {
         DescribeConfigsResourceResult::default()
             .with_name(name.into())
             .with_value(Some(value.into()))
             .with_config_source(source)
+            .with_config_type(kind)
+            .with_documentation(None)
     };
     Ok(settings(cx, &resource.resource_name).await?.describe().filter(is_wanted).map(describe).collect())
 }
@@ -57,9 +62,14 @@ pub(super) async fn alter(
     request: IncrementalAlterConfigsRequest,
 ) -> IncrementalAlterConfigsResponse {
     let mut response = IncrementalAlterConfigsResponse::default();
+    let twice = repeated(request.resources.iter().map(|it| it.resource_name.clone()));
     for resource in request.resources {
         let result = AlterConfigsResourceResponse::default().with_resource_type(resource.resource_type);
-        let result = match alter_one(cx, &resource, request.validate_only).await {
+        let outcome = match twice.contains(&resource.resource_name) {
+            true => Err(named_twice()),
+            false => alter_one(cx, &resource, request.validate_only).await,
+        };
+        let result = match outcome {
             Ok(()) => result.with_error_message(None),
             Err(error) => result.with_error_code(error.kind.code()).with_error_message(error.message),
         };
@@ -70,24 +80,38 @@ pub(super) async fn alter(
 
 async fn alter_one(cx: &Context, resource: &AlterConfigsResource, is_trial: bool) -> Result<()> {
     let AlterConfigsResource { resource_type, resource_name: name, configs, .. } = resource;
-    if *resource_type != TOPIC || configs.iter().any(|it| !matches!(it.config_operation, SET | DELETE)) {
-        return Err(Error::new(
-            InvalidRequest,
-            "only a topic's configs can be changed, and only set or deleted",
-        ));
+    if *resource_type != TOPIC {
+        return Err(Error::new(InvalidRequest, "only a topic's configs can be changed"));
     }
+    if !repeated(configs.iter().map(|it| &it.name)).is_empty() {
+        return Err(named_twice());
+    }
+    let changes = configs.iter().map(change).collect::<Result<Vec<_>>>()?;
     if cx.is_late {
         return Err(NotController.into());
     }
     let Settings { stream, slots } = settings(cx, name).await?;
     let edit = |stream| {
         let mut settings = Settings { stream, slots };
-        settings.change(
-            configs.iter().map(|it| (&*it.name, it.value.as_deref().filter(|_| it.config_operation == SET))),
-        )?;
+        settings.change(changes.iter().copied())?;
         Ok(settings.stream)
     };
-    if is_trial { edit(stream).map(drop) } else { cx.session.admin.amend_stream(name, edit).await }
+    if is_trial {
+        return edit(stream).map(drop);
+    }
+    // The caller's next batch must meet the new limits.
+    cx.session.admin.amend_stream(name, edit).await.inspect(|()| cx.session.forget(name))
+}
+
+fn change(config: &AlterableConfig) -> Result<(&str, Change<'_>)> {
+    let change = match (config.config_operation, config.value.as_deref()) {
+        (DELETE, _) => Change::Delete,
+        (SET, Some(value)) => Change::Set(value),
+        (APPEND, Some(value)) => Change::Append(value),
+        (SUBTRACT, Some(value)) => Change::Subtract(value),
+        _ => return Err(Error::new(InvalidRequest, "a change lacks a value, or is of an unknown kind")),
+    };
+    Ok((&config.name, change))
 }
 
 async fn settings(cx: &Context, name: &str) -> Result<Settings> {

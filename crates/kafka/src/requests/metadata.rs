@@ -28,6 +28,9 @@ use crate::topic::Topic;
 /// What a slot takes in the answer, before and after that is encoded.
 const SLOT_BYTES: usize = 200;
 const LOOKUPS_AT_ONCE: usize = 16;
+/// What DescribeCluster can ask for.
+const BROKERS: i8 = 1;
+const CONTROLLERS: i8 = 2;
 
 /// A topic, or the answer that says why there is none.
 type Found = Result<Topic, MetadataResponseTopic>;
@@ -92,7 +95,16 @@ pub(super) async fn metadata(cx: &Context, request: MetadataRequest) -> Metadata
         )
 }
 
-pub(super) async fn describe_cluster(cx: &Context, _: DescribeClusterRequest) -> DescribeClusterResponse {
+pub(super) async fn describe_cluster(
+    cx: &Context,
+    request: DescribeClusterRequest,
+) -> DescribeClusterResponse {
+    let refuse = |error: ResponseError| DescribeClusterResponse::default().with_error_code(error.code());
+    match request.endpoint_type {
+        BROKERS => {}
+        CONTROLLERS => return refuse(ResponseError::MismatchedEndpointType),
+        _ => return refuse(ResponseError::UnsupportedEndpointType),
+    }
     let cluster = cx.cluster().await;
     let broker = |Broker { id, host, port, rack }| {
         DescribeClusterBroker::default().with_broker_id(id).with_host(host).with_port(port).with_rack(rack)
@@ -126,11 +138,12 @@ async fn find(cx: &Context, cluster: &Cluster, wanted: Vec<MetadataRequestTopic>
     let mut found: Vec<_> =
         stream::iter(names).map(|name| by_name(cx, name)).buffered(LOOKUPS_AT_ONCE).collect().await;
     if !ids.is_empty() {
+        let no_name = (cx.version < 12).then(TopicName::default);
         found.extend(
             all(cx).await.into_iter().filter(|it| ids.remove(&cluster.topic_id(it.stream.id))).map(Ok),
         );
         found.extend(
-            ids.into_iter().map(|id| Err(refusal(TopicName::default(), id, ResponseError::UnknownTopicId))),
+            ids.into_iter().map(|id| Err(refusal(no_name.clone(), id, ResponseError::UnknownTopicId))),
         );
     }
     found
@@ -138,13 +151,13 @@ async fn find(cx: &Context, cluster: &Cluster, wanted: Vec<MetadataRequestTopic>
 
 async fn by_name(cx: &Context, name: TopicName) -> Found {
     cx.session.look_up(&name).await.map_err(|error| match error.kind {
-        ResponseError::RequestTimedOut => refusal(name, Uuid::nil(), ResponseError::LeaderNotAvailable),
-        kind => refusal(name, Uuid::nil(), kind),
+        ResponseError::RequestTimedOut => refusal(Some(name), Uuid::nil(), ResponseError::LeaderNotAvailable),
+        kind => refusal(Some(name), Uuid::nil(), kind),
     })
 }
 
-fn refusal(name: TopicName, id: Uuid, error: ResponseError) -> MetadataResponseTopic {
-    MetadataResponseTopic::default().with_name(Some(name)).with_topic_id(id).with_error_code(error.code())
+fn refusal(name: Option<TopicName>, id: Uuid, error: ResponseError) -> MetadataResponseTopic {
+    MetadataResponseTopic::default().with_name(name).with_topic_id(id).with_error_code(error.code())
 }
 
 fn describe(cluster: &Cluster, Topic { stream, slots, .. }: &Topic) -> MetadataResponseTopic {

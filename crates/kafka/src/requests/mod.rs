@@ -8,6 +8,8 @@ mod late_sasl;
 mod metadata;
 mod topics;
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, bail};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
@@ -15,6 +17,7 @@ use kafka_protocol::messages::{self, ApiKey, ApiVersionsResponse};
 use kafka_protocol::protocol::Request;
 
 use crate::arrival::{Answer, Arrival, Pending, at_once, despite_hang_up};
+use crate::error::Error;
 use crate::wire::Label;
 use crate::{fetch, groups, lock, produce};
 
@@ -116,6 +119,16 @@ pub(crate) async fn begin(arrival: Arrival) -> Result<Pending> {
         LEAVE_GROUP => Box::pin(in_a_task(arrival)).await.map(despite_hang_up),
         _ => Box::pin(in_turn(arrival)).await,
     }
+}
+
+/// The things that a request names more than once. Kafka refuses most such, since it cannot tell which entry is meant.
+pub(crate) fn repeated<T: Ord + Clone>(names: impl IntoIterator<Item = T>) -> BTreeSet<T> {
+    let mut seen = BTreeSet::new();
+    names.into_iter().filter(|it| !seen.insert(it.clone())).collect()
+}
+
+pub(crate) fn named_twice() -> Error {
+    Error::new(ResponseError::InvalidRequest, "the request names it more than once")
 }
 
 /// For a request that its connection does not poll.

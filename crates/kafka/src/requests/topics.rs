@@ -1,5 +1,7 @@
 //! Making and deleting topics.
 
+use std::collections::BTreeSet;
+
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use kafka_protocol::ResponseError::{self, InvalidPartitions, InvalidReplicationFactor};
@@ -15,9 +17,10 @@ use tidelog_protocol::{Autoscale, HashFunction, Partitioner, Slots, StreamId, St
 use tokio::sync::OnceCell;
 use uuid::Uuid;
 
+use super::{named_twice, repeated};
 use crate::context::Context;
 use crate::error::{Error, Result};
-use crate::settings::{self, Settings};
+use crate::settings::{self, Change, Settings};
 use crate::topic::check_name;
 
 /// Kafka's default is one, but there a topic can be given more later.
@@ -29,11 +32,17 @@ const CREATIONS_AT_ONCE: usize = 16;
 /// Each waits for its replicas to hear of it.
 const DELETIONS_AT_ONCE: usize = 128;
 
-pub(super) async fn create(cx: &Context, request: CreateTopicsRequest) -> CreateTopicsResponse {
+pub(super) async fn create(cx: &Context, mut request: CreateTopicsRequest) -> CreateTopicsResponse {
     cx.reserve(&cx.session.rooms.answers, request.topics.len() * settings::DESCRIPTION_BYTES).await;
     let (nodes, is_trial) = (&OnceCell::new(), request.validate_only);
+    let (twice, mut seen) = (&repeated(request.topics.iter().map(|it| it.name.clone())), BTreeSet::new());
+    request.topics.retain(|it| seen.insert(it.name.clone()));
     let answer = |topic: CreatableTopic| async move {
-        let result = create_one(cx, &topic, nodes, is_trial).await.unwrap_or_else(|error| {
+        let outcome = match twice.contains(&topic.name) {
+            true => Err(named_twice()),
+            false => create_one(cx, &topic, nodes, is_trial).await,
+        };
+        let result = outcome.unwrap_or_else(|error| {
             CreatableTopicResult::default()
                 .with_error_code(error.kind.code())
                 .with_error_message(error.message)
@@ -71,7 +80,12 @@ async fn create_one(
     let replicas = replicas(*nodes.get_or_try_init(|| count_nodes(cx)).await?, topic.replication_factor)?;
     let stream = StreamSettings { replicas, autoscale: Some(autoscale), ..StreamSettings::default() };
     let mut settings = Settings { stream, slots };
-    settings.change(topic.configs.iter().map(|it| (it.name.as_str(), it.value.as_deref())))?;
+    settings.change(
+        topic
+            .configs
+            .iter()
+            .map(|it| (it.name.as_str(), Change::Set(it.value.as_deref().unwrap_or_default()))),
+    )?;
 
     let describe = |setting: settings::Setting| {
         CreatableTopicConfigs::default()
@@ -113,20 +127,29 @@ fn replicas(nodes: u8, asked: i16) -> Result<u8> {
 /// All are looked up before any is deleted. That takes a while, and the caller may give up and make one of them again.
 pub(super) async fn delete(cx: &Context, request: DeleteTopicsRequest) -> DeleteTopicsResponse {
     let by_name = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
-    let asked: Vec<_> = by_name.chain(request.topics.into_iter().map(|it| (it.name, it.topic_id))).collect();
-    let mut found = Vec::new();
-    for (name, id) in &asked {
-        found.push(look_up(cx, name.as_ref(), *id).await);
+    let mut asked: Vec<_> =
+        by_name.chain(request.topics.into_iter().map(|it| (it.name, it.topic_id))).collect();
+    let (twice, mut seen, mut found) = (repeated(asked.iter().cloned()), BTreeSet::new(), Vec::new());
+    asked.retain(|it| seen.insert(it.clone()));
+    for topic @ (name, id) in &asked {
+        found.push(if twice.contains(topic) {
+            Err(named_twice())
+        } else {
+            look_up(cx, name.as_ref(), *id).await
+        });
     }
     let mut outcomes = Vec::new();
     let mut found = found.into_iter().peekable();
     while found.peek().is_some() {
         outcomes.extend(join_all(found.by_ref().take(DELETIONS_AT_ONCE).map(|it| delete_one(cx, it))).await);
     }
-    let answer = |((name, id), outcome): ((Option<TopicName>, Uuid), Result<String>)| {
+    let cluster = cx.cluster().await;
+    let answer = |((name, id), outcome): (_, Result<(String, StreamId)>)| {
         let result = DeletableTopicResult::default().with_topic_id(id);
         match outcome {
-            Ok(name) => result.with_name(Some(TopicName(name.into()))),
+            Ok((name, id)) => {
+                result.with_name(Some(TopicName(name.into()))).with_topic_id(cluster.topic_id(id))
+            }
             Err(error) => {
                 result.with_name(name).with_error_code(error.kind.code()).with_error_message(error.message)
             }
@@ -140,6 +163,9 @@ async fn look_up(cx: &Context, name: Option<&TopicName>, id: Uuid) -> Result<(St
     if cx.is_late {
         return Err(ResponseError::NotController.into());
     }
+    if name.is_some() != id.is_nil() {
+        return Err(Error::new(ResponseError::InvalidRequest, "give either a topic's name or its id"));
+    }
     let topic = if let Some(name) = name {
         cx.session.topic_afresh(name).await?
     } else {
@@ -151,22 +177,26 @@ async fn look_up(cx: &Context, name: Option<&TopicName>, id: Uuid) -> Result<(St
     Ok((topic.stream.name.clone(), topic.stream.id))
 }
 
-async fn delete_one(cx: &Context, found: Result<(String, StreamId)>) -> Result<String> {
+async fn delete_one(cx: &Context, found: Result<(String, StreamId)>) -> Result<(String, StreamId)> {
     let (name, id) = found?;
     let _write = (cx.connection.begin_write)().map_err(|_| ResponseError::NotController)?;
     cx.session.admin.delete_this_stream(&name, id).await?;
     cx.session.forget(&name);
-    Ok(name)
+    Ok((name, id))
 }
 
 pub(super) async fn add_partitions(
-    _: &Context,
+    cx: &Context,
     request: CreatePartitionsRequest,
 ) -> CreatePartitionsResponse {
     let why = "a topic's partitions are fixed, so that keys never move. tidelog splits those beneath them by itself";
-    let refusal = CreatePartitionsTopicResult::default()
-        .with_error_code(InvalidPartitions.code())
-        .with_error_message(Some(why.into()));
-    let results = request.topics.into_iter().map(|topic| refusal.clone().with_name(topic.name));
-    CreatePartitionsResponse::default().with_results(results.collect())
+    let mut response = CreatePartitionsResponse::default();
+    for topic in request.topics {
+        let found = cx.session.topic(&topic.name).await;
+        let Error { kind, message } =
+            found.err().unwrap_or(Error { kind: InvalidPartitions, message: Some(why.into()) });
+        let refusal = CreatePartitionsTopicResult::default().with_name(topic.name);
+        response.results.push(refusal.with_error_code(kind.code()).with_error_message(message));
+    }
+    response
 }

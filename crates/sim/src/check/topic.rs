@@ -176,7 +176,8 @@ impl Checker {
         else {
             broken!(Saved, "slot {slot} has {saved:?}, which nobody sent to it");
         };
-        self.place(Stored { batch, index, read: Some((saved.offset, saved.saved_at)) }, offset)?;
+        let timestamp = saved.record.created_at.unwrap_or(saved.saved_at);
+        self.place(Stored { batch, index, read: Some((saved.offset, timestamp)) }, offset)?;
         let is_next = offset == wanted || offset > wanted && self.is_jump(slot, wanted, offset);
         require!(Checkpoints, is_next, "a fetch of {wanted} in slot {slot} is given {offset}");
         Ok(offset)
@@ -301,7 +302,7 @@ impl Checker {
     /// A search that began at `asked_at` has ended.
     pub fn on_found(&mut self, (slot, mark): (u32, Mark), asked_at: Instant, found: Found) -> Checked {
         let acked = self.topic.acked_end(slot, asked_at);
-        let is_short = found.saved_at.is_none() && found.offset < acked;
+        let is_short = found.timestamp.is_none() && found.offset < acked;
         require!(
             Checkpoints,
             !is_short,
@@ -331,19 +332,19 @@ impl Checker {
 
     /// What was found is past the mark, and the record before it is not.
     fn check_search(&self, slot: u32, mark: Mark, found: Found) -> Checked {
-        let saved_at = |offset| self.topic.records.get(&(slot, offset)).and_then(|it| Some(it.read?.1));
+        let timestamp = |offset| self.topic.records.get(&(slot, offset)).and_then(|it| Some(it.read?.1));
         let before = found.offset.checked_sub(1).filter(|it| !self.is_jump(slot, *it, found.offset));
         let before = before.filter(|before| !self.may_have_expired(slot, *before));
         let is_right = match mark {
             Mark::Earliest => before.is_none(),
             Mark::Latest => before.is_none_or(|before| before < self.topic.known_end(slot)),
             Mark::Time(time) => {
-                found.saved_at.is_none_or(|it| it >= time) && before.and_then(saved_at) < Some(time)
+                found.timestamp.is_none_or(|it| it >= time) && before.and_then(timestamp) < Some(time)
             }
             Mark::Offset(wanted) => before.is_none_or(|before| before < wanted),
         };
         let is_dated_right =
-            found.saved_at.zip(saved_at(found.offset)).is_none_or(|(told, read)| told == read);
+            found.timestamp.zip(timestamp(found.offset)).is_none_or(|(told, read)| told == read);
         require!(Checkpoints, is_right && is_dated_right, "{mark:?} of slot {slot} was found at {found:?}");
         Ok(())
     }

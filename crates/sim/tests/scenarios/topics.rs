@@ -193,6 +193,22 @@ fn carries_on_in_its_epoch(s: &mut Stage) {
 }
 
 #[test]
+fn slots_that_overtake_a_backlog_get_each_record_once_through_reshards_and_a_crash() {
+    Scenario::of(3, 1).with_slots(64).reaches("a slot overtook its neighbours' backlog").play(|s| {
+        s.add_idempotent_producer(Sending { padding_bytes: 10_000, loss: 0.0, ..LOSSY });
+        s.wait(secs(1));
+        [false, true, true]
+            .into_iter()
+            .for_each(|is_restless| _ = s.add_slot_consumer(64 << 10, is_restless));
+        let split = s.split(P1);
+        s.succeeds(&split);
+        let [first, ..] = s.members::<3>(METADATA);
+        s.cut_power(first);
+        s.wait(secs(1));
+    });
+}
+
+#[test]
 fn a_restless_consumer_finds_its_place_in_a_long_history_that_retention_shortens() {
     let scenario = Scenario::of(3, 2).with_slots(5).with_store().with_stream(|stream| {
         (stream.roll_bytes, stream.local_retention, stream.retention.age) =

@@ -89,6 +89,11 @@ impl Walk {
         Self { subscriptions: Subscriptions::above(id), max_ahead_feeds: 0, ..self }
     }
 
+    /// Changes how far it reads ahead, from its next credit on.
+    pub fn set_buffer_bytes(&mut self, bytes: usize) {
+        self.buffer_bytes = bytes;
+    }
+
     /// Until it delivers a record, retention moves it on rather than failing it, as far as the partitions that are `open` now.
     pub fn follow_floor(&mut self, open: RangeMap<PartitionId>) {
         self.position.follows_floor = Some(open);

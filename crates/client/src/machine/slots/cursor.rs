@@ -7,7 +7,7 @@ use tidelog_protocol::{Instant, Offset, Page, PageWriter, SavedRecord};
 
 use super::{FetchError, SearchId};
 
-/// A fetch takes whole runs, so it can overshoot its limit by this much and a record.
+/// A fetch takes whole runs, so it can overshoot its limit by this much and a record. The gateway cuts it to size.
 const RUN_BYTES: usize = 16 << 10;
 
 /// Where a cursor's next records will come from.
@@ -26,6 +26,7 @@ pub(super) enum Source {
 #[derive(Debug)]
 pub(super) struct Cursor {
     pub source: Source,
+    pub made_at: Instant,
     pub fetched_at: Instant,
     /// The number of the reader's last fetch that named it, and whether any has left it out since its search began.
     pub last_fetch: u64,
@@ -46,6 +47,8 @@ pub(super) struct Cursor {
     pub gap_end: Option<u64>,
     /// The native offset of its last record, or else about where the walk was when it was searched.
     pub looked_at: Offset,
+    /// No record that it still needs has a native offset below this.
+    pub nothing_below: Offset,
 }
 
 /// Records of one slot, with consecutive slot offsets.
@@ -86,6 +89,7 @@ impl Cursor {
         let (runs, open, handed_to, unread_bytes) = Default::default();
         Self {
             source: Source::Unknown,
+            made_at: now,
             fetched_at: now,
             last_fetch: 0,
             was_left_out: false,
@@ -97,6 +101,7 @@ impl Cursor {
             unread_bytes,
             gap_end: None,
             looked_at: 0,
+            nothing_below: 0,
         }
     }
 
@@ -124,9 +129,16 @@ impl Cursor {
         !self.runs.is_empty() || self.open.is_some()
     }
 
-    /// Takes the slot's next record. `scratch` is only for its memory.
-    pub fn push(&mut self, saved: &SavedRecord<'_>, scratch: &mut Vec<u8>) {
-        let Some(slot_offset) = saved.record.slot_offset.filter(|it| *it >= self.offsets.end) else { return };
+    /// Whether a fetch would give records, a gap or an error.
+    pub fn has_news(&self) -> bool {
+        self.has_records() || self.gap_end.is_some() || matches!(self.source, Source::Failed(_))
+    }
+
+    /// Takes the slot's next record, and says by how many bytes it has grown. `scratch` is only for its memory.
+    pub fn push(&mut self, saved: &SavedRecord<'_>, scratch: &mut Vec<u8>) -> usize {
+        let Some(slot_offset) = saved.record.slot_offset.filter(|it| *it >= self.offsets.end) else {
+            return 0;
+        };
         if self
             .open
             .as_ref()
@@ -134,7 +146,7 @@ impl Cursor {
         {
             self.close_run();
         }
-        (self.gap_end, self.looked_at) = (None, saved.offset);
+        (self.gap_end, self.looked_at, self.nothing_below) = (None, saved.offset, saved.offset + 1);
         scratch.clear();
         saved.record.encode_into(scratch);
         let (run, page, next) = self.open.get_or_insert_with(|| {
@@ -144,6 +156,7 @@ impl Cursor {
         page.push(saved.offset, saved.saved_at, scratch);
         self.unread_bytes += page.bytes() - before;
         (run.end, *next, self.offsets.end) = (slot_offset + 1, saved.offset + 1, slot_offset + 1);
+        page.bytes() - before
     }
 
     /// Its first records, up to the run that reaches `max_bytes`, or a jump in their slot offsets.
@@ -164,7 +177,9 @@ impl Cursor {
     /// Drops its records. The walk that was reading for it had got to `next`.
     pub fn park(&mut self, next: Offset) {
         self.close_run();
-        self.source = Source::Parked(self.runs.front().map_or(next, |(_, page)| page.from));
+        let first_dropped = self.runs.front().map(|(_, page)| page.from);
+        self.source = Source::Parked(first_dropped.unwrap_or(next));
+        self.nothing_below = first_dropped.unwrap_or(self.nothing_below);
         (self.runs, self.unread_bytes, self.handed_to) = Default::default();
     }
 

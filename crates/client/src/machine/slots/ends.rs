@@ -95,6 +95,11 @@ impl Ends {
         self.open.get(&partition).map(|(_, _, asked_at)| *asked_at)
     }
 
+    /// The last that it has heard, however long ago.
+    pub fn latest(&self, slot: u32) -> Option<SlotEnd> {
+        self.known.get(&slot).copied()
+    }
+
     pub fn get(&self, slot: u32, ticket: Ticket) -> Option<SlotEnd> {
         self.known.get(&slot).filter(|end| end.call > ticket).copied()
     }

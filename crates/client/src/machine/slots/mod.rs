@@ -2,7 +2,8 @@
 //!
 //! - [`writer`] appends whole [batches](batch) by Kafka's rules, through a [`queue`] for each slot, and remembers the
 //!   [`holes`] that failures leave.
-//! - [`reader`] serves fetches by slot offset, from a [`cursor`] for each slot.
+//! - [`reader`] serves fetches by slot offset, from a [`cursor`] for each slot. [`overtaking`] keeps a backlog in one from
+//!   holding up the others.
 //! - [`search`] finds the native offset at which a slot offset or a time falls, below the [`ends`] that leaders give.
 //! - [`routing`] knows which partition has each slot.
 
@@ -12,6 +13,7 @@ mod batch;
 mod cursor;
 mod ends;
 mod holes;
+mod overtaking;
 mod queue;
 mod reader;
 mod routing;

@@ -13,6 +13,7 @@ use tidelog_protocol::{FastMap, HashRange, Instant, Now, RangeMap, Slots, Stream
 
 use super::cursor::{Cursor, Source};
 use super::ends::{Ends, Ticket};
+use super::overtaking::Overtaking;
 use super::search::Place;
 use super::searches::Searches;
 use super::{Fetched, Found, Mark, SearchId};
@@ -57,6 +58,7 @@ pub struct SlotReader {
     ends: Ends,
     searches: Searches,
     walk: Walk,
+    overtaking: Overtaking,
     cursors: FastMap<u32, Cursor>,
     /// The walk holds about this much, and the cursors as much again.
     buffer_bytes: usize,
@@ -80,6 +82,7 @@ impl SlotReader {
             ends,
             searches,
             walk,
+            overtaking: Overtaking::new(stream, slots, buffer_bytes / 8),
             cursors,
             buffer_bytes,
             fetches: 0,
@@ -121,10 +124,9 @@ impl SlotReader {
         fetches.iter().for_each(|fetch| self.aim(now, fetch));
         let has_news = |this: &Self| {
             let mut cursors = fetches.iter().filter_map(|fetch| this.cursors.get(&fetch.slot));
-            cursors.any(|cursor| {
-                cursor.has_records() || cursor.gap_end.is_some() || matches!(cursor.source, Source::Failed(_))
-            })
+            cursors.any(Cursor::has_news)
         };
+        self.overtaking.choose((&self.walk, self.fetches), &self.cursors, &self.ends, &mut self.endpoints);
         if self.deal(self.buffer_bytes) {
             return has_news(self);
         }
@@ -134,6 +136,18 @@ impl SlotReader {
             self.park(Cursor::has_records);
         }
         has_news(self)
+    }
+
+    /// The same, but it says whether each slot that is newly asked for, or at a new offset, has what it will give first.
+    /// None is waited for beyond `patience` from then, or once the buffer is full.
+    pub fn has_caught_up(&mut self, now: Instant, fetches: &[Fetch], patience: Duration) -> bool {
+        self.is_ready(now, fetches);
+        let is_expected = |fetch: &Fetch| {
+            let is_at_end = self.ends.latest(fetch.slot).is_some_and(|end| end.slot_offset <= fetch.offset);
+            let cursor = self.cursors.get(&fetch.slot).filter(|it| now - it.made_at < patience);
+            cursor.is_some_and(|it| !(it.has_news() || it.source == Source::Walk && is_at_end))
+        };
+        !fetches.iter().any(is_expected) || self.unread_bytes() >= self.buffer_bytes
     }
 
     /// What each slot has now, until about `max_bytes` have been given. The same offsets give the same records again.
@@ -180,18 +194,21 @@ impl SlotReader {
 
     /// The size of the records that it holds.
     pub fn held_bytes(&self) -> usize {
-        self.walk.buffered_bytes() + self.cursors.values().map(Cursor::bytes).sum::<usize>()
+        self.walk.buffered_bytes()
+            + self.overtaking.walk.buffered_bytes()
+            + self.cursors.values().map(Cursor::bytes).sum::<usize>()
     }
 
     /// Drops all those, and leaves the memory to others for a moment. They are read again when they are next fetched.
     pub fn shed(&mut self, now: Instant) {
         self.park(|_| true);
+        self.overtaking.stop(&mut self.endpoints);
         self.resting_until = Some(now + BACKOFF);
     }
 
     /// Whether a call has left work that should not wait for the next frame or timer.
     pub fn wants_turn(&self) -> bool {
-        self.wants_turn || self.walk.wants_turn()
+        self.wants_turn || self.walk.wants_turn() || self.overtaking.walk.wants_turn()
     }
 
     fn aim(&mut self, now: Instant, &Fetch { slot, offset, .. }: &Fetch) {
@@ -208,7 +225,7 @@ impl SlotReader {
         if let Source::Searching(id) = cursor.source
             && let Some(place) = self.searches.take(id)
         {
-            let end = place.as_ref().ok().map(|it| it.found).filter(|found| found.saved_at.is_none());
+            let end = place.as_ref().ok().map(|it| it.found).filter(|found| found.timestamp.is_none());
             cursor.is_beyond_end = end.is_some_and(|end| end.offset < offset);
             cursor.source = source_of(offset, place, self.ends.jumps(slot));
             if cursor.source == Source::Unknown {
@@ -216,9 +233,13 @@ impl SlotReader {
             }
             if let Source::Parked(from) = cursor.source {
                 cursor.gap_end = end.map(|end| end.offset).filter(|end| *end > offset);
-                cursor.looked_at = cursor.looked_at.max(from);
+                (cursor.looked_at, cursor.nothing_below) = (cursor.looked_at.max(from), from);
             }
         }
+        if let Some(end) = self.ends.latest(slot).filter(|end| end.slot_offset == offset) {
+            cursor.nothing_below = cursor.nothing_below.max(end.offset);
+        }
+        self.overtaking.on_fetch(slot, cursor, &self.ends);
         // The walk has come through a jump and found nothing, so the slot's end may have moved without a record.
         if cursor.source == Source::Walk && !cursor.has_records() {
             let range = self.slots.range(slot);
@@ -249,17 +270,23 @@ impl SlotReader {
         self.walk.adopt(self.slots.range(slot), &RangeMap::filled(from), &mut self.endpoints);
     }
 
+    fn unread_bytes(&self) -> usize {
+        self.cursors.values().map(|it| it.unread_bytes).sum()
+    }
+
     /// Deals the walk's records out until the cursors have `max_bytes` that are unread. Returns whether it ran out first.
     fn deal(&mut self, max_bytes: usize) -> bool {
-        let (mut bytes, mut scratch) =
-            (self.cursors.values().map(|it| it.unread_bytes).sum::<usize>(), Vec::new());
+        // Records that overtake have room of their own, since the backlog's keep the rest full.
+        let room_bytes = (max_bytes + self.buffer_bytes).saturating_sub(self.unread_bytes());
+        self.overtaking.deal(&mut self.cursors, room_bytes, &self.ends, &mut self.endpoints);
+        let (mut bytes, mut scratch) = (self.unread_bytes(), Vec::new());
         while bytes < max_bytes {
             let Some(records) = self.walk.poll() else { return true };
             for saved in records.iter() {
                 if let Some(cursor) = self.cursors.get_mut(&self.slots.of_hash(saved.record.hash)) {
-                    bytes -= cursor.unread_bytes;
-                    cursor.push(&saved, &mut scratch);
-                    bytes += cursor.unread_bytes;
+                    let added = cursor.push(&saved, &mut scratch);
+                    self.overtaking.on_dealt(added);
+                    bytes += added;
                 }
             }
         }
@@ -324,7 +351,8 @@ impl Endpoint for SlotReader {
         if let Some(frame) = self.endpoints.receive(now, conn, body, net)
             && let Some(frame) = self.searches.on_frame(now, conn, frame, &mut self.endpoints, net)
         {
-            self.walk.on_frame(now, conn, frame, &mut self.endpoints, net);
+            let walk = if Overtaking::wants(&frame) { &mut self.overtaking.walk } else { &mut self.walk };
+            walk.on_frame(now, conn, frame, &mut self.endpoints, net);
         }
     }
 
@@ -337,6 +365,7 @@ impl Endpoint for SlotReader {
         self.resting_until.take_if(|until| *until <= now);
         if self.endpoints.take_changed() {
             self.walk.on_connections_changed(&self.endpoints);
+            self.overtaking.walk.on_connections_changed(&self.endpoints);
             self.searches.on_connections_changed(&self.endpoints);
         }
         let ends_due = self.ends.advance(now, &mut self.endpoints).unwrap_or_else(|error| {
@@ -348,6 +377,7 @@ impl Endpoint for SlotReader {
             self.on_walk_failed(error);
             now
         });
+        let walk_due = walk_due.min(self.overtaking.turn(now, &mut self.endpoints, net));
         let rest_due = self.resting_until.unwrap_or(Instant::NEVER);
         rest_due.min(ends_due).min(searches_due).min(walk_due).min(self.endpoints.tend_reads(now, net))
     }

@@ -2,7 +2,10 @@
 //!
 //! Nothing on the nodes indexes slot offsets. But each record carries its own, and they rise with the native ones, and
 //! nearly in proportion. So interpolation usually lands close in a probe or two. Every third probe bisects, which bounds
-//! the worst case, such as the jump at a forced seal. A time has no known ends to interpolate between, and is bisected.
+//! the worst case, such as the jump at a forced seal.
+//!
+//! Producers' timestamps are in no order, and nothing indexes those either. But a record is saved after it is made. So a
+//! search for a time bisects to where records were saved just before it, and then reads every record until one is late enough.
 
 use std::ops::Range;
 
@@ -14,6 +17,10 @@ use super::ends::{Ends, SlotEnd};
 const AIM_SHORT: u64 = 32;
 /// It reads on rather than guess again when it is this near.
 const NEAR: u64 = 4 * AIM_SHORT;
+/// A search for a time reads on rather than bisect so few native offsets.
+const FEW: Offset = 256;
+/// It misses no record whose producer's clock was at most this far ahead of its leader's.
+const CLOCK_SKEW_MS: u64 = 1000;
 
 /// A place in a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,7 +29,8 @@ pub enum Mark {
     Earliest,
     /// After every record that has been saved so far.
     Latest,
-    /// Its first record that was saved at this time or later, as far as leaders' clocks agree.
+    /// Its first record with this [timestamp](Found::timestamp) or a later one. A record that was saved over a second before
+    /// this time may be passed over.
     Time(Timestamp),
     /// Its first record with this slot offset or a higher one.
     Offset(u64),
@@ -33,8 +41,8 @@ pub enum Mark {
 pub struct Found {
     /// The slot offset of the record there, or else the slot's end.
     pub offset: u64,
-    /// When that record was saved, if there is one.
-    pub saved_at: Option<Timestamp>,
+    /// If there is a record, the time that its producer gave it, or else when it was saved.
+    pub timestamp: Option<Timestamp>,
 }
 
 /// The outcome of a search.
@@ -55,6 +63,8 @@ pub(super) struct Search {
     mark: Mark,
     /// The slot's records below these are before the mark, and those above them are not.
     offsets: Range<Offset>,
+    /// Probes begin below this. For a time, every record from here on must be looked at.
+    ceiling: Offset,
     /// The slot offset that follows the last record known to be before the mark.
     below: u64,
     /// The first record above `offsets`.
@@ -74,21 +84,28 @@ pub(super) struct Search {
 
 impl Search {
     pub fn new(slot: u32, mark: Mark, end: SlotEnd, ends: &Ends) -> Self {
+        let past_jumps = if let Mark::Offset(wanted) = mark { ends.past_jumps(slot, wanted) } else { None };
+        Self { past_jumps, ..Self::below(slot, mark, end.slot_offset, end.offset) }
+    }
+
+    /// In a slot that ends at `slot_end`, which is at the native offset `end`.
+    fn below(slot: u32, mark: Mark, slot_end: u64, end: Offset) -> Self {
         let start = match mark {
-            Mark::Offset(wanted) if wanted < end.slot_offset => wanted,
-            Mark::Earliest | Mark::Time(_) if end.slot_offset > 0 => 0,
-            _ => end.offset,
+            Mark::Offset(wanted) if wanted < slot_end => wanted,
+            Mark::Earliest | Mark::Time(_) if slot_end > 0 => 0,
+            _ => end,
         };
         // A slot offset is never above its record's native one.
-        let (offsets, above) = (start..end.offset, Found { offset: end.slot_offset, saved_at: None });
+        let (offsets, above) = (start..end, Found { offset: slot_end, timestamp: None });
         Self {
             slot,
             mark,
             offsets,
+            ceiling: end,
             below: 0,
             above,
             is_at_floor: false,
-            past_jumps: if let Mark::Offset(wanted) = mark { ends.past_jumps(slot, wanted) } else { None },
+            past_jumps: None,
             probes: 0,
             probed_from: start,
             has_narrowed: false,
@@ -102,15 +119,26 @@ impl Search {
         self.offsets.is_empty().then_some(Place { found, from: self.offsets.start, is_at_floor, past_jumps })
     }
 
+    /// Where a probe may begin.
+    fn guesses(&self) -> Range<Offset> {
+        self.offsets.start..self.offsets.end.min(self.ceiling).max(self.offsets.start)
+    }
+
+    /// Whether all that is left is to be read in order.
+    fn is_scanning(&self) -> bool {
+        matches!(self.mark, Mark::Time(_)) && self.guesses().end - self.offsets.start <= FEW
+    }
+
     /// Where to read from next.
     pub fn begin_probe(&mut self) -> Offset {
-        let Range { start, end } = self.offsets;
+        let Range { start, end } = self.guesses();
         (self.probes, self.has_narrowed) = (self.probes + 1, false);
         self.probed_from = match self.mark {
             Mark::Earliest => start,
             _ if start < self.unlisted_below && self.unlisted_below < end => {
                 self.unlisted_below.midpoint(end)
             }
+            _ if self.is_scanning() => start,
             Mark::Offset(wanted) if !self.probes.is_multiple_of(3) => {
                 let ahead = wanted.saturating_sub(self.below).saturating_sub(AIM_SHORT);
                 // A bisection that lands in a jump finds no record, and lowers only `end`. No slot offset below it is higher.
@@ -129,7 +157,7 @@ impl Search {
     /// The probe is getting nothing from history that is in the store up to `released_end`. Returns whether the next
     /// can be made above that, where the mark may well be.
     pub fn step_over(&mut self, released_end: Option<Offset>) -> bool {
-        let is_above = |it: &Offset| self.probed_from < *it && *it < self.offsets.end;
+        let is_above = |it: &Offset| self.probed_from < *it && *it < self.guesses().end;
         let Some(end) = released_end.filter(is_above).filter(|_| self.mark != Mark::Earliest) else {
             return false;
         };
@@ -141,7 +169,7 @@ impl Search {
     /// The probe cannot even be placed, perhaps since a page of the map is needed. Nothing says where the pages end, so
     /// the next ones bisect what is above it. Returns whether there is any.
     pub fn step_over_unlisted(&mut self) -> bool {
-        let may_step = self.probed_from + 1 < self.offsets.end && self.mark != Mark::Earliest;
+        let may_step = self.probed_from + 1 < self.guesses().end && self.mark != Mark::Earliest;
         self.unlisted_below = if may_step { self.probed_from + 1 } else { self.unlisted_below };
         may_step
     }
@@ -149,24 +177,34 @@ impl Search {
     /// Takes the probe's next record. Returns whether the probe should go on.
     pub fn on_record(&mut self, saved: &SavedRecord<'_>) -> bool {
         let slot_offset = saved.record.slot_offset.unwrap_or(0);
+        let timestamp = saved.record.created_at.unwrap_or(saved.saved_at);
         let is_before = match self.mark {
             Mark::Earliest | Mark::Latest => false,
-            Mark::Time(time) => saved.saved_at < time,
+            Mark::Time(time) => timestamp < time,
             Mark::Offset(wanted) => slot_offset < wanted,
         };
         if saved.offset >= self.offsets.end {
             self.offsets.end = self.probed_from;
+        } else if is_before && self.may_follow_the_mark(saved) {
+            self.ceiling = self.probed_from;
+            return false;
         } else if is_before {
             (self.offsets.start, self.probed_from) = (saved.offset + 1, saved.offset + 1);
             (self.below, self.is_at_floor, self.has_narrowed) = (slot_offset + 1, false, true);
         } else {
             (self.offsets.end, self.above) =
-                (self.probed_from, Found { offset: slot_offset, saved_at: Some(saved.saved_at) });
+                (self.probed_from, Found { offset: slot_offset, timestamp: Some(timestamp) });
             if self.offsets.is_empty() || self.mark == Mark::Offset(slot_offset) {
                 self.offsets = saved.offset..saved.offset;
             }
         }
         self.probed_from < self.offsets.end
+    }
+
+    /// Whether the probe has leapt over records that may have later timestamps than this one.
+    fn may_follow_the_mark(&self, saved: &SavedRecord<'_>) -> bool {
+        let latest = saved.saved_at.0.saturating_add(CLOCK_SKEW_MS);
+        self.probed_from > self.offsets.start && matches!(self.mark, Mark::Time(time) if latest >= time.0)
     }
 
     /// The probe has given all that it has read, which is everything below `next`. Returns whether it should go on.
@@ -175,7 +213,9 @@ impl Search {
             self.offsets.end = self.probed_from;
             return false;
         }
-        !self.has_narrowed || matches!(self.mark, Mark::Offset(wanted) if wanted - self.below <= NEAR)
+        !self.has_narrowed
+            || self.is_scanning()
+            || matches!(self.mark, Mark::Offset(wanted) if wanted - self.below <= NEAR)
     }
 
     /// Retention has deleted the slot's records below `floor`.
@@ -190,24 +230,51 @@ mod tests {
 
     use super::*;
 
+    /// Gives numbers below a limit.
+    fn dice() -> impl FnMut(u64) -> u64 {
+        let mut state = 1u64;
+        move |limit| {
+            state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+            (state >> 16) % limit
+        }
+    }
+
+    /// A record is saved every 10 ms. It was made up to `delay` earlier, by a clock that may be ahead.
+    #[test]
+    fn a_search_for_a_time_finds_the_first_record_that_is_late_enough_and_reads_no_more_than_it_must() {
+        const START: u64 = 1 << 30;
+        let mut below = dice();
+        for _ in 0..300 {
+            let (count, spread, delay) = (below(20_000), 1 + below(40), 1 << below(20));
+            let times = Vec::from_iter((0..count).map(|n| START + 10 * n + CLOCK_SKEW_MS - below(delay)));
+            let wanted = START + below(10 * count + 2 * delay + CLOCK_SKEW_MS) - delay;
+            let (mut search, mut read) =
+                (Search::below(0, Mark::Time(Timestamp(wanted)), count, count * spread), 0);
+            while search.place().is_none() {
+                let is_over = (search.begin_probe().div_ceil(spread)..count).any(|n| {
+                    let (slot_offset, created_at) = (Some(n), Some(Timestamp(times[n as usize])));
+                    let record = Record { slot_offset, created_at, ..Record::new(KeyHash(0), b"", b"") };
+                    let saved =
+                        SavedRecord { offset: n * spread, saved_at: Timestamp(START + 10 * n), record };
+                    read += 1;
+                    !search.on_record(&saved) || n % 5 == 0 && !search.on_progress(saved.offset + 1)
+                });
+                if !is_over {
+                    search.on_progress(count * spread);
+                }
+            }
+            let (offset, timestamp) = (0..).zip(times).find(|(_, it)| *it >= wanted).unzip();
+            let right = Found { offset: offset.unwrap_or(count), timestamp: timestamp.map(Timestamp) };
+            assert_eq!(search.place().unwrap().found, right);
+            assert!(read <= delay / 10 + FEW + 100, "{read} records were read for a delay of {delay} ms");
+        }
+    }
+
     /// The slot has every fourth of 12,000 records, and then the jump of a restore. A page holds five of them.
     #[test]
     fn a_search_below_a_jump_does_not_creep() {
         for wanted in [300, 2292, 2999] {
-            let mut search = Search {
-                slot: 0,
-                mark: Mark::Offset(wanted),
-                offsets: wanted..1 << 40,
-                below: 0,
-                above: Found { offset: 1 << 40, saved_at: None },
-                is_at_floor: false,
-                past_jumps: None,
-                probes: 0,
-                probed_from: wanted,
-                has_narrowed: false,
-                troubled_below: 0,
-                unlisted_below: 0,
-            };
+            let mut search = Search::below(0, Mark::Offset(wanted), 1 << 40, 1 << 40);
             while search.place().is_none() {
                 let first = search.begin_probe().div_ceil(4);
                 let is_over = (first..3000).any(|number| {
@@ -228,11 +295,7 @@ mod tests {
     /// Native offsets jump at each loss. Slot offsets jump by as much, by less or not at all.
     #[test]
     fn a_search_among_any_jumps_ends_at_the_right_record() {
-        let mut state = 1u64;
-        let mut below = |limit: u64| {
-            state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
-            (state >> 16) % limit
-        };
+        let mut below = dice();
         for _ in 0..2000 {
             let (mut records, mut offset, mut number) = (Vec::new(), 0, 0);
             for _ in 0..=below(4) {
@@ -247,20 +310,7 @@ mod tests {
             }
             let near = records.get(below(records.len() as u64 + 1) as usize).map_or(0, |it| it.1);
             let wanted = [near, near + 1, below(number + 1)][below(3) as usize];
-            let mut search = Search {
-                slot: 0,
-                mark: Mark::Offset(wanted),
-                offsets: if wanted < number { wanted } else { offset }..offset,
-                below: 0,
-                above: Found { offset: number, saved_at: None },
-                is_at_floor: false,
-                past_jumps: None,
-                probes: 0,
-                probed_from: wanted,
-                has_narrowed: false,
-                troubled_below: 0,
-                unlisted_below: 0,
-            };
+            let mut search = Search::below(0, Mark::Offset(wanted), number, offset);
             let from = |offset| &records[records.partition_point(|it| it.0 < offset)..];
             while search.place().is_none() {
                 assert!(search.probes < 3 * 44, "every third probe halves what is left");

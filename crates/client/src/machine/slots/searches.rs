@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tidelog_protocol::net::{ConnId, Network};
 use tidelog_protocol::timing::REQUEST_TIMEOUT;
 use tidelog_protocol::wire::{NodeFrame, SubscriptionId};
-use tidelog_protocol::{FastMap, HashRange, Instant, RangeMap, Slots, Stream};
+use tidelog_protocol::{FastMap, HashRange, Instant, RangeMap, SavedRecord, Slots, Stream};
 
 use super::Mark;
 use super::ends::{Ends, Ticket};
@@ -19,6 +19,8 @@ use crate::machine::read::Walk;
 const MAX_RUNNING: usize = 64;
 /// Little more than the first record of a probe is wanted.
 const PROBE_BUFFER_BYTES: usize = 16 << 10;
+/// One that has to read on may hold as much as it has read so far, up to its share of this.
+const SCAN_BUFFER_BYTES: usize = 2 << 20;
 /// The walks share connections, so the top of a subscription's id says whose it is. Zero is the reader's own.
 const WALK_SHIFT: u32 = 48;
 
@@ -44,6 +46,8 @@ struct Prober {
     running: Option<(SearchId, Search)>,
     /// When the probe under way is taken to be waiting for the object store.
     stalls_at: Option<Instant>,
+    /// About how much the probe under way has read.
+    read_bytes: usize,
 }
 
 impl Searches {
@@ -128,15 +132,15 @@ impl Searches {
         while self.probers.len() < MAX_RUNNING.min(running + self.queued.len()) {
             let walk = Walk::new(&self.stream, true, PROBE_BUFFER_BYTES);
             let walk = walk.for_probes((self.probers.len() as u64 + 1) << WALK_SHIFT);
-            self.probers.push(Prober { walk, running: None, stalls_at: None });
+            self.probers.push(Prober { walk, running: None, stalls_at: None, read_bytes: 0 });
         }
-        let mut due = Instant::NEVER;
+        let (mut due, share_bytes) = (Instant::NEVER, SCAN_BUFFER_BYTES / running.max(1));
         for prober in &mut self.probers {
             if prober.running.is_none() {
                 prober.running = self.queued.pop_front();
                 self.outcomes.extend(prober.next_probe(self.slots, endpoints));
             }
-            due = due.min(match prober.turn(now, self.slots, endpoints, net) {
+            due = due.min(match prober.turn(now, (self.slots, share_bytes), endpoints, net) {
                 Ok(Some(due)) => due,
                 Ok(None) => {
                     self.outcomes.extend(prober.next_probe(self.slots, endpoints));
@@ -159,7 +163,8 @@ impl Prober {
         slots: Slots,
         endpoints: &mut Endpoints,
     ) -> Option<(SearchId, Result<Place, Error>)> {
-        self.stalls_at = None;
+        (self.stalls_at, self.read_bytes) = (None, 0);
+        self.walk.set_buffer_bytes(PROBE_BUFFER_BYTES);
         let (id, search) = self.running.as_mut()?;
         if let Some(outcome) = search.place().map(|place| (*id, Ok(place))) {
             self.running = None;
@@ -173,18 +178,22 @@ impl Prober {
     fn turn(
         &mut self,
         now: Instant,
-        slots: Slots,
+        (slots, share_bytes): (Slots, usize),
         endpoints: &mut Endpoints,
         net: &mut dyn Network,
     ) -> Result<Option<Instant>, Error> {
-        let Self { walk, running, stalls_at } = self;
+        let Self { walk, running, stalls_at, read_bytes } = self;
+        walk.set_buffer_bytes(share_bytes.min(*read_bytes).max(PROBE_BUFFER_BYTES));
         let due = walk.turn_beside_others(now, endpoints, net);
         let Some((_, search)) = running else { return due.map(Some) };
         let range = slots.range(search.slot);
         let outcome = match due {
             Ok(due) => {
-                let goes_on = std::iter::from_fn(|| walk.poll())
-                    .all(|it| it.iter().all(|it| search.on_record(&it)))
+                let mut take = |saved: SavedRecord<'_>| {
+                    *read_bytes += size_of::<SavedRecord<'_>>() + saved.record.value.len();
+                    search.on_record(&saved)
+                };
+                let goes_on = std::iter::from_fn(|| walk.poll()).all(|it| it.iter().all(&mut take))
                     && search.on_progress(walk.next().lowest(range));
                 let has_stalled = stalls_at.take_if(|at| *at <= now).is_some();
                 let goes_on = goes_on && !(has_stalled && step_over(walk, search, range));

@@ -191,6 +191,7 @@ impl TopicPart {
     async fn of(cx: &Context, data: &TopicProduceData) -> Result<Option<Self>> {
         let (mut request, mut lacks_a_key, mut batches, mut id) = (0u32, false, Vec::new(), None);
         let (mut prints, mut numbers, mut made_at, mut bad) = (BTreeSet::new(), Vec::new(), None, Vec::new());
+        let mut topic = None;
         for slot in &data.partition_data {
             let Ok(batch) = Batch::decode(slot.records.as_deref().unwrap_or_default()) else { continue };
             let Some(sequence @ Sequence { producer, epoch: 0, first }) =
@@ -198,6 +199,10 @@ impl TopicPart {
             else {
                 return Ok(None);
             };
+            if topic.is_none() {
+                topic = Some(cx.session.topic(&data.name).await);
+            }
+            let batch = topic.iter().flatten().fold(batch, |it, topic| it.within(topic.bounds()));
             let mut all = Fingerprints::default();
             // A bad batch is refused when it is queued.
             let is_sound = batch.for_each::<ResponseError>(|record| {
@@ -216,8 +221,8 @@ impl TopicPart {
             batches.push((slot.index as u32, first, records));
             tokio::task::yield_now().await;
         }
-        let Some(producer) = id else { return Ok(None) };
-        let topic = match cx.session.topic(&data.name).await {
+        let Some((producer, topic)) = id.zip(topic) else { return Ok(None) };
+        let topic = match topic {
             Err(error) if !error.kind.is_retriable() => return Ok(None),
             topic => topic?,
         };

@@ -21,6 +21,7 @@ pub(crate) async fn queue_pieces(
     sender: Sender,
 ) -> Parts {
     let (slot, whole) = (data.index as u32, Batch::decode(data.records.as_deref().unwrap_or_default()));
+    let whole = whole.map(|it| place.1.as_ref().map_or(it, |topic| it.within(topic.bounds())));
     let is_java = sender.will_retry_unchanged && *lock(&cx.connection.client.software) == Software::Java;
     let Some(divisible) = whole.ok().filter(|it| is_java && it.sequence.is_none() && it.count > 1) else {
         return vec![queue(cx, place, (slot, whole), sender).await];

@@ -1,0 +1,90 @@
+//! The topic configs that are accepted, and the values that each may have. Any other is refused.
+
+use std::ops::RangeInclusive;
+
+/// Connect will not start unless it is told `compact`. Nothing is compacted: such a topic keeps every record.
+pub(super) const POLICY: &str = "cleanup.policy";
+pub(super) const RETENTION_MS: &str = "retention.ms";
+pub(super) const RETENTION_BYTES: &str = "retention.bytes";
+pub(super) const BATCH_BYTES: &str = "max.message.bytes";
+pub(super) const MS_BEFORE: &str = "message.timestamp.before.max.ms";
+pub(super) const MS_AFTER: &str = "message.timestamp.after.max.ms";
+/// Kafka's default. Any record in a batch of this size is within tidelog's own limit, which no config can raise.
+pub(super) const MAX_BATCH_BYTES: i64 = tidelog_protocol::MAX_VALUE_BYTES as i64 + 12;
+
+/// What a config's value may be.
+pub(super) enum Kind {
+    Boolean,
+    OneOf(&'static [&'static str]),
+    Int(RangeInclusive<i64>),
+    /// From this number up.
+    Long(i64),
+    Ratio,
+    /// One or more of these.
+    List(&'static [&'static str]),
+}
+
+impl Kind {
+    pub fn of(name: &str) -> Option<Self> {
+        let int = |least| Self::Int(least..=i32::MAX.into());
+        Some(match name {
+            POLICY => Self::List(&["compact", "delete"]),
+            RETENTION_MS => Self::Long(-1),
+            RETENTION_BYTES => Self::Long(i64::MIN),
+            BATCH_BYTES => Self::Int(0..=MAX_BATCH_BYTES),
+            MS_BEFORE | MS_AFTER => Self::Long(0),
+            "message.timestamp.type" => Self::OneOf(&["CreateTime"]),
+            // The rest tune how Kafka stores and copies. Programs set them as a matter of course, so they are ignored.
+            "compression.type" => Self::OneOf(&["uncompressed", "zstd", "lz4", "snappy", "gzip", "producer"]),
+            "delete.retention.ms"
+            | "file.delete.delay.ms"
+            | "flush.ms"
+            | "min.compaction.lag.ms"
+            | "segment.jitter.ms" => Self::Long(0),
+            "flush.messages" | "max.compaction.lag.ms" | "segment.ms" => Self::Long(1),
+            "index.interval.bytes" => int(0),
+            "min.insync.replicas" => int(1),
+            "segment.index.bytes" => int(4),
+            "segment.bytes" => int(14),
+            "min.cleanable.dirty.ratio" => Self::Ratio,
+            "preallocate" | "unclean.leader.election.enable" => Self::Boolean,
+            _ => return None,
+        })
+    }
+
+    /// The error says what it must be.
+    pub fn check(&self, value: &str) -> Result<(), String> {
+        let (is_right, rule) = match self {
+            Self::Boolean => (value.to_lowercase().parse::<bool>().is_ok(), "true or false".into()),
+            Self::OneOf(words) => (words.contains(&value), words.join(" or ")),
+            Self::Int(range) => (
+                value.parse().is_ok_and(|it| range.contains(&it)),
+                format!("a whole number from {} to {}", range.start(), range.end()),
+            ),
+            Self::Long(least) => {
+                (value.parse().is_ok_and(|it: i64| it >= *least), format!("a whole number from {least} up"))
+            }
+            Self::Ratio => (value.parse().is_ok_and(|it| (0.0..=1.0).contains(&it)), "from 0 to 1".into()),
+            Self::List(words) => {
+                (items(value).all(|it| words.contains(&it)), format!("a list of {}", words.join(" or ")))
+            }
+        };
+        if is_right { Ok(()) } else { Err(rule) }
+    }
+
+    /// Kafka's number for it.
+    pub fn code(&self) -> i8 {
+        match self {
+            Self::Boolean => 1,
+            Self::OneOf(_) => 2,
+            Self::Int(_) => 3,
+            Self::Long(_) => 5,
+            Self::Ratio => 6,
+            Self::List(_) => 7,
+        }
+    }
+}
+
+pub(super) fn items(list: &str) -> impl Iterator<Item = &str> {
+    list.split(',').map(str::trim)
+}

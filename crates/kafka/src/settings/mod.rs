@@ -1,0 +1,160 @@
+//! A stream's settings, under the names of Kafka's topic configs.
+
+mod known;
+
+use std::time::{Duration, SystemTime};
+
+use kafka_protocol::ResponseError::InvalidConfig;
+use tidelog_protocol::{Retention, Slots, StreamSettings};
+
+use crate::error::{Error, Result};
+use crate::records::Bounds;
+use known::{
+    BATCH_BYTES, Kind, MAX_BATCH_BYTES, MS_AFTER, MS_BEFORE, POLICY, RETENTION_BYTES, RETENTION_MS, items,
+};
+
+/// What one topic's settings take in an answer, before and after that is encoded.
+pub(crate) const DESCRIPTION_BYTES: usize = 2 << 10;
+
+/// A config that only this gateway heeds is kept in a tag of the stream, under its name with this in front.
+const TAG_PREFIX: &str = "kafka.";
+/// These tags keep a retention that is set through Kafka, for as long as the policy lets nothing be deleted.
+const AGE_TAG: &str = "kafka.retention.ms";
+const BYTES_TAG: &str = "kafka.retention.bytes";
+const SET_FOR_TOPIC: i8 = 1;
+const DEFAULT: i8 = 5;
+
+#[derive(Debug)]
+pub(crate) struct Settings {
+    pub stream: StreamSettings,
+    pub slots: Slots,
+}
+
+pub(crate) struct Setting {
+    pub name: &'static str,
+    pub value: String,
+    pub source: i8,
+    /// Kafka's number for its type.
+    pub kind: i8,
+}
+
+/// What to do to one config.
+#[derive(Clone, Copy)]
+pub(crate) enum Change<'a> {
+    Set(&'a str),
+    /// Restores the default.
+    Delete,
+    /// These two are for a list.
+    Append(&'a str),
+    Subtract(&'a str),
+}
+
+/// What a topic's configs allow of a batch that comes now.
+pub(crate) fn bounds(stream: &StreamSettings) -> Bounds {
+    let number = |name| tag(stream, name)?.parse::<i64>().ok();
+    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
+    Bounds {
+        bytes: number(BATCH_BYTES).map_or(Bounds::NONE.bytes, |it| it as usize),
+        earliest: number(MS_BEFORE).map_or(Bounds::NONE.earliest, |it| now().saturating_sub(it).max(0)),
+        latest: number(MS_AFTER).map_or(Bounds::NONE.latest, |it| now().saturating_add(it)),
+    }
+}
+
+fn tag<'a>(stream: &'a StreamSettings, config: &str) -> Option<&'a String> {
+    stream.tags.iter().find(|(name, _)| name.strip_prefix(TAG_PREFIX) == Some(config)).map(|(_, it)| it)
+}
+
+impl Settings {
+    pub fn change<'a>(&mut self, changes: impl Iterator<Item = (&'a str, Change<'a>)>) -> Result<()> {
+        // On a topic that is compact already, only tidelog's own commands can have set one. That holds.
+        let mut kept = if self.is_compact() { self.stream.retention } else { Retention::default() };
+        self.stream.retention = self.retention();
+        self.stream.tags.retain(|tag, _| ![AGE_TAG, BYTES_TAG].contains(&tag.as_str()));
+        for (name, change) in changes {
+            kept.age.take_if(|_| name == RETENTION_MS);
+            kept.bytes.take_if(|_| name == RETENTION_BYTES);
+            let value = self.value_after(name, change).map_err(|why| Error::new(InvalidConfig, why))?;
+            self.set(name, value);
+        }
+        if self.is_compact() {
+            let Retention { age, bytes } = std::mem::replace(&mut self.stream.retention, kept);
+            let age =
+                age.filter(|_| kept.age.is_none()).map(|it| (AGE_TAG.into(), it.as_millis().to_string()));
+            let bytes = bytes.filter(|_| kept.bytes.is_none()).map(|it| (BYTES_TAG.into(), it.to_string()));
+            self.stream.tags.extend(age.into_iter().chain(bytes));
+        }
+        Ok(())
+    }
+
+    fn is_compact(&self) -> bool {
+        tag(&self.stream, POLICY).is_some_and(|policy| items(policy).all(|it| it == "compact"))
+    }
+
+    /// The stream's own, or else the one that waits for the policy to change.
+    fn retention(&self) -> Retention {
+        let StreamSettings { retention, tags, .. } = &self.stream;
+        let waiting = |tag| tags.get(tag).filter(|_| self.is_compact())?.parse().ok();
+        Retention {
+            age: retention.age.or(waiting(AGE_TAG).map(Duration::from_millis)),
+            bytes: retention.bytes.or(waiting(BYTES_TAG)),
+        }
+    }
+
+    /// `None` is the default.
+    fn value_after(&self, name: &str, change: Change<'_>) -> std::result::Result<Option<String>, String> {
+        let present = || items(tag(&self.stream, POLICY).map_or("delete", String::as_str));
+        let without = |list| present().filter(move |old| !items(list).any(|it| it == *old));
+        let words = match change {
+            Change::Delete => return Ok(None),
+            Change::Set(value) => Vec::from_iter(items(value)),
+            _ if name != POLICY => return Err(format!("`{name:.64}` is not a list")),
+            Change::Append(list) => without(list).chain(items(list)).collect(),
+            Change::Subtract(list) => without(list).collect(),
+        };
+        let (kind, value) =
+            (Kind::of(name).ok_or_else(|| format!("tidelog has no `{name:.64}`"))?, words.join(","));
+        kind.check(&value).map_err(|rule| format!("in tidelog, `{name}` must be {rule}"))?;
+        Ok(Some(value))
+    }
+
+    /// The value has been checked.
+    fn set(&mut self, name: &str, value: Option<String>) {
+        let StreamSettings { retention, tags, .. } = &mut self.stream;
+        let (limit, tag) =
+            (value.as_ref().and_then(|it| it.parse::<u64>().ok()), format!("{TAG_PREFIX}{name}"));
+        match name {
+            RETENTION_MS => retention.age = limit.map(Duration::from_millis),
+            // Kafka's limit is for each partition.
+            RETENTION_BYTES => retention.bytes = limit.map(|it| it.saturating_mul(self.slots.count().into())),
+            POLICY | BATCH_BYTES | MS_BEFORE | MS_AFTER => {
+                tags.remove(&tag);
+                tags.extend(value.map(|it| (tag, it)));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn describe(&self) -> impl Iterator<Item = Setting> {
+        let setting = |name, set: Option<String>, default: &dyn ToString| Setting {
+            name,
+            source: if set.is_some() { SET_FOR_TOPIC } else { DEFAULT },
+            value: set.unwrap_or_else(|| default.to_string()),
+            kind: Kind::of(name).map_or(0, |it| it.code()),
+        };
+        let tagged = |name, default| setting(name, tag(&self.stream, name).cloned(), default);
+        let Retention { age, bytes } = self.retention();
+        [
+            tagged(POLICY, &"delete"),
+            setting("compression.type", None, &"uncompressed"),
+            tagged(BATCH_BYTES, &MAX_BATCH_BYTES),
+            tagged(MS_AFTER, &i64::MAX),
+            tagged(MS_BEFORE, &i64::MAX),
+            setting("message.timestamp.type", None, &"CreateTime"),
+            // Health checks compare it with the replicas in Metadata, which shows one for each slot.
+            setting("min.insync.replicas", None, &1),
+            setting(RETENTION_BYTES, bytes.map(|it| (it / u64::from(self.slots.count())).to_string()), &-1),
+            setting(RETENTION_MS, age.map(|age| age.as_millis().to_string()), &-1),
+        ]
+        .into_iter()
+    }
+}
