@@ -243,6 +243,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [What AWS's own clients needed](kinesis-clients.md)
 - [Every call of the Kinesis API, late or at a node that is behind](every-call-kinesis.md)
 - [The Kafka listener](kafka-listener.md)
+- [Comparing every answer with Apache Kafka's](comparing-with-kafka.md)
 - [The dashboard keeps the lineage in the browser](dashboard.md)
 
 ## Testing
@@ -366,6 +367,12 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A consumer's last topics never got a turn](bugs/a-consumers-last-topics-never-got-a-turn.md)
   - [librdkafka's commit was undone by its own earlier one](bugs/an-older-commit-undid-a-newer-one.md)
   - [No groups, a lost retention, and a group that locked its members out](bugs/three-wrong-answers-to-kafkas-administrators.md)
+  - [Kafka's seek by time went by when records were saved](bugs/a-seek-by-time-went-by-arrival.md)
+  - [Fetches broke three of Kafka's rules](bugs/fetches-broke-kafkas-rules.md)
+  - [A quiet slot waited behind its neighbour's whole backlog](bugs/a-quiet-slot-waited-behind-a-backlog.md)
+  - [Topic configs said what was not so](bugs/topic-configs-said-what-was-not-so.md)
+  - [A static member that restarted with one more topic got nothing of it](bugs/a-static-member-kept-its-old-topics.md)
+  - [A credential for named topics was told that there are none](bugs/a-credential-for-named-topics-listed-none.md)
   - [A new idempotent producer needed the metadata group](bugs/a-new-producer-needed-the-metadata-group.md)
   - [A consumer read on from its old offset in a topic that was made again](bugs/a-consumer-read-on-in-a-topic-made-again.md)
   - [KafkaJS's and Sarama's members skipped the start of a topic that was made again](bugs/members-without-epochs-skipped-a-topic-made-again.md)

@@ -1,4 +1,4 @@
-<!-- It builds nothing. It names the jars of Kafka's Java client, its command-line tools, Connect and Streams. -->
+<!-- It builds nothing. It names the jars of Kafka's broker, its Java client, its command-line tools, Connect and Streams. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>tidelog</groupId>
@@ -12,6 +12,11 @@
   </properties>
 
   <dependencies>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka_2.13</artifactId>
+      <version>${kafka.version}</version>
+    </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-tools</artifactId>

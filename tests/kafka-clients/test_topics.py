@@ -43,6 +43,13 @@ def test_kafkas_tools_make_change_and_delete_a_topic(site):
     assert "made" not in AdminClient(site.settings()).list_topics(timeout=60).topics
 
 
+def test_a_healthy_topic_passes_the_usual_health_checks(site):
+    admin = AdminClient(site.settings())
+    admin.create_topics([NewTopic("sound", 6, 3, config={"min.insync.replicas": "2"})])["sound"].result(60)
+    checks = ["--under-min-isr-partitions", "--under-replicated-partitions", "--unavailable-partitions"]
+    assert site.tool("TopicCommand", "--describe", "--topic", "sound", *checks) == []
+
+
 def test_a_compact_topics_retention_holds_through_other_changes(site):
     admin = AdminClient(site.settings())
     configs = {"cleanup.policy": "compact", "retention.ms": "9000"}
