@@ -37,7 +37,7 @@ pub fn follow(ends: &mut LogEnds, batch: &Batch) -> bool {
 /// While logs have yet to make good an earlier loss, they count as going as far as the `lost` ends, if those are known.
 pub fn encode(ends: &LogEnds, lost: Option<&LogEnds>, boot: BootId) -> Vec<u8> {
     let raise = |lost: &LogEnds| -> LogEnds {
-        lost.iter().filter_map(|(log, end)| Some((*log, *ends.get(log)?.max(end)))).collect()
+        lost.iter().map(|(log, end)| (*log, *ends.get(log).map_or(end, |own| own.max(end)))).collect()
     };
     let mut bytes = codec::encode(lost.map(raise).as_ref().unwrap_or(ends));
     piece::close(&mut bytes, 0, boot.0);

@@ -221,6 +221,27 @@ fn two_logs_are_cut_and_the_third_member_saw_only_the_first_of_the_lost_writes()
     }
 }
 
+/// Their folders have no logs of the children, so only the machines remember how far those went.
+#[test]
+fn two_folders_from_before_a_split_catch_up_though_they_restart_first() {
+    Scenario::of(3, 1).play(|s| {
+        s.save(Van(1));
+        s.wait(secs(2));
+        let backups = [0, 1].map(|node| s.back_up(node));
+        s.administer(AdminChange::Reshard(STREAM.into(), Reshard::Split(P1, None)));
+        s.save_everywhere();
+        s.wait(secs(3));
+        s.nodes().for_each(|node| s.kill(node));
+        (0..2).for_each(|node| s.restore(node, &backups[node], Restoration::InPlace));
+        (0..2).for_each(|node| s.start(node));
+        s.wait(secs(1));
+        (0..2).for_each(|node| s.kill(node));
+        s.nodes().for_each(|node| s.start(node));
+        s.until_healthy();
+        s.save_everywhere();
+    });
+}
+
 /// The machines must not take the run that only waited for one that had everything.
 #[test]
 fn folders_that_are_cut_short_are_put_back_a_second_time() {

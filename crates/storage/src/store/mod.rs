@@ -31,6 +31,7 @@ mod segments;
 mod setting_aside;
 mod shared_files;
 mod unchecked;
+mod unmended;
 
 pub use preview::Preview;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -211,12 +212,6 @@ impl Store {
     /// How far the logs had gone, if the folder was found cut short and the machine remembers that.
     pub fn lost_ends(&self) -> &LogEnds {
         &self.lost_ends
-    }
-
-    /// Until this is called with `None`, the machine remembers no shorter logs than these, and no others. The folder's
-    /// own note of its loss would not outlast another.
-    pub fn set_unmended_loss(&mut self, ends: Option<LogEnds>) {
-        self.unmended = ends;
     }
 
     /// Whether a restart of the process will find any proof.

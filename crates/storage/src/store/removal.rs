@@ -24,6 +24,7 @@ impl Store {
 
     pub(super) fn drop_log(&mut self, id: LogId) {
         let Some(log) = self.logs.remove(&id) else { return };
+        self.forget_lost_end(id);
         log.state().partition().map(|partition| self.own_segments.remove(&partition));
         log.change(|state, shared| {
             let hold = shared.wal.borrow_mut().push_held(Op::Remove(id));

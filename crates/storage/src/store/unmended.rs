@@ -1,0 +1,41 @@
+//! Which [ends](crate::ends) from before a loss the machine goes on remembering, until every log has caught up.
+//!
+//! Those include the ends of logs that the folder lacks, since it is older than they are. But a log that has been removed
+//! since the loss may have gone further first, so its old end would understate what this node has acknowledged.
+
+use std::collections::BTreeSet;
+
+use tidelog_protocol::{LogId, codec};
+
+use super::Store;
+use crate::LogEnds;
+
+/// The logs that have been removed since the loss.
+const REMOVED_NOTE: &str = "removed since a loss";
+
+impl Store {
+    /// Until this is called with `None`, the machine remembers no shorter logs than these, and no others. The folder's
+    /// own note of its loss would not outlast another.
+    pub fn set_unmended_loss(&mut self, mut ends: Option<LogEnds>) {
+        let removed = self.removed_since_the_loss();
+        match &mut ends {
+            Some(ends) => ends.retain(|id, _| !removed.contains(id)),
+            None if removed.is_empty() => {}
+            None => self.set_note(REMOVED_NOTE, codec::encode(&BTreeSet::<LogId>::new()).into()),
+        }
+        self.unmended = ends;
+    }
+
+    /// Call this before the removal of a log is written.
+    pub(super) fn forget_lost_end(&mut self, id: LogId) {
+        if self.unmended.as_mut().and_then(|ends| ends.remove(&id)).is_some() {
+            let mut removed = self.removed_since_the_loss();
+            removed.insert(id);
+            self.set_note(REMOVED_NOTE, codec::encode(&removed).into());
+        }
+    }
+
+    fn removed_since_the_loss(&self) -> BTreeSet<LogId> {
+        self.note(REMOVED_NOTE).and_then(|note| codec::decode(&note).ok()).unwrap_or_default()
+    }
+}
