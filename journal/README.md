@@ -587,7 +587,8 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
   - [A full disk destroyed records that could have been repaired](bugs/a-full-disk-destroyed-records-that-could-be-repaired.md)
   - **[A restart after a failed write believed the page cache](bugs/a-restart-believed-the-page-cache.md)**
   - [A checkpoint waited for a silent node](bugs/a-checkpoint-waited-for-a-silent-node.md)
-  - **[Giving up at a fork left partitions without a leader](bugs/giving-up-at-a-fork-left-no-leader.md)** (open)
+  - [Giving up at a fork left partitions without a leader](bugs/giving-up-at-a-fork-left-no-leader.md)
+  - [A restart forgot how far the missing logs had gone](bugs/a-restart-forgot-the-ends-of-missing-logs.md)
   - [Three seeds did not recover in time](bugs/three-seeds-did-not-recover.md) (open)
   - [Later copies of most voters stopped the metadata group](bugs/later-copies-of-most-voters-stopped-the-metadata-group.md)
   - [A thin link held more than it carried](bugs/a-thin-link-held-more-than-it-carried.md)

@@ -19,7 +19,7 @@ It now asks the voters of its map, in each inquiry of that run: a peer's waterma
 
 **Cost.** Groups' commits that only those logs had are lost, as `node give-up` had said that they might be.
 
-## What is left
+## Later
 
-If a shard's replica has caught up just before its log is deleted, its leader sends it nothing more. That was one seed in about 200 of `three_of_five_voters_return_late_…`, with `SKIP=23 TAKES=1` when this was written.
-A restart of that node has the leader begin again, by reading. Left to try: tell the leader, as a restart does. It has no test of its own.
+If a shard's replica had caught up just before its log was deleted, its leader sent it nothing more. That was one seed in about 200 of `three_of_five_voters_return_late_…`.
+A node now [closes its shards with its superseded log](giving-up-at-a-fork-left-no-leader.md), as soon as it takes the map that lets a leader hear it, so none catches up first. That rule has also replaced the wait for a leader that shows the fork.

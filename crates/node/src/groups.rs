@@ -68,9 +68,13 @@ impl CoordinatorShards {
     pub fn leave_other_history(&mut self, map: &Map, cx: &mut Context) {
         for (shard, voters) in self.shards.iter_mut().zip(map.coordinator_shards()) {
             if !voters.contains(&cx.me) {
-                shard.membership.discard(cx);
+                shard.membership.begin_again(map, cx);
             }
         }
+    }
+
+    pub fn set_closed(&mut self, is_closed: bool, map: &Map, cx: &mut Context) {
+        self.shards.iter_mut().for_each(|shard| shard.membership.set_closed(is_closed, map, cx));
     }
 
     /// Deletes every shard's log.

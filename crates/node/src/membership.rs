@@ -22,6 +22,10 @@ pub(crate) struct GroupMembership<M: StateMachine, Office> {
     is_given_up: bool,
     /// Its log has been deleted during this boot, so each inquiry must be told whom to ask.
     has_begun_again: bool,
+    /// Its log stays on disk, but has no replica, so it neither votes nor leads.
+    is_closed: bool,
+    /// Closing ended any inquiry, so the next replica must make its own.
+    has_been_closed: bool,
     snapshot_after_bytes: u64,
     ask_at: Instant,
 }
@@ -36,6 +40,8 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
             wanted: Vec::new(),
             is_given_up: false,
             has_begun_again: false,
+            is_closed: false,
+            has_been_closed: false,
             snapshot_after_bytes,
             ask_at: Instant(0),
         }
@@ -53,10 +59,10 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
     pub fn reconcile(&mut self, wanted: &[NodeId], map: &Map, cx: &mut Context) {
         wanted.clone_into(&mut self.wanted);
         let may_be_needed = !self.is_given_up && cx.store.has_log(self.id);
-        if self.replica.is_none() && (wanted.contains(&cx.me) || may_be_needed) {
+        if self.replica.is_none() && !self.is_closed && (wanted.contains(&cx.me) || may_be_needed) {
             let mut trust = cx.suspicion.trust(self.id, 0, map, &mut cx.store);
             // A newcomer is only a learner until it has a log. If it is told that it votes, it has forgotten one.
-            if cx.store.log(self.id).last_index() == 0 {
+            if cx.store.log(self.id).last_index() == 0 || self.has_been_closed {
                 trust = Trust::Doubted;
             }
             let replica = Replicated::open(self.id, trust, self.snapshot_after_bytes, &mut cx.around());
@@ -133,22 +139,29 @@ impl<M: StateMachine, Office> GroupMembership<M, Office> {
         self.replica.as_ref()
     }
 
-    /// Deletes a log that is of a history which the cluster has left.
-    pub fn discard(&mut self, cx: &mut Context) {
-        (self.replica, self.office) = (None, None);
-        if cx.store.has_log(self.id) {
-            cx.store.remove(self.id);
+    /// Ends the replica and keeps its log, or takes that up again.
+    pub fn set_closed(&mut self, is_closed: bool, map: &Map, cx: &mut Context) {
+        let was_closed = std::mem::replace(&mut self.is_closed, is_closed);
+        if is_closed {
+            (self.replica, self.office, self.has_been_closed) = (None, None, true);
+        } else if was_closed {
+            self.reconcile(&self.wanted.clone(), map, cx);
         }
     }
 
-    /// The same, whether or not it is to vote. If it is, it first catches up as after damage.
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
+    }
+
+    /// Empties a log that is of a history which the cluster has left. It then catches up as after damage. Even if the map no
+    /// longer wants it, it answers until it is dismissed, since the group may have yet to take its vote away.
     pub fn begin_again(&mut self, map: &Map, cx: &mut Context) {
-        let wanted = self.wanted.clone();
-        self.discard(cx);
-        if wanted.contains(&cx.me) {
+        (self.replica, self.office, self.is_closed) = (None, None, false);
+        if cx.store.has_log(self.id) || self.wanted.contains(&cx.me) {
+            cx.store.remove(self.id);
             cx.store.log(self.id).set_demoted(true);
         }
-        self.reconcile(&wanted, map, cx);
+        self.reconcile(&self.wanted.clone(), map, cx);
         self.has_begun_again = true;
     }
 

@@ -1,5 +1,5 @@
 """Three nodes go back to a backup, and are given up. Two then get copies of their later folders, and meet the third 6 s late.
-The controller mostly halts. After the `give-up` that `status` names, the stream must take writes again.
+The controller must not halt, and the stream must take writes again.
 `one`: only one gets its later folder, which shows it in about one run of three. `control`: the two keep their folders."""
 import re
 from core_lib import *
@@ -20,8 +20,7 @@ later, third = c.nodes[:1 if "one" in sys.argv else 2], c.nodes[2]
 for n in later: CONTROL or put_back(n, "latest"); n.start()
 time.sleep(6); c.cut([])
 time.sleep(12); halt = re.search(r"controller changes nothing.*?give-up ([\d.:]+)", str(c.status()["problems"]))
-need(give_up(halt[1]) if halt else CONTROL or "one" in sys.argv, "it did not halt, or the give-up was refused")
 lines = "".join(json.dumps({"key": f"k{i}", "value": "d"}) + "\n" for i in range(9))
 saved = c.run("produce", "s", "--json", "--deadline", 20, input=lines).stdout.count('"saved"')
 say(c.status()["problems"])
-verdict(saved < 9, f"{saved} of 9 records were saved in 20 s")
+verdict(bool(halt) or saved < 9, f"halted: {bool(halt)}, and {saved} of 9 records were saved in 20 s")

@@ -87,6 +87,10 @@ pub(crate) enum PeerMessage {
     History(PartitionId, tidelog_storage::History),
     /// Goes ahead of all that the metadata group and the shards say while a branch is due. Since [`Version::SAFEGUARDS`].
     Causes(Vec<Cause>),
+    /// From a node whose log of the metadata group is superseded: "which map has your log led to?"
+    WantLogPoint,
+    /// The answer. A node without a log gives the empty map's point.
+    LogPoint(tidelog_control::Point),
     /// "A node is in touch with a fork of our history, whose latest branch has this index." Since [`Version::SAFEGUARDS`].
     Disputed(u64),
     /// From the controller: "what have you of the sealed partition that has this ending?" Since [`Version::SAFEGUARDS`].

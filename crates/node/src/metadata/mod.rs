@@ -125,7 +125,7 @@ impl MetadataHost {
         let is_disowned = self.is_disowned(copy.map(), sees_a_fork);
         // One that is behind its own copy of the map stays halted in any case.
         let shown_up = shown_up.filter(|_| !self.is_disowned(copy.map(), false));
-        if self.mind_history(is_disowned, shown_up, cx) {
+        if self.mind_history(is_disowned, shown_up, copy.map(), cx) {
             self.take_office(cx);
         }
         self.halt_if(is_disowned && self.is_in_office(), cx.now.instant);

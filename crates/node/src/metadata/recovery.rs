@@ -15,6 +15,7 @@ impl MetadataHost {
         &mut self,
         is_disowned: bool,
         shown_up: Option<Cause>,
+        copy: &Map,
         cx: &mut Context,
     ) -> bool {
         let Some(replica) = self.membership.replica() else { return true };
@@ -27,7 +28,7 @@ impl MetadataHost {
         let stamp = |index: u64| {
             (Digest::default().then(&codec::encode(&(cx.store.boot(), term, index))).0 as u32).max(1)
         };
-        let causes: BTreeSet<_> =
+        let mut causes: BTreeSet<_> =
             cx.peers.causes().iter().copied().chain(shown_up).filter(|it| !map.has_settled(*it)).collect();
         // Only an operator may give up changes that are known of. The controller halts instead.
         let must_branch = causes.iter().any(|it| !is_disowned || !matches!(it, Cause::Copied(_)));
@@ -47,6 +48,10 @@ impl MetadataHost {
                 self.membership.propose(Change::Elected(stamp(0)));
             }
             return true;
+        }
+        // The history that had left this log behind may have used any open partition's next offsets.
+        if copy.kinship(map.point()) == Kinship::Superseded {
+            causes.insert(Cause::WentBack(copy.branched_at()));
         }
         let is_under_way = |(then, causes): &(u64, BTreeSet<_>)| {
             *then == term && causes.iter().any(|cause| !map.has_settled(*cause))
@@ -101,24 +106,30 @@ impl MetadataHost {
         self.halted_since.is_some_and(|since| now - since >= REQUEST_TIMEOUT)
     }
 
-    /// Deletes its log, and says so, if that has changes which `map` has left behind. No leader could mend it.
-    pub fn forget_superseded_log(&mut self, map: &Map, cx: &mut Context) -> bool {
-        let is_superseded = self.map().is_some_and(|own| map.kinship(own.point()) == Kinship::Superseded);
-        if is_superseded {
-            marks::reached("a voter forgot a superseded log");
-            tracing::warn!(
-                "its log of the metadata group is of a history that is left: catching up from nothing"
-            );
-            self.membership.begin_again(map, cx);
-        }
-        is_superseded
+    pub fn is_replaying(&self) -> bool {
+        self.group().is_some_and(|group| group.has_yet_to_replay())
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.membership.is_closed()
+    }
+
+    pub fn set_closed(&mut self, is_closed: bool, map: &Map, cx: &mut Context) {
+        self.membership.set_closed(is_closed, map, cx);
+    }
+
+    /// Deletes its log.
+    pub fn begin_again(&mut self, map: &Map, cx: &mut Context) {
+        // The present history may come to the same terms.
+        (self.stamped_in, self.branched_in) = (None, None);
+        self.membership.begin_again(map, cx);
     }
 
     /// Deletes its log, unless that has led to `map` or `map` gives this node a vote.
     pub fn leave_other_history(&mut self, map: &Map, cx: &mut Context) {
         let is_its_own = self.membership.replica().is_some_and(|it| it.state().0.point() == map.point());
         if !is_its_own && !map.voters().contains(&cx.me) {
-            self.membership.discard(cx);
+            self.membership.begin_again(map, cx);
         }
     }
 }

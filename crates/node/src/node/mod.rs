@@ -339,6 +339,7 @@ impl Node {
         self.batcher.set_cluster(map.nodes().len(), cx.router.hops());
         cx.suspicion.on_reconciled(map, &mut cx.store);
         self.batcher.hurry_writes(|partition| map.settled_since(partition).is_none());
+        self.mind_superseded_logs();
         self.carry_out_effects();
         self.unpark();
     }
@@ -386,6 +387,7 @@ impl Node {
         let shown_up = self.cause_of_a_dispute();
         let metadata_at = self.metadata.turn(&mut self.map, sees_a_fork, shown_up, &mut self.cx);
         self.follow_map();
+        self.mind_superseded_logs();
         self.heed_word_of_given_up(net);
         self.batcher.take_writes().into_iter().for_each(|writes| self.on_writes(writes));
         for (call, request) in self.batcher.take_group_calls() {

@@ -15,5 +15,6 @@ pub(crate) mod roll_call;
 pub(crate) mod salvage;
 mod salvage_marker;
 pub(crate) mod send_off;
+pub(crate) mod superseded;
 pub(crate) mod suspicion;
 pub(crate) mod witness;

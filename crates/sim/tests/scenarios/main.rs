@@ -84,6 +84,7 @@ mod starts;
 mod starving;
 mod store_disputes;
 mod store_faults;
+mod superseded_logs;
 mod thin_holders;
 mod thin_links;
 mod topics;

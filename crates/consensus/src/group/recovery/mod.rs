@@ -9,7 +9,7 @@ use tidelog_protocol::{Instant, LogId, LogPosition, NodeId, Random, marks};
 
 use super::Group;
 use crate::log::memberships_after;
-use crate::message::{Body, Message, Raft, WireEntry};
+use crate::message::{Body, WireEntry};
 use crate::recovery::inquiry::{
     Conclusion, DEMAND_LASTS, Footing, Inquiry, InquiryId, LogReport, NOTHING_WILL_DO, SKIPPED_TERMS,
 };
@@ -77,6 +77,11 @@ impl Group {
     /// Whether it has yet to catch up after a start.
     pub fn is_recovering(&self) -> bool {
         self.inquiry.is_some() || self.replay_at != Instant::NEVER
+    }
+
+    /// Whether its owner has yet to be given the snapshot, or entries that were committed before the start.
+    pub fn has_yet_to_replay(&self) -> bool {
+        self.restored.is_some() || self.replay_at != Instant::NEVER
     }
 
     /// Whether it is recovering from a disk that was old or damaged.
@@ -277,11 +282,6 @@ impl Group {
                 self.id
             );
         }
-    }
-
-    /// Whether the message is from a leader that has committed other entries in place of this replica's.
-    pub fn is_forked_by(&self, Message(body): &Message) -> bool {
-        matches!(body, Body::Raft(_, Raft::Append { after, commit, entries }) if self.fork_in(*after, entries, *commit).is_some())
     }
 
     fn fork_in(&self, after: LogPosition, entries: &[WireEntry], commit: u64) -> Option<u64> {

@@ -9,12 +9,6 @@ use crate::peers::PeerEvent;
 
 impl Node {
     pub(super) fn on_raft_message(&mut self, from: NodeId, log: LogId, message: tidelog_consensus::Message) {
-        if !matches!(log, LogId::Partition(_))
-            && self.map().has_chosen_since(0)
-            && self.groups().any(|group| group.id() == log && group.is_forked_by(&message))
-        {
-            self.forget_superseded_logs();
-        }
         let mut has_room = || {
             let bytes = message.blocks().map(|block| block.len()).sum();
             self.admission.may_follow((&self.cx.store).into())
@@ -41,8 +35,8 @@ impl Node {
         while let Some(event @ (PeerEvent::Health(peer) | PeerEvent::Restarted(peer))) =
             self.cx.peers.next_event()
         {
-            if matches!(event, PeerEvent::Restarted(_)) && self.last_words.on_restarted(peer) {
-                self.last_words.save(&mut self.cx.store);
+            if matches!(event, PeerEvent::Restarted(_)) {
+                self.on_peer_restarted(peer);
             }
             if self.cx.peers.health().is_reachable(peer) {
                 self.cx.pace.on_peer_reached(self.cx.now.instant, peer);

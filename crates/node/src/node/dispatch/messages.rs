@@ -75,6 +75,8 @@ impl Node {
                 self.follow_map();
                 self.partitions.tell_holding(id, ending, self.map.map(), &mut self.cx)
             }
+            PeerMessage::WantLogPoint => self.show_log_point(from),
+            PeerMessage::LogPoint(point) => self.on_log_point(from, point),
             PeerMessage::Causes(causes) => self.review_causes(causes),
             PeerMessage::Archive(message) => {
                 self.partitions.on_archive_message(&message, &mut self.cx.store);

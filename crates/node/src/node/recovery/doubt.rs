@@ -228,8 +228,14 @@ impl Node {
                     last_index: 0,
                 })
             });
-        let groups: Vec<_> =
-            self.groups().filter_map(waiting).chain(halted).chain(alone).chain(stale).collect();
+        let groups: Vec<_> = self
+            .groups()
+            .filter_map(waiting)
+            .chain(halted)
+            .chain(alone)
+            .chain(self.wait_of_a_superseded_log())
+            .chain(stale)
+            .collect();
         let silent: BTreeSet<_> = groups.iter().flat_map(|group| &group.silent).map(|it| it.id).collect();
         let is_only_copy = |id: &PartitionId| matches!(map.standing(*id), Standing::Open(it) | Standing::Sealed(it) if it.replicas.len() == 1);
         let count = |node| (node, map.placed_on(node).filter(is_only_copy).count() as u64);

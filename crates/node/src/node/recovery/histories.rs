@@ -14,6 +14,7 @@ use super::doubt::to_seal;
 use crate::message::{ControllerRequest, MapUpdate, PeerMessage};
 use crate::node::Node;
 use crate::recovery::notices::HALTED;
+use crate::recovery::superseded::SupersededLog;
 
 const CAUSES_NOTE: &str = "causes";
 const FILES_AN_OFFER: usize = 1024;
@@ -35,6 +36,8 @@ pub(in crate::node) struct Histories {
     told_of_dispute: Option<(Instant, u64)>,
     /// It was held at its last turn.
     was_held: bool,
+    /// Present while its log of the metadata group is of a history that its map has left.
+    pub(super) superseded: Option<SupersededLog>,
 }
 
 impl Histories {
@@ -146,15 +149,6 @@ impl Node {
             (self.histories.forks, self.histories.copies, self.histories.chosen) = Default::default();
             self.metadata.leave_other_history(map, cx);
             self.shards.leave_other_history(map, cx);
-        }
-    }
-
-    /// A voter's logs are kept when its map is left behind, since that may have come from a peer. But if the metadata group's
-    /// has led there, they are all of that history. Call this only once a leader has shown a fork: there may be no other logs.
-    pub(in crate::node) fn forget_superseded_logs(&mut self) {
-        let (cx, map) = (&mut self.cx, self.map.map());
-        if self.metadata.forget_superseded_log(map, cx) {
-            self.shards.begin_again(map, cx);
         }
     }
 

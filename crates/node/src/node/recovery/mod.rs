@@ -2,4 +2,5 @@
 
 mod doubt;
 pub(super) mod histories;
+mod superseded;
 pub(super) mod waking;

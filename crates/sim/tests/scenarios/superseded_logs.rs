@@ -1,0 +1,112 @@
+//! Voters return with their logs of a history that the cluster has given up.
+
+use tidelog_sim::WriteId;
+use tidelog_storage::MemoryDisk;
+
+use crate::histories::{back_up, expect_readable, next_place, put_back};
+use crate::object_store::expect_problem;
+use crate::script::*;
+
+const KEPT: &str = "made-since";
+
+/// Goes on from a backup, and gives the folders of the history that is left, whose logs would win any election.
+fn leave_a_longer_history(s: &mut Stage) -> Vec<MemoryDisk> {
+    let backups = back_up(s);
+    for _ in 0..4 {
+        s.nodes().for_each(|node| s.kill(node));
+        s.nodes().for_each(|node| s.start(node));
+        s.wait(secs(3));
+    }
+    (0..10).for_each(|n| s.create(&format!("lost-{n}")));
+    let later = back_up(s);
+    put_back(s, &backups, Restoration::DeclaredBlocks);
+    s.give_up(0).unwrap().unwrap();
+    s.create(KEPT);
+    later
+}
+
+fn save_since(s: &mut Stage) -> WriteId {
+    s.write_through(2);
+    let write = s.send(Van(1));
+    s.saved(write);
+    s.wait(secs(5));
+    write
+}
+
+#[track_caller]
+fn expect_the_present_history(s: &mut Stage) {
+    s.wait(secs(10));
+    s.until_healthy();
+    let has_it = s.nodes().all(|node| s.map_on(node).unwrap().stream_named(KEPT).is_some());
+    s.expect(Promise::Saved, has_it, "the cluster has gone back to the history that was given up");
+    next_place(s);
+}
+
+#[test]
+fn voters_that_return_with_longer_logs_of_the_history_that_is_left_do_not_lead() {
+    for count in [1, 2] {
+        Scenario::of(3, 1).losing_records().variant(format!("{count}")).on_seeds(10).play(|s| {
+            let later = leave_a_longer_history(s);
+            let write = save_since(s);
+            (0..count).for_each(|node| s.kill(node));
+            s.cut(&Vec::from_iter((0..count).map(Host::Node)), &[Host::Node(2)]);
+            (0..count).for_each(|node| s.restore(node, &later[node], Restoration::Files));
+            (0..count).for_each(|node| s.start(node));
+            s.wait(secs(7));
+            s.calm();
+            expect_the_present_history(s);
+            expect_readable(s, write);
+        });
+    }
+}
+
+/// The first two voters return with superseded logs, and get the present map from the fourth node. The third voter is down.
+fn return_while_the_present_log_is_away(s: &mut Stage) -> Vec<MemoryDisk> {
+    let later = leave_a_longer_history(s);
+    save_since(s);
+    (0..3).for_each(|node| s.kill(node));
+    (0..2).for_each(|node| s.restore(node, &later[node], Restoration::Rebooted));
+    (0..2).for_each(|node| s.start(node));
+    s.wait(secs(15));
+    later
+}
+
+#[test]
+fn superseded_logs_wait_for_a_voter_that_may_have_the_present_one() {
+    Scenario::of(4, 1).losing_records().play(|s| {
+        return_while_the_present_log_is_away(s);
+        s.expect(Promise::Agreement, s.leader_of(METADATA).is_none(), "a superseded log leads");
+        let waits = s.node(0).unwrap().waits().groups;
+        let awaited = waits.iter().filter(|it| it.log == METADATA).flat_map(|it| &it.silent);
+        let awaited = Vec::from_iter(awaited.map(|it| it.id));
+        s.expect(Promise::Recovery, s.nodes_of(&awaited) == [2], format_args!("it waits for {waits:?}"));
+        s.start(2);
+        expect_the_present_history(s);
+    });
+}
+
+#[test]
+fn superseded_logs_go_on_once_the_only_other_voter_is_given_up() {
+    Scenario::of(4, 1).losing_records().play(|s| {
+        return_while_the_present_log_is_away(s);
+        s.give_up(2).unwrap().unwrap();
+        s.wait(secs(10));
+        next_place(s);
+    });
+}
+
+/// `status` advises this at a halt.
+#[test]
+fn a_halt_on_superseded_logs_ends_when_a_voter_gets_its_present_folder() {
+    Scenario::of(4, 1).losing_records().play(|s| {
+        let later = return_while_the_present_log_is_away(s);
+        let present = s.back_up(2);
+        s.restore(2, &later[2], Restoration::Rebooted);
+        s.start(2);
+        s.wait(secs(10));
+        expect_problem(s, "the controller changes nothing");
+        s.restore(2, &present, Restoration::Rebooted);
+        s.start(2);
+        expect_the_present_history(s);
+    });
+}
