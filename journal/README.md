@@ -174,6 +174,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Placement and repair: small policies over one survey](placement-and-repair.md)
 - [The shell around a node](the-shell.md)
 - [Versions: one number, which an operator raises](versions.md)
+- [Migrating at a stop of all nodes, instead of running beside old builds](migration.md)
 - [Packaging, and a test run that uses its cores](packaging.md)
 - [Security](security.md)
 - [No request may cost much more than its size](hostile-requests.md)

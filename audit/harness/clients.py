@@ -57,9 +57,9 @@ class Cli:
     def add_programs(self, programs):
         self._programs |= programs
 
-    def spawn_from(self, program):
-        """From now on, background clients of the command line are this build's."""
-        self._programs["cli"] = [program]
+    def use_build(self, program: str) -> None:
+        """From now on, the command line and the nodes that are started are this build's."""
+        self.program, self._programs["cli"] = program, [program]
 
     def argv(self, *args):
         return [self.program, *map(str, args)]

@@ -50,7 +50,7 @@ class Stage:
         self.folder, self.previous, self.libraries, self._seed = folder, previous, libraries, seed
         self.random = random.Random(f"{seed} {folder.name}")
         self.record = Record(folder / "record.jsonl")
-        self.cli = Cli(program, self.record)
+        self.current, self.cli = program, Cli(program, self.record)
         self.expect = self.record.expect
 
     def play(self, scenario):

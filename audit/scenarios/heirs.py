@@ -49,8 +49,7 @@ def _resend_after_a_restore(s, lacks_an_object):
     s.cluster.kill(*s.cluster.nodes)
     names = [name for each in newest for name in s.store.named(f"data/{each:020}-")]
     hidden = {name: s.store.objects.pop(name) for name in names if lacks_an_object}
-    for node in s.cluster.nodes:
-        node.program = None
+    s.cli.use_build(s.current)
     _begin_again(s, URL)
     again = Vans(s, side.name)
     for _ in range(4):

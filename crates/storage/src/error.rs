@@ -41,7 +41,10 @@ pub enum OpenError {
     #[error("another node is already using {0}: stop that node first, or use another folder")]
     Locked(PathBuf),
     /// The folder was written in a format that this build does not know.
-    #[error("the data folder has format version {0}. Run the version of tidelog that wrote it")]
+    #[error(
+        "the data folder has format version {0}. Run the version of tidelog that wrote it. If that is older, copy its streams \
+         to a new cluster with scripts/copy-old-cluster: see docs/deploying.md"
+    )]
     Version(u32),
     /// The folder has been used at a cluster version that this build does not speak.
     #[error(transparent)]

@@ -132,6 +132,7 @@ pub fn simulate(seed: u64) -> Checked<Summary> {
         lasting::test(&mut world, &workload, &core, &mut Random::seed_from_u64(seed ^ 1 << 58))?;
     }
     world.heal()?;
+    world.run_until(secs(5), |world| world.nodes().all(|node| !world.is_in_lobby(node)))?;
     lost_disks::give_up(&mut world)?;
     workload::end_drains(&mut world)?;
     world.settle()?;

@@ -142,3 +142,36 @@ fn a_client_of_an_earlier_build_is_told_what_to_do() {
     let answer = exchange(&cluster.nodes()[0].listen, &greeting);
     assert!(answer.contains("Install the cluster's release"), "{answer}");
 }
+
+/// `vans` was split, and has bytes that are not text. The key of `short` expired, and began its numbers again.
+#[test]
+fn a_cluster_of_format_version_1_is_copied_by_its_script() {
+    let (cluster, root) = (TestCluster::running(1), concat!(env!("CARGO_MANIFEST_DIR"), "/../.."));
+    let copies = || {
+        let args = [
+            &format!("{root}/tests/golden/f1b8aec/tidelog"),
+            "old:1",
+            env!("CARGO_BIN_EXE_tidelog"),
+            &cluster.addresses(),
+        ];
+        Command::new(format!("{root}/scripts/copy-old-cluster")).args(args).output().unwrap().status.success()
+    };
+    assert!(copies() && copies());
+
+    let vans = cluster.tidelog("stream describe vans --json").json();
+    let settings =
+        [&vans["hash"], &vans["autoscale"]["max"], &vans["retention"]["bytes"], &vans["roll_bytes"]];
+    assert_eq!(json!(settings), json!(["md5", 8, 5_000_000_000_u64, 64 << 20]));
+    let records = |stream: &str| {
+        let lines = cluster.tidelog(&format!("consume {stream} --until-end --json")).lines();
+        Vec::from_iter(lines.into_iter().filter(|it| it["offset"].is_u64()))
+    };
+    let short = Vec::from_iter(records("short").iter().map(|it| json!([it["value"], it["key_seq"]])));
+    assert_eq!(json!(short), json!([["first", null], ["second", null], ["again", 1]]));
+    // The first of these is a resend.
+    let readings = [10, 11].map(|it| format!("{}\n", json!({"key": "van-0", "value": "", "key_seq": it})));
+    cluster.tidelog("produce vans").input(readings.concat()).succeeds();
+    assert_eq!(records("vans").len(), 26 + 1);
+    assert!(records("vans").iter().any(|it| it["key_base64"] == "/w==" && it["value_base64"] == "AP8="));
+    assert!(!copies(), "it has not noticed a difference");
+}

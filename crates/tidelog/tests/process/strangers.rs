@@ -2,7 +2,6 @@
 
 use std::io::{BufReader, Read, Write};
 use std::net::TcpStream;
-use std::time::Duration;
 
 use tidelog_protocol::wire::{
     Batch, ClientFrame, Greeting, NodeFrame, Push, Role, Subscription, SubscriptionId, Tag,
@@ -83,29 +82,4 @@ fn expect_only_ours_stored(ours: &TestCluster, others: &[(&str, StreamId)]) {
     connection.write_all(&bytes).unwrap();
     let read = || Some(ours.tidelog("consume s --until-end").succeeds()).filter(|it| it.contains("ours"));
     assert_eq!(eventually("the last is stored", read), "van\tours");
-}
-
-/// Its subscription names only a partition, so these are the very bytes that one of the stranger's own readers sends.
-#[test]
-#[should_panic(expected = "a stranger has served it")]
-fn known_issue_an_old_reader_is_served_by_a_stranger_at_a_holders_address() {
-    let theirs = TestCluster::with_stream(1, 1);
-    theirs.save_numbers(0..10);
-    let (id, partition) = (SubscriptionId(1), PartitionId(1));
-    let subscription = Subscription { id, partition, range: HashRange::ALL, from: 0, credit: 1 << 20 };
-    let mut bytes = Vec::new();
-    frame::write(&Greeting::from(Role::Client), &mut bytes);
-    frame::write(&ClientFrame::Subscribe(subscription), &mut bytes);
-    let mut connection = TcpStream::connect(&theirs.nodes()[0].listen).unwrap();
-    connection.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
-    connection.write_all(&bytes).unwrap();
-    let mut received = Vec::new();
-    for byte in BufReader::new(connection).bytes().map_while(Result::ok) {
-        received.push(byte);
-        if let Some(body) = frame::take(&mut &received[..], usize::MAX).unwrap() {
-            let is_page = matches!(codec::decode(body), Ok(NodeFrame::Push(_, Push::Page(_))));
-            assert!(!is_page, "a stranger has served it");
-            received.clear();
-        }
-    }
 }
